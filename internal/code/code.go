@@ -1,0 +1,72 @@
+// Package code gives every refusal a stable name that programs can branch on.
+package code
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Code is the stable name of a refusal. It is an error, so that
+// errors.Is(err, code.UnknownID) works.
+type Code string
+
+const (
+	Malformed       Code = "malformed"       // not a well-formed message
+	TooLarge        Code = "too_large"       // over a size limit
+	Unauthenticated Code = "unauthenticated" // the sender is not who may send this
+	Replayed        Code = "replayed"        // already seen, or meant for another time
+	BadShare        Code = "bad_share"       // a share or proof fails its commitment
+	BadBatch        Code = "bad_batch"       // a batch, column or certificate fails its checks
+	BadBlock        Code = "bad_block"       // a block or its seal fails its checks
+	BadNote         Code = "bad_note"        // a handover message or decree fails its checks
+	BadReceipt      Code = "bad_receipt"     // a receipt does not prove what it says
+	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
+	MalformedTrade  Code = "malformed_trade" // saved, but its author encrypted junk
+	UnknownID       Code = "unknown_id"      // no saved trade has this ID
+	UnknownMember   Code = "unknown_member"  // not on the roster
+	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant
+	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
+	Throttled       Code = "throttled"       // the member sent bad shares
+	Overloaded      Code = "overloaded"      // try again after the given time
+	Unavailable     Code = "unavailable"     // cannot be served here or now
+	Internal        Code = "internal"        // anything else
+)
+
+func (c Code) Error() string { return string(c) }
+
+// An Error is a Code with a message for people. It never holds a secret.
+type Error struct {
+	Code       Code
+	Message    string
+	RetryAfter time.Duration // zero unless waiting will help
+}
+
+// Errorf returns an Error with this code.
+func (c Code) Errorf(format string, args ...any) error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, args...)}
+}
+
+// After returns an Error that asks the caller to come back later.
+func (c Code) After(wait time.Duration, format string, args ...any) error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, args...), RetryAfter: wait}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+func (e *Error) Unwrap() error { return e.Code }
+
+// Of returns the code of err, which is empty for nil.
+func Of(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if c, ok := errors.AsType[Code](err); ok {
+		return c
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		return Malformed
+	}
+	return Internal
+}

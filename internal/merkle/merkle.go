@@ -1,0 +1,88 @@
+// Package merkle is a binary hash tree over leaves that are already hashes.
+//
+// Each level pairs neighbours and carries an odd last node up unchanged, which
+// gives the shape of RFC 6962. Callers hash leaves under their own label, and
+// must fix the number of leaves by other means.
+package merkle
+
+import (
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Tree holds every level, the leaves first.
+type Tree [][]digest.Hash
+
+// New builds the tree, and keeps leaves.
+func New(leaves []digest.Hash) Tree {
+	t := append(make(Tree, 0, 12), leaves)
+	nodes := make([]digest.Hash, 0, len(leaves)+8)
+	for level := leaves; len(level) > 1; t = append(t, level) {
+		start := len(nodes)
+		for i := 0; i+1 < len(level); i += 2 {
+			nodes = append(nodes, parent(&level[i], &level[i+1]))
+		}
+		if len(level)%2 == 1 {
+			nodes = append(nodes, level[len(level)-1])
+		}
+		level = nodes[start:]
+	}
+	return t
+}
+
+// Root returns the root, which is zero for no leaves.
+func (t Tree) Root() digest.Hash {
+	if top := t[len(t)-1]; len(top) > 0 {
+		return top[0]
+	}
+	return digest.Hash{}
+}
+
+// A Path lists a leaf's siblings from the bottom up.
+type Path []digest.Hash
+
+// Path returns the path of a leaf.
+func (t Tree) Path(index int) Path {
+	p := make(Path, 0, len(t)-1)
+	for _, level := range t {
+		if sibling := index ^ 1; sibling < len(level) {
+			p = append(p, level[sibling])
+		}
+		index /= 2
+	}
+	return p
+}
+
+// Root returns the root that p leads to from the index-th of count leaves, or
+// false if p has the wrong length for that place.
+func (p Path) Root(leaf digest.Hash, index, count int) (digest.Hash, bool) {
+	if index < 0 || index >= count {
+		return digest.Hash{}, false
+	}
+	for ; count > 1; index, count = index/2, (count+1)/2 {
+		switch {
+		case index^1 >= count:
+			continue
+		case len(p) == 0:
+			return digest.Hash{}, false
+		case index%2 == 0:
+			leaf = parent(&leaf, &p[0])
+		default:
+			leaf = parent(&p[0], &leaf)
+		}
+		p = p[1:]
+	}
+	return leaf, len(p) == 0
+}
+
+// Proves reports whether leaf is the index-th of count leaves under root.
+func (p Path) Proves(root, leaf digest.Hash, index, count int) bool {
+	got, ok := p.Root(leaf, index, count)
+	return ok && got == root
+}
+
+func (p *Path) Code(c *wire.Codec) { wire.List(c, (*[]digest.Hash)(p), 32) }
+
+func parent(left, right *digest.Hash) digest.Hash {
+	return digest.Sum(digest.TreeNode, left[:], right[:])
+}

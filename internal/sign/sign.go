@@ -1,0 +1,81 @@
+// Package sign is Ed25519 under the rules of ZIP-215, by which single and
+// batched checks always agree. What is signed is a labelled digest.
+package sign
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+type (
+	// A PublicKey is an encoded Ed25519 point.
+	PublicKey [32]byte
+	// A Signature is an Ed25519 signature.
+	Signature [64]byte
+	// A PrivateKey is a seed followed by its public key.
+	PrivateKey [64]byte
+)
+
+// NewKey returns a random key.
+func NewKey() *PrivateKey {
+	var seed [32]byte
+	rand.Read(seed[:])
+	return KeyFromSeed(seed)
+}
+
+// KeyFromSeed derives the key of RFC 8032.
+func KeyFromSeed(seed [32]byte) *PrivateKey { return (*PrivateKey)(voi.NewKeyFromSeed(seed[:])) }
+
+func (k *PrivateKey) Seed() [32]byte    { return [32]byte(k[:32]) }
+func (k *PrivateKey) Public() PublicKey { return PublicKey(k[32:]) }
+
+// Std returns the key as TLS wants it.
+func (k *PrivateKey) Std() ed25519.PrivateKey { return k[:] }
+
+// Sign signs a labelled digest.
+func (k *PrivateKey) Sign(h digest.Hash) Signature { return Signature(voi.Sign(k[:], h[:])) }
+
+var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+
+// Verify checks a signature of a labelled digest.
+func (p PublicKey) Verify(h digest.Hash, s Signature) bool {
+	return voi.VerifyWithOptions(p[:], h[:], s[:], zip215)
+}
+
+// expanded remembers decoded keys: the same few dealers sign nearly everything.
+var expanded = cache.NewVerifier(cache.NewLRUCache(512))
+
+// A Batch checks many signatures at once. The zero value is empty.
+type Batch struct{ v *voi.BatchVerifier }
+
+// Add queues a signature of a labelled digest, or of a vote of the engine.
+func (b *Batch) Add(p PublicKey, message []byte, s Signature) {
+	if b.v == nil {
+		b.v = voi.NewBatchVerifier()
+	}
+	expanded.AddWithOptions(b.v, p[:], message, s[:], zip215)
+}
+
+// Verify reports whether all signatures hold, and the verdict on each.
+func (b *Batch) Verify() (all bool, each []bool) {
+	if b.v == nil {
+		return true, nil
+	}
+	return b.v.Verify(rand.Reader)
+}
+
+func (p *PublicKey) Code(c *wire.Codec)              { c.Fixed(p[:]) }
+func (p PublicKey) String() string                   { return hex.EncodeToString(p[:]) }
+func (p PublicKey) MarshalText() ([]byte, error)     { return []byte(p.String()), nil }
+func (p *PublicKey) UnmarshalText(text []byte) error { return wire.FromHex(p[:], text) }
+
+func (s *Signature) Code(c *wire.Codec)              { c.Fixed(s[:]) }
+func (s Signature) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, s[:]), nil }
+func (s *Signature) UnmarshalText(text []byte) error { return wire.FromHex(s[:], text) }
