@@ -8,6 +8,11 @@ const (
 	TreeNode Label = "sealed/1/node"
 )
 
+// The group.
+const (
+	PointHalf Label = "sealed/1/point-half"
+)
+
 // Splitting a trade.
 const ()
 
