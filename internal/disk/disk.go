@@ -1,0 +1,174 @@
+// Package disk is the file system that a node writes through, and the few
+// durable steps that every writer needs.
+//
+// Nothing is durable until it is synced, and a new or renamed file needs its
+// directory synced too. After an error from any function here that writes, what
+// is on the disk is in doubt, and the caller must stop.
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FS is Pebble's file system interface. The store's index writes through it
+// too, so one wrapper can fail or drop every write of a node.
+type FS = vfs.FS
+
+// A File is an open file. Its Write may change the bytes that it is given.
+type File = vfs.File
+
+// OS is the real file system.
+var OS FS = vfs.Default
+
+// Category is the last argument of the FS methods that open a file for writing.
+const Category = vfs.WriteCategoryUnspecified
+
+// ErrCorrupt means that bytes on the disk are not the ones that were written.
+var ErrCorrupt = errors.New("damaged data on disk")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum continues the CRC-32C sum over data.
+func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
+
+// SyncDir makes the creations, renames and removals in dir durable.
+func SyncDir(fsys FS, dir string) error {
+	d, err := fsys.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// MakeDir durably creates dir and its parents, private to the user.
+func MakeDir(fsys FS, dir string) error {
+	parent := fsys.PathDir(dir)
+	if parent == dir {
+		return nil
+	}
+	if _, err := fsys.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := MakeDir(fsys, parent); err != nil {
+			return err
+		}
+	}
+	if err := fsys.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	// Even if dir was there: whoever made it may have died before this step.
+	return SyncDir(fsys, parent)
+}
+
+// Replace durably sets the contents of a small file, adding a checksum. A crash
+// leaves the old contents or the new. The old bytes are then overwritten, which
+// is as near to erasing as a file system lets us come: a crash just before that
+// step, a copy-on-write file system or a flash drive may keep them in free space.
+func Replace(fsys FS, path string, data []byte) error {
+	if err := replace(fsys, path, data); err != nil {
+		return fmt.Errorf("replacing %s: %w", path, err)
+	}
+	return nil
+}
+
+func replace(fsys FS, path string, data []byte) error {
+	draft := path + ".new"
+	if err := Shred(fsys, draft); err != nil {
+		return err
+	}
+	f, err := fsys.Create(draft, Category)
+	if err != nil {
+		return err
+	}
+	buf := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data))
+	buf = append(buf, data...)
+	defer clear(buf)
+	if _, err = f.Write(buf); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+
+	old, err := openExisting(fsys, path)
+	if err != nil {
+		return err
+	}
+	if old != nil {
+		defer old.Close()
+	}
+	if err := fsys.Rename(draft, path); err != nil {
+		return err
+	}
+	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil || old == nil {
+		return err
+	}
+	return overwrite(old)
+}
+
+// Load returns what Replace last put in a file, or an error that wraps
+// fs.ErrNotExist or ErrCorrupt. It syncs the directory first, so that what it
+// returns cannot be undone by a later loss of power.
+func Load(fsys FS, path string) ([]byte, error) {
+	f, err := fsys.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil {
+		return nil, err
+	}
+	buf, err := io.ReadAll(f)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	if len(buf) < 4 || binary.BigEndian.Uint32(buf) != Checksum(1, buf[4:]) {
+		return nil, fmt.Errorf("%s: %w", path, ErrCorrupt)
+	}
+	return buf[4:], nil
+}
+
+// Shred overwrites a file and durably removes it, if it exists.
+func Shred(fsys FS, path string) error {
+	f, err := openExisting(fsys, path)
+	if f == nil {
+		return err
+	}
+	if err := errors.Join(overwrite(f), f.Close()); err != nil {
+		return err
+	}
+	if err := fsys.Remove(path); err != nil {
+		return err
+	}
+	return SyncDir(fsys, fsys.PathDir(path))
+}
+
+// openExisting opens a file for writing, or returns nil if there is none.
+func openExisting(fsys FS, path string) (File, error) {
+	if _, err := fsys.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return fsys.OpenReadWrite(path, Category)
+}
+
+func overwrite(f File) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	size := info.Size()
+	zeros := make([]byte, min(size, 1<<20))
+	for at := int64(0); at < size; at += int64(len(zeros)) {
+		if _, err := f.WriteAt(zeros[:min(size-at, int64(len(zeros)))], at); err != nil {
+			return err
+		}
+	}
+	return f.Sync()
+}

@@ -1,0 +1,74 @@
+package disk_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReplaceSurvivesACrashAtEveryStep(t *testing.T) {
+	mem := disktest.NewMem()
+	must(t, disk.MakeDir(mem, "/a/b"))
+	must(t, disk.Replace(mem, "/a/b/f", []byte("old")))
+	var crashes []*disktest.Mem
+	fsys := disktest.Intercept(mem, func(_, _ string, do func() error) error {
+		for seed := range uint64(8) {
+			crashes = append(crashes, mem.Tear(int(seed)*14, seed))
+		}
+		return do()
+	})
+	must(t, disk.Replace(fsys, "/a/b/f", []byte("new")))
+	for i, crashed := range crashes {
+		if got, err := disk.Load(crashed, "/a/b/f"); err != nil || string(got) != "old" && string(got) != "new" {
+			t.Errorf("crash %d left %q, %v", i, got, err)
+		}
+	}
+	if got, err := disk.Load(mem.Crash(), "/a/b/f"); string(got) != "new" {
+		t.Errorf("after Replace returned, a crash left %q, %v", got, err)
+	}
+}
+
+func TestOldBytesAreOverwritten(t *testing.T) {
+	for name, erase := range map[string]func(string) error{
+		"Replace": func(path string) error { return disk.Replace(disk.OS, path, []byte("next")) },
+		"Shred":   func(path string) error { return disk.Shred(disk.OS, path) },
+	} {
+		path := filepath.Join(t.TempDir(), "f")
+		must(t, disk.Replace(disk.OS, path, []byte("secret")))
+		old, err := os.Open(path)
+		must(t, err)
+		must(t, erase(path))
+		if left, _ := io.ReadAll(old); !bytes.Equal(left, make([]byte, 10)) {
+			t.Errorf("%s left %q", name, left)
+		}
+		old.Close()
+	}
+}
+
+func TestLoadFindsEveryFlippedBit(t *testing.T) {
+	mem := disktest.NewMem()
+	if _, err := disk.Load(mem, "/f"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("no file: %v", err)
+	}
+	for at := range int64(9) {
+		must(t, disk.Replace(mem, "/f", []byte("hello")))
+		must(t, disktest.Flip(mem, "/f", at))
+		if _, err := disk.Load(mem, "/f"); !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("byte %d: %v", at, err)
+		}
+	}
+}
