@@ -23,7 +23,17 @@ const ()
 const ()
 
 // Genesis, the authority and blocks.
-const ()
+const (
+	Genesis      Label = "sealed/1/genesis"
+	FoundingSeed Label = "sealed/1/founding-seed"
+	Committee    Label = "sealed/1/committee"
+	Turn         Label = "sealed/1/turn"
+	Decree       Label = "sealed/1/decree"
+	BlockHeader  Label = "sealed/1/header"
+	BlockBody    Label = "sealed/1/body"
+	BlockEntry   Label = "sealed/1/entry"
+	Note         Label = "sealed/1/note"
+)
 
 // Members and reading.
 const ()

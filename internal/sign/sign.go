@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
@@ -47,6 +48,13 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 // Verify checks a signature of a labelled digest.
 func (p PublicKey) Verify(h digest.Hash, s Signature) bool {
 	return voi.VerifyWithOptions(p[:], h[:], s[:], zip215)
+}
+
+// Sound reports whether p is a point that only its owner can sign for. Under
+// ZIP-215 anyone can sign for a point of small order, such as all zeros.
+func (p PublicKey) Sound() bool {
+	var point curve.EdwardsPoint
+	return point.UnmarshalBinary(p[:]) == nil && !point.IsSmallOrder()
 }
 
 // expanded remembers decoded keys: the same few dealers sign nearly everything.
