@@ -1,0 +1,172 @@
+package workload
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"time"
+)
+
+// A Trade is one honest trade of the schedule.
+type Trade struct {
+	Index    uint64        // counts from 0, in the order of Due
+	Due      time.Duration // since the load began
+	From, To int           // controllers
+	Bytes    int
+	Resend   bool
+}
+
+// A Read is one read of the schedule. Which trade it reads is settled only
+// when it falls due, among those saved by then.
+type Read struct {
+	Index  uint64
+	Due    time.Duration
+	Reader Reader
+	Pick   float64 // uniform in [0, 1), for Age.Choose
+	Other  int     // a controller, from which a Stranger is found
+}
+
+// A Reader is how the member who reads stands to the trade.
+type Reader uint8
+
+const (
+	Author Reader = iota
+	Counterparty
+	Stranger
+)
+
+// Each purpose draws from its own stream, so that changing, say, the reads of
+// a workload leaves its trades as they were.
+const (
+	arrivalStream = iota
+	tradeStream
+	readStream
+)
+
+// Trades yields the honest trades in order. It holds none in memory, so a load
+// that falls behind needs no queue.
+func (w *Workload) Trades() iter.Seq[Trade] {
+	return func(yield func(Trade) bool) {
+		rng := rand.New(rand.NewPCG(w.Seed, tradeStream))
+		senders, recipients := zipf(w.Controllers, w.SenderSkew), zipf(w.Controllers, w.RecipientSkew)
+		sizes := weighted(len(w.Sizes), func(i int) float64 { return w.Sizes[i].Weight })
+		var t Trade
+		for t.Due = range w.arrivals() {
+			t.From, t.To = senders.draw(rng), recipients.draw(rng)
+			if t.To == t.From {
+				t.To = (t.To + 1) % w.Controllers
+			}
+			t.Bytes = w.Sizes[sizes.draw(rng)].Bytes
+			t.Resend = rng.Float64() < w.ResendFraction
+			if !yield(t) {
+				return
+			}
+			t.Index++
+		}
+	}
+}
+
+// ScheduledReads yields the reads in order. They fall due with trades, whether
+// or not those are saved.
+func (w *Workload) ScheduledReads() iter.Seq[Read] {
+	return func(yield func(Read) bool) {
+		rng := rand.New(rand.NewPCG(w.Seed, readStream))
+		var r Read
+		for r.Due = range w.arrivals() {
+			for range int(w.Reads.PerTrade + rng.Float64()) {
+				r.Reader, r.Pick, r.Other = Reader(rng.IntN(2)), rng.Float64(), rng.IntN(w.Controllers)
+				if rng.Float64() < w.Reads.UnauthorizedFraction {
+					r.Reader = Stranger
+				}
+				if !yield(r) {
+					return
+				}
+				r.Index++
+			}
+		}
+	}
+}
+
+// ageSpan is how many trades count as the recent or the oldest ones.
+const ageSpan = 1000
+
+// Choose returns which of the saved trades, oldest first, a read takes.
+func (a Age) Choose(pick float64, saved int) int {
+	near := int(pick * float64(min(saved, ageSpan)))
+	switch a {
+	case Uniform:
+		return int(pick * float64(saved))
+	case Oldest:
+		return near
+	default:
+		return saved - 1 - near
+	}
+}
+
+// arrivals yields the time at which each trade falls due.
+func (w *Workload) arrivals() iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		rng := rand.New(rand.NewPCG(w.Seed, arrivalStream))
+		var start time.Duration
+		for _, p := range w.Phases {
+			for at := range p.arrivals(rng) {
+				if !yield(start + at.Duration()) {
+					return
+				}
+			}
+			start += p.Seconds.Duration()
+		}
+	}
+}
+
+// arrivals steps along the expected number of trades so far, and inverts that
+// to a time, which is exact for a ramp too.
+func (p Phase) arrivals(rng *rand.Rand) iter.Seq[Seconds] {
+	length, last := float64(p.Seconds), p.Rate
+	if p.RampTo != nil {
+		last = *p.RampTo
+	}
+	total, slope := length*(p.Rate+last)/2, (last-p.Rate)/length
+	step := rng.ExpFloat64
+	if p.Arrivals == Even || p.Arrivals == Burst {
+		step = func() float64 { return 1 }
+	}
+	return func(yield func(Seconds) bool) {
+		count := step()
+		if p.Arrivals == Even || p.Arrivals == Burst {
+			count = 0.5 // clear of the edges, where rounding would move a trade to another period
+		}
+		for ; count < total; count += step() {
+			at := 2 * count / (p.Rate + math.Sqrt(max(0, p.Rate*p.Rate+2*slope*count)))
+			if period := float64(p.BurstEvery); p.Arrivals == Burst {
+				at = period * math.Floor(at/period)
+			}
+			if !yield(Seconds(at)) {
+				return
+			}
+		}
+	}
+}
+
+// A distribution holds cumulative weights.
+type distribution []float64
+
+func weighted(n int, weight func(int) float64) distribution {
+	d, sum := make(distribution, n), 0.0
+	for i := range d {
+		sum += weight(i)
+		d[i] = sum
+	}
+	return d
+}
+
+// zipf is a table, because rand.Zipf takes only exponents above 1.
+func zipf(n int, exponent float64) distribution {
+	return weighted(n, func(i int) float64 { return math.Pow(float64(i+1), -exponent) })
+}
+
+func (d distribution) draw(rng *rand.Rand) int {
+	u := rng.Float64() * d[len(d)-1]
+	return sort.Search(len(d)-1, func(i int) bool { return d[i] > u })
+}

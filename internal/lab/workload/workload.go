@@ -1,0 +1,198 @@
+// Package workload reads the files that describe a run of the lab, and turns
+// one into a seeded schedule of trades and reads.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+)
+
+// A Workload is a load, the faults to apply beneath it, and what is expected.
+type Workload struct {
+	Name           string      `json:"name"`
+	Seed           uint64      `json:"seed"`
+	Controllers    int         `json:"controllers"`    // distinct members
+	SenderSkew     float64     `json:"sender_skew"`    // Zipf exponent; 0 is uniform
+	RecipientSkew  float64     `json:"recipient_skew"` // likewise
+	Sizes          []Size      `json:"sizes"`
+	Phases         []Phase     `json:"phases"`
+	ResendFraction float64     `json:"resend_fraction"` // trades sent again, through another gateway
+	Reads          Reads       `json:"reads"`
+	BadClients     *BadClients `json:"bad_clients,omitempty"`
+	Faults         []Fault     `json:"faults,omitempty"`
+	Expect         Expect      `json:"expect"`
+}
+
+// A Size is one length of trade, and its share of the load.
+type Size struct {
+	Bytes  int     `json:"bytes"`
+	Weight float64 `json:"weight"`
+}
+
+// A Phase is a stretch of time with a steady or evenly changing rate.
+type Phase struct {
+	Seconds    Seconds  `json:"seconds"`
+	Rate       float64  `json:"rate"`              // trades a second at its start
+	RampTo     *float64 `json:"ramp_to,omitempty"` // and at its end
+	Arrivals   Arrivals `json:"arrivals,omitempty"`
+	BurstEvery Seconds  `json:"burst_every_s,omitempty"`
+}
+
+// Arrivals says how a phase's trades are spread. The default is Poisson.
+type Arrivals string
+
+const (
+	Poisson Arrivals = "poisson"
+	Even    Arrivals = "even"
+	Burst   Arrivals = "burst" // a whole period's trades fall due at its start
+)
+
+// Reads says how saved trades are read back.
+type Reads struct {
+	PerTrade             float64 `json:"per_trade"`
+	Age                  Age     `json:"age,omitempty"`
+	UnauthorizedFraction float64 `json:"unauthorized_fraction"`
+	Settlement           bool    `json:"settlement"` // a grant holder rebuilds every trade
+}
+
+// Age says which saved trades are read. The default is Recent.
+type Age string
+
+const (
+	Recent  Age = "recent"
+	Uniform Age = "uniform"
+	Oldest  Age = "oldest"
+)
+
+// BadClients cheat, on top of the honest load.
+type BadClients struct {
+	Fraction       float64 `json:"fraction"`                  // of the controllers
+	RateMultiplier float64 `json:"rate_multiplier,omitempty"` // of an honest one's mean rate; default 1
+	Kinds          []Cheat `json:"kinds"`
+	Victims        []int   `json:"victims,omitempty"` // how many dealers a bad trade cheats
+}
+
+// A Cheat is one way to send a bad trade.
+type Cheat string
+
+const (
+	CorruptShare  Cheat = "corrupt_share"
+	OffPolynomial Cheat = "off_polynomial"
+	WithholdShare Cheat = "withhold_share"
+	Equivocate    Cheat = "equivocate"
+	Replay        Cheat = "replay"
+	Garbage       Cheat = "garbage"
+)
+
+// A Fault befalls some processes at some time after the load has begun.
+type Fault struct {
+	At      Seconds   `json:"at_s"`
+	For     Seconds   `json:"for_s,omitempty"` // zero: they never recover
+	Kind    FaultKind `json:"kind"`
+	Who     Who       `json:"who,omitempty"`
+	Count   int       `json:"count,omitempty"` // zero: all whom Who names
+	DelayMs float64   `json:"delay_ms,omitempty"`
+}
+
+// A FaultKind is what happens in a Fault.
+type FaultKind string
+
+const (
+	Kill      FaultKind = "kill"
+	PowerLoss FaultKind = "power_loss"
+	Pause     FaultKind = "pause"
+	Slow      FaultKind = "slow"
+	Partition FaultKind = "partition"
+	WipeDisk  FaultKind = "wipe_disk"
+	OldDisk   FaultKind = "old_disk"
+	Lie       FaultKind = "lie"
+	Handover  FaultKind = "handover"
+)
+
+// Who is the group from which a Fault's victims are drawn.
+type Who string
+
+const (
+	Dealers  Who = "dealers"
+	Proposer Who = "proposer"
+	Outgoing Who = "outgoing"
+	Incoming Who = "incoming"
+	Standbys Who = "standbys"
+	Gateways Who = "gateways"
+	All      Who = "all"
+)
+
+// Expect holds the limits that a run must meet. Nil means no limit.
+type Expect struct {
+	P99Ms         *float64 `json:"p99_ms,omitempty"`         // a ceiling, for every window
+	SavedFraction *float64 `json:"saved_fraction,omitempty"` // a floor
+}
+
+// Seconds is a time as workloads write it.
+type Seconds float64
+
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Load reads and checks a workload file.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("workload: %v", err)
+	}
+	w, err := parse(data)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("workload %s: %v", path, err)
+	}
+	return w, nil
+}
+
+func parse(data []byte) (*Workload, error) {
+	d := json.NewDecoder(bytes.NewReader(data))
+	d.DisallowUnknownFields()
+	w := new(Workload)
+	if err := d.Decode(w); err != nil {
+		return nil, err
+	}
+	if _, err := d.Token(); err != io.EOF {
+		return nil, errors.New("text follows the closing brace")
+	}
+	if err := w.check(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// Duration is how long trades keep falling due.
+func (w *Workload) Duration() (total time.Duration) {
+	for _, p := range w.Phases {
+		total += p.Seconds.Duration()
+	}
+	return total
+}
+
+// Scaled returns w with every rate multiplied, and nothing else.
+func (w *Workload) Scaled(factor float64) (*Workload, error) {
+	if !(factor > 0) {
+		return nil, code.BadConfig.Errorf("the scale is %v; it must be above 0", factor)
+	}
+	scaled := *w
+	scaled.Phases = slices.Clone(w.Phases)
+	for i := range scaled.Phases {
+		p := &scaled.Phases[i]
+		p.Rate *= factor
+		if p.RampTo != nil {
+			p.RampTo = new(*p.RampTo * factor)
+		}
+	}
+	if err := scaled.check(); err != nil {
+		return nil, code.BadConfig.Errorf("at scale %v: %v", factor, err)
+	}
+	return &scaled, nil
+}
