@@ -1,0 +1,188 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"sync"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A link is what both ends of a connection share: a queue, a writer that drains
+// it, and the means to read frames.
+type link struct {
+	ctx   context.Context // ends when the link does, and its cause says why
+	close context.CancelCauseFunc
+
+	// Set by the handshake, before the reader and the writer start.
+	socket *socket
+	tls    *tls.Conn
+	head   [headerSize]byte
+
+	wake   chan struct{}
+	mu     sync.Mutex
+	ahead  []frame // small and unordered: they pass the rest
+	rest   []frame
+	queued int // the weight of both, and of what is being written
+}
+
+func newLink(parent context.Context) *link {
+	k := &link{wake: make(chan struct{}, 1)}
+	k.ctx, k.close = context.WithCancelCause(parent)
+	return k
+}
+
+// handshake secures the socket, which from now on closes with the link.
+func (k *link) handshake(s *socket, conn *tls.Conn) (sign.PublicKey, error) {
+	k.socket, k.tls = s, conn
+	context.AfterFunc(k.ctx, func() { s.Close() })
+	ctx, cancel := context.WithTimeout(k.ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return sign.PublicKey{}, err
+	}
+	state := conn.ConnectionState()
+	if state.NegotiatedProtocol != protocol {
+		return sign.PublicKey{}, code.Malformed.Errorf("the other end does not speak %s", protocol)
+	}
+	return pin.Key(state)
+}
+
+// push queues a frame, unless that would take the queue past limit. An empty
+// queue takes any frame.
+func (k *link) push(f frame, limit int) bool {
+	k.mu.Lock()
+	if k.queued > 0 && k.queued+f.weight() > limit {
+		k.mu.Unlock()
+		return false
+	}
+	k.queued += f.weight()
+	if f.kind >= kindPing && len(f.payload) <= recordSize {
+		k.ahead = append(k.ahead, f)
+	} else {
+		k.rest = append(k.rest, f)
+	}
+	k.mu.Unlock()
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (k *link) backlog() int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.queued
+}
+
+// take releases the frames that were just written, and returns the next burst
+// in their place.
+func (k *link) take(written []frame) []frame {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i := range written {
+		k.queued -= written[i].weight()
+	}
+	clear(written)
+	next := append(written[:0], k.ahead...)
+	clear(k.ahead)
+	k.ahead = k.ahead[:0]
+
+	n := 0
+	for size := 0; n < len(k.rest) && size < burstSize; n++ {
+		size += k.rest[n].weight()
+	}
+	next = append(next, k.rest[:n]...)
+	clear(k.rest[:n])
+	if n == len(k.rest) {
+		k.rest = k.rest[:0]
+	} else {
+		k.rest = k.rest[n:]
+	}
+	return next
+}
+
+func (k *link) writeAll() {
+	var burst []frame
+	for {
+		if burst = k.take(burst); len(burst) > 0 {
+			if err := k.write(burst); err != nil {
+				k.close(err)
+				return
+			}
+			continue
+		}
+		select {
+		case <-k.wake:
+		case <-k.ctx.Done():
+			return
+		}
+	}
+}
+
+// write gathers small frames into shared records. Of a large payload it copies
+// only the ends.
+func (k *link) write(burst []frame) error {
+	buf := records.Get().(*[recordSize]byte)
+	defer records.Put(buf)
+	record := buf[:0]
+	var err error
+	emit := func(p []byte) {
+		if err == nil && len(p) > 0 {
+			_, err = k.tls.Write(p)
+		}
+	}
+	for i := range burst {
+		f := &burst[i]
+		if f.withdrawn() {
+			continue
+		}
+		if len(record)+headerSize+len(f.payload) > recordSize {
+			k.socket.cork()
+		}
+		if len(record)+headerSize > recordSize {
+			emit(record)
+			record = buf[:0]
+		}
+		record = header{f.kind, f.method, f.call, uint32(len(f.payload))}.append(record)
+		fits := min(len(f.payload), recordSize-len(record))
+		record = append(record, f.payload[:fits]...)
+		if rest := f.payload[fits:]; len(rest) > 0 {
+			whole := len(rest) / recordSize * recordSize
+			emit(record)
+			emit(rest[:whole])
+			record = append(buf[:0], rest[whole:]...)
+		}
+		if f.meter != nil {
+			f.meter.sent.Add(float64(headerSize + len(f.payload)))
+		}
+	}
+	if emit(record); err != nil {
+		return err
+	}
+	return k.socket.uncork()
+}
+
+func (k *link) readHeader() (header, error) {
+	_, err := io.ReadFull(k.tls, k.head[:])
+	return parseHeader(&k.head), err
+}
+
+// readPayload allocates what the header claims: check that first.
+func (k *link) readPayload(h header, m *meter) ([]byte, error) {
+	payload := make([]byte, h.size)
+	k.socket.expected = len(payload) - recordSize
+	_, err := io.ReadFull(k.tls, payload)
+	k.socket.expected = 0
+	m.received.Add(float64(headerSize + len(payload)))
+	return payload, err
+}
+
+func (k *link) skipPayload(h header) error {
+	_, err := io.CopyN(io.Discard, k.tls, int64(h.size))
+	return err
+}

@@ -1,0 +1,186 @@
+// Package peer carries calls and one-way messages between nodes and gateways,
+// over TLS 1.3 with an Ed25519 identity key at each end.
+//
+// A link is one connection, from the side that asks to the side that answers,
+// for one lane. It is dialled when first needed, probed only while someone
+// cares about it, and closed when idle, so a quiet process sends nothing.
+// Nothing is ever sent twice: who retries is the caller's business.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// An Addr says who a peer is and where it listens. A zero Key stands for any
+// key that [Options.Trusts] accepts.
+type Addr struct {
+	Key     sign.PublicKey
+	Address string
+}
+
+// A Lane is a class of traffic with connections and queues of its own.
+type Lane uint8
+
+const (
+	Prompt Lane = iota // votes, certificates and other small things that must not wait
+	Bulk               // large requests, such as deliveries
+	Fetch              // large replies that someone is waiting for, such as blocks and reads
+	Repair             // large replies that can wait
+	lanes
+)
+
+// A Method is one kind of request. Both ends must agree on it.
+type Method struct {
+	ID                   uint8
+	Name                 string // for errors and metrics
+	Lane                 Lane
+	MaxRequest, MaxReply int  // in bytes
+	Public               bool // open to strangers
+}
+
+// A Handler answers a request, which is its to keep, and must not change the
+// reply afterwards. Its context ends when the caller gives up or the link
+// breaks. A [code] error reaches the caller intact; any other is only logged.
+//
+// Each call has a goroutine of its own. One-way messages are handled in order
+// on the link's reader, so a slow handler holds up that peer's lane.
+type Handler func(ctx context.Context, from sign.PublicKey, request []byte) ([]byte, error)
+
+// A Network is what the roles need of [Links]. It is safe for concurrent use.
+// Requests are not copied: the caller must never change one that it has passed.
+type Network interface {
+	// Handle serves a method from now on.
+	Handle(Method, Handler)
+	// Admit says who is not a stranger. It is asked at each request, and must be quick.
+	// Until it is set, everyone is a stranger.
+	Admit(func(sign.PublicKey) bool)
+	// Call returns the peer's reply or error. It fails with code.Unavailable, at once if the
+	// peer is known to be down, and with code.Overloaded if a queue is full.
+	Call(ctx context.Context, to Addr, m Method, request []byte) ([]byte, error)
+	// Send never blocks. Messages of a lane arrive in order, or are lost when the
+	// peer is down or its queue is full.
+	Send(to Addr, m Method, message []byte)
+	// Up reports whether the Prompt link to a peer is alive, and starts dialling if not.
+	Up(Addr) bool
+}
+
+// Options are all optional.
+type Options struct {
+	Listen  string                    // empty for a process that only asks
+	Trusts  func(sign.PublicKey) bool // judges the peer at an Addr with no Key
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+}
+
+// Patience is counted in ticks, not on the clock, so that a process that was
+// itself paused or starved does not blame its peers.
+const (
+	tick             = 500 * time.Millisecond
+	probeTicks       = 2   // of silence, before a ping
+	deadTicks        = 8   // of silence, before a peer is given up
+	redialTicks      = 20  // after the last use, during which a dead peer is redialled
+	idleTicks        = 600 // after the last use, before a link is closed
+	handshakeTimeout = 5 * time.Second
+	protocol         = "sealed/1"
+)
+
+// Links is the real [Network].
+type Links struct {
+	certificate tls.Certificate
+	trusts      func(sign.PublicKey) bool
+	log         *slog.Logger
+	metrics     *metrics
+	listener    net.Listener
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	services [256]atomic.Pointer[service]
+	admit    atomic.Pointer[func(sign.PublicKey) bool]
+
+	mu     sync.RWMutex
+	routes map[routeKey]*route
+	guests []*guest // oldest first
+}
+
+// New starts listening, if asked to.
+func New(key *sign.PrivateKey, o Options) (*Links, error) {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	server := pin.Server(key)
+	server.ClientAuth = tls.RequireAnyClientCert
+	server.NextProtos = []string{protocol}
+	l := &Links{
+		certificate: server.Certificates[0],
+		trusts:      o.Trusts,
+		log:         o.Log,
+		routes:      make(map[routeKey]*route),
+	}
+	var err error
+	if o.Listen != "" {
+		if l.listener, err = net.Listen("tcp", o.Listen); err != nil {
+			return nil, fmt.Errorf("listening for peers: %w", err)
+		}
+	}
+	l.metrics = newMetrics(o.Metrics)
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	if l.listener != nil {
+		l.running.Go(func() { l.accept(server) })
+	}
+	l.running.Go(l.watch)
+	return l, nil
+}
+
+// Address returns where l listens, if it does.
+func (l *Links) Address() string {
+	if l.listener == nil {
+		return ""
+	}
+	return l.listener.Addr().String()
+}
+
+// Close breaks every link, and waits for the handlers to return.
+func (l *Links) Close() error {
+	l.mu.Lock()
+	l.cancel() // under the lock, so that no route starts after this
+	l.mu.Unlock()
+	if l.listener != nil {
+		l.listener.Close()
+	}
+	l.running.Wait()
+	return nil
+}
+
+func (l *Links) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		l.mu.RLock()
+		for _, r := range l.routes {
+			r.tick()
+		}
+		for _, g := range l.guests {
+			g.tick()
+		}
+		l.mu.RUnlock()
+	}
+}

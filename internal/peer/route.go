@@ -1,0 +1,311 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	maxQueued  = 32 << 20 // bytes waiting for one peer in one lane
+	minBackoff = 25 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+var (
+	errSilent = errors.New("it stopped answering")
+	errIdle   = errors.New("the link was idle")
+)
+
+type routeKey struct {
+	Addr
+	lane Lane
+}
+
+// A route is the asking side of one lane to one peer. It outlives its links.
+type route struct {
+	routeKey
+	unused atomic.Int32  // ticks since a caller last wanted it
+	hint   chan struct{} // the peer has shown signs of life: redial now
+
+	mu        sync.Mutex
+	link      *link // up, or being dialled
+	connected bool
+	down      error // why the peer is known to be down, if it is
+	calls     map[uint32]*call
+	lastCall  uint32
+	silent    int // ticks without a byte from the peer, since it was wanted
+}
+
+type call struct {
+	maxReply int
+	meter    *meter
+	done     chan struct{} // closed once the outcome is set
+	reply    []byte
+	err      error
+}
+
+// Call implements [Network].
+func (l *Links) Call(ctx context.Context, to Addr, m Method, request []byte) ([]byte, error) {
+	if len(request) > m.MaxRequest {
+		return nil, code.TooLarge.Errorf("%s: a request of %d bytes is over the limit of %d", m.Name, len(request), m.MaxRequest)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	r := l.route(to, m.Lane)
+	c := &call{maxReply: m.MaxReply, meter: l.metrics.of(m), done: make(chan struct{})}
+	k, id, err := r.begin(c)
+	if err != nil {
+		return nil, unavailable(to, err)
+	}
+	if !k.push(frame{kindCall, m.ID, id, request, c.meter, ctx.Done()}, maxQueued) {
+		r.end(id)
+		c.meter.dropped.Inc()
+		return nil, code.Overloaded.After(100*time.Millisecond, "%s: the queue for %s is full", m.Name, to.Address)
+	}
+	select {
+	case <-c.done:
+		return c.reply, c.err
+	case <-k.ctx.Done():
+		r.end(id)
+		return nil, unavailable(to, context.Cause(k.ctx))
+	case <-ctx.Done():
+		if r.end(id) != nil {
+			k.push(frame{kind: kindCancel, call: id}, math.MaxInt) // bounded: one for each call that fitted
+		}
+		return nil, ctx.Err()
+	}
+}
+
+func unavailable(to Addr, cause error) error {
+	return code.Unavailable.Errorf("no link to %s: %v", to.Address, cause)
+}
+
+// Send implements [Network].
+func (l *Links) Send(to Addr, m Method, message []byte) {
+	r, meter := l.route(to, m.Lane), l.metrics.of(m)
+	r.mu.Lock()
+	k, down := r.link, r.down
+	r.mu.Unlock()
+	f := frame{kind: kindMessage, method: m.ID, payload: message, meter: meter}
+	if down != nil || len(message) > m.MaxRequest || !k.push(f, maxQueued) {
+		meter.dropped.Inc()
+	}
+}
+
+// Up implements [Network].
+func (l *Links) Up(to Addr) bool {
+	r := l.route(to, Prompt)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.connected
+}
+
+// route finds or starts a route, and notes that it is wanted.
+func (l *Links) route(to Addr, lane Lane) *route {
+	key := routeKey{to, lane}
+	l.mu.RLock()
+	r := l.routes[key]
+	if r != nil {
+		r.unused.Store(0)
+	}
+	l.mu.RUnlock()
+	if r != nil {
+		return r
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r = l.routes[key]; r != nil {
+		return r
+	}
+	r = &route{routeKey: key, hint: make(chan struct{}, 1), link: newLink(l.ctx), calls: make(map[uint32]*call)}
+	if l.ctx.Err() == nil {
+		l.routes[key] = r
+		l.running.Go(func() { l.maintain(r) })
+	}
+	return r
+}
+
+func (r *route) begin(c *call) (*link, uint32, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.down != nil {
+		return nil, 0, r.down
+	}
+	r.lastCall++
+	r.calls[r.lastCall] = c
+	return r.link, r.lastCall, nil
+}
+
+// end returns the call if it was still open.
+func (r *route) end(id uint32) *call {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.calls[id]
+	delete(r.calls, id)
+	return c
+}
+
+// maintain keeps a route's link up for as long as the route is wanted.
+func (l *Links) maintain(r *route) {
+	backoff := minBackoff
+	for {
+		k, began := r.link, time.Now()
+		err := l.dial(k, r.Addr)
+		dialled := err == nil
+		if dialled {
+			err = l.use(r, k)
+		}
+		k.close(err)
+		err = context.Cause(k.ctx)
+
+		// A link that merely broke leaves the verdict to the next dial.
+		lasted := dialled && time.Since(began) > maxBackoff
+		r.mu.Lock()
+		if r.down == nil && l.ctx.Err() == nil && err != errIdle {
+			l.log.Debug("lost a link", "peer", r.Address, "lane", r.lane, "why", err)
+		}
+		r.link, r.connected, r.down = newLink(l.ctx), false, err
+		if lasted && err != errSilent {
+			r.down = nil
+		}
+		r.mu.Unlock()
+
+		if lasted {
+			backoff = minBackoff
+		} else {
+			select {
+			case <-time.After(backoff - rand.N(backoff/4)):
+			case <-r.hint:
+			case <-l.ctx.Done():
+			}
+			backoff = min(2*backoff, maxBackoff)
+		}
+		if l.retire(r) {
+			return
+		}
+	}
+}
+
+// retire forgets a route that nobody wants, and with it that the peer was down.
+func (l *Links) retire(r *route) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.unused.Load() < redialTicks && l.ctx.Err() == nil {
+		return false
+	}
+	delete(l.routes, r.routeKey)
+	r.link.close(errIdle)
+	return true
+}
+
+func (l *Links) dial(k *link, to Addr) error {
+	dialer := net.Dialer{Timeout: 2 * time.Second}
+	conn, err := dialer.DialContext(k.ctx, "tcp", to.Address)
+	if err != nil {
+		return err
+	}
+	config := pin.Client(func(key sign.PublicKey) bool {
+		if to.Key == (sign.PublicKey{}) {
+			return l.trusts != nil && l.trusts(key)
+		}
+		return key == to.Key
+	})
+	config.Certificates = []tls.Certificate{l.certificate}
+	config.NextProtos = []string{protocol}
+	s := &socket{Conn: conn}
+	_, err = k.handshake(s, tls.Client(s, config))
+	return err
+}
+
+// use hands out replies until the link breaks.
+func (l *Links) use(r *route, k *link) error {
+	r.mu.Lock()
+	r.connected, r.down, r.silent = true, nil, 0
+	r.mu.Unlock()
+	l.metrics.dialled.Inc()
+	defer l.metrics.dialled.Dec()
+	l.running.Go(k.writeAll)
+	for {
+		h, err := k.readHeader()
+		switch {
+		case err != nil:
+		case h.kind == kindPong && h.size == 0:
+		case h.kind == kindReply || h.kind == kindRefusal:
+			err = r.answer(k, h)
+		default:
+			err = code.Malformed.Errorf("an unexpected frame of kind %d", h.kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *route) answer(k *link, h header) error {
+	r.mu.Lock()
+	c := r.calls[h.call]
+	r.mu.Unlock()
+	if c == nil {
+		return k.skipPayload(h)
+	}
+	limit := c.maxReply
+	if h.kind == kindRefusal {
+		limit = maxRefusal
+	}
+	if int64(h.size) > int64(limit) {
+		return code.TooLarge.Errorf("a reply of %d bytes is over the limit of %d", h.size, limit)
+	}
+	payload, err := k.readPayload(h, c.meter)
+	if err != nil {
+		return err
+	}
+	if h.kind == kindReply {
+		c.reply = payload
+	} else {
+		var why refusal
+		if err := wire.Unmarshal(payload, &why); err != nil {
+			return err
+		}
+		c.err = why.err()
+	}
+	r.end(h.call)
+	close(c.done)
+	return nil
+}
+
+func (r *route) tick() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.calls) > 0 {
+		r.unused.Store(0)
+	}
+	unused := r.unused.Add(1)
+	switch {
+	case !r.connected:
+	case r.link.socket.heard.Swap(false):
+		r.silent = 0
+	case unused > idleTicks:
+		r.link.close(errIdle)
+	case unused == 1 || r.silent > 0:
+		switch r.silent++; r.silent {
+		case probeTicks:
+			r.link.push(frame{kind: kindPing}, math.MaxInt)
+		case deadTicks:
+			r.link.close(errSilent)
+		}
+	}
+}
