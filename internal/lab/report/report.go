@@ -1,0 +1,174 @@
+// Package report turns the record of a run into its figures.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/meter"
+	"tidewater.example/sealed/internal/lab/workload"
+)
+
+// A Run is everything that a Report is made from.
+type Run struct {
+	Workload                 *workload.Workload // scaled
+	Scale                    float64
+	Nodes, Dealers, Gateways int
+	History                  *history.History
+	Blocks                   []history.Block // by height
+	Usage                    []meter.Usage
+	Violations               []string
+}
+
+// A Report holds the figures of a run, for honest trades. A trade's wait runs
+// from when it was due until its receipt was verified.
+type Report struct {
+	Workload string          `json:"workload"`
+	Seed     uint64          `json:"seed"`
+	Scale    float64         `json:"scale"`
+	Nodes    int             `json:"nodes"`
+	Dealers  int             `json:"dealers"`
+	Gateways int             `json:"gateways"`
+	Machines []meter.Machine `json:"machines"`
+
+	Due                 int               `json:"due"`
+	Saved               int               `json:"saved"`
+	Unsaved             map[code.Code]int `json:"unsaved"`
+	SavedPerS           Figure            `json:"saved_per_s"` // over the load, or until the last receipt if that came later
+	BestWindowSavedPerS Figure            `json:"best_window_saved_per_s"`
+	P50Ms               Figure            `json:"p50_ms"`
+	P99Ms               Figure            `json:"p99_ms"`
+	WorstWindowP99Ms    Figure            `json:"worst_window_p99_ms"`
+	LongestGapMs        Figure            `json:"longest_gap_ms"` // between blocks, while trades were waiting
+	Blocks              int               `json:"blocks"`
+	Resends             int               `json:"resends"`
+
+	Reads             int    `json:"reads"`        // authorized ones
+	FailedReads       int    `json:"failed_reads"` // of those
+	ReadP99Ms         Figure `json:"read_p99_ms"`
+	UnauthorizedReads int    `json:"unauthorized_reads"`
+	Settled           int    `json:"settled"`
+	SettlementLagMs   Figure `json:"settlement_lag_ms"` // the longest from a receipt to its trade's line
+
+	CPUUsPerTrade struct {
+		Dealers  Figure `json:"dealers"`
+		Standbys Figure `json:"standbys"`
+		Gateways Figure `json:"gateways"`
+		Clients  Figure `json:"clients"`
+	} `json:"cpu_us_per_trade"`
+	WireBytesPerShare Figure `json:"wire_bytes_per_share"`
+	KeptBytesPerTrade Figure `json:"kept_bytes_per_trade"` // by the median node
+	PeakRSSMB         struct {
+		Dealer  Figure `json:"dealer"`
+		Standby Figure `json:"standby"`
+		Gateway Figure `json:"gateway"`
+		Client  Figure `json:"client"`
+	} `json:"peak_rss_mb"`
+
+	Handovers  []Handover `json:"handovers"`
+	Violations []string   `json:"violations"`
+	Unmet      []string   `json:"unmet"` // of the workload's expectations
+	Seconds    []Second   `json:"seconds"`
+}
+
+// A Handover is the end of one epoch and the start of the next.
+type Handover struct {
+	PauseMs Figure `json:"pause_ms"` // from the closing block to the next
+	Bytes   int    `json:"bytes"`    // of the notes that led up to it
+}
+
+// A Second is one point of a run's time series.
+type Second struct {
+	Due   int    `json:"due"`
+	Saved int    `json:"saved"`  // receipts verified in it
+	P50Ms Figure `json:"p50_ms"` // of the trades due in it
+	P99Ms Figure `json:"p99_ms"`
+}
+
+// A Figure is written to a tenth, or as null if it is endless or has no value.
+type Figure float64
+
+var endless = Figure(math.Inf(1))
+
+func millis(d time.Duration) Figure { return Figure(d) / Figure(time.Millisecond) }
+
+func (f Figure) finite() bool { return !math.IsInf(float64(f), 0) && !math.IsNaN(float64(f)) }
+
+func (f Figure) MarshalJSON() ([]byte, error) {
+	if !f.finite() {
+		return []byte("null"), nil
+	}
+	return json.Marshal(math.Round(float64(f)*10) / 10)
+}
+
+func (f Figure) String() string {
+	if !f.finite() {
+		return "∞"
+	}
+	return fmt.Sprintf("%.0f", float64(f))
+}
+
+// New works out the figures.
+func New(run Run) *Report {
+	r := &Report{
+		Workload: run.Workload.Name, Seed: run.Workload.Seed, Scale: run.Scale,
+		Nodes: run.Nodes, Dealers: run.Dealers, Gateways: run.Gateways,
+		Resends: len(run.History.Resends), Violations: append([]string{}, run.Violations...),
+	}
+	r.addTrades(run.History, run.Workload.Duration())
+	r.addBlocks(run.History, run.Blocks)
+	r.addReads(run.History)
+	if run.Workload.Reads.Settlement {
+		r.addSettlement(run.History)
+	}
+	r.addUsage(run.Usage)
+	r.addUnmet(run.Workload.Expect)
+	return r
+}
+
+// Passed reports whether every promise held and every expectation was met.
+func (r *Report) Passed() bool { return len(r.Violations) == 0 && len(r.Unmet) == 0 }
+
+func (r *Report) addUsage(machines []meter.Usage) {
+	cpu, rss := make(map[string]time.Duration), make(map[string]uint64)
+	var delivered uint64
+	var kept []int64
+	for _, u := range machines {
+		r.Machines = append(r.Machines, u.Machine)
+		for role, used := range u.CPU {
+			cpu[role] += used
+		}
+		for role, peak := range u.PeakRSS {
+			rss[role] = max(rss[role], peak)
+		}
+		delivered += u.DeliveryBytes
+		kept = append(kept, u.KeptBytes...)
+	}
+	saved := Figure(r.Saved)
+	perTrade := func(role string) Figure { return Figure(cpu[role].Microseconds()) / saved }
+	peak := func(role string) Figure { return Figure(rss[role]) / 1e6 }
+	c, m := &r.CPUUsPerTrade, &r.PeakRSSMB
+	c.Dealers, m.Dealer = perTrade("dealer"), peak("dealer")
+	c.Standbys, m.Standby = perTrade("standby"), peak("standby")
+	c.Gateways, m.Gateway = perTrade("gateway"), peak("gateway")
+	c.Clients, m.Client = perTrade(meter.Clients), peak(meter.Clients)
+	r.WireBytesPerShare = Figure(delivered) / saved / Figure(r.Dealers)
+	if slices.Sort(kept); len(kept) > 0 {
+		r.KeptBytesPerTrade = Figure(kept[len(kept)/2]) / saved
+	}
+}
+
+func (r *Report) addUnmet(e workload.Expect) {
+	r.Unmet = []string{}
+	if e.P99Ms != nil && r.WorstWindowP99Ms > Figure(*e.P99Ms) {
+		r.Unmet = append(r.Unmet, fmt.Sprintf("p99_ms: %v in the worst window, against at most %v", r.WorstWindowP99Ms, *e.P99Ms))
+	}
+	if e.SavedFraction != nil && float64(r.Saved) < *e.SavedFraction*float64(r.Due) {
+		r.Unmet = append(r.Unmet, fmt.Sprintf("saved_fraction: %d of %d, against at least %v", r.Saved, r.Due, *e.SavedFraction))
+	}
+}

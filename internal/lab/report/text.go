@@ -1,0 +1,40 @@
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+)
+
+// WriteJSON writes the whole report on one line.
+func (r *Report) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(r) }
+
+// WriteText writes the main figures for a person to read.
+func (r *Report) WriteText(w io.Writer) error {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	line := func(name, format string, args ...any) { fmt.Fprintf(t, "%s\t%s\n", name, fmt.Sprintf(format, args...)) }
+	line("run", "%s at scale %v, seed %d: %d nodes, %d dealers, %d gateways", r.Workload, r.Scale, r.Seed, r.Nodes, r.Dealers, r.Gateways)
+	line("saved", "%d of %d; %v a second, %v in the best window", r.Saved, r.Due, r.SavedPerS, r.BestWindowSavedPerS)
+	if len(r.Unsaved) > 0 {
+		line("unsaved", "%v", r.Unsaved)
+	}
+	line("wait", "p50 %v ms, p99 %v ms, worst window's p99 %v ms", r.P50Ms, r.P99Ms, r.WorstWindowP99Ms)
+	line("blocks", "%d, longest gap %v ms", r.Blocks, r.LongestGapMs)
+	line("reads", "%d, %d failed, p99 %v ms; %d more by strangers", r.Reads, r.FailedReads, r.ReadP99Ms, r.UnauthorizedReads)
+	line("settled", "%d, at most %v ms behind", r.Settled, r.SettlementLagMs)
+	c, m := r.CPUUsPerTrade, r.PeakRSSMB
+	line("µs a trade", "dealers %v, standbys %v, gateways %v, clients %v", c.Dealers, c.Standbys, c.Gateways, c.Clients)
+	line("peak MB", "dealer %v, standby %v, gateway %v, client %v", m.Dealer, m.Standby, m.Gateway, m.Client)
+	line("bytes", "%v sent for a share, %v kept for a trade", r.WireBytesPerShare, r.KeptBytesPerTrade)
+	for _, h := range r.Handovers {
+		line("handover", "pause %v ms, %d bytes", h.PauseMs, h.Bytes)
+	}
+	for _, v := range r.Violations {
+		line("VIOLATION", "%s", v)
+	}
+	for _, u := range r.Unmet {
+		line("UNMET", "%s", u)
+	}
+	return t.Flush()
+}
