@@ -1,0 +1,128 @@
+// Package config reads the one file that sets up a node or a gateway, and the
+// files that hold keys.
+//
+// A relative path in a file counts from the folder that holds the file.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/sealed/internal/code"
+)
+
+// Process holds the settings that nodes and gateways share.
+type Process struct {
+	Genesis  string `toml:"genesis" comment:"The ledger's genesis file."`
+	Key      string `toml:"key" comment:"The file that holds this process's identity. Back it up, and keep it off the data disk."`
+	Listen   string `toml:"listen" comment:"The host:port to listen on. Others dial the address that the ledger lists for this key."`
+	Monitor  string `toml:"monitor,omitempty" comment:"The host:port of /metrics, /healthz and /readyz, and of /debug/pprof for callers on this machine. Optional."`
+	LogLevel string `toml:"log_level,omitempty" comment:"debug, info, warn or error. Logs go to standard error, as JSON lines. Optional."`
+}
+
+// Node is the file of a ledger node.
+type Node struct {
+	Process
+	Dir string `toml:"dir" comment:"The folder of the node's data. Never back it up or restore it: an empty one is refilled from the other nodes."`
+}
+
+// Gateway is the file of a gateway.
+type Gateway struct {
+	Process
+	Roster string `toml:"roster" comment:"The list of members that the authority signed."`
+}
+
+// LoadNode reads and checks a node's file.
+func LoadNode(path string) (*Node, error) {
+	n := new(Node)
+	return n, load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
+}
+
+// LoadGateway reads and checks a gateway's file.
+func LoadGateway(path string) (*Gateway, error) {
+	g := new(Gateway)
+	return g, load(path, g, &g.Process, pathField{"roster", &g.Roster, "name the roster that the authority signed"})
+}
+
+// Write creates the file of a Node or a Gateway, with each field explained.
+func Write[T Node | Gateway](path string, settings T) error {
+	data, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return create(path, data, 0o644)
+}
+
+// Level returns the least level that is logged.
+func (p *Process) Level() slog.Level { return levels[p.LogLevel] }
+
+var levels = map[string]slog.Level{
+	"": slog.LevelInfo, "debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError,
+}
+
+// A pathField is a required path, and what to do if it is missing.
+type pathField struct {
+	name   string
+	value  *string
+	advice string
+}
+
+func load(path string, settings any, p *Process, own pathField) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return code.BadConfig.Errorf("%v; give the path of a config file", err)
+	}
+	err = decode(data, settings)
+	if err == nil {
+		err = p.resolve(filepath.Dir(path), own)
+	}
+	if err != nil {
+		return code.BadConfig.Errorf("%s: %v", path, err)
+	}
+	return nil
+}
+
+func decode(data []byte, settings any) error {
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(settings)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("%s: no such setting; remove it or correct its spelling", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w; write each setting as name = \"value\"", line, err)
+	}
+	return err
+}
+
+func (p *Process) resolve(base string, own pathField) error {
+	for _, f := range []pathField{
+		{"genesis", &p.Genesis, "name the ledger's genesis file"},
+		{"key", &p.Key, "name the file of this process's identity key"},
+		own,
+	} {
+		if *f.value == "" {
+			return fmt.Errorf("%s: is missing; %s", f.name, f.advice)
+		}
+		if !filepath.IsAbs(*f.value) {
+			*f.value = filepath.Join(base, *f.value)
+		}
+	}
+	if _, _, err := net.SplitHostPort(p.Listen); err != nil {
+		return fmt.Errorf("listen: is %q; give host:port, such as \"0.0.0.0:7400\"", p.Listen)
+	}
+	if _, _, err := net.SplitHostPort(p.Monitor); err != nil && p.Monitor != "" {
+		return fmt.Errorf("monitor: is %q; give host:port, such as \"127.0.0.1:7401\", or leave it out", p.Monitor)
+	}
+	if _, ok := levels[p.LogLevel]; !ok {
+		return fmt.Errorf("log_level: is %q; choose debug, info, warn or error", p.LogLevel)
+	}
+	return nil
+}

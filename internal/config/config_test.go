@@ -1,0 +1,81 @@
+package config
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+)
+
+func refused(t *testing.T, err error, want string) {
+	t.Helper()
+	if !errors.Is(err, code.BadConfig) || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want bad_config with %q", err, want)
+	}
+}
+
+func TestPathsCountFromTheFile(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "node.toml")
+	if err := Write(path, Node{Process{Genesis: "../genesis.json", Key: "key", Listen: ":1"}, "/data"}); err != nil {
+		t.Fatal(err)
+	}
+	got, err := LoadNode(path)
+	want := Node{Process{Genesis: filepath.Join(dir, "../genesis.json"), Key: filepath.Join(dir, "key"), Listen: ":1"}, "/data"}
+	if err != nil || *got != want {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestErrorsNameTheField(t *testing.T) {
+	const paths = "genesis = 'g'\nkey = 'k'\nroster = 'r'\n"
+	for text, want := range map[string]string{
+		"key = 'k'":                                "genesis: is missing",
+		"genesis = 'g'\nkey = 'k'":                 "roster: is missing",
+		paths:                                      `listen: is ""`,
+		paths + "dir = 'd'":                        "dir: no such setting",
+		paths + "listen = 7400":                    "line 4",
+		paths + "listen = ':1'\nmonitor = 'x'":     `monitor: is "x"`,
+		paths + "listen = ':1'\nlog_level = 'all'": `log_level: is "all"`,
+	} {
+		path := filepath.Join(t.TempDir(), "gateway.toml")
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		_, err := LoadGateway(path)
+		refused(t, err, want)
+	}
+}
+
+func TestKeyFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	key, err := NewKey(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = NewKey(path)
+	refused(t, err, "never overwritten")
+	if loaded, err := LoadKey(path); err != nil || *loaded != *key {
+		t.Fatalf("the key did not come back: %v", err)
+	}
+
+	if err := os.Truncate(path, 120); err != nil {
+		t.Fatal(err)
+	}
+	_, err = LoadKey(path)
+	refused(t, err, "damaged")
+
+	if err := os.Chmod(path, 0o640); err != nil {
+		t.Fatal(err)
+	}
+	_, err = LoadKey(path)
+	refused(t, err, "chmod 600")
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte("genesis = 'g'\n[table]\nx = 1"))
+	f.Fuzz(func(t *testing.T, data []byte) { _ = decode(data, new(Node)) })
+}
