@@ -1,0 +1,110 @@
+// Package genesis is the one public document that everybody trusts: the nodes
+// and their pools, the gateways, the first grants and the authority.
+package genesis
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Version is the format of Genesis that this build reads.
+const Version = 1
+
+const maxRoundSeconds = 366 * 24 * 3600
+
+// Genesis founds a ledger. It is kept as JSON and hashed in wire form.
+type Genesis struct {
+	Version      int       `json:"version"`
+	Name         string    `json:"name"`
+	RoundSeconds uint64    `json:"round_seconds"` // how long a committee sits
+	Authority    Authority `json:"authority"`
+	Registry
+}
+
+// Load reads and checks a genesis file.
+func Load(path string) (*Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("reading genesis: %v", err)
+	}
+	return Parse(data)
+}
+
+// Parse decodes and checks genesis.
+func Parse(data []byte) (*Genesis, error) {
+	g := new(Genesis)
+	d := json.NewDecoder(bytes.NewReader(data))
+	d.DisallowUnknownFields()
+	if err := d.Decode(g); err != nil {
+		return nil, code.BadConfig.Errorf("genesis is not in the expected form (%v); get a fresh copy", err)
+	}
+	if err := g.Check(); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// JSON returns the content of a genesis file.
+func (g *Genesis) JSON() []byte {
+	data, err := json.MarshalIndent(g, "", "  ")
+	if err != nil {
+		panic(err)
+	}
+	return append(data, '\n')
+}
+
+// Check returns the first thing wrong with g, naming its field.
+func (g *Genesis) Check() error {
+	if err := g.check(); err != nil {
+		return code.BadConfig.Errorf("genesis: %v", err)
+	}
+	return nil
+}
+
+func (g *Genesis) check() error {
+	switch {
+	case g.Version != Version:
+		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", g.Version, Version)
+	case g.Name == "" || len(g.Name) > committee.MaxText:
+		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
+	case g.RoundSeconds < 1 || g.RoundSeconds > maxRoundSeconds:
+		return fmt.Errorf("round_seconds: is %d; choose from a second to a year, such as 900", g.RoundSeconds)
+	}
+	if err := g.Authority.check(); err != nil {
+		return err
+	}
+	return g.Registry.Check()
+}
+
+// ID names the ledger. Every signature and commitment covers it.
+func (g *Genesis) ID() digest.Hash { return digest.Of(digest.Genesis, g) }
+
+// Founders returns the committee of epoch 0, which makes the vault key and then
+// sits for round 1. No shared key exists yet to draw with, so genesis picks it:
+// whoever signs up to a genesis should look at who its founders are.
+func (g *Genesis) Founders() *committee.Committee {
+	id := g.ID()
+	c := &committee.Committee{First: 1, Seed: digest.Sum(digest.FoundingSeed, id[:])}
+	for seat, pool := range g.Pools {
+		ticket := digest.Sum(digest.FoundingSeed, id[:], digest.U64(uint64(seat)))
+		node := pool[binary.BigEndian.Uint64(ticket[:])%uint64(len(pool))]
+		c.Seats = append(c.Seats, committee.Seat{Node: node, Signing: node.Key})
+	}
+	return c
+}
+
+func (g *Genesis) Code(c *wire.Codec) {
+	c.Int(&g.Version, Version)
+	c.String(&g.Name, committee.MaxText)
+	c.U64(&g.RoundSeconds)
+	g.Authority.Code(c)
+	g.Registry.Code(c)
+}
