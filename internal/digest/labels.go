@@ -50,6 +50,13 @@ const (
 	Note         Label = "sealed/1/note"
 )
 
+// Ordering.
+const (
+	ChainID    Label = "sealed/1/chain"
+	Proposal   Label = "sealed/1/proposal"
+	LastSigned Label = "sealed/1/last-signed"
+)
+
 // Members and reading.
 const ()
 
