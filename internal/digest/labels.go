@@ -3,6 +3,11 @@ package digest
 // A Label names the one purpose of a hash or a signature, and its version.
 type Label string
 
+// Gateways.
+const (
+	GatewayToken Label = "sealed/1/token"
+)
+
 // Merkle trees.
 const (
 	TreeNode Label = "sealed/1/node"

@@ -1,0 +1,154 @@
+package api
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A Client calls one gateway, for any number of members at once. It never
+// retries. Its errors are the context's own or those of package code, and
+// code.Unavailable if the gateway could not be reached.
+type Client struct {
+	audience Audience
+	address  string
+	pool     *pool
+	service  GatewayServiceClient
+}
+
+// NewClient connects when it is first used.
+func NewClient(a Audience, address string) *Client {
+	p := &pool{template: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSClientConfig:     pin.Client(func(key sign.PublicKey) bool { return key == a.Gateway }),
+		TLSHandshakeTimeout: 10 * time.Second,
+		ForceAttemptHTTP2:   true,
+		DisableCompression:  true,
+		MaxConnsPerHost:     1,
+		IdleConnTimeout:     5 * time.Minute,
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: 1 << 20,
+			SendPingTimeout:  10 * time.Second,
+			PingTimeout:      5 * time.Second,
+		},
+	}}
+	transport := connecthttp.NewTransport(p, "https://"+address, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxResponse))
+	return &Client{a, address, p, NewGatewayServiceClient(connect.NewClient(transport))}
+}
+
+// Close drops the connections that no call is using.
+func (c *Client) Close() { c.pool.closeIdle() }
+
+// Submit returns the receipt of a split's trade, once that is saved.
+func (c *Client) Submit(ctx context.Context, as *Credential, split []byte) ([]byte, error) {
+	r, err := call(ctx, c, as, c.service.Submit, &SubmitRequest{Split: split})
+	return r.GetReceipt(), err
+}
+
+// Lookup returns the receipt of a saved trade.
+func (c *Client) Lookup(ctx context.Context, as *Credential, id []byte) ([]byte, error) {
+	r, err := call(ctx, c, as, c.service.Lookup, &LookupRequest{Id: id})
+	return r.GetReceipt(), err
+}
+
+// Successions returns the proofs of the committees that followed an epoch's.
+func (c *Client) Successions(ctx context.Context, fromEpoch uint64) (*SuccessionsResponse, error) {
+	return call(ctx, c, nil, c.service.Successions, &SuccessionsRequest{FromEpoch: fromEpoch})
+}
+
+// Blocks returns consecutive blocks and their manifests.
+func (c *Client) Blocks(ctx context.Context, as *Credential, r *BlocksRequest) (*BlocksResponse, error) {
+	return call(ctx, c, as, c.service.Blocks, r)
+}
+
+// Read returns dealers' answers to a query.
+func (c *Client) Read(ctx context.Context, as *Credential, r *ReadRequest) ([]*Answer, error) {
+	response, err := call(ctx, c, as, c.service.Read, r)
+	return response.GetAnswers(), err
+}
+
+// Post hands a note to the dealers.
+func (c *Client) Post(ctx context.Context, note []byte) error {
+	_, err := call(ctx, c, nil, c.service.Post, &PostRequest{Note: note})
+	return err
+}
+
+// Status says how the ledger looks from the gateway.
+func (c *Client) Status(ctx context.Context) (*StatusResponse, error) {
+	return call(ctx, c, nil, c.service.Status, &StatusRequest{})
+}
+
+func call[Request, Response any](ctx context.Context, c *Client, as *Credential,
+	method func(context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
+	ctx, info := connect.NewClientContext(ctx)
+	if as != nil {
+		info.RequestHeader().Set("Authorization", as.Authorization(c.audience, time.Now()))
+	}
+	response, err := method(ctx, request)
+	switch {
+	case err == nil:
+		return response, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	}
+	return nil, fromConnect(err, c.address)
+}
+
+// callsPerConnection is what HTTP/2 lets a client assume before the server has
+// spoken. More would not pay: net/http visits every open stream of a connection
+// to find the next frame to write.
+const callsPerConnection = 100
+
+// A pool opens one more connection for each callsPerConnection calls in flight.
+// Left to itself, net/http would dial once for every call of a burst.
+type pool struct {
+	template *http.Transport
+
+	mu          sync.Mutex
+	connections []*connection
+}
+
+type connection struct {
+	*http.Transport
+	calls int
+}
+
+func (p *pool) Do(r *http.Request) (*http.Response, error) {
+	c := p.take()
+	defer func() {
+		p.mu.Lock()
+		c.calls--
+		p.mu.Unlock()
+	}()
+	return c.RoundTrip(r)
+}
+
+func (p *pool) take() *connection {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.connections {
+		if c.calls < callsPerConnection {
+			c.calls++
+			return c
+		}
+	}
+	c := &connection{p.template.Clone(), 1}
+	p.connections = append(p.connections, c)
+	return c
+}
+
+func (p *pool) closeIdle() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.connections {
+		c.CloseIdleConnections()
+	}
+}

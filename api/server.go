@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A Gate stands before every call, whose body has not been read yet. It
+// refuses the call, or returns what serve returns.
+type Gate func(ctx context.Context, procedure, token string, serve func(context.Context) error) error
+
+// NewServer returns a gateway's server, to be started with ServeTLS(listener, "", "").
+// Errors of package code reach the caller intact; others are only logged.
+func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, log *slog.Logger) *http.Server {
+	server := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+			info, _ := connect.CallInfoForServerContext(ctx)
+			token, _ := strings.CutPrefix(info.RequestHeader().Get("Authorization"), bearer)
+			err := gate(ctx, spec.Procedure, token, func(ctx context.Context) error { return next(ctx, spec, stream) })
+			if err == nil {
+				return nil
+			}
+			refusal := toConnect(err)
+			if refusal.Code() == connectCode(code.Internal) {
+				log.Error("failed to answer a call", "procedure", spec.Procedure, "err", err)
+			}
+			return refusal
+		}
+	})
+	RegisterGatewayServiceHandler(server, service)
+	mux := http.NewServeMux()
+	// Nearly every byte is ciphertext or a hash: compression would only cost time.
+	connecthttp.Mount(mux, server, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxRequest))
+	return &http.Server{
+		Handler:        mux,
+		TLSConfig:      pin.Server(key),
+		ReadTimeout:    15 * time.Second,
+		WriteTimeout:   90 * time.Second,
+		IdleTimeout:    10 * time.Minute,
+		MaxHeaderBytes: 8 << 10,
+		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          250,
+			MaxReadFrameSize:              128 << 10,
+			MaxReceiveBufferPerConnection: 2 << 20,
+			MaxReceiveBufferPerStream:     256 << 10,
+			WriteByteTimeout:              30 * time.Second,
+		},
+	}
+}
