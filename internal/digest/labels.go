@@ -19,10 +19,36 @@ const (
 )
 
 // Splitting a trade.
-const ()
+const (
+	MemberSigning   Label = "sealed/1/member-signing"
+	MemberReading   Label = "sealed/1/member-reading"
+	MemberGrant     Label = "sealed/1/member-grant"
+	TradeSecret     Label = "sealed/1/trade-secret"
+	TradeID         Label = "sealed/1/trade-id"
+	TradeSignature  Label = "sealed/1/trade-signature"
+	TradeKey        Label = "sealed/1/trade-key"
+	AuthorKey       Label = "sealed/1/author-key"
+	CounterpartyKey Label = "sealed/1/counterparty-key"
+	ReaderTag       Label = "sealed/1/reader-tag"
+	SplitSeed       Label = "sealed/1/split-seed"
+	Coefficient     Label = "sealed/1/coefficient"
+	KeyShare        Label = "sealed/1/key-share"
+	ShareLeaf       Label = "sealed/1/leaf"
+	ShareBinding    Label = "sealed/1/binding"
+	Commitment      Label = "sealed/1/commitment"
+	SharePad        Label = "sealed/1/pad"
+)
 
 // Batches.
-const ()
+const (
+	BatchID         Label = "sealed/1/batch"
+	ColumnRun       Label = "sealed/1/run"
+	FingerprintSeed Label = "sealed/1/fingerprint"
+	SeatResponses   Label = "sealed/1/responses"
+	ProofSeed       Label = "sealed/1/proof-seed"
+	BatchProof      Label = "sealed/1/proof"
+	BatchAck        Label = "sealed/1/ack"
+)
 
 // The vault, the draw and the handover.
 const (

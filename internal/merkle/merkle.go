@@ -42,8 +42,10 @@ func (t Tree) Root() digest.Hash {
 type Path []digest.Hash
 
 // Path returns the path of a leaf.
-func (t Tree) Path(index int) Path {
-	p := make(Path, 0, len(t)-1)
+func (t Tree) Path(index int) Path { return t.AppendPath(make(Path, 0, len(t)-1), index) }
+
+// AppendPath appends the path of a leaf to p.
+func (t Tree) AppendPath(p Path, index int) Path {
 	for _, level := range t {
 		if sibling := index ^ 1; sibling < len(level) {
 			p = append(p, level[sibling])
