@@ -89,7 +89,11 @@ const (
 )
 
 // Members and reading.
-const ()
+const (
+	Roster    Label = "sealed/1/roster"
+	Query     Label = "sealed/1/query"
+	AnswerKey Label = "sealed/1/answer-key"
+)
 
 // Disks and links.
 const ()

@@ -1,0 +1,121 @@
+package member_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+)
+
+var holders = []*sign.PrivateKey{sign.KeyFromSeed([32]byte{1}), sign.KeyFromSeed([32]byte{2}), sign.KeyFromSeed([32]byte{3})}
+
+func card(name string, seed byte) member.Card {
+	return member.Card{Name: name, Address: share.NewKeys([32]byte{seed}).Address()}
+}
+
+func endorse(r *member.Roster) {
+	r.Endorsements = []genesis.Endorsement{genesis.Endorse(holders[0], r.Digest()), genesis.Endorse(holders[2], r.Digest())}
+}
+
+func newRoster() (*genesis.Genesis, *member.Roster) {
+	g := &genesis.Genesis{Name: "test", Authority: genesis.Authority{Threshold: 2}}
+	for _, key := range holders {
+		g.Authority.Keys = append(g.Authority.Keys, key.Public())
+	}
+	r := &member.Roster{Ledger: g.ID(), Number: 1, Cards: []member.Card{card("ann", 1), card("bob", 2)}}
+	endorse(r)
+	return g, r
+}
+
+func TestRosterRoundTrip(t *testing.T) {
+	g, r := newRoster()
+	path := filepath.Join(t.TempDir(), "roster.json")
+	if err := r.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	r, err := member.LoadRoster(path, g)
+	if err != nil {
+		t.Fatal(err)
+	}
+	bob := card("bob", 2)
+	byName, _ := r.ByName("bob")
+	byKey, _ := r.ByKey(bob.Sign)
+	if _, eve := r.ByName("eve"); eve || byName != bob || byKey != bob {
+		t.Errorf("found %v, %v, and eve: %v", byName, byKey, eve)
+	}
+}
+
+func TestRosterRefusals(t *testing.T) {
+	for name, spoil := range map[string]func(*member.Roster){
+		"added card":    func(r *member.Roster) { r.Cards = append(r.Cards, card("eve", 3)) },
+		"swapped key":   func(r *member.Roster) { r.Cards[0].Read = card("eve", 3).Read },
+		"added gateway": func(r *member.Roster) { r.Gateways = []genesis.Gateway{{Name: "g"}} },
+		"raised number": func(r *member.Roster) { r.Number++ },
+		"one endorser":  func(r *member.Roster) { r.Endorsements = r.Endorsements[:1] },
+		"other ledger":  func(r *member.Roster) { r.Ledger[0]++; endorse(r) },
+		"name twice":    func(r *member.Roster) { r.Cards[1].Name = "ann"; endorse(r) },
+		"key twice":     func(r *member.Roster) { r.Cards[1].Sign = r.Cards[0].Sign; endorse(r) },
+	} {
+		g, r := newRoster()
+		spoil(r)
+		if err := r.Verify(g); !errors.Is(err, code.BadConfig) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, ok := r.ByName("ann"); ok {
+			t.Errorf("%s: a refused roster finds members", name)
+		}
+	}
+}
+
+func TestCardCheck(t *testing.T) {
+	good, bad := card("ann", 1), card("ann", 1)
+	bad.Read = [32]byte{}
+	if good.Check() != nil || bad.Check() == nil {
+		t.Errorf("good: %v, bad: %v", good.Check(), bad.Check())
+	}
+}
+
+func TestProfile(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "members", "ann")
+	p, err := member.CreateProfile(dir, [32]byte{1}, "../../genesis.json", "/etc/roster.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p.Genesis != filepath.Join(dir, "../../genesis.json") || p.Roster != "/etc/roster.json" {
+		t.Errorf("paths: %s, %s", p.Genesis, p.Roster)
+	}
+	key := filepath.Join(dir, "key")
+	if info, err := os.Stat(key); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the key file: %v, %v", info, err)
+	}
+	if _, err := member.CreateProfile(dir, [32]byte{2}, "g", "r"); !errors.Is(err, code.BadConfig) {
+		t.Errorf("creating it twice: %v", err)
+	}
+	if p, err = member.LoadProfile(dir); err != nil || p.Keys.Address() != card("ann", 1).Address {
+		t.Errorf("the key changed: %v", err)
+	}
+
+	if err := os.WriteFile(key, []byte("c0ffee"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := member.LoadProfile(dir); !errors.Is(err, code.BadConfig) || strings.Contains(err.Error(), "c0ffee") {
+		t.Errorf("a damaged key: %v", err)
+	}
+}
+
+func FuzzRoster(f *testing.F) {
+	g, r := newRoster()
+	f.Add(r.JSON())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if got, err := member.ParseRoster(data); err == nil && got.Verify(g) == nil && got.Digest() != r.Digest() {
+			t.Fatalf("accepted a roster that nobody signed: %s", data)
+		}
+	})
+}

@@ -1,0 +1,118 @@
+package member
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// The files of a profile.
+const (
+	keyFile        = "key"
+	settingsFile   = "profile.toml"
+	checkpointFile = "checkpoint"
+)
+
+// A Profile is the folder in which a member keeps its key, where to find
+// genesis and the roster, and the committees that it has verified.
+type Profile struct {
+	Dir             string
+	Keys            *share.Keys
+	Genesis, Roster string // paths
+}
+
+// settings is profile.toml. A relative path starts at the profile.
+type settings struct {
+	Version int    `toml:"version"`
+	Genesis string `toml:"genesis"`
+	Roster  string `toml:"roster"`
+}
+
+// CreateProfile makes a profile for the member with this seed, and never
+// overwrites one. The files that it points to need not exist yet.
+func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile, error) {
+	text, err := toml.Marshal(settings{Version: version, Genesis: genesisPath, Roster: rosterPath})
+	if err == nil {
+		err = disk.MakeDir(disk.OS, dir)
+	}
+	if err == nil {
+		err = createFile(filepath.Join(dir, keyFile), append(hex.AppendEncode(nil, seed[:]), '\n'))
+	}
+	if err == nil {
+		err = createFile(filepath.Join(dir, settingsFile), text)
+	}
+	if err == nil {
+		err = disk.SyncDir(disk.OS, dir)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil, code.BadConfig.Errorf("%s holds a profile already; choose another folder", dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("creating the profile: %w", err)
+	}
+	return LoadProfile(dir)
+}
+
+// LoadProfile reads a profile.
+func LoadProfile(dir string) (*Profile, error) {
+	path := filepath.Join(dir, settingsFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%v; give the folder of a member's profile", err)
+	}
+	var s settings
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&s); err != nil {
+		return nil, code.BadConfig.Errorf("%s: %v; it takes version, genesis and roster", path, err)
+	}
+	switch {
+	case s.Version != version:
+		return nil, code.BadConfig.Errorf("%s: version: is %d, but this build reads %d; use a matching build", path, s.Version, version)
+	case s.Genesis == "" || s.Roster == "":
+		return nil, code.BadConfig.Errorf("%s: genesis, roster: give the path of each", path)
+	}
+
+	path = filepath.Join(dir, keyFile)
+	if text, err = os.ReadFile(path); err != nil {
+		return nil, code.BadConfig.Errorf("%v; restore the member's key from its backup", err)
+	}
+	var seed [32]byte
+	if wire.FromHex(seed[:], bytes.TrimSpace(text)) != nil { // the error could quote the key
+		return nil, code.BadConfig.Errorf("%s: is not 64 hexadecimal digits; restore it from its backup", path)
+	}
+	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Genesis: within(dir, s.Genesis), Roster: within(dir, s.Roster)}, nil
+}
+
+// CheckpointPath returns where the verified committees are kept. The file is
+// only a cache, and may be deleted.
+func (p *Profile) CheckpointPath() string { return filepath.Join(p.Dir, checkpointFile) }
+
+func within(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
+}
+
+func createFile(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return fill(f, data)
+}
+
+// fill writes, syncs and closes a new file.
+func fill(f *os.File, data []byte) error {
+	_, err := f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
+}
