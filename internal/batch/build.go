@@ -1,0 +1,187 @@
+package batch
+
+import (
+	"crypto/rand"
+
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/erasure"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/merkle"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Prepared is a split that has passed every public check but the Schnorr
+// equation. It does not change, and may go into any batch of its scope.
+type Prepared struct {
+	Split  *share.Split
+	Digest digest.Hash // of the commitment
+
+	pieces    [][]byte
+	tree      merkle.Tree
+	responses [][32]byte // z at each seat
+}
+
+// Prepare does a gateway's work for one trade. It keeps s.
+func Prepare(scope share.Scope, s *share.Split) (*Prepared, error) {
+	pieces, tree, err := s.Expand(scope)
+	if err != nil {
+		return nil, err
+	}
+	p := &Prepared{
+		Split: s, Digest: s.Commitment.Digest(scope),
+		pieces: pieces, tree: tree, responses: make([][32]byte, scope.Size),
+	}
+	values := make([]group.Scalar, scope.Size)
+	s.Proof.AtSeats(values)
+	for seat := range values {
+		p.responses[seat] = values[seat].Bytes()
+	}
+	return p, nil
+}
+
+// ID returns the trade's ID.
+func (p *Prepared) ID() share.ID { return p.Split.Commitment.ID() }
+
+// Size is what the trade counts toward MaxBytes.
+func (p *Prepared) Size() int { return len(p.Split.Ciphertext) }
+
+// A Batch is the gateway's view of all the deliveries. Once built it is only
+// read, and is safe for concurrent use.
+type Batch struct {
+	ID       ID
+	Manifest *Manifest
+	Trades   []*Prepared // in the manifest's order
+	Columns  []Column    // by seat
+
+	ts, zeros []byte   // every T, and every z(0)
+	responses [][]byte // by seat, every z at that seat
+	seats     merkle.Tree
+	combined  group.Poly
+}
+
+// Build checks the Schnorr equations, and makes a batch of the trades that pass,
+// in the order given. It returns the rising indexes of the others, and a nil
+// batch if none pass. The caller keeps within MaxTrades and MaxBytes, and
+// shuffles the trades so that their order says nothing about their senders.
+func Build(scope share.Scope, gateway sign.PublicKey, trades []*Prepared) (b *Batch, rejected []int) {
+	count := len(trades)
+	points := make([]group.Encoded, 2*count)
+	challenges, zeros := make([]group.Scalar, count), make([]group.Scalar, count)
+	for i, p := range trades {
+		points[i], points[count+i] = p.Split.Commitment.R, p.Split.T
+		challenges[i], zeros[i] = share.Challenge(p.Digest), p.Split.Proof[0]
+	}
+	failed := newSchnorr(points, challenges, zeros).failures()
+
+	passed := make([]*Prepared, 0, count)
+	for i, p := range trades {
+		if failed.Has(i) {
+			rejected = append(rejected, i)
+		} else {
+			passed = append(passed, p)
+		}
+	}
+	if len(passed) == 0 {
+		return nil, rejected
+	}
+	b = Assemble(scope, gateway, passed)
+	b.Seal(scope)
+	return b, rejected
+}
+
+// Assemble is the middle step of Build: it lays out one or more trades in
+// columns, and fills in the header up to the columns' roots.
+func Assemble(scope share.Scope, gateway sign.PublicKey, trades []*Prepared) *Batch {
+	n, count := int(scope.Size), len(trades)
+	m := &Manifest{
+		Header:      Header{Epoch: scope.Epoch, Gateway: gateway, Count: count, ColumnRoots: make([]digest.Hash, n)},
+		Commitments: make([]byte, 0, count*share.CommitmentSize),
+	}
+	rand.Read(m.Nonce[:])
+	b := &Batch{
+		Manifest: m, Trades: trades, Columns: make([]Column, n), responses: make([][]byte, n),
+		ts: make([]byte, 0, 32*count), zeros: make([]byte, 0, 32*count),
+	}
+	digests := make([]digest.Hash, count)
+	for i, p := range trades {
+		commitment, zero := p.Split.Commitment.Bytes(), p.Split.Proof[0].Bytes()
+		m.Commitments = append(m.Commitments, commitment[:]...)
+		b.ts, b.zeros = append(b.ts, p.Split.T[:]...), append(b.zeros, zero[:]...)
+		digests[i] = p.Digest
+	}
+	m.ManifestRoot = merkle.New(digests).Root()
+
+	size := m.ColumnSize()
+	for seat := range n {
+		pieces, responses := make([]byte, 0, size), make([]byte, 0, 32*count)
+		for _, p := range trades {
+			pieces, responses = append(pieces, p.pieces[seat]...), append(responses, p.responses[seat][:]...)
+		}
+		b.Columns[seat], b.responses[seat] = Column{Seat: seat, Pieces: pieces}, responses
+		m.ColumnRoots[seat] = m.ColumnTree(&b.Columns[seat]).Root()
+	}
+	return b
+}
+
+// Seal is the last step of Build: it derives the fingerprint, the combined proof
+// and the ID from the columns and roots as they stand.
+func (b *Batch) Seal(scope share.Scope) {
+	m, t := b.Manifest, scope.Size.Threshold()
+	data := make([][]byte, t)
+	for seat := range data {
+		data[seat] = b.Columns[seat].Pieces
+	}
+	m.Fingerprint = erasure.Fingerprints(m.fingerprintSeed(scope.Ledger), data...)
+
+	leaves := make([]digest.Hash, scope.Size)
+	for seat := range leaves {
+		leaves[seat] = digest.Sum(digest.SeatResponses, b.responses[seat])
+	}
+	b.seats = merkle.New(leaves)
+	seed := m.proofSeed(b.seats.Root(), b.ts, b.zeros)
+	rho := group.ScalarFromDigest(seed)
+	b.combined = make(group.Poly, t)
+	for i := len(b.Trades) - 1; i >= 0; i-- {
+		for k := range b.combined {
+			b.combined[k].MulAdd(&b.combined[k], &rho, &b.Trades[i].Split.Proof[k])
+		}
+	}
+	m.ProofDigest = proofDigest(seed, b.combined)
+	b.ID = m.Header.ID(scope.Ledger)
+}
+
+// proofSeed fixes every value of every z that any seat is sent, and gives ρ.
+func (h *Header) proofSeed(seatsRoot digest.Hash, ts, zeros []byte) digest.Hash {
+	return digest.Sum(digest.ProofSeed, h.ManifestRoot[:], seatsRoot[:], ts, zeros)
+}
+
+func proofDigest(seed digest.Hash, combined group.Poly) digest.Hash {
+	coefficients := make([]byte, 0, 32*len(combined))
+	for k := range combined {
+		b := combined[k].Bytes()
+		coefficients = append(coefficients, b[:]...)
+	}
+	return digest.Sum(digest.BatchProof, seed[:], coefficients)
+}
+
+// Delivery returns the encoding of a seat's Delivery, made afresh.
+func (b *Batch) Delivery(seat int) []byte {
+	d := Delivery{
+		Manifest: *b.Manifest, Column: b.Columns[seat],
+		Ts: b.ts, Zeros: b.zeros, Responses: b.responses[seat], ResponsesPath: b.seats.Path(seat), Combined: b.combined,
+	}
+	count, depth := len(b.Trades), len(d.ResponsesPath)
+	d.Sealed, d.Paths = make([]byte, 0, 32*count), make([]byte, 0, 32*depth*count)
+	path := make(merkle.Path, 0, maxDepth)
+	for _, p := range b.Trades {
+		d.Sealed = append(d.Sealed, p.Split.Sealed[seat][:]...)
+		path = p.tree.AppendPath(path[:0], seat)
+		for k := range path {
+			d.Paths = append(d.Paths, path[k][:]...)
+		}
+	}
+	size := len(d.Manifest.Commitments) + len(d.Column.Pieces) + (4+depth)*32*count + 4<<10
+	return wire.Append(make([]byte, 0, size), &d)
+}
