@@ -1,0 +1,87 @@
+// Package follow gets the order from nodes, none of which it trusts. A dead,
+// slow or lying node costs a little time, and another is asked.
+package follow
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// A Search puts one question to as few nodes as it can.
+type Search struct {
+	Sources []remote.Node // in order of preference
+	Width   int           // how many good answers it should take
+	Hedge   time.Duration // how long to wait before bringing in more sources
+}
+
+// Ask calls ask on the sources until take has had enough, and returns
+// Unavailable if they run out first. A source whose answer was of no use is
+// replaced at once. Only ask runs concurrently.
+func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.Node) (T, error),
+	take func(from remote.Node, answer T, err error) (useful, enough bool)) error {
+	type result struct {
+		from   remote.Node
+		answer T
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, len(s.Sources))
+	next, waiting, wanted := 0, 0, s.Width
+	start := func(n int) {
+		for ; n > 0 && next < len(s.Sources); n-- {
+			from := s.Sources[next]
+			next++
+			waiting++
+			go func() {
+				answer, err := ask(ctx, from)
+				results <- result{from, answer, err}
+			}()
+		}
+	}
+	hedge := time.NewTicker(s.Hedge)
+	defer hedge.Stop()
+	for start(s.Width); waiting > 0; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-hedge.C:
+			start(max(1, wanted))
+		case r := <-results:
+			waiting--
+			useful, enough := take(r.from, r.answer, r.err)
+			if enough {
+				return nil
+			}
+			if useful {
+				wanted--
+			}
+			if !useful || waiting == 0 {
+				start(1)
+			}
+		}
+	}
+	return code.Unavailable.Errorf("%d nodes together could not give enough", len(s.Sources))
+}
+
+// Shuffled returns the nodes in random order, in place.
+func Shuffled(nodes []remote.Node) []remote.Node {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// Sleep waits, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-t.C:
+		return true
+	}
+}

@@ -1,0 +1,91 @@
+package follow
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+)
+
+// catchUpPatience is how long Walk waits for a node that is catching up and
+// gets no further.
+const catchUpPatience = 30 * time.Second
+
+// Walk reads one node's whole order, from genesis to where its tip stood once
+// it had caught up. It checks each block's seal and link, and its manifests,
+// which visit gets in the order of the entries.
+func Walk(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(*ledger.Block, []*batch.Manifest) error) error {
+	chain := ledger.NewChain(g)
+	var end uint64
+	for known, moved := false, time.Now(); !known || chain.Tip.Height < end; {
+		wait, cancel := context.WithTimeout(ctx, 10*askTimeout)
+		reply, err := from.Blocks(wait, remote.BlocksRequest{Height: chain.Tip.Height + 1, Manifests: true})
+		cancel()
+		if err != nil {
+			return err
+		}
+		if !known && reply.CaughtUp {
+			known, end = true, reply.Tip
+		}
+		for i := range reply.Blocks {
+			b := &reply.Blocks[i]
+			if err := chain.Check(b); err != nil {
+				return err
+			}
+			manifests, err := Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply)
+			if err != nil {
+				return err
+			}
+			if err := visit(b, manifests); err != nil {
+				return err
+			}
+			chain, moved = chain.After(b), time.Now()
+		}
+		if len(reply.Blocks) == 0 && (!known || chain.Tip.Height < end) {
+			if time.Since(moved) > catchUpPatience || !Sleep(ctx, retryPause) {
+				return code.Unavailable.Errorf("the node is still catching up, at block %d; ask again later", chain.Tip.Height)
+			}
+		}
+	}
+	return nil
+}
+
+// Manifests returns the checked manifests of a block's entries, from the reply
+// that brought it or else from its sender.
+func Manifests(ctx context.Context, from remote.Node, scope share.Scope, b *ledger.Block, reply *remote.BlocksReply) ([]*batch.Manifest, error) {
+	manifests := make([]*batch.Manifest, len(b.Body.Entries))
+	for i := range manifests {
+		id := b.Body.Entries[i].Certificate.Batch
+		var err error
+		if a := reply.Attached(id); a != nil {
+			manifests[i], err = &a.Manifest, remote.CheckManifest(scope, id, &a.Manifest)
+		} else {
+			wait, cancel := context.WithTimeout(ctx, askTimeout)
+			manifests[i], err = from.Manifest(wait, scope, id)
+			cancel()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return manifests, nil
+}
+
+// Order calls visit with each trade of one node's order.
+func Order(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(position uint64, id share.ID) error) error {
+	return Walk(ctx, from, g, func(b *ledger.Block, manifests []*batch.Manifest) error {
+		for entry, m := range manifests {
+			for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
+				if err := visit(position, m.ID(index)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}

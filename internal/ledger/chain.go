@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Chain is the end of the order so far: all it takes to check the next block.
+type Chain struct {
+	Ledger    digest.Hash
+	Committee *committee.Committee // seals the next block
+	Tip       Header
+}
+
+// NewChain returns the chain of no blocks. Its tip stands for genesis.
+func NewChain(g *genesis.Genesis) Chain {
+	id := g.ID()
+	return Chain{Ledger: id, Committee: g.Founders(), Tip: Header{Previous: id, First: 1}}
+}
+
+// Check reports whether b is the sealed block that comes next.
+func (c *Chain) Check(b *Block) error {
+	h := &b.Header
+	if h.Height != c.Tip.Height+1 || h.Previous != c.Tip.Hash() || h.First != c.Tip.End() {
+		return code.BadBlock.Errorf("block %d does not follow block %d", h.Height, c.Tip.Height)
+	}
+	return b.Verify(c.Ledger, c.Committee)
+}
+
+// After returns the chain that ends in b, which the caller has checked.
+func (c *Chain) After(b *Block) Chain {
+	next := Chain{Ledger: c.Ledger, Committee: c.Committee, Tip: b.Header}
+	if b.Body.Next != nil {
+		next.Committee = b.Body.Next
+	}
+	return next
+}
+
+// Scope returns what the shares and batches of an epoch are bound to.
+func (c *Chain) Scope(epoch uint64) share.Scope {
+	return share.Scope{Ledger: c.Ledger, Epoch: epoch, Size: c.Committee.Size()}
+}
+
+// A Succession proves which committee followed an epoch's.
+type Succession struct {
+	Header Header // the closing block's
+	Seal   seal.Seal
+	Next   committee.Committee
+}
+
+// Succession returns the proof that a closing block gives, or nil for another.
+func (b *Block) Succession() *Succession {
+	if b.Body.Next == nil {
+		return nil
+	}
+	return &Succession{Header: b.Header, Seal: b.Seal, Next: *b.Body.Next}
+}
+
+// Verify checks that the committee c handed over to s.Next.
+func (s *Succession) Verify(ledger digest.Hash, c *committee.Committee) error {
+	if s.Header.Next != s.Next.Hash() || s.Next.Epoch != c.Epoch+1 || s.Next.Size() != c.Size() {
+		return code.BadBlock.Errorf("block %d does not name this successor to epoch %d", s.Header.Height, c.Epoch)
+	}
+	return s.Header.Verify(ledger, c, &s.Seal)
+}
+
+func (s *Succession) Code(c *wire.Codec) {
+	s.Header.Code(c)
+	s.Seal.Code(c)
+	s.Next.Code(c)
+}

@@ -1,0 +1,150 @@
+package remote
+
+import (
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Bounds on one reply.
+const (
+	MaxBlocks      = 256
+	MaxSuccessions = 64
+	MaxWaitMs      = 5000
+)
+
+// A BlocksRequest asks for blocks in order. With neither Height nor Position it
+// asks for the node's newest block.
+type BlocksRequest struct {
+	Height   uint64 // start here,
+	Position uint64 // or else at the block that holds this position, or at the next to come
+	WaitMs   int    // how long to wait if there is none yet
+
+	Manifests bool // attach the batches' manifests,
+	Columns   bool // and the node's own columns of them; not for strangers
+}
+
+// A BlocksReply holds consecutive blocks, maybe none. Attachments stop when the
+// reply is full: the rest is fetched batch by batch.
+type BlocksReply struct {
+	Tip      uint64 // the node's height
+	CaughtUp bool
+	Blocks   []ledger.Block
+	Batches  []Attachment
+}
+
+// Attached returns the attachment for a batch, or nil.
+func (r *BlocksReply) Attached(id batch.ID) *Attachment {
+	for i := range r.Batches {
+		if r.Batches[i].Batch == id {
+			return &r.Batches[i]
+		}
+	}
+	return nil
+}
+
+// An Attachment is what a node holds of a batch.
+type Attachment struct {
+	Batch    batch.ID
+	Manifest batch.Manifest
+	Columns  ColumnList
+}
+
+// A ColumnList is a node's own column, or the ones that it keeps in its stead.
+type ColumnList []batch.Column
+
+// A SuccessionList proves consecutive committees.
+type SuccessionList []ledger.Succession
+
+// An Epoch is a request for successions, from the one that closes it.
+type Epoch uint64
+
+// A StatusRequest asks a node how it is.
+type StatusRequest struct{ Registry bool }
+
+// A StatusReply is a node's account of itself.
+type StatusReply struct {
+	Ledger   digest.Hash `json:"ledger"`
+	Epoch    uint64      `json:"epoch"`
+	Round    uint64      `json:"round"`
+	Height   uint64      `json:"height"`
+	TipEpoch uint64      `json:"tip_epoch"` // below Epoch until the new committee has sealed a block
+	Trades   uint64      `json:"trades"`
+	Decrees  uint64      `json:"decrees"`
+
+	Seat     int    `json:"seat"`
+	Dealer   bool   `json:"dealer"`
+	CaughtUp bool   `json:"caught_up"`
+	Voting   bool   `json:"voting"`
+	Dealing  bool   `json:"dealing"`  // takes deliveries
+	Vault    bool   `json:"vault"`    // holds a vault share
+	Missing  int    `json:"missing"`  // columns still to fetch, up to a cap
+	Handover string `json:"handover"` // its phase, and what it waits for
+
+	Registry *genesis.Registry `json:"registry,omitempty"`
+}
+
+// A Ballot is a message of the engine, for one epoch's instance.
+type Ballot struct {
+	Epoch   uint64
+	Message []byte
+}
+
+func (r *BlocksRequest) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64(&r.Height)
+	c.U64(&r.Position)
+	c.Int(&r.WaitMs, MaxWaitMs)
+	c.Bool(&r.Manifests)
+	c.Bool(&r.Columns)
+}
+
+func (r *BlocksReply) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64(&r.Tip)
+	c.Bool(&r.CaughtUp)
+	wire.List(c, &r.Blocks, MaxBlocks)
+	wire.List(c, &r.Batches, MaxBlocks*ledger.MaxEntries)
+}
+
+func (a *Attachment) Code(c *wire.Codec) {
+	a.Batch.Code(c)
+	a.Manifest.Code(c)
+	a.Columns.Code(c)
+}
+
+func (l *ColumnList) Code(c *wire.Codec) { wire.List(c, (*[]batch.Column)(l), quorum.MaxSeats) }
+
+func (l *SuccessionList) Code(c *wire.Codec) {
+	wire.List(c, (*[]ledger.Succession)(l), MaxSuccessions)
+}
+
+func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
+
+func (r *StatusRequest) Code(c *wire.Codec) {
+	c.Version(1)
+	c.Bool(&r.Registry)
+}
+
+func (s *StatusReply) Code(c *wire.Codec) {
+	c.Version(1)
+	s.Ledger.Code(c)
+	for _, n := range []*uint64{&s.Epoch, &s.Round, &s.Height, &s.TipEpoch, &s.Trades, &s.Decrees} {
+		c.U64(n)
+	}
+	c.Int(&s.Seat, quorum.MaxSeats)
+	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Voting, &s.Dealing, &s.Vault} {
+		c.Bool(flag)
+	}
+	c.Int(&s.Missing, 1<<20)
+	c.String(&s.Handover, 4<<10)
+	wire.Optional(c, &s.Registry)
+}
+
+func (b *Ballot) Code(c *wire.Codec) {
+	c.U64(&b.Epoch)
+	c.Bytes(&b.Message, Vote.MaxRequest)
+}

@@ -1,0 +1,42 @@
+// Package remote is what can be asked of a node: the methods, their formats,
+// and typed calls. Replies are decoded here, but believed nowhere.
+package remote
+
+import (
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+)
+
+const (
+	small = 1 << 10
+
+	// ReplyBudget is the size after which a node adds nothing more to a reply.
+	ReplyBudget = 2 << 20
+	// maxBatchReply fits the whole of a batch's columns that open it.
+	maxBatchReply = 2*batch.MaxBytes + ReplyBudget
+)
+
+// What gateways ask of dealers.
+var (
+	Deliver = peer.Method{ID: 1, Name: "deliver", Lane: peer.Bulk, MaxRequest: batch.MaxBytes + ReplyBudget, MaxReply: small}
+	Certify = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxCertificate}
+	Lookup  = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
+	Read    = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: 4 * small, MaxReply: maxBatchReply}
+)
+
+// What nodes tell each other. Gateways may Post too.
+var (
+	Vote    = peer.Method{ID: 5, Name: "vote", Lane: peer.Prompt, MaxRequest: 1 << 20}
+	Post    = peer.Method{ID: 6, Name: "post", Lane: peer.Bulk, MaxRequest: ledger.MaxNoteBytes + small}
+	Whisper = peer.Method{ID: 7, Name: "whisper", Lane: peer.Bulk, MaxRequest: 64 << 10} // a handover's messages off the ledger
+	Columns = peer.Method{ID: 8, Name: "columns", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply}
+)
+
+// What anyone may ask: the order is public.
+var (
+	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 1 << 20, Public: true}
+	Blocks      = peer.Method{ID: 10, Name: "blocks", Lane: peer.Fetch, MaxRequest: small, MaxReply: maxBatchReply + ReplyBudget, Public: true}
+	Manifest    = peer.Method{ID: 11, Name: "manifest", Lane: peer.Fetch, MaxRequest: small, MaxReply: 256 << 10, Public: true}
+	Successions = peer.Method{ID: 12, Name: "successions", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
+)

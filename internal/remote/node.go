@@ -1,0 +1,122 @@
+package remote
+
+import (
+	"context"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Node is a node as others see it. Calls last as long as their context.
+type Node struct {
+	Network peer.Network
+	Name    string
+	Addr    peer.Addr
+}
+
+// At returns the way to n.
+func At(network peer.Network, n committee.Node) Node {
+	return Node{Network: network, Name: n.Name, Addr: peer.Addr{Key: n.Key, Address: n.Address}}
+}
+
+// Dealers returns the way to each dealer, by seat.
+func Dealers(network peer.Network, c *committee.Committee) []Node {
+	dealers := make([]Node, len(c.Seats))
+	for seat := range c.Seats {
+		dealers[seat] = At(network, c.Seats[seat].Node)
+	}
+	return dealers
+}
+
+// Up reports whether the node is in touch, and dials it if not.
+func (n Node) Up() bool { return n.Network.Up(n.Addr) }
+
+// Deliver hands a dealer its part of a batch, and returns its unchecked ack.
+// Delivering again is safe. The errors to expect are StaleEpoch; Overloaded and
+// Unavailable, after which to try again; and Replayed, if the whole batch is
+// ordered already, in which case the dealer keeps its column but signs nothing.
+func (n Node) Deliver(ctx context.Context, delivery []byte) (*batch.Ack, error) {
+	return call[batch.Ack](ctx, n, Deliver, delivery)
+}
+
+// Certify offers a dealer an encoded certificate to order. It may be lost.
+func (n Node) Certify(certificate []byte) { n.Network.Send(n.Addr, Certify, certificate) }
+
+// Post offers a dealer an encoded ledger.Note to order. It may be lost.
+func (n Node) Post(note []byte) { n.Network.Send(n.Addr, Post, note) }
+
+// Lookup returns a trade's unchecked receipt. Only a node that has caught up
+// says UnknownID; another says Unavailable.
+func (n Node) Lookup(ctx context.Context, id share.ID) ([]byte, error) {
+	return n.Network.Call(ctx, n.Addr, Lookup, id[:])
+}
+
+// Read relays an encoded read.Query and returns the encoded answer.
+func (n Node) Read(ctx context.Context, query []byte) ([]byte, error) {
+	return n.Network.Call(ctx, n.Addr, Read, query)
+}
+
+// Status asks the node how it is.
+func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error) {
+	return call[StatusReply](ctx, n, Status, wire.Marshal(&r))
+}
+
+// Blocks returns unchecked blocks.
+func (n Node) Blocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error) {
+	return call[BlocksReply](ctx, n, Blocks, wire.Marshal(&r))
+}
+
+// Successions returns unchecked proofs, from the one that closes an epoch.
+func (n Node) Successions(ctx context.Context, from uint64) ([]ledger.Succession, error) {
+	list, err := call[SuccessionList](ctx, n, Successions, wire.Marshal((*Epoch)(&from)))
+	if err != nil {
+		return nil, err
+	}
+	return *list, nil
+}
+
+// Manifest returns the manifest of a batch, checked against its ID.
+func (n Node) Manifest(ctx context.Context, scope share.Scope, id batch.ID) (*batch.Manifest, error) {
+	m, err := call[batch.Manifest](ctx, n, Manifest, id[:])
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckManifest(scope, id, m); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// CheckManifest reports whether m is the manifest of the batch with this ID.
+func CheckManifest(scope share.Scope, id batch.ID, m *batch.Manifest) error {
+	if m.Header.ID(scope.Ledger) != id {
+		return code.BadBatch.Errorf("the manifest is of another batch")
+	}
+	return m.Check(scope)
+}
+
+// Columns returns the unchecked columns that the node holds of a batch.
+func (n Node) Columns(ctx context.Context, id batch.ID) ([]batch.Column, error) {
+	list, err := call[ColumnList](ctx, n, Columns, id[:])
+	if err != nil {
+		return nil, err
+	}
+	return *list, nil
+}
+
+func call[T any, P wire.Pointer[T]](ctx context.Context, n Node, m peer.Method, request []byte) (*T, error) {
+	data, err := n.Network.Call(ctx, n.Addr, m, request)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(T)
+	if err := wire.Unmarshal(data, P(reply)); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
