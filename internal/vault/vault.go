@@ -97,3 +97,22 @@ func PublicShare(commitments []group.Encoded, seat int) (group.Point, error) {
 	}
 	return c.At(seat), nil
 }
+
+// Weights returns the weights, in seat order, that take the shares of a
+// threshold of seats to the share of another seat.
+func Weights(seats quorum.Seats, to int) []group.Scalar {
+	gap := func(a, b int) *group.Scalar {
+		x, y := group.ScalarOf(uint64(a)), group.ScalarOf(uint64(b))
+		return x.Sub(&x, &y)
+	}
+	weights := make([]group.Scalar, 0, seats.Len())
+	for i := range seats.Each() {
+		above, below := group.ScalarOf(1), group.ScalarOf(1)
+		for j := range (seats &^ (1 << i)).Each() {
+			above.Mul(&above, gap(to, j))
+			below.Mul(&below, gap(i, j))
+		}
+		weights = append(weights, *above.Mul(&above, below.Invert(&below)))
+	}
+	return weights
+}

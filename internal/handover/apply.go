@@ -1,0 +1,198 @@
+package handover
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Apply folds one note into the state, or leaves the state alone and says why not.
+//
+// Honest nodes cause two of its errors in the ordinary course: code.Replayed, for a
+// note that is of no more use, and code.Unavailable, for one that may be of use in
+// a few blocks. Any other is the fault of whoever made the note.
+func (s *State) Apply(note []byte, env Env) error {
+	n, err := s.screen(note)
+	if err != nil {
+		return err
+	}
+	if _, tick := n.Body.(*Tick); tick {
+		err = s.applyTick(env)
+	} else if !n.signed(s.rules.Ledger) {
+		err = code.Unauthenticated.Errorf("%s for seat %d has a bad signature", n.Kind(), n.Seat)
+	} else if err = s.applySigned(n, env); err != nil {
+		err = code.BadNote.Errorf("%s from %s in seat %d: %v", n.Kind(), s.author(n).Name, n.Seat, err)
+	}
+	if err == nil {
+		s.settle(env)
+	}
+	return err
+}
+
+// Screen is Apply without its cryptography and its effect: a cheap way to learn
+// that a waiting note is stale or early. It does not show that a note is genuine.
+func (s *State) Screen(note []byte) error {
+	_, err := s.screen(note)
+	return err
+}
+
+func (s *State) screen(note []byte) (*Note, error) {
+	n := new(Note)
+	if err := wire.Unmarshal(note, n); err != nil {
+		return nil, code.Malformed.Errorf("handover note: %v", err)
+	}
+	when := s.timing(n)
+	if when == timely && n.Body.kind() != kindTick {
+		if n.Seat >= int(s.size()) || s.author(n).Key != n.Sender {
+			return nil, code.Unauthenticated.Errorf("%s for seat %d is not from that seat's node", n.Kind(), n.Seat)
+		}
+		when = s.need(n)
+	}
+	switch when {
+	case late:
+		return nil, code.Replayed.Errorf("%s of epoch %d, attempt %d is not needed", n.Kind(), n.Epoch, n.Attempt)
+	case early:
+		return nil, code.Unavailable.Errorf("%s of epoch %d, attempt %d is early", n.Kind(), n.Epoch, n.Attempt)
+	}
+	return n, nil
+}
+
+type timing int
+
+const (
+	late timing = iota - 1
+	timely
+	early
+)
+
+// timing compares the epoch, attempt and phase that a note is for with the state's.
+func (s *State) timing(n *Note) timing {
+	if n.Epoch > s.sitting.Epoch+1 || n.Attempt > s.number+1 {
+		return late // too far ahead to be worth keeping
+	}
+	phase := cmp.Or(kinds[n.Body.kind()].phase, s.phase) // ticks suit any
+	return timing(cmp.Or(cmp.Compare(n.Epoch, s.sitting.Epoch), cmp.Compare(n.Attempt, s.number), cmp.Compare(phase, s.phase)))
+}
+
+// need says whether a note of the current phase would add anything. It is what
+// bounds the notes that a liar can get onto the ledger.
+func (s *State) need(n *Note) timing {
+	var done, premature bool
+	switch body := n.Body.(type) {
+	case *Partial:
+		done = s.partials.Has(n.Seat)
+	case *Offer:
+		done = s.offered.Has(n.Seat)
+	case *Enough:
+		done = s.enough.Has(n.Seat) || s.enough.Len() == s.size().Threshold()
+		premature = s.offered.Len() < s.size().Quorum()
+	case *Resharing:
+		done = !s.wantsDeal(n.Seat)
+	case *Complaint:
+		done, premature = s.struck.Has(body.Dealer), dealOf(s.deals, body.Dealer) == nil
+	case *Accept:
+		chosen := s.chosen()
+		premature = body.Dealers&^dealersOf(s.deals) != 0
+		done = !premature && (chosen&^s.accepted[n.Seat] == 0 || chosen&^body.Dealers != 0)
+	case *Ask:
+		done = s.asked.Has(n.Seat)
+	}
+	switch {
+	case done:
+		return late
+	case premature:
+		return early
+	}
+	return timely
+}
+
+// author returns the node that may send a timely note.
+func (s *State) author(n *Note) *committee.Node {
+	if kinds[n.Body.kind()].incoming {
+		return &s.winners[n.Seat]
+	}
+	return &s.sitting.Seats[n.Seat].Node
+}
+
+func (s *State) applyTick(env Env) error {
+	if !s.tickDue(env) {
+		return code.Replayed.Errorf("no tick is due")
+	}
+	if s.phase != Idle {
+		s.waitedMs += min(env.TimeMs-s.tickMs, tickWorthMs)
+		s.tickMs = env.TimeMs
+	}
+	return nil
+}
+
+func (s *State) applySigned(n *Note, env Env) error {
+	if kinds[n.Body.kind()].incoming && s.phase == Dealing && !s.offered.Has(n.Seat) {
+		return errors.New("it posted no keys")
+	}
+	switch body := n.Body.(type) {
+	case *Partial:
+		if _, err := s.drawing().Verify(s.draw.At(n.Seat), &body.Partial); err != nil {
+			return errors.New("its partial fails its proof")
+		}
+		s.partials.Add(n.Seat)
+		s.values[n.Seat] = body.Value
+	case *Offer:
+		return s.applyOffer(n.Seat, body, env)
+	case *Enough:
+		s.enough.Add(n.Seat)
+	case *Resharing:
+		return s.applyResharing(n.Seat, body)
+	case *Complaint:
+		if err := dealOf(s.deals, body.Dealer).convicts(n.Seat, s.offers[n.Seat].Resharing, body); err != nil {
+			return err
+		}
+		s.struck.Add(body.Dealer)
+	case *Accept:
+		s.accepted[n.Seat] |= body.Dealers
+	case *Ask:
+		s.asked.Add(n.Seat)
+	}
+	return nil
+}
+
+func (s *State) applyOffer(seat int, o *Offer, env Env) error {
+	// Proofs of possession stop a liar from copying an honest key. This also stops
+	// two liars from sharing one, and anyone from keeping its key of this epoch.
+	used := o.Delivery == o.Resharing
+	for i, old := range s.sitting.Seats {
+		used = used || o.Signing == s.winners[i].Key || o.Signing == old.Signing || o.uses(old.Delivery)
+		if other := s.offers[i]; other != nil {
+			used = used || o.Signing == other.Signing || o.uses(other.Delivery) || o.uses(other.Resharing)
+		}
+	}
+	if used {
+		return errors.New("its keys are not all fresh")
+	}
+	if !o.proven(s.Scope(), seat) {
+		return errors.New("it does not prove that it holds its keys")
+	}
+	s.offers[seat] = o
+	if s.offered.Add(seat); s.offered.Len() == s.size().Quorum() {
+		s.enter(Keying, env)
+	}
+	return nil
+}
+
+func (s *State) applyResharing(dealer int, r *Resharing) error {
+	d, err := s.Scope().Deal(dealer, r, s.size())
+	if err != nil {
+		return err
+	}
+	if !s.founding() {
+		vaultShare, drawShare := s.vault.At(dealer), s.draw.At(dealer)
+		if !d.vault[0].Equal(&vaultShare) || !d.draw[0].Equal(&drawShare) {
+			return errors.New("it re-shares something other than its shares")
+		}
+	}
+	s.deals = append(slices.Clip(s.deals), d)
+	return nil
+}

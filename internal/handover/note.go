@@ -1,0 +1,202 @@
+package handover
+
+import (
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/draw"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// MaxNote bounds an encoded Note. The largest is a re-sharing among 64, of 5.7 KB.
+const MaxNote = 6 << 10
+
+const lastSeat = quorum.MaxSeats - 1
+
+// A Scope names one attempt at a handover. All that is signed, proved or sealed
+// is bound to one.
+type Scope struct {
+	Ledger  digest.Hash
+	Epoch   uint64 // of the sitting committee
+	Attempt uint64 // counts from 1, across epochs
+}
+
+// bind names what a seat does in this scope for one purpose.
+func (sc Scope) bind(label digest.Label, seat int, parts ...[]byte) digest.Hash {
+	head := [][]byte{sc.Ledger[:], digest.U64(sc.Epoch), digest.U64(sc.Attempt), digest.U64(uint64(seat))}
+	return digest.Sum(label, append(head, parts...)...)
+}
+
+// A Note is a handover message on the ledger. All but a Tick are signed with the
+// sender's identity key, which outlives its disk.
+type Note struct {
+	Epoch, Attempt uint64
+	Body           Body
+	Seat           int
+	Sender         sign.PublicKey
+	Signature      sign.Signature
+}
+
+// A Body is a pointer to a Tick, Partial, Offer, Enough, Resharing, Complaint, Accept or Ask.
+type Body interface {
+	wire.Value
+	kind() uint8
+}
+
+type (
+	// A Tick records that time has passed. Any proposer may add one, unsigned.
+	Tick struct{}
+
+	// A Partial is a sitting dealer's contribution to the draw.
+	Partial struct{ draw.Partial }
+
+	// An Offer is a winner's fresh keys, each with a proof that it holds the secret.
+	Offer struct {
+		Signing                       sign.PublicKey
+		Delivery, Resharing           group.Encoded
+		SigningProof                  sign.Signature
+		DeliveryProof, ResharingProof vault.Proof
+	}
+
+	// Enough says that by a sitting dealer's own clock, the winners that are still
+	// missing have had their time.
+	Enough struct{}
+
+	// An Accept lists the dealers whose re-sharings gave a winner good sub-shares.
+	Accept struct{ Dealers quorum.Seats }
+
+	// An Ask is a seated dealer's request for a refresh.
+	Ask struct{}
+)
+
+const (
+	kindTick uint8 = iota + 1
+	kindPartial
+	kindOffer
+	kindEnough
+	kindResharing
+	kindComplaint
+	kindAccept
+	kindAsk
+)
+
+func (*Tick) kind() uint8      { return kindTick }
+func (*Partial) kind() uint8   { return kindPartial }
+func (*Offer) kind() uint8     { return kindOffer }
+func (*Enough) kind() uint8    { return kindEnough }
+func (*Resharing) kind() uint8 { return kindResharing }
+func (*Complaint) kind() uint8 { return kindComplaint }
+func (*Accept) kind() uint8    { return kindAccept }
+func (*Ask) kind() uint8       { return kindAsk }
+
+// kinds says, for each kind of note, when it may be posted and by whom.
+var kinds = map[uint8]struct {
+	name     string
+	phase    Phase
+	incoming bool // sent by a winner, and not by a sitting dealer
+	empty    func() Body
+}{
+	kindTick:      {name: "tick", empty: func() Body { return new(Tick) }},
+	kindPartial:   {"partial", Drawing, false, func() Body { return new(Partial) }},
+	kindOffer:     {"offer", Keying, true, func() Body { return new(Offer) }},
+	kindEnough:    {"enough", Keying, false, func() Body { return new(Enough) }},
+	kindResharing: {"resharing", Dealing, false, func() Body { return new(Resharing) }},
+	kindComplaint: {"complaint", Dealing, true, func() Body { return new(Complaint) }},
+	kindAccept:    {"accept", Dealing, true, func() Body { return new(Accept) }},
+	kindAsk:       {"ask", Idle, false, func() Body { return new(Ask) }},
+}
+
+// Kind names the note's body, for logs and metrics.
+func (n *Note) Kind() string { return kinds[n.Body.kind()].name }
+
+// Sign returns the encoded note by which a seat posts body.
+func (sc Scope) Sign(seat int, identity *sign.PrivateKey, body Body) []byte {
+	n := Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: identity.Public()}
+	n.Signature = identity.Sign(n.digest(sc.Ledger))
+	return wire.Marshal(&n)
+}
+
+func (n *Note) digest(ledger digest.Hash) digest.Hash {
+	sc := Scope{Ledger: ledger, Epoch: n.Epoch, Attempt: n.Attempt}
+	return sc.bind(digest.HandoverNote, n.Seat, []byte{n.Body.kind()}, wire.Marshal(n.Body))
+}
+
+func (n *Note) signed(ledger digest.Hash) bool { return n.Sender.Verify(n.digest(ledger), n.Signature) }
+
+// Sender returns the identity that signed a note for this ledger, if one did. It
+// checks the signature, so that a forgery cannot get an honest node blamed.
+func Sender(ledger digest.Hash, note []byte) (sign.PublicKey, bool) {
+	var n Note
+	if wire.Unmarshal(note, &n) != nil || n.Body.kind() == kindTick || !n.signed(ledger) {
+		return sign.PublicKey{}, false
+	}
+	return n.Sender, true
+}
+
+// Offer returns the public halves of a winner's fresh keys, with their proofs.
+func (sc Scope) Offer(seat int, signing *sign.PrivateKey, delivery, resharing *group.Scalar) *Offer {
+	o := &Offer{
+		Signing:   signing.Public(),
+		Delivery:  new(group.Point).BaseMul(delivery).Encode(),
+		Resharing: new(group.Point).BaseMul(resharing).Encode(),
+	}
+	context := o.context(sc, seat)
+	o.SigningProof = signing.Sign(context)
+	o.DeliveryProof = vault.ProveKnowledge(context, delivery)
+	o.ResharingProof = vault.ProveKnowledge(context, resharing)
+	return o
+}
+
+func (o *Offer) context(sc Scope, seat int) digest.Hash {
+	return sc.bind(digest.HandoverKeys, seat, o.Signing[:], o.Delivery[:], o.Resharing[:])
+}
+
+// proven reports whether the seat holds all three secrets.
+func (o *Offer) proven(sc Scope, seat int) bool {
+	context := o.context(sc, seat)
+	_, delivery := vault.VerifyKnowledge(context, o.Delivery, o.DeliveryProof)
+	_, resharing := vault.VerifyKnowledge(context, o.Resharing, o.ResharingProof)
+	return delivery && resharing && o.Signing.Sound() && o.Signing.Verify(context, o.SigningProof)
+}
+
+// uses reports whether key is one of the offer's two in the group.
+func (o *Offer) uses(key group.Encoded) bool { return key == o.Delivery || key == o.Resharing }
+
+func (n *Note) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64(&n.Epoch)
+	c.U64(&n.Attempt)
+	var kind uint8
+	if !c.Decoding() {
+		kind = n.Body.kind()
+	}
+	if c.U8(&kind); c.Decoding() {
+		known, ok := kinds[kind]
+		if !ok {
+			c.Fail("a note of kind %d", kind)
+			return
+		}
+		n.Body = known.empty()
+	}
+	if n.Body.Code(c); kind != kindTick {
+		c.Int(&n.Seat, lastSeat)
+		n.Sender.Code(c)
+		n.Signature.Code(c)
+	}
+}
+
+func (*Tick) Code(*wire.Codec)       {}
+func (*Enough) Code(*wire.Codec)     {}
+func (*Ask) Code(*wire.Codec)        {}
+func (a *Accept) Code(c *wire.Codec) { a.Dealers.Code(c) }
+
+func (o *Offer) Code(c *wire.Codec) {
+	o.Signing.Code(c)
+	o.Delivery.Code(c)
+	o.Resharing.Code(c)
+	o.SigningProof.Code(c)
+	o.DeliveryProof.Code(c)
+	o.ResharingProof.Code(c)
+}

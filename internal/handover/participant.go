@@ -1,0 +1,217 @@
+package handover
+
+import (
+	"io"
+	"slices"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// GraceMs is how long an epoch's secrets outlive the next committee's first block.
+const GraceMs = 10_000
+
+// Input is what a node knows about itself.
+type Input struct {
+	NowMs    uint64 // its own clock
+	CaughtUp bool   // the State is at the ledger's head, as far as it can tell
+	Ready    bool   // it is caught up and holds its seat's columns; implies CaughtUp
+	Tip      uint64 // the epoch of its last block
+}
+
+// Output is what a node must do, in this order.
+type Output struct {
+	// Save, if not nil, must replace the secrets file durably before anything is
+	// sent, from this Output or a later one. The caller then clears it.
+	Save []byte
+	// KeysChanged says that Keys now answers differently for some epoch.
+	KeysChanged bool
+	// Notes go to the sitting dealers, and Direct to the nodes named. Both may be
+	// lost: they are repeated for as long as they are needed.
+	Notes  [][]byte
+	Direct []Message
+}
+
+// A Message is an encoded Opening on its way to one node. The link must be
+// private and must authenticate its sender.
+type Message struct {
+	To   committee.Node
+	Body []byte
+}
+
+// A Participant is one node's side of every handover. It is not for concurrent use.
+type Participant struct {
+	identity *sign.PrivateKey
+	rand     io.Reader
+	saved    Saved
+
+	dirty bool   // saved is ahead of the disk
+	out   Output // being gathered
+
+	tenure *tenure // nil until the first Step that is not a replay
+	duties duties
+}
+
+// A tenure is a node's place in the sitting committee.
+type tenure struct {
+	epoch   uint64
+	seated  bool
+	seat    int
+	keyless bool     // the ledger has no keys for the seat
+	secrets *Secrets // nil if keyless or lost
+	rescue  *rescue  // not nil while its shares wait for a late opening
+	answers answers
+}
+
+// NewParticipant resumes from the last Output.Save, or starts afresh if saved is empty.
+func NewParticipant(rules Rules, identity *sign.PrivateKey, saved []byte, rand io.Reader) (*Participant, error) {
+	p := &Participant{identity: identity, rand: rand, saved: Saved{Ledger: rules.Ledger, Identity: identity.Public()}}
+	if len(saved) == 0 {
+		return p, nil
+	}
+	if err := wire.Unmarshal(saved, &p.saved); err != nil {
+		return nil, code.Malformed.Errorf("secrets file: %v", err)
+	}
+	if p.saved.Ledger != rules.Ledger || p.saved.Identity != identity.Public() {
+		return nil, code.BadConfig.Errorf("the secrets file belongs to another ledger or another node")
+	}
+	p.saved.Reshared = slices.Clone(p.saved.Reshared)
+	return p, nil
+}
+
+// Step says what to do now. Call it after every block and a few times a second,
+// with a State that holds committed blocks only.
+//
+// A State older than one that the node has acted on is taken for a replay: the
+// node then posts nothing, and keeps the secrets that it will need further on.
+func (p *Participant) Step(s *State, in Input) Output {
+	if s.progress >= p.saved.Progress {
+		p.saved.Progress = s.progress
+		if p.tenure == nil || p.tenure.epoch != s.sitting.Epoch {
+			p.takeSeat(s)
+		}
+		if sc := s.Scope(); p.duties.scope != sc || p.duties.over != (s.phase == Idle) {
+			p.duties = duties{scope: sc, over: s.phase == Idle}
+			p.dropUnused(s)
+		}
+		if in.CaughtUp || in.Ready {
+			p.plead(s, in.NowMs)
+			p.post(s, in)
+		}
+		p.tenure.answers.renew(in.NowMs)
+	}
+	p.retire(in)
+	return p.flush()
+}
+
+func (p *Participant) flush() Output {
+	out := p.out
+	if p.dirty {
+		out.Save = p.saved.marshal()
+	}
+	p.out, p.dirty = Output{}, false
+	return out
+}
+
+// takeSeat finds the node's place in a new epoch, and computes its shares.
+func (p *Participant) takeSeat(s *State) {
+	t := &tenure{epoch: s.sitting.Epoch}
+	p.endRescue()
+	p.tenure, p.out.KeysChanged = t, true
+	if t.seat, t.seated = s.sitting.SeatOf(p.identity.Public()); !t.seated {
+		return
+	}
+	seat := &s.sitting.Seats[t.seat]
+	if t.keyless = seat.Delivery == (group.Encoded{}); t.keyless {
+		return
+	}
+	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })
+	if t.secrets == nil {
+		return
+	}
+	if !t.secrets.Seated {
+		t.secrets.Seated, p.dirty = true, true
+	}
+	if t.secrets.Shares == nil {
+		t.rescue = newRescue(s.origin.deals, t.secrets)
+		p.finishRescue()
+	}
+}
+
+// dropUnused destroys what was made for attempts that are over and did not seat it.
+func (p *Participant) dropUnused(s *State) {
+	running := func(attempt uint64) bool { return attempt == s.number && s.phase != Idle }
+	p.destroy(func(k *Secrets) bool { return !k.Seated && !running(k.Attempt) })
+	var n Note
+	if len(p.saved.Reshared) > 0 && (wire.Unmarshal(p.saved.Reshared, &n) != nil || !running(n.Attempt)) {
+		p.saved.Reshared, p.dirty = nil, true
+	}
+}
+
+// retire destroys the secrets of past epochs. The deadline is saved, so that a node
+// that keeps restarting still meets it, and is pulled in if the clock goes back.
+func (p *Participant) retire(in Input) {
+	for _, k := range p.saved.Secrets {
+		if k.Epoch < in.Tip && (k.EraseMs == 0 || k.EraseMs > in.NowMs+GraceMs) {
+			k.EraseMs, p.dirty = in.NowMs+GraceMs, true
+		}
+	}
+	p.destroy(func(k *Secrets) bool { return k.EraseMs != 0 && in.NowMs >= k.EraseMs })
+}
+
+func (p *Participant) destroy(doomed func(*Secrets) bool) {
+	p.saved.Secrets = slices.DeleteFunc(p.saved.Secrets, func(k *Secrets) bool {
+		if !doomed(k) {
+			return false
+		}
+		if p.tenure != nil && p.tenure.secrets == k {
+			p.endRescue()
+			p.tenure.secrets = nil
+		}
+		p.dirty, p.out.KeysChanged = true, p.out.KeysChanged || k.Seated
+		k.erase()
+		return true
+	})
+}
+
+func (p *Participant) find(match func(*Secrets) bool) *Secrets {
+	if i := slices.IndexFunc(p.saved.Secrets, match); i >= 0 {
+		return p.saved.Secrets[i]
+	}
+	return nil
+}
+
+// Keys returns a copy of the node's keys for an epoch, which the caller erases when
+// it is done. It returns nil if the node had no seat, or its keys are lost or
+// destroyed. A new epoch's keys are known from the first Step in that epoch.
+func (p *Participant) Keys(epoch uint64) *Keys {
+	if t := p.tenure; t != nil && t.epoch == epoch && t.keyless {
+		return &Keys{Seat: t.seat, Signing: new(*p.identity)}
+	}
+	k := p.find(func(k *Secrets) bool { return k.Seated && k.Epoch == epoch })
+	if k == nil {
+		return nil
+	}
+	keys := &Keys{Seat: k.Seat, Signing: sign.KeyFromSeed(k.Signing), Delivery: new(k.Delivery), Storage: k.Storage}
+	if k.Shares != nil {
+		keys.Vault = &vault.Share{Seat: k.Seat, Secret: k.Shares.Vault}
+	}
+	return keys
+}
+
+// Epochs returns, in rising order, the epochs for which Keys is not nil.
+func (p *Participant) Epochs() (epochs []uint64) {
+	for _, k := range p.saved.Secrets {
+		if k.Seated {
+			epochs = append(epochs, k.Epoch)
+		}
+	}
+	if p.tenure != nil && p.tenure.keyless {
+		epochs = append(epochs, p.tenure.epoch)
+	}
+	return epochs
+}

@@ -1,0 +1,190 @@
+package handover
+
+import (
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/draw"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// How long the ledger waits. All nodes must agree on these.
+const (
+	// PatienceMs is how long the last winners get once a quorum has posted keys.
+	PatienceMs = 7_000
+	// LapseMs is how long a quorum gets to post keys, and then to accept.
+	LapseMs = 45_000
+
+	// Waits are counted in ticks, which are at least tickMs apart and count for at
+	// most tickWorthMs each. So neither an outage nor a proposer's lie about the
+	// time uses up a wait at a stroke.
+	tickMs      = 1_000
+	tickWorthMs = 2_000
+)
+
+// restMs is how long the ledger must have been idle before it serves a seat's
+// first, second and later requests for a refresh in one round.
+var restMs = [...]uint64{3_000, 30_000, 120_000}
+
+// A schedule decides when the next attempt opens.
+type schedule struct {
+	round   uint64 // of the latest draw, even if it lapsed
+	dueMs   uint64 // when the next draw is due
+	called  bool   // the authority wants it sooner
+	endedMs uint64 // when the last attempt ended
+
+	asked  quorum.Seats           // want a refresh
+	served [quorum.MaxSeats]uint8 // index into restMs, by seat
+
+	lapses uint64
+	lapse  string // why the last attempt lapsed, if it did
+}
+
+// Call brings the next draw forward to now, or to the end of the running attempt.
+func (s *State) Call(env Env) {
+	s.called = true
+	s.settle(env)
+}
+
+// Due returns a note that the proposer of a block should add because time has
+// passed, or nil. Time alone never changes the state.
+func (s *State) Due(env Env) []byte {
+	if !s.tickDue(env) {
+		return nil
+	}
+	return wire.Marshal(&Note{Epoch: s.sitting.Epoch, Attempt: s.number, Body: new(Tick)})
+}
+
+func (s *State) tickDue(env Env) bool {
+	switch s.phase {
+	case Keying, Dealing:
+		return env.TimeMs >= s.tickMs+tickMs
+	case Idle:
+		return s.drawDue(env) || s.refreshDue(env)
+	}
+	// A draw never lapses. Liars may know its outcome before the ledger does, and
+	// with too few shares to finish it no other attempt could succeed either.
+	return false
+}
+
+func (s *State) drawDue(env Env) bool {
+	return s.called || s.rules.RoundMs > 0 && env.TimeMs >= s.dueMs
+}
+
+func (s *State) refreshDue(env Env) bool {
+	for seat := range s.asked.Each() {
+		if env.TimeMs >= s.endedMs+restMs[s.served[seat]] {
+			return true
+		}
+	}
+	return false
+}
+
+// settle follows every change, and makes the move that has become legal, if any.
+func (s *State) settle(env Env) {
+	s.progress++
+	n := s.size()
+	switch s.phase {
+	case Idle:
+		if s.drawDue(env) {
+			s.openDraw(env)
+		} else if s.refreshDue(env) {
+			s.openRefresh(env)
+		}
+	case Drawing:
+		if s.partials.Len() == n.Threshold() {
+			s.nameWinners()
+			s.enter(Keying, env)
+		}
+	case Keying:
+		// Ticks show that the ledger was running, but liars can hurry them by
+		// claiming later times. A threshold of Enough includes an honest clock.
+		patient := s.waitedMs >= PatienceMs && s.enough.Len() >= n.Threshold()
+		expired := s.waitedMs >= LapseMs
+		if s.offered == n.All() || s.offered.Len() >= n.Quorum() && (patient || expired) {
+			s.enter(Dealing, env)
+		} else if expired {
+			s.giveUp(env)
+		}
+	case Dealing:
+		if s.acceptors().Len() >= n.Quorum() {
+			s.close(env)
+		} else if s.waitedMs >= LapseMs {
+			s.giveUp(env)
+		}
+	}
+}
+
+// enter starts a phase's wait, or starts it again.
+func (s *State) enter(phase Phase, env Env) { s.phase, s.tickMs, s.waitedMs = phase, env.TimeMs, 0 }
+
+func (s *State) openDraw(env Env) {
+	s.round++
+	s.called, s.dueMs = false, env.TimeMs+s.rules.RoundMs
+	s.attempt = attempt{number: s.number + 1, phase: Drawing, pools: clonePools(env.Pools)}
+}
+
+// openRefresh serves every seat that has asked, and any other that posts keys in time.
+func (s *State) openRefresh(env Env) {
+	for seat := range s.asked.Each() {
+		s.served[seat] = min(s.served[seat]+1, uint8(len(restMs)-1))
+	}
+	s.asked = 0
+	s.attempt = attempt{number: s.number + 1, refresh: true, seed: s.sitting.Seed}
+	for _, seat := range s.sitting.Seats {
+		s.winners = append(s.winners, seat.Node)
+	}
+	s.enter(Keying, env)
+}
+
+func (s *State) drawing() draw.Round { return draw.Round{Ledger: s.rules.Ledger, Number: s.round} }
+
+func (s *State) nameWinners() {
+	var encoded []group.Encoded
+	for seat := range s.partials.Each() {
+		encoded = append(encoded, s.values[seat])
+	}
+	values := make([]group.Point, len(encoded))
+	group.DecodeEach(encoded, values, make([]bool, len(encoded))) // verified when posted
+	s.seed = s.drawing().Seed(s.partials, values)
+	s.winners, s.pools = draw.Winners(s.seed, s.pools), nil
+}
+
+// giveUp ends an attempt and leaves the sitting committee in place. The next draw
+// is a whole round away, so making one lapse buys no quick second throw.
+func (s *State) giveUp(env Env) {
+	s.lapses++
+	s.lapse = s.name() + " lapsed: " + s.waitingFor()
+	s.endedMs = env.TimeMs
+	if !s.refresh {
+		s.dueMs = env.TimeMs + s.rules.RoundMs
+	}
+	s.attempt = attempt{number: s.number, phase: Idle}
+	if s.founding() {
+		s.openRefresh(env)
+	}
+}
+
+func (s *State) close(env Env) {
+	next := &committee.Committee{Epoch: s.sitting.Epoch + 1, Round: s.sitting.Round, First: env.Height + 1, Seed: s.seed}
+	for seat, node := range s.winners {
+		keys := committee.Seat{Node: node, Signing: node.Key}
+		if offer := s.offers[seat]; offer != nil {
+			keys.Signing, keys.Delivery = offer.Signing, offer.Delivery
+		}
+		next.Seats = append(next.Seats, keys)
+	}
+	next.Vault, next.Draw = interpolate(s.chosenDeals())
+
+	switch {
+	case s.founding():
+		s.round, next.Round, s.dueMs = 1, 1, env.TimeMs+s.rules.RoundMs
+	case !s.refresh:
+		next.Round = s.round
+		// A slow handover must not leave its committee no time to serve.
+		s.dueMs = max(s.dueMs, env.TimeMs+s.rules.RoundMs/2)
+		clear(s.served[:])
+	}
+	s.asked, s.endedMs, s.lapse = 0, env.TimeMs, ""
+	s.phase, s.next = Closed, next
+}

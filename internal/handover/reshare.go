@@ -1,0 +1,209 @@
+package handover
+
+import (
+	"errors"
+	"io"
+
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Pair is one value for the vault key and one for the draw key, which always
+// travel together: a seat's shares, its sub-shares, or the pads that seal them.
+type Pair struct{ Vault, Draw group.Scalar }
+
+// addScaled adds weight·q to p.
+func (p *Pair) addScaled(weight *group.Scalar, q *Pair) {
+	p.Vault.MulAdd(weight, &q.Vault, &p.Vault)
+	p.Draw.MulAdd(weight, &q.Draw, &p.Draw)
+}
+
+// A Resharing is a sitting dealer's shares, shared again among the winners.
+type Resharing struct {
+	Vault, Draw []group.Encoded // commitments, whose constants are the dealer's public shares
+	Ephemeral   group.Encoded   // e·G, from which each winner derives its pad
+	Proof       vault.Proof     // that the dealer knows e
+	Sealed      []Pair          // sub-shares plus pads, by seat; zero where a seat has no key
+}
+
+// A Complaint reveals the pad of one sub-share, so that anyone can see that it is bad.
+//
+// It tells the dealer nothing new, because the dealer has proved that it knows e.
+// Without that proof it could use a multiple of an honest dealer's ephemeral key,
+// and the complaint would open that dealer's sub-share too.
+type Complaint struct {
+	Dealer int
+	Shared group.Encoded // the winner's re-sharing key times the ephemeral key
+	Proof  vault.Proof
+}
+
+// Reshare shares secrets with fresh polynomials among the seats that have a key in to.
+func (sc Scope) Reshare(dealer int, secrets *Pair, to []group.Encoded, rand io.Reader) *Resharing {
+	n := quorum.Size(len(to))
+	share := func(secret *group.Scalar) ([]group.Encoded, []group.Scalar) {
+		f, values := make(group.Poly, n.Threshold()), make([]group.Scalar, n)
+		defer clear(f)
+		f[0] = *secret
+		for k := 1; k < len(f); k++ {
+			f[k] = group.RandomScalar(rand)
+		}
+		f.AtSeats(values)
+		return vault.Commit(f), values
+	}
+	r := &Resharing{Sealed: make([]Pair, n)}
+	var vaults, draws []group.Scalar
+	r.Vault, vaults = share(&secrets.Vault)
+	r.Draw, draws = share(&secrets.Draw)
+	defer clear(vaults)
+	defer clear(draws)
+
+	e := group.RandomScalar(rand)
+	r.Ephemeral = new(group.Point).BaseMul(&e).Encode()
+	r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &e)
+	keys, ok, shared := make([]group.Point, n), make([]bool, n), make([]group.Encoded, n)
+	defer clear(shared)
+	group.DecodeEach(to, keys, ok)
+	group.MulEach(&e, keys, shared)
+	for seat := range to {
+		if keys[seat].IsIdentity() {
+			continue // anyone could compute this pad
+		}
+		pad := sc.pad(dealer, seat, shared[seat])
+		r.Sealed[seat].Vault.Add(&vaults[seat], &pad.Vault)
+		r.Sealed[seat].Draw.Add(&draws[seat], &pad.Draw)
+	}
+	return r
+}
+
+func (sc Scope) pad(dealer, seat int, shared group.Encoded) Pair {
+	pad := func(which byte) group.Scalar {
+		return group.ScalarFromDigest(sc.bind(digest.ResharePad, dealer, []byte{byte(seat), which}, shared[:]))
+	}
+	return Pair{Vault: pad(0), Draw: pad(1)}
+}
+
+// A Deal is a re-sharing with its points decoded. It is never changed once made.
+type Deal struct {
+	Scope  Scope
+	Dealer int
+	Resharing
+	vault, draw vault.Commitments
+	ephemeral   group.Point
+}
+
+// Deal decodes a dealer's re-sharing among n seats, and checks all that can be
+// checked without a committee or a key.
+func (sc Scope) Deal(dealer int, r *Resharing, n quorum.Size) (*Deal, error) {
+	if len(r.Vault) != n.Threshold() || len(r.Draw) != n.Threshold() || len(r.Sealed) != int(n) {
+		return nil, errors.New("its re-sharing has the wrong degree or number of seats")
+	}
+	d := &Deal{Scope: sc, Dealer: dealer, Resharing: *r}
+	var ok bool
+	if d.ephemeral, ok = vault.VerifyKnowledge(sc.bind(digest.ReshareKey, dealer), r.Ephemeral, r.Proof); !ok {
+		return nil, errors.New("it does not prove that it knows its ephemeral key")
+	}
+	var badVault, badDraw error
+	d.vault, badVault = vault.Decode(r.Vault)
+	d.draw, badDraw = vault.Decode(r.Draw)
+	if badVault != nil || badDraw != nil {
+		return nil, errors.New("its commitments are not in the group")
+	}
+	return d, nil
+}
+
+// Open unseals a seat's sub-shares with its re-sharing key, and reports whether they are good.
+func (d *Deal) Open(seat int, key *group.Scalar) (Pair, bool) {
+	return d.unseal(seat, new(group.Point).Mul(key, &d.ephemeral).Encode())
+}
+
+func (d *Deal) unseal(seat int, shared group.Encoded) (Pair, bool) {
+	p := d.Scope.pad(d.Dealer, seat, shared)
+	p.Vault.Sub(&d.Sealed[seat].Vault, &p.Vault)
+	p.Draw.Sub(&d.Sealed[seat].Draw, &p.Draw)
+	return p, d.holds(seat, &p)
+}
+
+func (d *Deal) holds(seat int, p *Pair) bool {
+	return d.vault.Hold(&vault.Share{Seat: seat, Secret: p.Vault}) && d.draw.Hold(&vault.Share{Seat: seat, Secret: p.Draw})
+}
+
+// Complain publishes a seat's sub-shares of d, so it is only for those that Open found bad.
+func (d *Deal) Complain(seat int, key *group.Scalar) *Complaint {
+	holder, points := vault.Share{Seat: seat, Secret: *key}, []group.Point{d.ephemeral}
+	shared := holder.Apply(points)
+	return &Complaint{Dealer: d.Dealer, Shared: shared[0], Proof: holder.Prove(d.complaintContext(seat), points, shared)}
+}
+
+func (d *Deal) complaintContext(seat int) digest.Hash {
+	return d.Scope.bind(digest.Complaint, seat, []byte{byte(d.Dealer)})
+}
+
+// convicts checks that c proves bad the sub-shares of the seat with this re-sharing key.
+func (d *Deal) convicts(seat int, key group.Encoded, c *Complaint) error {
+	public, err := key.Decode()
+	if err == nil {
+		_, err = vault.Verify(d.complaintContext(seat), public, []group.Point{d.ephemeral}, []group.Encoded{c.Shared}, c.Proof)
+	}
+	if err != nil {
+		return errors.New("its complaint fails its proof")
+	}
+	if _, good := d.unseal(seat, c.Shared); good {
+		return errors.New("its complaint is about a good sub-share")
+	}
+	return nil
+}
+
+// interpolate returns the commitments of the sharing that deals, in seat order, add up to.
+func interpolate(deals []*Deal) (vaultKey, drawKey []group.Encoded) {
+	weights := group.Lagrange(dealersOf(deals))
+	combine := func(of func(*Deal) vault.Commitments) []group.Encoded {
+		rows := make([][]group.Point, len(deals))
+		for j, d := range deals {
+			rows[j] = of(d)
+		}
+		sum := make([]group.Encoded, len(rows[0]))
+		group.CombineEach(weights, rows, sum)
+		return sum
+	}
+	return combine(func(d *Deal) vault.Commitments { return d.vault }), combine(func(d *Deal) vault.Commitments { return d.draw })
+}
+
+func dealersOf(deals []*Deal) (dealers quorum.Seats) {
+	for _, d := range deals {
+		dealers.Add(d.Dealer)
+	}
+	return dealers
+}
+
+// dealOf returns a dealer's deal, or nil.
+func dealOf(deals []*Deal, dealer int) *Deal {
+	for _, d := range deals {
+		if d.Dealer == dealer {
+			return d
+		}
+	}
+	return nil
+}
+
+func (p *Pair) Code(c *wire.Codec) {
+	p.Vault.Code(c)
+	p.Draw.Code(c)
+}
+
+func (r *Resharing) Code(c *wire.Codec) {
+	threshold := quorum.Size(quorum.MaxSeats).Threshold()
+	wire.List(c, &r.Vault, threshold)
+	wire.List(c, &r.Draw, threshold)
+	r.Ephemeral.Code(c)
+	r.Proof.Code(c)
+	wire.List(c, &r.Sealed, quorum.MaxSeats)
+}
+
+func (m *Complaint) Code(c *wire.Codec) {
+	c.Int(&m.Dealer, lastSeat)
+	m.Shared.Code(c)
+	m.Proof.Code(c)
+}

@@ -1,0 +1,75 @@
+package handover
+
+import (
+	"fmt"
+
+	"tidewater.example/sealed/internal/quorum"
+)
+
+// Status is a State as an operator wants to see it.
+type Status struct {
+	Phase   Phase
+	Attempt uint64
+	Round   uint64 // of the latest draw, even if it lapsed
+	Refresh bool   // the running attempt keeps the sitting dealers
+	Waiting string // what the running attempt lacks
+
+	Partials, Reshared, Struck quorum.Seats // sitting dealers
+	Offered, Accepted          quorum.Seats // winners
+
+	DueMs  uint64       // block time of the next scheduled draw; 0 if there is none
+	Called bool         // a draw follows the running attempt
+	Asked  quorum.Seats // seats that wait for a refresh
+	Lapses uint64       // since genesis
+	Lapse  string       // why an attempt lapsed, until one succeeds
+}
+
+// Status describes s.
+func (s *State) Status() Status {
+	status := Status{
+		Phase: s.phase, Attempt: s.number, Round: s.round, Refresh: s.refresh, Waiting: s.waitingFor(),
+		Partials: s.partials, Reshared: dealersOf(s.deals), Struck: s.struck, Offered: s.offered, Accepted: s.acceptors(),
+		Called: s.called, Asked: s.asked, Lapses: s.lapses, Lapse: s.lapse,
+	}
+	if s.rules.RoundMs > 0 {
+		status.DueMs = s.dueMs
+	}
+	return status
+}
+
+func (s *State) name() string {
+	switch {
+	case s.founding():
+		return "the founding"
+	case s.refresh:
+		return "a refresh"
+	}
+	return fmt.Sprintf("round %d", s.round)
+}
+
+func (s *State) waitingFor() string {
+	n := s.size()
+	lack := func(have, want int, what string) string {
+		return fmt.Sprintf("only %d of the %d needed %s", have, want, what)
+	}
+	switch {
+	case s.phase == Drawing:
+		return lack(s.partials.Len(), n.Threshold(), "dealers posted their part of the draw")
+	case s.phase == Keying && s.offered.Len() < n.Quorum():
+		return lack(s.offered.Len(), n.Quorum(), "winners posted keys")
+	case s.phase == Keying:
+		return fmt.Sprintf("%d of %d winners posted keys, and the rest get a few seconds more", s.offered.Len(), n)
+	case s.phase == Dealing && s.chosen() == 0:
+		return lack(len(s.deals)-s.struck.Len(), n.Threshold(), "dealers posted a re-sharing that stands")
+	case s.phase == Dealing:
+		return lack(s.acceptors().Len(), n.Quorum(), "winners accepted the re-sharings")
+	}
+	return ""
+}
+
+func (p Phase) String() string {
+	if p < Drawing || p > Idle {
+		return "unknown"
+	}
+	return [...]string{Drawing: "drawing", Keying: "keying", Dealing: "dealing", Closed: "closed", Idle: "idle"}[p]
+}
