@@ -20,25 +20,21 @@ import (
 // the last whole vector one byte at a time, so we hand it padded rows.
 const vector = 64
 
-// coders holds the code for each committee size, built on first use.
+// coders holds the code for each committee size, built on first use. It starts no
+// goroutines, and keeps no cache of inverses, which peers could grow without bound
+// by varying who answers.
 var coders = func() (all [quorum.MaxSeats + 1]func() reedsolomon.Encoder) {
 	for i := range all {
 		n := quorum.Size(i)
 		all[n] = sync.OnceValue(func() reedsolomon.Encoder {
-			return newCoder(n.Threshold(), int(n)-n.Threshold())
+			coder, err := reedsolomon.New(n.Threshold(), int(n)-n.Threshold(),
+				reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+			must(err)
+			return coder
 		})
 	}
 	return all
 }()
-
-// newCoder starts no goroutines, and keeps no cache of inverses, which peers
-// could grow without bound by varying who answers.
-func newCoder(inputs, outputs int, options ...reedsolomon.Option) reedsolomon.Encoder {
-	options = append(options, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
-	coder, err := reedsolomon.New(inputs, outputs, options...)
-	must(err)
-	return coder
-}
 
 // Encode cuts data, whose length is a positive multiple of the threshold, into
 // the first rows, and returns a row for every seat.
@@ -113,15 +109,12 @@ func Data(n quorum.Size, given [][]byte) ([][]byte, error) {
 func padded(width int) int { return (width + vector - 1) / vector * vector }
 
 func newRows(count, width int) [][]byte {
-	rows := make([][]byte, count)
-	layRows(rows, make([]byte, count*padded(width)), padded(width))
-	return rows
-}
-
-func layRows(rows [][]byte, buf []byte, width int) {
+	width = padded(width)
+	rows, buf := make([][]byte, count), make([]byte, count*width)
 	for i := range rows {
 		rows[i] = buf[i*width:][:width:width]
 	}
+	return rows
 }
 
 func trim(rows [][]byte, width int) [][]byte {

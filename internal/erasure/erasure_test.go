@@ -103,14 +103,14 @@ func slowFingerprint(seed [32]byte, s []byte) []byte {
 	block, _ := aes.NewCipher(seed[:])
 	stream := cipher.NewCTR(block, make([]byte, 16))
 	for {
-		m := make([]byte, 24*24)
+		m := make([]byte, 47)
 		stream.XORKeyStream(m, m)
 		w := (len(s) + 47) / 48
 		s = append(bytes.Clone(s), make([]byte, 48*w-len(s))...)
 		for i := range 24 {
 			for j := range 24 {
 				for k := range w {
-					s[i*w+k] ^= mul(m[24*i+j], s[(24+j)*w+k])
+					s[i*w+k] ^= mul(m[23+j-i], s[(24+j)*w+k])
 				}
 			}
 		}
