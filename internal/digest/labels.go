@@ -96,4 +96,7 @@ const (
 )
 
 // Disks and links.
-const ()
+const (
+	KeyShareCipher Label = "sealed/1/key-share-cipher"
+	KeyShareMarker Label = "sealed/1/key-share-marker"
+)

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"sync"
+
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A checkpoint says how much of the log the index on disk is known to reflect.
+type checkpoint struct {
+	// Every record before this place has been located.
+	located segment.Place
+	// Every block up to this one has been applied, and its IDs are on disk. It is
+	// kept whole, so that a damaged record cannot leave the store without a tip.
+	applied *ledger.Block
+}
+
+func (k *checkpoint) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64((*uint64)(&k.located))
+	wire.Optional(c, &k.applied)
+}
+
+// checkpoints is the state from which they are made. Store.mu guards it.
+type checkpoints struct {
+	bytes, work int           // since the last one began
+	tip         *ledger.Block // when the last one began
+	running     sync.WaitGroup
+}
+
+// checkpointIfDue starts a checkpoint in the background. It waits for the last
+// one, so a slow disk slows the writers and does not fill memory. s.mu is held.
+func (s *Store) checkpointIfDue() {
+	c := &s.checkpoints
+	if c.bytes < s.limits.checkpointBytes && c.work < s.limits.checkpointWork {
+		return
+	}
+	c.running.Wait()
+	// IDs stay in memory for one more interval, so the blocks lag by one too.
+	k := checkpoint{located: s.log.End(), applied: c.tip}
+	cold := s.ids.cold()
+	c.bytes, c.work, c.tip = 0, 0, s.tip.Load()
+	c.running.Go(func() {
+		// Errors reach the callers through the fault.
+		if s.ids.retire(cold) == nil && s.index.set(progress.start(), wire.Marshal(&k)) == nil {
+			s.index.flush()
+		}
+	})
+}

@@ -1,0 +1,270 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"tidewater.example/sealed/internal/share"
+)
+
+// ids maps the ID of each saved trade to its position.
+//
+// An ID starts with the time of its birth, and nearly all IDs that are saved or
+// checked were born seconds ago. So each birth has a bucket in memory. If the
+// index had no ID of that birth when the bucket was made, the bucket alone can
+// say that an ID is new. After one whole interval between checkpoints, a bucket
+// is sorted, handed to the index and dropped. A birth is only the author's
+// claim: an odd one costs a lookup in the index, never a wrong answer.
+type ids struct {
+	index *index
+	seed  maphash.Seed // authors can grind their IDs, but cannot know this
+
+	mu         sync.Mutex
+	buckets    map[uint32]*bucket
+	generation int // checkpoints begun so far
+}
+
+const (
+	// bucketWork is a bucket's own size, counted in trades. Charging it brings
+	// checkpoints sooner when every trade claims a different birth.
+	bucketWork = 8
+	// Lookups make buckets too, to remember that a birth is new, up to this many.
+	maxLookupBuckets = 1024
+)
+
+// A tail is what follows the birth in an ID.
+type tail = [len(share.ID{}) - 4]byte
+
+type idEntry struct {
+	tail     tail
+	position uint64
+}
+
+// A bucket is an open-addressed hash table with no pointers in it.
+type bucket struct {
+	entries []idEntry // only appended to
+	// Zero, or an index into entries plus one in as many low bits as it takes to
+	// number the slots. The bits above are the hash's, so that a probe for a new ID
+	// seldom touches entries.
+	slots      []uint32
+	complete   bool // the index has no ID of this birth that is not here
+	generation int
+}
+
+func newIDs(index *index) *ids {
+	return &ids{index: index, seed: maphash.MakeSeed(), buckets: map[uint32]*bucket{}}
+}
+
+func birthOf(id *share.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
+
+// probe returns the slot that holds t, or the free one where it belongs, and the
+// high bits of a slot for t.
+func (b *bucket) probe(seed maphash.Seed, t *tail) (slot *uint32, tag uint32) {
+	hash, mask := maphash.Bytes(seed, t[:]), uint32(len(b.slots)-1)
+	tag = uint32(hash>>32) &^ mask
+	for i := uint32(hash); ; i++ {
+		slot = &b.slots[i&mask]
+		if *slot == 0 || *slot&^mask == tag && b.entries[*slot&mask-1].tail == *t {
+			return slot, tag
+		}
+	}
+}
+
+// position returns 0 for an ID that is not in the bucket.
+func (b *bucket) position(seed maphash.Seed, t *tail) uint64 {
+	if slot, _ := b.probe(seed, t); *slot != 0 {
+		return b.entries[*slot&uint32(len(b.slots)-1)-1].position
+	}
+	return 0
+}
+
+func (b *bucket) add(seed maphash.Seed, e idEntry) {
+	if 2*len(b.entries) >= len(b.slots) {
+		b.entries = slices.Grow(b.entries, len(b.entries))
+		b.rehash(seed)
+	}
+	if slot, tag := b.probe(seed, &e.tail); *slot == 0 {
+		b.entries = append(b.entries, e)
+		*slot = tag | uint32(len(b.entries))
+	}
+}
+
+// rehash makes slots for the entries, at most half full.
+func (b *bucket) rehash(seed maphash.Seed) {
+	b.slots = make([]uint32, 2<<bits.Len(uint(len(b.entries)|1)))
+	for i := range b.entries {
+		slot, tag := b.probe(seed, &b.entries[i].tail)
+		*slot = tag | uint32(i+1)
+	}
+}
+
+// newBucket makes the bucket of a birth that has none. x.mu is held.
+func (x *ids) newBucket(birth uint32) (*bucket, error) {
+	b := &bucket{complete: true, generation: x.generation}
+	lower := binary.BigEndian.AppendUint32(trades.start(), birth)
+	upper := append(slices.Clone(lower), bytes.Repeat([]byte{0xff}, len(tail{})+1)...)
+	err := x.index.each(lower, upper, func(_, _ []byte) bool {
+		b.complete = false
+		return false
+	})
+	if err != nil {
+		return nil, err
+	}
+	b.rehash(x.seed)
+	x.buckets[birth] = b
+	return b, nil
+}
+
+// add gives IDs the positions from first on, and returns the work that took.
+func (x *ids) add(ids []share.ID, first uint64) (work int, err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range ids {
+		id := &ids[i]
+		b := x.buckets[birthOf(id)]
+		if b == nil {
+			if b, err = x.newBucket(birthOf(id)); err != nil {
+				return 0, err
+			}
+			work += bucketWork
+		}
+		b.add(x.seed, idEntry{tail(id[4:]), first + uint64(i)})
+	}
+	return work + len(ids), nil
+}
+
+// find calls found with the number and position of each ID that has one.
+func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
+	// Memory comes first: a bucket leaves it only once the index has its IDs.
+	unsure, err := x.findInMemory(ids, found)
+	if err != nil {
+		return err
+	}
+	for _, i := range unsure {
+		value, err := x.index.get(append(trades.start(), ids[i][:]...))
+		if err == nil {
+			position, _ := binary.Uvarint(value)
+			found(i, position)
+		} else if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []int, err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range ids {
+		id := &ids[i]
+		b := x.buckets[birthOf(id)]
+		if b == nil && len(x.buckets) < maxLookupBuckets {
+			if b, err = x.newBucket(birthOf(id)); err != nil {
+				return nil, err
+			}
+		}
+		if b == nil {
+			unsure = append(unsure, i)
+		} else if position := b.position(x.seed, (*tail)(id[4:])); position != 0 {
+			found(i, position)
+		} else if !b.complete {
+			unsure = append(unsure, i)
+		}
+	}
+	return unsure, nil
+}
+
+// A coldBucket is what a bucket held when a checkpoint began.
+type coldBucket struct {
+	birth   uint32
+	entries []idEntry
+}
+
+// cold begins a checkpoint. It returns the buckets that were made before the
+// last one began, and so every ID added before then that the index lacks.
+func (x *ids) cold() (cold []coldBucket) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for birth, b := range x.buckets {
+		if len(b.entries) == 0 {
+			delete(x.buckets, birth)
+		} else if b.generation < x.generation {
+			cold = append(cold, coldBucket{birth, b.entries})
+		}
+	}
+	x.generation++
+	return cold
+}
+
+// retire moves what cold returned from memory to the index. IDs may be added
+// and found meanwhile.
+func (x *ids) retire(cold []coldBucket) error {
+	if len(cold) == 0 {
+		return nil
+	}
+	slices.SortFunc(cold, func(a, b coldBucket) int { return cmp.Compare(a.birth, b.birth) })
+	err := x.index.ingest(func(yield func(key, value []byte) bool) {
+		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
+		for _, c := range cold {
+			prefix := binary.BigEndian.AppendUint32(key, c.birth)
+			for _, i := range sorted(c.entries) {
+				e := &c.entries[i]
+				if !yield(append(prefix, e.tail[:]...), binary.AppendUvarint(value, e.position)) {
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, c := range cold {
+		late := x.buckets[c.birth].entries[len(c.entries):]
+		delete(x.buckets, c.birth)
+		if len(late) > 0 {
+			b := &bucket{entries: slices.Clone(late), generation: x.generation}
+			b.rehash(x.seed)
+			x.buckets[c.birth] = b
+		}
+	}
+	return nil
+}
+
+// sorted returns the numbers of the entries in the order of their tails. Tails
+// are hashes, so dealing them out by their first bits leaves runs of one or two
+// to sort. Tails ground to collide make longer runs, at the usual n log n.
+func sorted(entries []idEntry) []uint32 {
+	width := bits.Len(uint(len(entries) / 2))
+	run := func(i int) uint64 { return binary.BigEndian.Uint64(entries[i].tail[:]) >> (64 - width) }
+	next := make([]uint32, 1<<width+1)
+	for i := range entries {
+		next[run(i)+1]++
+	}
+	for r := range 1 << width {
+		next[r+1] += next[r]
+	}
+	order := make([]uint32, len(entries))
+	for i := range entries {
+		order[next[run(i)]] = uint32(i)
+		next[run(i)]++
+	}
+	start := uint32(0)
+	for _, end := range next {
+		if end-start > 1 {
+			slices.SortFunc(order[start:end], func(a, b uint32) int {
+				return bytes.Compare(entries[a].tail[:], entries[b].tail[:])
+			})
+		}
+		start = end
+	}
+	return order
+}

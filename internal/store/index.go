@@ -1,0 +1,242 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/segment"
+)
+
+// errBadIndex means that the index must be rebuilt from the log. It does not
+// wrap ErrCorrupt: no record is lost.
+var errBadIndex = errors.New("the index is damaged, and will be rebuilt at the next start")
+
+// An index is Pebble with no write-ahead log. A crash takes it back to some
+// earlier moment, and never to one that names a record which the log has lost.
+type index struct {
+	db      *pebble.DB
+	options *pebble.Options
+	fs      disk.FS
+	dir     string
+	fault   *fault
+}
+
+// logFirst syncs the log before Pebble creates a file. Whatever goes into a
+// table was fixed before the table was created, so its records are durable.
+type logFirst struct {
+	disk.FS
+	log *segment.Log
+}
+
+func (l logFirst) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
+	if err := l.log.Sync(); err != nil {
+		return nil, err
+	}
+	return l.FS.Create(name, category)
+}
+
+// condemned is the name of the file that marks the index in dir for rebuilding.
+func condemned(dir string) string { return dir + ".damaged" }
+
+func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index, error) {
+	x := &index{fs: fsys, dir: dir, fault: fault}
+	if err := x.discardIfCondemned(); err != nil {
+		return nil, err
+	}
+	x.options = &pebble.Options{
+		FS:                 logFirst{fsys, log},
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		DisableTableStats:  true,
+		CacheSize:          2 << 20,
+		MemTableSize:       1 << 20,
+		MaxOpenFiles:       64,
+		// A stalled write waits for a flush, which on a failed disk never comes.
+		// So stall late: the fault stops our writes long before.
+		MemTableStopWritesThreshold: 64,
+		L0StopWritesThreshold:       1000,
+		Logger:                      fatalOnly{x},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { x.check(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.condemn(info.Details) },
+		},
+	}
+	x.options.Experimental.FileCacheShards = 1
+	x.options.Experimental.ReadSamplingMultiplier = -1
+	// The default scheduler wakes ten times a second to see if its limit has
+	// changed. Ours never does, and an idle node should sleep.
+	x.options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	x.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	x.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	x.options.EnsureDefaults()
+
+	var err error
+	if x.db, err = pebble.Open(dir, x.options); err == nil {
+		return x, nil
+	}
+	// Pebble words damage in many ways. Whatever the system did not refuse is damage.
+	if _, refused := errors.AsType[syscall.Errno](err); refused && !segment.Lost(err) {
+		return nil, fault.set(err)
+	}
+	return nil, x.condemn(err)
+}
+
+func (x *index) discardIfCondemned() error {
+	if _, err := x.fs.Stat(condemned(x.dir)); errors.Is(err, fs.ErrNotExist) {
+		return disk.MakeDir(x.fs, x.dir)
+	} else if err != nil {
+		return err
+	}
+	if err := x.fs.RemoveAll(x.dir); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(x.fs, x.dir); err != nil {
+		return err
+	}
+	return disk.Shred(x.fs, condemned(x.dir))
+}
+
+// condemn stops the store, and has the next Open rebuild the index.
+func (x *index) condemn(cause error) error {
+	if err := x.fault.Err(); err != nil {
+		return err
+	}
+	f, err := x.fs.Create(condemned(x.dir), disk.Category)
+	if err == nil {
+		err = errors.Join(f.Close(), disk.SyncDir(x.fs, x.fs.PathDir(x.dir)))
+	}
+	if err != nil {
+		return x.fault.set(err)
+	}
+	return x.fault.set(fmt.Errorf("%w: %v", errBadIndex, cause))
+}
+
+// check turns any error of Pebble's into a fault. An index that cannot answer
+// must not be taken to have said no.
+func (x *index) check(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return x.condemn(err)
+	}
+	return x.fault.set(err)
+}
+
+// fatalOnly is Pebble's logger. Pebble returns the error that it calls fatal,
+// so the node can stop in good order.
+type fatalOnly struct{ index *index }
+
+func (fatalOnly) Infof(string, ...any)  {}
+func (fatalOnly) Errorf(string, ...any) {}
+func (l fatalOnly) Fatalf(format string, args ...any) {
+	l.index.fault.set(fmt.Errorf("index: "+format, args...))
+}
+
+func (x *index) get(key []byte) ([]byte, error) {
+	value, closer, err := x.db.Get(key)
+	if err == pebble.ErrNotFound {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, x.check(err)
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (x *index) has(key []byte) bool {
+	_, err := x.get(key)
+	return err == nil
+}
+
+// set and delete refuse after a fault, as they may rest on a lookup that failed.
+func (x *index) set(key, value []byte) error {
+	if err := x.fault.Err(); err != nil {
+		return err
+	}
+	return x.check(x.db.Set(key, value, pebble.NoSync))
+}
+
+func (x *index) delete(key []byte) error {
+	if err := x.fault.Err(); err != nil {
+		return err
+	}
+	return x.check(x.db.Delete(key, pebble.NoSync))
+}
+
+// each visits the keys from lower up to but not including upper, until visit
+// returns false.
+func (x *index) each(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return x.check(err)
+	}
+	for ok := it.First(); ok && visit(it.Key(), it.Value()); ok = it.Next() {
+	}
+	return x.check(it.Close())
+}
+
+// last returns the greatest key that each would visit.
+func (x *index) last(lower, upper []byte) (key []byte, err error) {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, x.check(err)
+	}
+	if it.Last() {
+		key = bytes.Clone(it.Key())
+	}
+	if err := x.check(it.Close()); err != nil {
+		return nil, err
+	}
+	if key == nil {
+		return nil, ErrNotFound
+	}
+	return key, nil
+}
+
+// ingest durably adds sorted keys as one table, at a fraction of the cost of
+// setting them one by one.
+func (x *index) ingest(sorted iter.Seq2[[]byte, []byte]) error {
+	path := x.fs.PathJoin(x.dir, "incoming")
+	f, err := x.options.FS.Create(path, disk.Category)
+	if err != nil {
+		return x.check(err)
+	}
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), x.options.MakeWriterOptions(0, x.db.TableFormat()))
+	for key, value := range sorted {
+		if err = w.Set(key, value); err != nil {
+			break
+		}
+	}
+	if err := errors.Join(err, w.Close()); err != nil {
+		return x.check(err)
+	}
+	return x.check(x.db.Ingest(context.Background(), []string{path}))
+}
+
+// flush makes all that was set durable.
+func (x *index) flush() error {
+	done, err := x.db.AsyncFlush()
+	if err != nil {
+		return x.check(err)
+	}
+	select {
+	case <-done:
+	case <-x.fault.done: // Pebble would try again for ever
+	}
+	return x.fault.Err()
+}
+
+func (x *index) close() error { return x.db.Close() }

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/segment"
+)
+
+// A table is the first byte of an index key. Numbers in keys are big-endian, so
+// that they sort.
+type table byte
+
+// These tables locate records. In the log, a record's kind is its table and its
+// payload starts with the rest of its key.
+const (
+	blocks    table = 'b' // height → place
+	columns   table = 'c' // batch → place, seats
+	manifests table = 'm' // batch → place
+	snapshots table = 's' // height → place
+)
+
+// These follow from the blocks. They may run ahead of the tip after a crash, so
+// readers ignore what is past it.
+const (
+	closings  table = 'e' // epoch → height of its last block
+	gaps      table = 'g' // height, batch → nothing
+	notes     table = 'n' // height → nothing
+	ordered   table = 'o' // batch → height of the first block that lists it
+	positions table = 'p' // a block's last position → height
+	trades    table = 't' // ID → position; sorts last, clear of the busy tables
+)
+
+// progress has one key, which holds the latest checkpoint.
+const progress table = 'k'
+
+func (t table) start() []byte            { return append(make([]byte, 0, 48), byte(t)) }
+func (t table) end() []byte              { return (t + 1).start() }
+func (t table) at(n uint64) []byte       { return binary.BigEndian.AppendUint64(t.start(), n) }
+func (t table) of(id batch.ID) []byte    { return append(t.start(), id[:]...) }
+func gapKey(h uint64, b batch.ID) []byte { return append(gaps.at(h), b[:]...) }
+
+func number(n uint64) []byte         { return binary.BigEndian.AppendUint64(nil, n) }
+func numberIn(b []byte) uint64       { return binary.BigEndian.Uint64(b) }
+func placeIn(b []byte) segment.Place { return segment.Place(numberIn(b)) }
