@@ -61,8 +61,6 @@ func newIDs(index *index) *ids {
 	return &ids{index: index, seed: maphash.MakeSeed(), buckets: map[uint32]*bucket{}}
 }
 
-func birthOf(id *share.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
-
 // probe returns the slot that holds t, or the free one where it belongs, and the
 // high bits of a slot for t.
 func (b *bucket) probe(seed maphash.Seed, t *tail) (slot *uint32, tag uint32) {
@@ -127,9 +125,9 @@ func (x *ids) add(ids []share.ID, first uint64) (work int, err error) {
 	defer x.mu.Unlock()
 	for i := range ids {
 		id := &ids[i]
-		b := x.buckets[birthOf(id)]
+		b := x.buckets[id.Birth()]
 		if b == nil {
-			if b, err = x.newBucket(birthOf(id)); err != nil {
+			if b, err = x.newBucket(id.Birth()); err != nil {
 				return 0, err
 			}
 			work += bucketWork
@@ -163,9 +161,9 @@ func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []in
 	defer x.mu.Unlock()
 	for i := range ids {
 		id := &ids[i]
-		b := x.buckets[birthOf(id)]
+		b := x.buckets[id.Birth()]
 		if b == nil && len(x.buckets) < maxLookupBuckets {
-			if b, err = x.newBucket(birthOf(id)); err != nil {
+			if b, err = x.newBucket(id.Birth()); err != nil {
 				return nil, err
 			}
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/segment"
@@ -33,20 +32,6 @@ type index struct {
 	fault   *fault
 }
 
-// logFirst syncs the log before Pebble creates a file. Whatever goes into a
-// table was fixed before the table was created, so its records are durable.
-type logFirst struct {
-	disk.FS
-	log *segment.Log
-}
-
-func (l logFirst) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
-	if err := l.log.Sync(); err != nil {
-		return nil, err
-	}
-	return l.FS.Create(name, category)
-}
-
 // condemned is the name of the file that marks the index in dir for rebuilding.
 func condemned(dir string) string { return dir + ".damaged" }
 
@@ -56,7 +41,7 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 		return nil, err
 	}
 	x.options = &pebble.Options{
-		FS:                 logFirst{fsys, log},
+		FS:                 indexFS{fsys, log, fault},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		DisableTableStats:  true,
@@ -67,7 +52,7 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 		// So stall late: the fault stops our writes long before.
 		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       1000,
-		Logger:                      fatalOnly{x},
+		Logger:                      fatalOnly{fault},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { x.check(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.condemn(info.Details) },
@@ -75,8 +60,8 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 	}
 	x.options.Experimental.FileCacheShards = 1
 	x.options.Experimental.ReadSamplingMultiplier = -1
-	// The default scheduler wakes ten times a second to see if its limit has
-	// changed. Ours never does, and an idle node should sleep.
+	// The usual scheduler wakes ten times a second to see if its limit has risen.
+	// Ours never does, and an idle node should sleep.
 	x.options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	x.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	x.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -130,16 +115,6 @@ func (x *index) check(err error) error {
 		return x.condemn(err)
 	}
 	return x.fault.set(err)
-}
-
-// fatalOnly is Pebble's logger. Pebble returns the error that it calls fatal,
-// so the node can stop in good order.
-type fatalOnly struct{ index *index }
-
-func (fatalOnly) Infof(string, ...any)  {}
-func (fatalOnly) Errorf(string, ...any) {}
-func (l fatalOnly) Fatalf(format string, args ...any) {
-	l.index.fault.set(fmt.Errorf("index: "+format, args...))
 }
 
 func (x *index) get(key []byte) ([]byte, error) {

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/share"
+)
+
+// weight is the memory in use, counted in trades.
+func (x *ids) weight() (weight int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, b := range x.buckets {
+		weight += bucketWork + len(b.entries)
+	}
+	return weight
+}
+
+// An author makes the n-th ID of a stream, starting from a random one.
+type author struct {
+	name string
+	make func(id *share.ID, n int)
+}
+
+func born(id *share.ID, birth int) { binary.BigEndian.PutUint32(id[:], uint32(birth)) }
+
+// authors returns streams in which an honest birth lasts for the given number of IDs.
+func authors(perBirth int) []author {
+	const now = 220_000_000
+	return []author{
+		{"honest", func(id *share.ID, n int) { born(id, now+(n+int(id[0])*perBirth/4096)/perBirth) }},
+		{"5% anywhen", func(id *share.ID, n int) {
+			if n%20 != 0 {
+				born(id, now+n/perBirth)
+			}
+		}},
+		{"one birth", func(id *share.ID, _ int) { born(id, now) }},
+		{"a birth each", func(*share.ID, int) {}},
+		{"both ends of time", func(id *share.ID, n int) { born(id, n%2*math.MaxUint32) }},
+		{"colliding prefixes", func(id *share.ID, n int) { born(id, now+n/perBirth); clear(id[4:13]) }},
+	}
+}
+
+func (a author) fill(r random, ids []share.ID, first int) {
+	for i := range ids {
+		r.source.Read(ids[i][:])
+		a.make(&ids[i], first+i)
+	}
+}
+
+func TestIDsAreExactWhateverTheirBirths(t *testing.T) {
+	const round, rounds = 400, 12
+	for _, a := range authors(300) {
+		s, r := openTiny(t, disktest.NewMem()), newRandom(1)
+		x, all := s.ids, make([]share.ID, round*rounds)
+		a.fill(r, all, 0)
+		check := func(added int) {
+			t.Helper()
+			got := make([]uint64, len(all))
+			must(t, x.find(all, func(i int, position uint64) { got[i] = position }))
+			for i, position := range got {
+				if i < added && position != uint64(i+1) || i >= added && position != 0 {
+					t.Fatalf("%s: with %d added, ID %d is at %d", a.name, added, i, position)
+				}
+			}
+		}
+		for from := 0; from < len(all); from += round {
+			// Half arrive while a checkpoint is under way.
+			_, err := x.add(all[from:from+round/2], uint64(from+1))
+			must(t, err)
+			cold := x.cold()
+			_, err = x.add(all[from+round/2:from+round], uint64(from+round/2+1))
+			must(t, err)
+			must(t, x.retire(cold))
+			check(from + round)
+			if limit := 2*round*(1+bucketWork) + maxLookupBuckets*bucketWork; x.weight() > limit {
+				t.Fatalf("%s: memory weighs %d, over %d", a.name, x.weight(), limit)
+			}
+		}
+		must(t, x.retire(x.cold()))
+		if must(t, x.retire(x.cold())); x.weight() != 0 {
+			t.Errorf("%s: after two checkpoints, memory weighs %d", a.name, x.weight())
+		}
+		check(len(all))
+		must(t, s.Close())
+	}
+}
+
+func TestSortedAgreesWithAPlainSort(t *testing.T) {
+	r := newRandom(2)
+	for _, n := range []int{1, 2, 3, 4, 5, 100, 5000} {
+		for _, shared := range []int{0, 1, 12} {
+			entries := make([]idEntry, n)
+			for i := range entries {
+				r.source.Read(entries[i].tail[shared:])
+			}
+			var got []idEntry
+			for _, i := range sorted(entries) {
+				got = append(got, entries[i])
+			}
+			slices.SortFunc(entries, func(a, b idEntry) int { return bytes.Compare(a.tail[:], b.tail[:]) })
+			if !slices.Equal(got, entries) {
+				t.Errorf("%d entries that share %d bytes are out of order", n, shared)
+			}
+		}
+	}
+}
