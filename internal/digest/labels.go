@@ -90,9 +90,10 @@ const (
 
 // Members and reading.
 const (
-	Roster    Label = "sealed/1/roster"
-	Query     Label = "sealed/1/query"
-	AnswerKey Label = "sealed/1/answer-key"
+	Roster     Label = "sealed/1/roster"
+	Query      Label = "sealed/1/query"
+	AnswerKey  Label = "sealed/1/answer-key"
+	Checkpoint Label = "sealed/1/checkpoint"
 )
 
 // Disks and links.

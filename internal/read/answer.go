@@ -1,0 +1,142 @@
+package read
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// MaxAnswer bounds the encoding of an Answer. The largest holds a threshold of
+// columns, which together are the size of the batch.
+const MaxAnswer = batch.MaxBytes + 128<<10
+
+// An Answer is a Disclosure that only its reader can open, and only its dealer
+// can have made. So a gateway can neither fake a refusal nor frame a dealer.
+type Answer struct{ Sealed []byte }
+
+func (a *Answer) Code(c *wire.Codec) {
+	c.Version(1)
+	c.Bytes(&a.Sealed, MaxAnswer)
+}
+
+// A Disclosure is what a dealer tells a reader.
+type Disclosure struct {
+	Parts   []Part       // one for each trade of the query
+	Proof   *vault.Proof // of all the vault shares given
+	Pieces  []Piece
+	Columns []batch.Column
+}
+
+// A Verdict is a dealer's word on one trade.
+type Verdict uint8
+
+const (
+	Denied  Verdict = iota // the reader may not read it
+	Allowed                // it may, but no share was asked for or none is held
+	Given                  // it may, and here is the share
+)
+
+// A Part is a verdict, and perhaps a key share or vault share.
+type Part struct {
+	Verdict Verdict
+	Share   [32]byte
+}
+
+// A Piece is one seat's piece of the trade: bare, or within its run.
+type Piece struct {
+	Seat int
+	Bare []byte
+	Run  *batch.Run
+}
+
+func (d *Disclosure) Code(c *wire.Codec) {
+	wire.List(c, &d.Parts, batch.MaxTrades)
+	wire.Optional(c, &d.Proof)
+	wire.List(c, &d.Pieces, quorum.MaxSeats)
+	wire.List(c, &d.Columns, quorum.MaxSeats)
+}
+
+func (p *Part) Code(c *wire.Codec) {
+	switch c.U8((*uint8)(&p.Verdict)); {
+	case p.Verdict == Given:
+		c.Fixed(p.Share[:])
+	case p.Verdict > Given:
+		c.Fail("verdict %d", p.Verdict)
+	}
+}
+
+func (p *Piece) Code(c *wire.Codec) {
+	c.Int(&p.Seat, quorum.MaxSeats-1)
+	c.Bytes(&p.Bare, batch.MaxColumn)
+	wire.Optional(c, &p.Run)
+}
+
+// Seal encrypts d to the reader of q.
+func (d *Disclosure) Seal(q *Query, h *Holding) (*Answer, error) {
+	aead, err := h.cipher(q)
+	if err != nil {
+		return nil, err
+	}
+	size := 256 + 33*len(d.Parts)
+	for i := range d.Columns {
+		size += 8 + len(d.Columns[i].Pieces)
+	}
+	plain := wire.Append(make([]byte, 0, size), d)
+	return &Answer{aead.Seal(plain[:0], nil, plain, nil)}, nil
+}
+
+// Unseal lets a dealer open its own answer.
+func Unseal(q *Query, h *Holding, a *Answer) (*Disclosure, error) {
+	aead, err := h.cipher(q)
+	if err != nil {
+		return nil, err
+	}
+	return a.open(aead)
+}
+
+func (a *Answer) open(aead cipher.AEAD) (*Disclosure, error) {
+	plain, err := aead.Open(nil, nil, a.Sealed, nil)
+	if err != nil {
+		return nil, code.Unauthenticated.Errorf("the answer is not from this dealer to this query")
+	}
+	d := new(Disclosure)
+	return d, wire.Unmarshal(plain, d)
+}
+
+// cipher spends the one multiplication that a read by key shares costs a dealer.
+func (h *Holding) cipher(q *Query) (cipher.AEAD, error) {
+	if h.Delivery == nil {
+		return nil, code.Unavailable.Errorf("this dealer has no keys of epoch %d", q.Epoch)
+	}
+	p, err := q.Reader.Decode()
+	if err != nil || p.IsIdentity() {
+		return nil, code.Malformed.Errorf("the reader's key is not a key")
+	}
+	return newCipher(p.Mul(h.Delivery, &p).Encode(), q.Digest(h.Ledger), h.Seat), nil
+}
+
+// newCipher takes shared = y·P, for the dealer's delivery key y and the reader's
+// key P. Anyone may choose P to be the R of someone else's trade, and shared is
+// then what pads that trade's key share. So it goes nowhere but into this hash,
+// whose label no pad has.
+//
+// Nonces are random, since a replayed query may get a different answer.
+func newCipher(shared group.Encoded, query digest.Hash, seat int) cipher.AEAD {
+	key := digest.Sum(digest.AnswerKey, shared[:], query[:], []byte{byte(seat)})
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err)
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		panic(err)
+	}
+	return aead
+}

@@ -1,0 +1,212 @@
+package read
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/erasure"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share"
+)
+
+// A climb is one attempt at a Job, through one Source.
+type climb struct {
+	*Reader
+	source   Source
+	job      *Job
+	key      *group.Scalar
+	reader   group.Encoded // key·G
+	nonce    [16]byte
+	sitting  *sitting
+	scope    share.Scope // of the trades
+	manifest *batch.Manifest
+
+	trades []trade
+	text   Text         // what the trades' ciphertexts were decoded from
+	silent quorum.Seats // did not answer on an earlier rung
+	rungs  []*rung      // those climbed so far
+}
+
+// A trade is a Result in the making.
+type trade struct {
+	Result
+	ciphertext []byte
+	secret     *group.Scalar  // r, unless opening shows otherwise
+	shared     *group.Encoded // x·R, likewise
+	proven     bool           // shared is beyond doubt
+	misled     bool           // bare shares have failed it once
+}
+
+func (t *trade) done() bool { return t.Trade != nil || t.Err != nil }
+
+// run climbs until every trade has its verdict. Each rung asks only for what is
+// still lacking, so in the usual case all but the first ask for nothing.
+func (c *climb) run(ctx context.Context, road Road) error {
+	cheap, careful := Pieces, ProvenPieces
+	if c.manifest != nil {
+		cheap, careful = Columns, Columns
+	}
+
+	// Ex-dealers keep their key shares for a short grace only.
+	epoch, keysGone := c.scope.Epoch, false
+	inGrace := epoch+1 == c.sitting.Epoch && epoch >= c.keysFrom.Load()
+	if road == KeyRoad || road == AnyRoad && (epoch == c.sitting.Epoch || inGrace) {
+		dealers, err := c.verifier.Committee(epoch)
+		if err != nil {
+			return err
+		}
+		r, err := c.climb(ctx, dealers, KeyShares, cheap)
+		if err != nil && (epoch == c.sitting.Epoch || !errors.Is(err, code.StaleEpoch)) {
+			return err
+		}
+		keysGone = inGrace && !r.reached()
+	}
+
+	bare, proven := VaultShares, ProvenVaultShares
+	if road == KeyRoad {
+		bare, proven = NoSecret, NoSecret
+	}
+	for _, next := range []struct {
+		Secret
+		Text
+	}{{bare, cheap}, {proven, careful}, {proven, Columns}} {
+		if _, err := c.climb(ctx, c.sitting.Committee, next.Secret, next.Text); err != nil {
+			return err
+		}
+	}
+	c.blame()
+
+	if slices.ContainsFunc(c.trades, func(t trade) bool { return !t.done() }) {
+		return code.Unavailable.Errorf("fewer than %d dealers gave what it takes to rebuild the trade", c.scope.Size.Threshold())
+	}
+	if keysGone {
+		c.keysFrom.Store(epoch + 1)
+	}
+	return nil
+}
+
+// climb gathers one rung, and judges the trades by it.
+func (c *climb) climb(ctx context.Context, dealers *committee.Committee, secret Secret, text Text) (*rung, error) {
+	r := c.newRung(dealers, secret, text)
+	if len(r.slots) == 0 {
+		return r, nil
+	}
+	if r.text == Columns && c.manifest == nil {
+		m, err := c.source.Manifest(ctx, c.job.height, c.job.entry)
+		if err != nil {
+			return r, err
+		}
+		c.manifest = m
+	}
+	if err := r.gather(ctx); err != nil {
+		return r, err
+	}
+	c.rungs = append(c.rungs, r)
+	if err := r.decode(); err != nil {
+		return r, err
+	}
+	r.combine()
+	for i := range r.slots {
+		s := &r.slots[i]
+		if r.refused(s) {
+			s.Err = code.NotAuthorized.Errorf("neither a party to the trade at position %d, nor covered by a grant", s.Position)
+		} else {
+			c.judge(s.trade)
+		}
+	}
+	return r, nil
+}
+
+// judge opens a trade with what is known, and keeps the verdict only if every
+// other reader must reach it too. That takes the true key and the true ciphertext.
+func (c *climb) judge(t *trade) {
+	if t.ciphertext == nil {
+		return
+	}
+	var opened *share.Trade
+	var err error
+	switch {
+	case t.secret != nil:
+		opened, err = c.sitting.opener.BySecret(&t.Commitment, t.secret, t.ciphertext)
+		if errors.Is(err, code.BadShare) {
+			t.secret, t.misled = nil, true
+			return
+		}
+	case t.shared != nil:
+		var secret group.Scalar
+		opened, secret, err = c.sitting.opener.ByVault(&t.Commitment, *t.shared, t.ciphertext)
+		if err == nil {
+			t.secret = &secret
+		} else if !t.proven {
+			t.shared, t.misled = nil, true
+			return
+		}
+	default:
+		return
+	}
+	if c.text == Columns || t.secret != nil && share.Vouches(c.scope, &t.Commitment, t.secret, t.ciphertext) {
+		t.Trade, t.Err = opened, err
+	}
+}
+
+// inquiries bounds the trades of one rung that are gone over to name liars.
+// Those that escape are caught by a later read.
+const inquiries = 4
+
+// blame holds what dealers said without proof against the truth, now that it is
+// known. Otherwise one that lies only when unchecked would cost every read a rung.
+func (c *climb) blame() {
+	for _, r := range c.rungs {
+		left := inquiries
+		for i := range r.slots {
+			s := &r.slots[i]
+			if s.Trade == nil {
+				continue
+			}
+			for seat := range s.denied.Each() {
+				r.useless(seat) // not a lie: it may not have seen the grant yet
+			}
+			if r != c.rungs[len(c.rungs)-1] && s.misled && s.given != 0 && left > 0 {
+				left--
+				c.blameShares(r, i)
+			}
+		}
+		if t := &c.trades[0]; r.text == Pieces && c.text > Pieces && t.Trade != nil {
+			for seat, piece := range erasure.Encode(c.scope.Size, t.ciphertext) {
+				if r.pieces[seat] != nil && !bytes.Equal(r.pieces[seat], piece) {
+					r.lied(r.givers[seat])
+				}
+			}
+		}
+	}
+}
+
+func (c *climb) blameShares(r *rung, slot int) {
+	s := &r.slots[slot]
+	var truth func(seat int) [32]byte
+	switch r.secret {
+	case KeyShares:
+		keyShares, _, ok := share.Redo(c.scope, &s.Commitment, s.secret, s.ciphertext)
+		if !ok {
+			return // its author chose some other polynomial
+		}
+		truth = func(seat int) [32]byte { return keyShares[seat].Bytes() }
+	case VaultShares:
+		partials := make([]group.Encoded, c.scope.Size)
+		group.MulEach(s.secret, c.sitting.publics(), partials) // r·X_i = x_i·R
+		truth = func(seat int) [32]byte { return partials[seat] }
+	default:
+		return
+	}
+	for seat := range s.given.Each() {
+		if r.shares[seat][slot] != truth(seat) {
+			r.lied(seat)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+// Package read is how a saved trade gets from the dealers to a reader.
+// docs/spec/reading.md has the bytes and the argument.
+//
+// A reader sends a [Query] for trades of one entry of one block. A dealer calls
+// [Respond], which seals what the reader may see to the key in the query. Nobody
+// signs a query: whoever replays one gets an answer that only that key opens.
+//
+// A [Reader] climbs a ladder, and stops at the first rung that proves its result:
+//
+//  1. Bare shares and pieces. They are right if they open the trade and redoing
+//     its split gives the commitment.
+//  2. Vault shares with proofs, and pieces with paths to the batch's column roots.
+//  3. Whole columns, each checked by root and fingerprint. Their codeword is what
+//     was saved, so if it does not open, its author is to blame.
+//
+// Liars can push a reader up the ladder, and are then remembered and avoided.
+// They cannot change what it finds, nor stop it while a threshold of honest
+// dealers answer. The package does no I/O of its own.
+package read
+
+import (
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// MaxQuery bounds the encoding of a Query.
+const MaxQuery = 128 + 4*batch.MaxTrades
+
+// Secret names what a query asks for toward a trade's key.
+type Secret uint8
+
+const (
+	NoSecret          Secret = iota
+	KeyShares                // f(i), which only the dealers of the trade's own epoch have
+	VaultShares              // x_i·R
+	ProvenVaultShares        // the same, with a proof
+)
+
+// Text names what a query asks for toward a trade's ciphertext.
+type Text uint8
+
+const (
+	NoText       Text = iota
+	Pieces            // for a query of one trade only
+	ProvenPieces      // the same, with paths to the column roots
+	Columns           // the pieces of the whole batch
+)
+
+// A Query asks the dealers of an epoch about trades that count at one entry.
+type Query struct {
+	Epoch  uint64 // of the committee that is asked, which may be later than the block's
+	Height uint64
+	Entry  int
+	Trades []int         // indexes in the batch, rising
+	Reader group.Encoded // a one-time key of the trade, or the key of a grant
+	Nonce  [16]byte      // keeps an old answer from passing for a new one
+	Secret Secret
+	Text   Text
+}
+
+// Digest binds answers and proofs to the query.
+func (q *Query) Digest(ledger digest.Hash) digest.Hash {
+	return digest.Sum(digest.Query, ledger[:], wire.Marshal(q))
+}
+
+func (q *Query) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64(&q.Epoch)
+	c.U64(&q.Height)
+	c.Int(&q.Entry, ledger.MaxEntries-1)
+	wire.Each(c, &q.Trades, batch.MaxTrades, func(index *int) { c.Int(index, batch.MaxTrades-1) })
+	q.Reader.Code(c)
+	c.Fixed(q.Nonce[:])
+	c.U8((*uint8)(&q.Secret))
+	c.U8((*uint8)(&q.Text))
+	if q.Secret > ProvenVaultShares || q.Text > Columns {
+		c.Fail("a query for secret %d and text %d", q.Secret, q.Text)
+	}
+}

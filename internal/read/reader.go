@@ -1,0 +1,158 @@
+package read
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/vault"
+)
+
+// A Source is one way to the dealers. Only Manifest is trusted.
+type Source interface {
+	// Ask returns the encoded answers, by seat, of up to want dealers of the
+	// query's epoch whose seats are not in avoid. It returns none if no such dealer
+	// answers, and code.StaleEpoch if that committee can no longer be asked.
+	Ask(ctx context.Context, q *Query, want int, avoid quorum.Seats) (map[int][]byte, error)
+
+	// Manifest returns the checked manifest of an entry.
+	Manifest(ctx context.Context, height uint64, entry int) (*batch.Manifest, error)
+}
+
+// A Road is a way to a trade's key.
+type Road uint8
+
+const (
+	AnyRoad   Road = iota // by key shares while they last, otherwise by the vault
+	KeyRoad               // by key shares only; since they carry no proof, one liar can block it
+	VaultRoad             // by the vault only
+)
+
+// A Job names trades of one entry, whose block the caller has verified.
+type Job struct {
+	height      uint64
+	entry       int
+	header      *batch.Header
+	certificate *batch.Certificate
+	manifest    *batch.Manifest // nil if the job is for one trade
+	trades      []Result
+}
+
+// A Result is what became of one trade of a Job.
+type Result struct {
+	Position   uint64
+	Commitment share.Commitment
+	Trade      *share.Trade
+	Err        error // code.MalformedTrade or code.NotAuthorized, in place of Trade
+
+	index int // in the batch
+}
+
+// ForReceipt returns the job of reading one trade.
+func ForReceipt(r *ledger.Receipt) *Job {
+	return &Job{
+		height: r.Header.Height, entry: r.EntryIndex, header: &r.Batch, certificate: &r.Entry.Certificate,
+		trades: []Result{{Position: r.Position(), Commitment: r.Commitment, index: r.Index}},
+	}
+}
+
+// ForEntry returns the job of reading an entry's trades from a position on.
+func ForEntry(b *ledger.Block, entry int, m *batch.Manifest, from uint64) *Job {
+	e := &b.Body.Entries[entry]
+	job := &Job{height: b.Header.Height, entry: entry, header: &m.Header, certificate: &e.Certificate, manifest: m}
+	job.trades = make([]Result, 0, e.Counted.Len())
+	for index, position := range e.Positions(b.FirstOf(entry)) {
+		if position >= from {
+			job.trades = append(job.trades, Result{Position: position, Commitment: m.At(index), index: index})
+		}
+	}
+	return job
+}
+
+// A Reader rebuilds the trades of one ledger, and keeps what one read can teach
+// the next. It is safe for concurrent use.
+type Reader struct {
+	verifier *ledger.Verifier
+	now      func() time.Time
+	suspects suspects
+	keysFrom atomic.Uint64 // the key shares of earlier epochs are gone
+
+	mu      sync.Mutex
+	sitting *sitting
+}
+
+// sitting is a committee with the tables that checking its answers takes.
+type sitting struct {
+	*committee.Committee
+	opener  *share.Opener
+	publics func() []group.Point // x_i·G, by seat
+}
+
+// NewReader returns a Reader that asks the latest committee that v knows.
+func NewReader(v *ledger.Verifier, now func() time.Time) *Reader {
+	return &Reader{verifier: v, now: now}
+}
+
+// Suspects returns the seats of the latest committee that are asked last.
+func (r *Reader) Suspects() quorum.Seats { return r.suspects.among(r.verifier.Latest(), r.now()) }
+
+// Read returns a result for each trade of the job, given the secret of a key that
+// may read them. An error is about this source and this moment: try again.
+func (r *Reader) Read(ctx context.Context, source Source, job *Job, key *group.Scalar, road Road) ([]Result, error) {
+	now, err := r.latest()
+	if err != nil {
+		return nil, err
+	}
+	c := &climb{
+		Reader: r, source: source, job: job, key: key, sitting: now,
+		scope: r.verifier.Scope(job.header.Epoch), manifest: job.manifest, trades: make([]trade, len(job.trades)),
+	}
+	var public group.Point
+	c.reader = public.BaseMul(key).Encode()
+	rand.Read(c.nonce[:])
+	for i := range c.trades {
+		c.trades[i].Result = job.trades[i]
+	}
+	if err := c.run(ctx, road); err != nil {
+		return nil, err
+	}
+	results := make([]Result, len(c.trades))
+	for i := range results {
+		results[i] = c.trades[i].Result
+	}
+	return results, nil
+}
+
+func (r *Reader) latest() (*sitting, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.verifier.Latest()
+	if r.sitting != nil && r.sitting.Committee == c {
+		return r.sitting, nil
+	}
+	commitments, err := vault.Decode(c.Vault)
+	if err != nil || len(commitments) == 0 {
+		return nil, code.StaleEpoch.Errorf("epoch %d has no vault key", c.Epoch)
+	}
+	opener, err := share.NewOpener(r.verifier.Ledger(), c.Vault[0])
+	if err != nil {
+		return nil, err
+	}
+	r.sitting = &sitting{c, opener, sync.OnceValue(func() []group.Point {
+		publics := make([]group.Point, c.Size())
+		for seat := range publics {
+			publics[seat] = commitments.At(seat)
+		}
+		return publics
+	})}
+	return r.sitting, nil
+}

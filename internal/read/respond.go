@@ -1,0 +1,125 @@
+package read
+
+import (
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/vault"
+)
+
+// A Holding is what a dealer has that bears on one query.
+type Holding struct {
+	Ledger   digest.Hash
+	Seat     int
+	Delivery *group.Scalar // of the query's epoch
+	Vault    *vault.Share  // of the query's epoch, or nil
+
+	Block    *ledger.Block   // at the query's height
+	Manifest *batch.Manifest // of the query's entry
+	Columns  []batch.Column  // nil if lacking; needed only if text is asked for
+
+	// KeyShares are the batch's, but for those in Refused. They are nil if
+	// lacking, and needed only if asked for.
+	KeyShares []group.Scalar
+	Refused   batch.Bitmap
+
+	// Granted reports whether a grant in force covers a position.
+	Granted func(key group.Encoded, position uint64) bool
+}
+
+// Respond answers a query. A reader with no right gets an answer too, which says
+// so and holds nothing else.
+func Respond(q *Query, h *Holding) (*Answer, error) {
+	d, err := Disclose(q, h)
+	if err != nil {
+		return nil, err
+	}
+	return d.Seal(q, h)
+}
+
+// Disclose decides what the reader of q may be told.
+func Disclose(q *Query, h *Holding) (*Disclosure, error) {
+	entry, err := h.entry(q)
+	if err != nil {
+		return nil, err
+	}
+	d := &Disclosure{Parts: make([]Part, len(q.Trades))}
+	first, allowed := h.Block.FirstOf(q.Entry), false
+	for k, index := range q.Trades {
+		if h.Granted(q.Reader, first+uint64(entry.Counted.Rank(index))) || h.Manifest.At(index).Admits(q.Reader) {
+			d.Parts[k].Verdict, allowed = Allowed, true
+		}
+	}
+	if !allowed {
+		return d, nil
+	}
+
+	switch {
+	case q.Secret == KeyShares && q.Epoch == h.Manifest.Epoch && len(h.KeyShares) == h.Manifest.Len():
+		for k, index := range q.Trades {
+			if d.Parts[k].Verdict == Allowed && !h.Refused.Has(index) {
+				d.Parts[k] = Part{Given, h.KeyShares[index].Bytes()}
+			}
+		}
+	case q.Secret >= VaultShares && h.Vault != nil:
+		d.addVaultShares(q, h)
+	}
+
+	// Neighbouring pieces go along. They are ciphertext, which every node keeps.
+	for i := range h.Columns {
+		column := &h.Columns[i]
+		switch q.Text {
+		case Pieces:
+			d.Pieces = append(d.Pieces, Piece{Seat: column.Seat, Bare: h.Manifest.Piece(column, q.Trades[0])})
+		case ProvenPieces:
+			run := h.Manifest.Run(column, h.Manifest.ColumnTree(column), q.Trades[0])
+			d.Pieces = append(d.Pieces, Piece{Seat: column.Seat, Run: &run})
+		case Columns:
+			d.Columns = append(d.Columns, *column)
+		}
+	}
+	return d, nil
+}
+
+// entry checks that every trade of q counts at its entry. That is what makes it
+// safe to apply the vault share to R: a quorum checked that whoever named the
+// readers knew r, so R is not another trade's in disguise.
+func (h *Holding) entry(q *Query) (*ledger.Entry, error) {
+	entries := h.Block.Body.Entries
+	switch {
+	case q.Height != h.Block.Header.Height || q.Entry >= len(entries):
+		return nil, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
+	case len(q.Trades) == 0 || len(q.Trades) > 1 && (q.Text == Pieces || q.Text == ProvenPieces):
+		return nil, code.Malformed.Errorf("a query names at least one trade, and only one if it asks for pieces")
+	}
+	for k, index := range q.Trades {
+		if k > 0 && index <= q.Trades[k-1] {
+			return nil, code.Malformed.Errorf("the trades of a query must rise")
+		}
+		if index >= h.Manifest.Len() || !entries[q.Entry].Counted.Has(index) {
+			return nil, code.UnknownID.Errorf("trade %d does not count at entry %d of block %d", index, q.Entry, q.Height)
+		}
+	}
+	return &entries[q.Entry], nil
+}
+
+func (d *Disclosure) addVaultShares(q *Query, h *Holding) {
+	var bases []group.Encoded
+	for k, index := range q.Trades {
+		if d.Parts[k].Verdict == Allowed {
+			bases = append(bases, h.Manifest.At(index).R)
+		}
+	}
+	points := decodeAll(bases)
+	partials := h.Vault.Apply(points)
+	if q.Secret == ProvenVaultShares {
+		d.Proof = new(h.Vault.Prove(q.Digest(h.Ledger), points, partials))
+	}
+	for k := range d.Parts {
+		if d.Parts[k].Verdict == Allowed {
+			d.Parts[k], partials = Part{Given, partials[0]}, partials[1:]
+		}
+	}
+}
