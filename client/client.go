@@ -1,0 +1,181 @@
+// Package client saves private trades on a sealed ledger and reads them back.
+//
+// Most programs call [Open] on a member's profile, then [Member.Submit] and
+// [Member.Read]. A controller that must survive its own crashes calls
+// [Member.Prepare], stores the draft, and calls [Member.Save] until it has a
+// receipt. A grant holder calls [Member.Settle].
+//
+// Gateways and dealers are not trusted: everything returned has been verified
+// against genesis. Calls fail over and retry until their context ends, so give
+// each a deadline. Errors have a stable [Code]; test for one with errors.Is.
+package client
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/read"
+)
+
+// Options adjust a Ledger. The zero value is fine.
+type Options struct {
+	// Roster gives members' names, and the gateways admitted since genesis.
+	Roster *Roster
+
+	// Gateways, if set, are the only ones used.
+	Gateways []Gateway
+
+	// Checkpoint is a file in which to keep the verified committees between runs.
+	// It is trusted, so keep it as safe from tampering as the member's key.
+	Checkpoint string
+
+	// Patience is how long a gateway may stay silent before a call is also sent
+	// to another. The default is a second.
+	Patience time.Duration
+}
+
+// A Ledger is what all the members in a process can share: connections, verified
+// committees and blocks, tables for splitting, and knowledge of who lies. It is
+// safe for concurrent use.
+type Ledger struct {
+	genesis  *Genesis
+	options  Options
+	gateways []*gateway
+	verifier *ledger.Verifier
+	reader   *read.Reader
+
+	followed  atomic.Bool // some gateway has been asked who sits now
+	splitting atomic.Pointer[splitting]
+
+	saving       sync.Mutex
+	checkpointed int // successions in the checkpoint
+}
+
+// Connect returns a Ledger. Connections are made when they are first needed.
+func Connect(g *Genesis, options Options) (*Ledger, error) {
+	if err := g.Check(); err != nil {
+		return nil, err
+	}
+	if options.Patience <= 0 {
+		options.Patience = time.Second
+	}
+	l := &Ledger{genesis: g, options: options, verifier: ledger.NewVerifier(g)}
+	l.reader = read.NewReader(l.verifier, time.Now)
+
+	listed := options.Gateways
+	if len(listed) == 0 {
+		if listed = g.Gateways; options.Roster != nil {
+			listed = slices.Concat(options.Roster.Gateways, listed) // the later word on an address wins
+		}
+	}
+	for _, entry := range listed {
+		if !slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.Key == entry.Key }) {
+			audience := api.Audience{Ledger: l.verifier.Ledger(), Gateway: entry.Key}
+			l.gateways = append(l.gateways, &gateway{Gateway: entry, api: api.NewClient(audience, entry.Address)})
+		}
+	}
+	if len(l.gateways) == 0 {
+		return nil, code.BadConfig.Errorf("neither genesis nor the roster lists a gateway; get a newer roster")
+	}
+	l.restore()
+	return l, nil
+}
+
+// Close releases the Ledger's connections. Its calls should have returned.
+func (l *Ledger) Close() {
+	for _, g := range l.gateways {
+		g.api.Close()
+	}
+}
+
+// Genesis returns the document that the ledger was founded with.
+func (l *Ledger) Genesis() *Genesis { return l.genesis }
+
+// Gateways returns the gateways in use.
+func (l *Ledger) Gateways() []Gateway {
+	list := make([]Gateway, len(l.gateways))
+	for i, g := range l.gateways {
+		list[i] = g.Gateway
+	}
+	return list
+}
+
+// Roster returns the roster of the Options, which may be nil.
+func (l *Ledger) Roster() *Roster { return l.options.Roster }
+
+// Resolve returns the address of the member with this name on the roster.
+func (l *Ledger) Resolve(name string) (Address, error) {
+	if l.options.Roster != nil {
+		if card, ok := l.options.Roster.ByName(name); ok {
+			return card.Address, nil
+		}
+	}
+	return Address{}, code.UnknownMember.Errorf("%q is not on the roster; check the name, or get a newer roster", name)
+}
+
+// A Member is one party's keys on a Ledger. It is light, and safe for concurrent use.
+type Member struct {
+	ledger     *Ledger
+	keys       *Keys
+	credential *api.Credential
+	first      *gateway // or nil for any
+	road       Road
+}
+
+// Member returns the member with these keys.
+func (l *Ledger) Member(keys *Keys) *Member {
+	return &Member{ledger: l, keys: keys, credential: api.NewCredential(keys.Signer())}
+}
+
+// Open returns the member of a profile, on a Ledger of its own.
+func Open(profile string) (*Member, error) {
+	p, err := member.LoadProfile(profile)
+	if err != nil {
+		return nil, err
+	}
+	g, err := LoadGenesis(p.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	roster, err := LoadRoster(p.Roster, g)
+	if err != nil {
+		return nil, err
+	}
+	l, err := Connect(g, Options{Roster: roster, Checkpoint: p.CheckpointPath()})
+	if err != nil {
+		return nil, err
+	}
+	return l.Member(p.Keys), nil
+}
+
+// Close closes the member's Ledger.
+func (m *Member) Close() { m.ledger.Close() }
+
+// Ledger returns the Ledger that the member is on.
+func (m *Member) Ledger() *Ledger { return m.ledger }
+
+// Address returns what others need to trade with the member.
+func (m *Member) Address() Address { return m.keys.Address() }
+
+// Via returns a copy of m that tries the named gateway first, if there is one.
+// It still fails over.
+func (m *Member) Via(name string) *Member {
+	via := *m
+	if i := slices.IndexFunc(m.ledger.gateways, func(g *gateway) bool { return g.Name == name }); i >= 0 {
+		via.first = m.ledger.gateways[i]
+	}
+	return &via
+}
+
+// By returns a copy of m that reads by one road only.
+func (m *Member) By(road Road) *Member {
+	by := *m
+	by.road = road
+	return &by
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"sync"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// follow learns every committee that g knows. Calls that need it at the same
+// time, as all do at a handover, share one fetch.
+func (l *Ledger) follow(ctx context.Context, g *gateway) error {
+	done := g.following.DoChan("", func() (any, error) {
+		defer l.checkpoint()
+		for {
+			more, err := l.followOnce(context.WithoutCancel(ctx), g)
+			if err != nil || !more {
+				return nil, err
+			}
+		}
+	})
+	select {
+	case result := <-done:
+		if result.Err == nil {
+			l.followed.Store(true)
+		}
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *Ledger) followOnce(ctx context.Context, g *gateway) (more bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	from := l.verifier.Latest().Epoch
+	response, err := g.api.Successions(ctx, from)
+	if err != nil {
+		return false, code.Unavailable.Errorf("asking who sits: %v", err)
+	}
+	for i, data := range response.Successions {
+		s := new(ledger.Succession)
+		if wire.Unmarshal(data, s) != nil || s.Header.Epoch != from+uint64(i) || l.verifier.Extend(s) != nil {
+			return false, code.BadBlock.Errorf("a forged successor to epoch %d", from+uint64(i))
+		}
+	}
+	return len(response.Successions) > 0 && l.verifier.Latest().Epoch < response.Epoch, nil
+}
+
+// meet follows the committees if nobody has yet, or if trading has yet to begin.
+func (l *Ledger) meet(ctx context.Context, g *gateway) error {
+	if !l.followed.Load() || l.verifier.Latest().Epoch == 0 {
+		if err := l.follow(ctx, g); err != nil {
+			return err
+		}
+	}
+	if l.verifier.Latest().Epoch == 0 {
+		return code.Unavailable.Errorf("the founders are still making the vault key")
+	}
+	return nil
+}
+
+// moveOn returns errAgain if a committee after that of epoch sits by now, and
+// otherwise err, which made the caller suspect so.
+func (l *Ledger) moveOn(ctx context.Context, g *gateway, epoch uint64, err error) error {
+	if l.verifier.Latest().Epoch == epoch {
+		l.follow(ctx, g) // err says more than a failure here would
+	}
+	if l.verifier.Latest().Epoch > epoch {
+		return errAgain
+	}
+	return err
+}
+
+// knowing runs a check, and once more if it needed a committee that g can supply.
+func (l *Ledger) knowing(ctx context.Context, g *gateway, check func() error) error {
+	err := check()
+	if _, ok := errors.AsType[*ledger.UnknownEpochError](err); !ok {
+		return err
+	}
+	if err := l.follow(ctx, g); err != nil {
+		return err
+	}
+	return check()
+}
+
+// splitting builds an epoch's tables once, for whoever needs them first.
+type splitting struct {
+	epoch    uint64
+	splitter func() (*Splitter, error)
+}
+
+func (l *Ledger) splitter(ctx context.Context, g *gateway) (*Splitter, error) {
+	if err := l.meet(ctx, g); err != nil {
+		return nil, err
+	}
+	for {
+		s, c := l.splitting.Load(), l.verifier.Latest()
+		if s != nil && s.epoch == c.Epoch {
+			return s.splitter()
+		}
+		l.splitting.CompareAndSwap(s, &splitting{c.Epoch, sync.OnceValues(func() (*Splitter, error) {
+			if len(c.Vault) == 0 {
+				return nil, code.BadBlock.Errorf("epoch %d has no vault key", c.Epoch)
+			}
+			return share.NewSplitter(l.verifier.Scope(c.Epoch), c.Vault[0], c.DeliveryKeys())
+		})})
+	}
+}
+
+// A checkpoint is the successions from genesis on. Its file ends in its digest.
+type checkpoint struct {
+	ledger      digest.Hash
+	successions []*ledger.Succession
+}
+
+func (p *checkpoint) Code(c *wire.Codec) {
+	c.Version(1)
+	p.ledger.Code(c)
+	wire.Each(c, &p.successions, math.MaxInt32, func(s **ledger.Succession) {
+		if c.Decoding() {
+			*s = new(ledger.Succession)
+		}
+		(*s).Code(c)
+	})
+}
+
+// restore loads the checkpoint. One that is missing, damaged or of another ledger
+// only costs the time to verify the committees again.
+func (l *Ledger) restore() {
+	data, err := os.ReadFile(l.options.Checkpoint)
+	end := len(data) - len(digest.Hash{})
+	if err != nil || end < 0 || digest.Sum(digest.Checkpoint, data[:end]) != digest.Hash(data[end:]) {
+		return
+	}
+	var p checkpoint
+	if wire.Unmarshal(data[:end], &p) != nil || p.ledger != l.verifier.Ledger() {
+		return
+	}
+	for _, s := range p.successions {
+		l.verifier.Restore(s)
+	}
+	l.checkpointed = len(p.successions)
+}
+
+// checkpoint saves any new committees. Failing to is no reason to fail a trade.
+func (l *Ledger) checkpoint() {
+	if l.options.Checkpoint == "" {
+		return
+	}
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	p := checkpoint{l.verifier.Ledger(), l.verifier.Successions(0)}
+	if len(p.successions) > l.checkpointed {
+		data := wire.Marshal(&p)
+		sum := digest.Sum(digest.Checkpoint, data)
+		if member.ReplaceFile(l.options.Checkpoint, append(data, sum[:]...)) == nil {
+			l.checkpointed = len(p.successions)
+		}
+	}
+}

@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	maxBackoff   = time.Second
+	maxRetryWait = 30 * time.Second // bounds what a gateway may ask for
+
+	// favouritism is how many times the Patience a call waits at a gateway that is
+	// answering other calls. Hedging sooner would double the load of a busy ledger.
+	favouritism = 5
+)
+
+// errAgain ends an attempt that learned enough to be worth repeating at once.
+var errAgain = code.StaleEpoch.Errorf("the committee has changed")
+
+// A policy says when a call gives up before its deadline.
+type policy struct {
+	duty duty
+
+	// refusal is a code that ends the call if every gateway gives it, besides
+	// those that refuse the member. No refusal carries a proof.
+	refusal code.Code
+
+	// grace, if set, is how long a refusal waits for gateways that are out of reach.
+	grace time.Duration
+}
+
+func (p *policy) refuses(err error) bool {
+	if retryAfter(err) > 0 {
+		return false
+	}
+	c := code.Of(err)
+	return c != "" && c == p.refusal || c == code.UnknownMember || c == code.Unauthenticated || c == code.Throttled
+}
+
+func retryAfter(err error) time.Duration {
+	if e, ok := errors.AsType[*code.Error](err); ok {
+		return min(e.RetryAfter, maxRetryWait)
+	}
+	return 0
+}
+
+// A race is the state of one call, which may try every gateway and several at once.
+type race struct {
+	policy
+	patience time.Duration
+	lanes    []lane    // in the order of preference
+	refused  time.Time // when the first refusal came
+}
+
+// A lane is one gateway's part in a race.
+type lane struct {
+	*gateway
+	running  bool
+	began    time.Time
+	err      error // of its last attempt
+	failures int
+	resumeAt time.Time
+}
+
+// anyGateway runs attempt at one gateway after another until one succeeds. A
+// failure moves on at once, and silence starts a second attempt beside the first.
+// An attempt must verify what it returns.
+func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(context.Context, *gateway) (T, error)) (T, error) {
+	type outcome struct {
+		lane  *lane
+		value T
+		err   error
+	}
+	var none T
+	r := m.newRace(p, time.Now())
+	outcomes := make(chan outcome, len(r.lanes))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.NewTimer(r.patience)
+	defer timer.Stop()
+
+	for ctx.Err() == nil {
+		now := time.Now()
+		if err := r.verdict(now); err != nil {
+			return none, err
+		}
+		if l := r.next(now); l != nil {
+			l.running, l.began = true, now
+			h := &l.health[p.duty]
+			h.begin(now)
+			go func() {
+				value, err := attempt(ctx, l.gateway)
+				if faulty(err) {
+					h.abandoned()
+				} else {
+					h.replied(now, time.Now())
+				}
+				outcomes <- outcome{l, value, err}
+			}()
+		}
+		timer.Reset(r.pause(now))
+		select {
+		case o := <-outcomes:
+			if o.err == nil {
+				r.won(o.lane, time.Now())
+				return o.value, nil
+			}
+			if ctx.Err() == nil {
+				r.failed(o.lane, o.err, time.Now())
+			}
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return none, fmt.Errorf("%w (%w)", r.excuse(), ctx.Err())
+}
+
+// faulty reports whether err suggests that another gateway would do better.
+func faulty(err error) bool {
+	switch code.Of(err) {
+	case code.Unavailable, code.Internal, code.BadReceipt, code.BadBlock, code.BadBatch:
+		return true
+	}
+	return false
+}
+
+// newRace orders the gateways at random, with the shunned ones last.
+func (m *Member) newRace(p policy, now time.Time) *race {
+	all := m.ledger.gateways
+	r := &race{policy: p, patience: m.ledger.options.Patience, lanes: make([]lane, len(all))}
+	for i, g := range all {
+		r.lanes[i].gateway = g
+	}
+	rand.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
+	fit := 0
+	for i := range r.lanes {
+		if r.lanes[i].health[p.duty].fit(now, i == 0 && m.first == nil) {
+			r.lanes[fit], r.lanes[i] = r.lanes[i], r.lanes[fit]
+			fit++
+		}
+	}
+	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == m.first }); i > 0 {
+		r.lanes[0], r.lanes[i] = r.lanes[i], r.lanes[0]
+	}
+	return r
+}
+
+// next returns the lane to start now, if any: of those that may, the one that
+// has waited longest.
+func (r *race) next(now time.Time) (next *lane) {
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if !l.running && !now.Before(l.resumeAt) && r.worthHedging(l, now) && (next == nil || l.resumeAt.Before(next.resumeAt)) {
+			next = l
+		}
+	}
+	return next
+}
+
+// worthHedging reports whether every running attempt is overdue. When the other
+// gateway is just as silent, it is the ledger that is slow, and hedging only adds load.
+func (r *race) worthHedging(other *lane, now time.Time) bool {
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if waited := now.Sub(l.began); l.running && waited < favouritism*r.patience {
+			if waited < r.patience || l.health[r.duty].silence(now) < r.patience || other.health[r.duty].silence(now) > r.patience/2 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// pause returns how long nothing will change unless an attempt ends.
+func (r *race) pause(now time.Time) time.Duration {
+	pause := r.patience
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if l.running {
+			pause = min(pause, max(l.began.Add(r.patience).Sub(now), r.patience/4))
+		} else if l.resumeAt.After(now) {
+			pause = min(pause, l.resumeAt.Sub(now))
+		}
+	}
+	return pause
+}
+
+// won shuns the gateways that had a head start and still lost.
+func (r *race) won(winner *lane, now time.Time) {
+	for i := range r.lanes {
+		if l := &r.lanes[i]; l.running && l.began.Before(winner.began) {
+			l.health[r.duty].shun(now)
+		}
+	}
+}
+
+func (r *race) failed(l *lane, err error, now time.Time) {
+	l.running, l.err = false, err
+	if err == errAgain {
+		return
+	}
+	if faulty(err) {
+		l.health[r.duty].shun(now)
+	}
+	if r.refused.IsZero() && r.refuses(err) {
+		r.refused = now
+	}
+	wait := max(min(firstBackoff<<min(l.failures, 10), maxBackoff), retryAfter(err))
+	l.resumeAt = now.Add(wait + rand.N(wait/2))
+	l.failures++
+}
+
+// verdict returns the refusal that ends the race, if no gateway is left to gainsay it.
+func (r *race) verdict(now time.Time) (refusal error) {
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		outOfReach := l.running && l.err == nil || faulty(l.err)
+		if r.refuses(l.err) {
+			if refusal == nil || code.Of(l.err) == r.refusal {
+				refusal = l.err
+			}
+		} else if r.grace == 0 || !outOfReach || now.Sub(r.refused) < r.grace {
+			return nil
+		}
+	}
+	return refusal
+}
+
+// excuse sums up why no gateway succeeded in time.
+func (r *race) excuse() error {
+	c := code.Unavailable
+	var words []string
+	for i := range r.lanes {
+		switch l := &r.lanes[i]; {
+		case l.err != nil:
+			words = append(words, fmt.Sprintf("%s: %v", l.Name, l.err))
+			if shed := code.Of(l.err); shed == code.Overloaded || shed == code.Throttled {
+				c = shed
+			}
+		case l.running:
+			words = append(words, l.Name+": no answer")
+		}
+	}
+	return c.Errorf("no gateway served the call in time [%s]", strings.Join(words, "; "))
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"tidewater.example/sealed/api"
+)
+
+const (
+	// callTimeout ends a call that a gateway has lost or is sitting on.
+	callTimeout = 15 * time.Second
+	// probeInterval is how often a shunned gateway is given one call to redeem itself.
+	probeInterval = 3 * time.Second
+)
+
+// A gateway is one of the Ledger's gateways, and what has been seen of it.
+type gateway struct {
+	Gateway
+	api       *api.Client
+	following singleflight.Group
+	health    [duties]health
+}
+
+// A duty is a kind of call. A gateway is judged on each apart, so that serving
+// reads well does not excuse swallowing trades.
+type duty int
+
+const (
+	saving duty = iota
+	listing
+	reading
+	duties
+)
+
+type health struct {
+	mu      sync.Mutex
+	calls   int       // in flight
+	heard   time.Time // its last reply, or the start of the first call since it was idle
+	shunned time.Time // when it last failed or was probed; zero if it is in good standing
+}
+
+func (h *health) begin(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.calls++; h.calls == 1 {
+		h.heard = now
+	}
+}
+
+// replied ends a call that got a proper reply. Only one begun after the gateway
+// was shunned redeems it.
+func (h *health) replied(began, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.calls--
+	if h.heard = now; !began.Before(h.shunned) {
+		h.shunned = time.Time{}
+	}
+}
+
+// abandoned ends a call that got no proper reply.
+func (h *health) abandoned() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.calls--
+}
+
+func (h *health) shun(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.shunned = now
+}
+
+// silence is how long the gateway has had work and answered none of it.
+func (h *health) silence(now time.Time) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.calls == 0 {
+		return 0
+	}
+	return now.Sub(h.heard)
+}
+
+// fit reports whether a call should prefer the gateway. A call that offers to
+// probe a shunned one is taken up on it once in each probeInterval.
+func (h *health) fit(now time.Time, probe bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if probe && !h.shunned.IsZero() && now.Sub(h.shunned) > probeInterval {
+		h.shunned = now
+		return true
+	}
+	return h.shunned.IsZero()
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// An Entry is a trade's place in the order.
+type Entry struct {
+	Position uint64
+	ID       ID
+	Time     time.Time // of its block
+}
+
+// A Trade is a saved trade, rebuilt. Every reader gets the same.
+type Trade struct {
+	Entry
+	Author PublicKey // its signature has been checked; Roster.ByKey gives its name
+	To     Address   // as the author named it
+	Body   []byte
+
+	// Malformed is set by Settle, with nothing but the Entry, if the author
+	// encrypted junk.
+	Malformed bool
+}
+
+func newTrade(r *read.Result, at time.Time) *Trade {
+	t := &Trade{Entry: Entry{r.Position, r.Commitment.ID(), at}, Malformed: r.Trade == nil}
+	if r.Trade != nil {
+		t.Author, t.To, t.Body = r.Trade.Author, r.Trade.To, r.Trade.Body
+	}
+	return t
+}
+
+// Read rebuilds a trade of which the member is the author or the counterparty, or
+// which its grant covers. It needs no quorum, only over a third of the dealers.
+func (m *Member) Read(ctx context.Context, id ID) (*Trade, error) {
+	// No grace: the gateway that is out of reach may be the only honest one.
+	receipt, err := m.lookup(ctx, id, 0)
+	if err != nil {
+		return nil, err
+	}
+	return m.ReadReceipt(ctx, receipt)
+}
+
+// ReadReceipt is Read for a caller that has the trade's receipt.
+func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
+	if r.verified == nil || r.verifier.Ledger() != m.ledger.verifier.Ledger() {
+		return nil, errUnverified
+	}
+	for _, s := range r.verifier.Successions(m.ledger.verifier.Latest().Epoch) {
+		m.ledger.verifier.Restore(s) // a receipt from VerifyReceipt may know more committees
+	}
+	key, ok := m.keys.ReaderKey(&r.verified.Commitment)
+	if !ok {
+		key, _ = m.keys.GrantKey()
+	}
+	results, err := m.rebuild(ctx, read.ForReceipt(r.verified), &key)
+	if err != nil {
+		return nil, err
+	}
+	if results[0].Err != nil {
+		return nil, results[0].Err
+	}
+	return newTrade(&results[0], blockTime(&r.verified.Header)), nil
+}
+
+func (m *Member) rebuild(ctx context.Context, job *read.Job, key *group.Scalar) ([]read.Result, error) {
+	l := m.ledger
+	return anyGateway(ctx, m, policy{duty: reading}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
+		if err := l.meet(ctx, g); err != nil {
+			return nil, err
+		}
+		epoch := l.verifier.Latest().Epoch
+		results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
+		if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
+			err = l.moveOn(ctx, g, epoch, err)
+		}
+		return results, err
+	})
+}
+
+// A relay is a gateway as a way to the dealers.
+type relay struct {
+	member  *Member
+	gateway *gateway
+}
+
+func (r relay) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	list, err := r.gateway.api.Read(ctx, r.member.credential, &api.ReadRequest{Query: wire.Marshal(q), Want: uint32(want), Avoid: uint64(avoid)})
+	if err != nil {
+		return nil, err
+	}
+	answers := make(map[int][]byte, want)
+	for _, a := range list {
+		answers[int(a.GetSeat())] = a.GetAnswer()
+	}
+	return answers, nil
+}
+
+func (r relay) Manifest(ctx context.Context, height uint64, entry int) (*batch.Manifest, error) {
+	blocks, err := r.member.blocksFrom(ctx, r.gateway, &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: height}, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) == 0 || blocks[0].Header.Height != height || entry >= len(blocks[0].manifests) {
+		return nil, code.Unavailable.Errorf("the gateway did not send block %d", height)
+	}
+	return &blocks[0].manifests[entry], nil
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Submit saves a new trade with a counterparty, and returns its verified receipt.
+// If it cannot tell whether the trade was saved, the error is a *PendingError.
+func (m *Member) Submit(ctx context.Context, to Address, body []byte) (*Receipt, error) {
+	d, err := m.Prepare(to, body)
+	if err != nil {
+		return nil, err
+	}
+	return m.Save(ctx, d)
+}
+
+// Prepare signs a trade and gives it its ID. It needs no network.
+func (m *Member) Prepare(to Address, body []byte) (*Draft, error) {
+	return share.NewDraft(m.keys, m.ledger.verifier.Ledger(), to, body, time.Now(), rand.Reader)
+}
+
+// MarshalDraft encodes a draft for a controller to keep until it has the receipt.
+// The bytes hold the trade in the clear.
+func MarshalDraft(d *Draft) []byte { return wire.Marshal(d) }
+
+// UnmarshalDraft reverses MarshalDraft. The draft keeps data.
+func UnmarshalDraft(data []byte) (*Draft, error) {
+	d := new(Draft)
+	if err := wire.Unmarshal(data, d); err != nil || len(d.Body) == 0 {
+		return nil, code.Malformed.Errorf("not a draft of a trade")
+	}
+	return d, nil
+}
+
+// A PendingError says that a trade may or may not have been saved, or may yet be.
+// Lookup tells whether it has been so far. Saving the Draft again settles it.
+type PendingError struct {
+	ID    ID
+	Draft *Draft
+	Err   error
+}
+
+func (e *PendingError) Error() string {
+	return fmt.Sprintf("%v; trade %v may yet be saved", e.Err, e.ID)
+}
+
+func (e *PendingError) Unwrap() error { return e.Err }
+
+// Save saves a draft, unless it is saved already, and returns its one receipt.
+// If it cannot tell whether the trade was saved, the error is a *PendingError.
+func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
+	var (
+		mu      sync.Mutex // attempts may overlap
+		madeBy  *Splitter
+		split   []byte
+		inDoubt atomic.Int32 // attempts that were not plainly turned away
+	)
+	splitBy := func(sp *Splitter) []byte {
+		mu.Lock()
+		defer mu.Unlock()
+		if madeBy != sp {
+			madeBy, split = sp, encodeSplit(sp.Split(d))
+		}
+		return split
+	}
+
+	// Our splits are sound, so bad_share is a lie or bad luck, and not a refusal.
+	id, p := d.ID(), policy{duty: saving, refusal: code.Malformed}
+	receipt, err := anyGateway(ctx, m, p, func(ctx context.Context, g *gateway) (*Receipt, error) {
+		sp, err := m.ledger.splitter(ctx, g)
+		if err != nil {
+			return nil, err
+		}
+		inDoubt.Add(1)
+		receipt, err := m.send(ctx, g, id, splitBy(sp))
+		if p.refuses(err) {
+			inDoubt.Add(-1)
+		} else if errors.Is(err, code.StaleEpoch) {
+			err = m.ledger.moveOn(ctx, g, sp.Scope().Epoch, err)
+		}
+		return receipt, err
+	})
+	if err != nil && (ctx.Err() != nil || inDoubt.Load() > 0) {
+		return nil, &PendingError{ID: id, Draft: d, Err: err}
+	}
+	return receipt, err
+}
+
+func encodeSplit(s *Split) []byte {
+	return wire.Append(make([]byte, 0, len(s.Ciphertext)+32*len(s.Proof)+64*len(s.Sealed)+256), s)
+}
+
+func (m *Member) send(ctx context.Context, g *gateway, id ID, split []byte) (*Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	proof, err := g.api.Submit(ctx, m.credential, split)
+	if err != nil {
+		return nil, err
+	}
+	return m.ledger.receiptFrom(ctx, g, id, proof)
+}
+
+// lookupGrace is how long Lookup waits for gateways that are out of reach, once
+// all the others deny knowing a trade.
+const lookupGrace = 5 * time.Second
+
+// Lookup returns the receipt of a saved trade.
+//
+// Nothing can prove that a trade is not saved. ErrUnknownID means that every
+// gateway within reach says so, and a trade still in flight may yet be saved.
+func (m *Member) Lookup(ctx context.Context, id ID) (*Receipt, error) {
+	return m.lookup(ctx, id, lookupGrace)
+}
+
+func (m *Member) lookup(ctx context.Context, id ID, grace time.Duration) (*Receipt, error) {
+	p := policy{duty: listing, refusal: code.UnknownID, grace: grace}
+	return anyGateway(ctx, m, p, func(ctx context.Context, g *gateway) (*Receipt, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		proof, err := g.api.Lookup(ctx, m.credential, id[:])
+		if err != nil {
+			return nil, err
+		}
+		return m.ledger.receiptFrom(ctx, g, id, proof)
+	})
+}
+
+// Splitter returns the splitter for the latest committee known.
+func (m *Member) Splitter(ctx context.Context) (*Splitter, error) {
+	return anyGateway(ctx, m, policy{duty: listing}, m.ledger.splitter)
+}
+
+// SaveSplit sends a split, as it is, once and to one gateway. After
+// ErrStaleEpoch, Splitter has moved on. Most callers want Save.
+func (m *Member) SaveSplit(ctx context.Context, s *Split) (*Receipt, error) {
+	g := m.newRace(policy{duty: saving}, time.Now()).lanes[0].gateway
+	receipt, err := m.send(ctx, g, s.Commitment.ID(), encodeSplit(s))
+	if errors.Is(err, code.StaleEpoch) {
+		m.ledger.moveOn(ctx, g, s.Epoch, err)
+	}
+	return receipt, err
+}
+
+// Shares returns a draft's share for each sitting dealer, unsealed. Each can be
+// shown to anyone, but more than a third of them open the trade.
+func (m *Member) Shares(ctx context.Context, d *Draft) ([]Share, error) {
+	sp, err := m.Splitter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return sp.Shares(d), nil
+}
+
+// CheckShare checks a Share in JSON against the commitment that it carries. It
+// takes no key and no network.
+func CheckShare(data []byte) error {
+	var s Share
+	if err := json.Unmarshal(data, &s); err != nil {
+		return code.Malformed.Errorf("not a share: %v", err)
+	}
+	return s.Check()
+}

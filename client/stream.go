@@ -1,0 +1,246 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Settle yields every trade that the member's grant covers, in order, from a
+// position on. It ends at the last saved trade, or with follow waits for more.
+//
+// A trade is left out only if the dealers prove that no grant covers it. One whose
+// author encrypted junk is yielded as Malformed. An error ends the sequence, and
+// is ErrNotAuthorized if there were trades but the grant covered none.
+func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*Trade, error] {
+	return func(yield func(*Trade, error) bool) {
+		key, _ := m.keys.GrantKey()
+		work := func(ctx context.Context, b *block, entry int) ([]*Trade, error) {
+			results, err := m.rebuild(ctx, read.ForEntry(b.Block, entry, &b.manifests[entry], from), &key)
+			trades := make([]*Trade, len(results))
+			for i := range results {
+				if !errors.Is(results[i].Err, code.NotAuthorized) {
+					trades[i] = newTrade(&results[i], blockTime(&b.Header))
+				}
+			}
+			return trades, err
+		}
+		covered, denied := false, false
+		for step := range stream(ctx, m, from, follow, work) {
+			if step.tip && denied && !covered {
+				step.err = code.NotAuthorized.Errorf("no grant of this member covers a trade from position %d on", max(from, 1))
+			}
+			if step.err != nil {
+				yield(nil, step.err)
+				return
+			}
+			for _, t := range step.items {
+				if t == nil {
+					denied = true
+				} else if covered = true; !yield(t, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Find yields the trades of which the member is the author or the counterparty,
+// in order, from a position on. It ends as Settle does. It tries every commitment
+// itself, so nobody learns which were found.
+func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
+	work := func(_ context.Context, b *block, entry int) (found []Entry, _ error) {
+		for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
+			commitment := b.manifests[entry].At(index)
+			if _, ours := m.keys.ReaderKey(&commitment); ours && position >= from {
+				found = append(found, Entry{position, commitment.ID(), blockTime(&b.Header)})
+			}
+		}
+		return found, nil
+	}
+	return func(yield func(Entry, error) bool) {
+		for step := range stream(ctx, m, from, follow, work) {
+			if step.err != nil {
+				yield(Entry{}, step.err)
+				return
+			}
+			for _, e := range step.items {
+				if !yield(e, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// window is how many entries a stream works on at once. It has to cover the
+// round trips to the dealers, and bounds the stream's memory.
+const window = 64
+
+// A step is the result of one entry, or else word that the stream is at the tip.
+type step[T any] struct {
+	items []T
+	tip   bool
+	err   error
+}
+
+// stream works on many entries at once, and yields their results in order.
+func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
+	work func(ctx context.Context, b *block, entry int) ([]T, error)) iter.Seq[step[T]] {
+	return func(yield func(step[T]) bool) {
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+
+		steps, stopped := make(chan chan step[T], window), make(chan struct{})
+		defer close(stopped)
+		start := func(do func() step[T]) bool {
+			result := make(chan step[T], 1)
+			select {
+			case steps <- result:
+				running.Go(func() { result <- do() })
+				return true
+			case <-stopped:
+				return false
+			}
+		}
+		running.Go(func() {
+			defer close(steps)
+			w := walk{member: m, from: max(from, 1), follow: follow}
+			for {
+				blocks, err := w.next(ctx)
+				if len(blocks) == 0 {
+					if !start(func() step[T] { return step[T]{tip: err == nil, err: err} }) || err != nil || !follow {
+						return
+					}
+				}
+				for _, b := range blocks {
+					for entry := range b.manifests {
+						if !start(func() (s step[T]) { s.items, s.err = work(ctx, b, entry); return s }) {
+							return
+						}
+					}
+				}
+			}
+		})
+		for result := range steps {
+			if !yield(<-result) {
+				return
+			}
+		}
+	}
+}
+
+// A block has been verified, and so have its manifests.
+type block struct {
+	*ledger.Block
+	manifests []batch.Manifest // by entry
+}
+
+// A walk fetches consecutive blocks, starting with the one that holds a position.
+type walk struct {
+	member *Member
+	from   uint64
+	follow bool
+	last   *ledger.Header
+}
+
+// errTip is a gateway's claim that no block comes next. Like a claim that a trade
+// is unknown, it is believed only from every gateway within reach.
+var errTip = code.UnknownID.Errorf("there is no later block")
+
+// next returns the next blocks, or none at the tip.
+func (w *walk) next(ctx context.Context) ([]*block, error) {
+	patience, from, last := w.member.ledger.options.Patience, w.from, w.last
+	request := &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: from}}
+	if last != nil {
+		request.From = &api.BlocksRequest_Height{Height: last.Height + 1}
+	}
+	if w.follow {
+		request.WaitMs = uint32(patience.Milliseconds() / 2)
+	}
+	began, p := time.Now(), policy{duty: listing, refusal: code.UnknownID, grace: 2 * patience}
+	blocks, err := anyGateway(ctx, w.member, p, func(ctx context.Context, g *gateway) ([]*block, error) {
+		blocks, err := w.member.blocksFrom(ctx, g, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(blocks) == 0 {
+			return nil, errTip
+		}
+		return blocks, consecutive(last, from, blocks)
+	})
+	switch {
+	case err == nil:
+		w.last = &blocks[len(blocks)-1].Header
+		return blocks, nil
+	case !errors.Is(err, code.UnknownID):
+		return nil, err
+	case w.follow: // in case the gateways did not wait
+		select {
+		case <-time.After(time.Until(began.Add(patience / 10))):
+		case <-ctx.Done():
+		}
+	}
+	return nil, nil
+}
+
+// consecutive checks that no block is left out after last, or if that is nil,
+// that no position is from the given one on.
+func consecutive(last *ledger.Header, from uint64, blocks []*block) error {
+	for _, b := range blocks {
+		h := &b.Header
+		if last == nil && (h.First > from || h.End() < from) {
+			return code.BadBlock.Errorf("block %d does not hold position %d", h.Height, from)
+		}
+		if last != nil && (h.Height != last.Height+1 || h.Previous != last.Hash() || h.First != last.End()) {
+			return code.BadBlock.Errorf("block %d does not follow block %d", h.Height, last.Height)
+		}
+		last = h
+	}
+	return nil
+}
+
+// blocksFrom fetches blocks and verifies each, but not that they are the right ones.
+func (m *Member) blocksFrom(ctx context.Context, g *gateway, request *api.BlocksRequest) ([]*block, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := g.api.Blocks(ctx, m.credential, request)
+	if err != nil {
+		return nil, err
+	}
+	l := m.ledger
+	defer l.checkpoint()
+	var blocks []*block
+	for _, sent := range response.Blocks {
+		b := &block{Block: new(ledger.Block)}
+		if err := wire.Unmarshal(sent.GetBlock(), b.Block); err != nil {
+			return nil, code.BadBlock.Errorf("%v", err)
+		}
+		if err := l.knowing(ctx, g, func() error { return l.verifier.Block(b.Block) }); err != nil {
+			return nil, err
+		}
+		if len(sent.Manifests) != len(b.Body.Entries) {
+			return nil, code.BadBlock.Errorf("block %d came without its manifests", b.Header.Height)
+		}
+		b.manifests = make([]batch.Manifest, len(sent.Manifests))
+		for i, data := range sent.Manifests {
+			manifest, scope := &b.manifests[i], l.verifier.Scope(b.Header.Epoch)
+			if wire.Unmarshal(data, manifest) != nil || !b.Body.Entries[i].Certificate.Matches(scope.Ledger, &manifest.Header) || manifest.Check(scope) != nil {
+				return nil, code.BadBlock.Errorf("block %d came with a wrong manifest", b.Header.Height)
+			}
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}

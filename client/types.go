@@ -1,0 +1,96 @@
+package client
+
+import (
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+)
+
+type (
+	// An ID names a trade. Its text form is 40 hexadecimal digits.
+	ID = share.ID
+	// Keys are a member's secrets.
+	Keys = share.Keys
+	// An Address is a member's public keys.
+	Address = share.Address
+	// A PublicKey identifies a member or a gateway.
+	PublicKey = sign.PublicKey
+
+	// A Draft is a signed trade that has its ID, and is as secret as the trade.
+	// However often it is saved, it takes one position.
+	Draft = share.Draft
+	// A Splitter splits drafts for one committee.
+	Splitter = share.Splitter
+	// A Split is a draft's shares, each sealed to its dealer.
+	Split = share.Split
+	// A Share is one dealer's part of a trade. Its Check method takes no key.
+	Share = share.Share
+
+	// Genesis is the document that a ledger is founded with.
+	Genesis = genesis.Genesis
+	// A Gateway is a member's way to the ledger.
+	Gateway = genesis.Gateway
+	// A Roster is the authority's list of members.
+	Roster = member.Roster
+	// A Card is one member on a Roster.
+	Card = member.Card
+
+	// A Road is a way to a trade's key. Every road gives the same result.
+	Road = read.Road
+
+	// A Code is the stable name of an error.
+	Code = code.Code
+	// An Error is a Code with a message for people.
+	Error = code.Error
+)
+
+// MaxBody is the size of the largest trade.
+const MaxBody = share.MaxBody
+
+// The roads. Only tests and drills should need another than AnyRoad.
+const (
+	AnyRoad   = read.AnyRoad   // the cheapest that works
+	KeyRoad   = read.KeyRoad   // by key shares, which last for one epoch and which a liar can spoil
+	VaultRoad = read.VaultRoad // by the vault key
+)
+
+// The codes that callers meet.
+const (
+	ErrMalformed       = code.Malformed       // not well formed
+	ErrTooLarge        = code.TooLarge        // the body is over MaxBody
+	ErrUnauthenticated = code.Unauthenticated // the gateways refuse the member's token
+	ErrUnknownMember   = code.UnknownMember   // not on the roster
+	ErrBadShare        = code.BadShare        // a share fails its commitment
+	ErrBadReceipt      = code.BadReceipt      // a receipt does not prove what it says
+	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
+	ErrMalformedTrade  = code.MalformedTrade  // saved, but its author encrypted junk
+	ErrUnknownID       = code.UnknownID       // no saved trade has this ID
+	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
+	ErrStaleEpoch      = code.StaleEpoch      // a Split is for a committee that no longer sits
+	ErrThrottled       = code.Throttled       // the member sent bad shares
+	ErrOverloaded      = code.Overloaded      // the gateways shed the call until its deadline
+	ErrUnavailable     = code.Unavailable     // the call could not be served by its deadline
+)
+
+// CodeOf returns the code of an error, which is empty for nil.
+func CodeOf(err error) Code { return code.Of(err) }
+
+// ParseID reads the text form of an ID.
+func ParseID(text string) (id ID, err error) {
+	if id.UnmarshalText([]byte(text)) != nil {
+		return ID{}, code.Malformed.Errorf("an ID is %d hexadecimal digits, as in a receipt's id", 2*len(id))
+	}
+	return id, nil
+}
+
+// NewKeys derives a member's keys from a uniformly random seed.
+func NewKeys(seed [32]byte) *Keys { return share.NewKeys(seed) }
+
+// LoadGenesis reads and checks a genesis file.
+func LoadGenesis(path string) (*Genesis, error) { return genesis.Load(path) }
+
+// LoadRoster reads a roster, and checks that the authority signed it.
+func LoadRoster(path string, g *Genesis) (*Roster, error) { return member.LoadRoster(path, g) }
