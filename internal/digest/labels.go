@@ -8,6 +8,11 @@ const (
 	GatewayToken Label = "sealed/1/token"
 )
 
+// Clusters for trying and testing.
+const (
+	DevnetSecret Label = "sealed/1/devnet-secret"
+)
+
 // Merkle trees.
 const (
 	TreeNode Label = "sealed/1/node"

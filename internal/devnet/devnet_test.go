@@ -1,0 +1,116 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/member"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// idle returns a cluster whose processes only sleep.
+func idle(t *testing.T, o Options) *Cluster {
+	t.Helper()
+	c, err := Create(t.TempDir(), o)
+	must(t, err)
+	c.Command = []string{"sh", "-c", "exec sleep 60"}
+	t.Cleanup(func() { must(t, errors.Join(c.Down(), c.Close())) })
+	return c
+}
+
+func TestLayout(t *testing.T) {
+	c := idle(t, Options{Nodes: 150, Members: 100, Hosts: []string{"a", "b"}, GatewayHosts: []string{"c", "d", "e"}})
+	roles := make(map[string]int)
+	founders := c.Genesis.Founders()
+	for _, p := range c.Processes {
+		roles[fmt.Sprint(p.Role(founders), " on ", p.Host)]++
+	}
+	if roles["dealer on a"] != 32 || roles["standby on b"] != 43 || roles["gateway on e"] != 1 {
+		t.Errorf("got %v", roles)
+	}
+	node, err := config.LoadNode(c.file(c.Processes[0], "config.toml"))
+	must(t, err)
+	if node.Dir != c.DataDir(c.Processes[0]) || strings.HasPrefix(node.Key, node.Dir) {
+		t.Errorf("got %+v", node)
+	}
+
+	seed, err := c.Seed()
+	must(t, err)
+	profile, err := member.LoadProfile(c.ProfileDir("m1"))
+	must(t, err)
+	roster, err := member.LoadRoster(profile.Roster, c.Genesis)
+	must(t, err)
+	last, _ := roster.ByName("m99")
+	if keys := seed.Members(100); keys[1].Address() != profile.Keys.Address() || keys[99].Address() != last.Address {
+		t.Error("the seed, the profiles and the roster disagree")
+	}
+	if _, err := Create(c.Dir, Options{}); !errors.Is(err, code.BadConfig) {
+		t.Errorf("laid out over a cluster: %v", err)
+	}
+}
+
+func TestClustersMadeAtOnceShareNoPort(t *testing.T) {
+	var taken sync.Map
+	var wg sync.WaitGroup
+	for range 8 {
+		wg.Go(func() {
+			ports, guards, err := reservePorts(200)
+			if err != nil {
+				t.Error(err)
+			}
+			t.Cleanup(func() { closeAll(guards) })
+			for _, port := range ports {
+				if _, twice := taken.LoadOrStore(port, true); twice {
+					t.Errorf("port %d was given twice", port)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestStartKillAndDown(t *testing.T) {
+	c, other := idle(t, Options{Dealers: 4}), idle(t, Options{Dealers: 4})
+	must(t, errors.Join(c.Start(c.Processes...), other.Start(other.Processes...)))
+	victim, survivor := c.Processes[0], c.Processes[1]
+	pid := c.PID(survivor)
+
+	must(t, c.Kill(victim))
+	if s := c.Status(t.Context()); s.Processes[0].Up || !s.Processes[1].Up || c.Exited(c.Processes...) == nil {
+		t.Errorf("got %+v", s.Processes[:2])
+	}
+	must(t, c.Start(c.Processes...))
+	if !c.Running(victim) || c.PID(survivor) != pid {
+		t.Error("start must start those that are down, and no others")
+	}
+
+	must(t, errors.Join(c.Signal(syscall.SIGSTOP, victim), c.Down()))
+	if len(c.Where(c.Running)) > 0 || other.Exited(other.Processes...) != nil {
+		t.Error("down must stop all of its own cluster, and none of another")
+	}
+}
+
+func TestAReusedPIDIsLeftAlone(t *testing.T) {
+	c := idle(t, Options{Dealers: 4})
+	stranger := exec.Command("sleep", "60")
+	must(t, stranger.Start())
+	must(t, os.WriteFile(c.file(c.Processes[0], "pid"), fmt.Appendln(nil, stranger.Process.Pid), 0o644))
+	must(t, errors.Join(c.Down(), stranger.Process.Signal(syscall.SIGUSR1)))
+	if err := stranger.Wait(); !strings.Contains(err.Error(), syscall.SIGUSR1.String()) {
+		t.Errorf("the stranger ended with %v", err)
+	}
+}

@@ -1,0 +1,168 @@
+package devnet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// A process inherits a lock on its pid file, and so holds it for exactly as long
+// as it lives. A pid is believed only while that lock is held, which rules out
+// signalling a stranger who got the same number later.
+
+// PID returns the id of p if it is running on this machine, or else 0.
+func (c *Cluster) PID(p Process) int {
+	f, err := os.Open(c.file(p, "pid"))
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	if tryLock(f, syscall.LOCK_SH) {
+		return 0
+	}
+	text, _ := io.ReadAll(f)
+	pid, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
+	return pid
+}
+
+// Running reports whether p is running on this machine.
+func (c *Cluster) Running(p Process) bool { return c.PID(p) > 0 }
+
+func tryLock(f *os.File, how int) bool { return syscall.Flock(int(f.Fd()), how|syscall.LOCK_NB) == nil }
+
+// Start starts those of the processes that are down, on whatever is left of
+// their disks. They outlive the caller.
+func (c *Cluster) Start(processes ...Process) error {
+	for _, p := range processes {
+		if err := c.start(p); err != nil {
+			return fmt.Errorf("starting %s: %w", p.Name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) start(p Process) error {
+	pid, err := os.OpenFile(c.file(p, "pid"), os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	defer pid.Close()
+	for !tryLock(pid, syscall.LOCK_EX) {
+		if c.Running(p) {
+			return nil
+		}
+		time.Sleep(time.Millisecond) // someone is only looking
+	}
+	if err := errors.Join(pid.Truncate(0), os.MkdirAll(c.DataDir(p), 0o700)); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(c.LogPath(p), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	role := "node"
+	if p.IsGateway() {
+		role = "gateway"
+	}
+	cmd := exec.Command(c.Command[0], slices.Concat(c.Command[1:], []string{role, "--config", c.file(p, "config.toml")})...)
+	cmd.Env = append(c.tuning(p), os.Environ()...) // the caller's own settings win
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pid}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go cmd.Wait() // leave no zombie while the caller lives
+	if _, err := fmt.Fprintln(pid, cmd.Process.Pid); err != nil {
+		return errors.Join(err, cmd.Process.Kill())
+	}
+	return nil
+}
+
+// tuning fits Go's runtime to a shared machine. Left alone, each process would
+// keep a thread for every core, and spend its time waking them.
+func (c *Cluster) tuning(p Process) []string {
+	neighbours := c.Where(func(q Process) bool { return q.Host == p.Host })
+	cores, busy := runtime.GOMAXPROCS(0), min(len(neighbours), int(c.Genesis.Size()))
+	threads := 2 * cores / busy
+	if p.IsGateway() {
+		threads = max(threads, cores/4)
+	}
+	gc := 300 // heaps are small and memory is the cheaper resource, up to a point
+	if len(neighbours) > 200 && !p.IsGateway() {
+		gc = 100
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", max(2, min(threads, cores))), fmt.Sprint("GOGC=", gc)}
+}
+
+// Signal signals those of the processes that are running.
+func (c *Cluster) Signal(signal syscall.Signal, processes ...Process) (err error) {
+	for _, p := range processes {
+		if pid := c.PID(p); pid > 0 {
+			if e := syscall.Kill(pid, signal); e != nil && e != syscall.ESRCH {
+				err = errors.Join(err, fmt.Errorf("signalling %s: %w", p.Name, e))
+			}
+		}
+	}
+	return err
+}
+
+// Kill ends processes as a crash would, and returns once they are gone.
+func (c *Cluster) Kill(processes ...Process) error {
+	if err := c.Signal(syscall.SIGKILL, processes...); err != nil {
+		return err
+	}
+	if !c.gone(processes, time.Minute) {
+		return errors.New("a process is still there a minute after it was killed")
+	}
+	return nil
+}
+
+// Down stops every process of the cluster on this machine, paused ones too.
+func (c *Cluster) Down() error {
+	err := errors.Join(c.Signal(syscall.SIGTERM, c.Processes...), c.Signal(syscall.SIGCONT, c.Processes...))
+	if c.gone(c.Processes, 10*time.Second) {
+		return nil
+	}
+	return errors.Join(err, c.Kill(c.Processes...))
+}
+
+func (c *Cluster) gone(processes []Process, patience time.Duration) bool {
+	for deadline := time.Now().Add(patience); slices.ContainsFunc(processes, c.Running); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// Exited returns an error, with its last words, if one of the processes is down.
+func (c *Cluster) Exited(processes ...Process) error {
+	for _, p := range processes {
+		if !c.Running(p) {
+			return fmt.Errorf("%s is not running; %s says: %s", p.Name, c.LogPath(p), lastWords(c.LogPath(p)))
+		}
+	}
+	return nil
+}
+
+// lastWords returns the line of a log that is likeliest to say why it ends.
+func lastWords(path string) []byte {
+	log, _ := os.ReadFile(path)
+	log = bytes.TrimSpace(log)
+	start := max(bytes.LastIndex(log, []byte("\npanic: ")), bytes.LastIndex(log, []byte("\nfatal error: ")))
+	if start < bytes.LastIndex(log, []byte("\n{")) || start < 0 {
+		start = bytes.LastIndexByte(log, '\n')
+	}
+	line, _, _ := bytes.Cut(log[start+1:], []byte("\n"))
+	return line
+}

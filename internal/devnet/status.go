@@ -1,0 +1,135 @@
+package devnet
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Role is what a process does in the present round.
+type Role string
+
+const (
+	Dealer  Role = "dealer"
+	Standby Role = "standby"
+	Gateway Role = "gateway"
+)
+
+// Role returns what p does while this committee sits.
+func (p Process) Role(sitting *committee.Committee) Role {
+	switch {
+	case p.IsGateway():
+		return Gateway
+	case sitting.Seats[p.Seat].Key == p.Key:
+		return Dealer
+	}
+	return Standby
+}
+
+// Status is the state of a cluster, as seen on this machine.
+type Status struct {
+	Round     uint64          `json:"round"`
+	Epoch     uint64          `json:"epoch"`
+	Processes []ProcessStatus `json:"processes"`
+}
+
+// ProcessStatus is the state of one process.
+type ProcessStatus struct {
+	Name    string `json:"name"`
+	Role    Role   `json:"role"`
+	Seat    int    `json:"seat"` // -1 for a gateway
+	PID     int    `json:"pid"`  // 0 when down
+	Dir     string `json:"dir"`
+	Address string `json:"address"`
+	Up      bool   `json:"up"`
+	Monitor string `json:"monitor"`
+	Log     string `json:"log"`
+}
+
+// Status works with any number of processes down.
+func (c *Cluster) Status(ctx context.Context) *Status {
+	sitting := c.Committee(ctx)
+	s := &Status{Round: sitting.Round, Epoch: sitting.Epoch}
+	for _, p := range c.Processes {
+		pid := c.PID(p)
+		s.Processes = append(s.Processes, ProcessStatus{
+			Name: p.Name, Role: p.Role(sitting), Seat: p.Seat, PID: pid, Up: pid > 0,
+			Dir: c.DataDir(p), Address: p.Address, Monitor: p.Monitor, Log: c.LogPath(p),
+		})
+	}
+	return s
+}
+
+const (
+	witnesses  = 8 // nodes asked for the committee
+	askTimeout = 2 * time.Second
+)
+
+// Committee returns the latest committee that a few of the nodes can prove, or
+// that was seen before.
+func (c *Cluster) Committee(ctx context.Context) *committee.Committee {
+	nodes := slices.DeleteFunc(c.Nodes(), func(p Process) bool { return !c.Running(p) })
+	if len(nodes) == 0 {
+		nodes = c.Nodes() // they may be on other machines
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return c.committeeFrom(ctx, nodes[:min(witnesses, len(nodes))])
+}
+
+func (c *Cluster) committeeFrom(ctx context.Context, nodes []Process) *committee.Committee {
+	known := new(committee.Committee)
+	if data, err := os.ReadFile(c.path("committee")); err != nil || wire.Unmarshal(data, known) != nil {
+		known = c.Genesis.Founders()
+	}
+	ledger, latest := c.Genesis.ID(), known
+	for _, proven := range ask(ctx, nodes, func(ctx context.Context, p Process) *committee.Committee {
+		for last := known; ; {
+			successions, _ := c.Remote(p).Successions(ctx, last.Epoch)
+			for i := range successions {
+				if successions[i].Verify(ledger, last) != nil {
+					return last
+				}
+				last = &successions[i].Next
+			}
+			if len(successions) == 0 {
+				return last
+			}
+		}
+	}) {
+		if proven.Epoch > latest.Epoch {
+			latest = proven
+		}
+	}
+	if latest != known {
+		_ = os.WriteFile(c.path("committee"), wire.Marshal(latest), 0o644) // only a cache
+	}
+	return latest
+}
+
+// Statuses returns each node's own account, or nil for one that gives none.
+func (c *Cluster) Statuses(ctx context.Context, nodes []Process) []*remote.StatusReply {
+	return ask(ctx, nodes, func(ctx context.Context, p Process) *remote.StatusReply {
+		status, _ := c.Remote(p).Status(ctx, remote.StatusRequest{})
+		return status
+	})
+}
+
+// ask puts a question to all processes at once, and does not wait long.
+func ask[T any](ctx context.Context, processes []Process, question func(context.Context, Process) T) []T {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answers := make([]T, len(processes))
+	var wg sync.WaitGroup
+	for i, p := range processes {
+		wg.Go(func() { answers[i] = question(ctx, p) })
+	}
+	wg.Wait()
+	return answers
+}

@@ -1,0 +1,173 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// stragglerGrace is how long to wait for everyone, once enough are there.
+	stragglerGrace = 20 * time.Second
+)
+
+// Up starts the whole cluster on this machine, and returns once trades can be
+// saved. If that fails it leaves nothing running.
+func (c *Cluster) Up(ctx context.Context) error {
+	err := c.Start(c.Processes...)
+	if err == nil {
+		err = c.WaitReady(ctx, c.Processes...)
+	}
+	if err != nil {
+		return errors.Join(err, c.Down())
+	}
+	return nil
+}
+
+// WaitReady returns once trades can be saved through every gateway, and fails
+// early if one of the watched processes is down.
+func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
+	n, gateways := c.Genesis.Size(), c.Where(Process.IsGateway)
+	var enough time.Time
+	return c.poll(ctx, watched, func() error {
+		dealing, following, phase := 0, 0, "no node answers"
+		for _, s := range c.Statuses(ctx, c.Nodes()) {
+			if s == nil {
+				continue
+			}
+			phase = s.Handover
+			if s.Epoch > 0 && s.TipEpoch == s.Epoch && s.CaughtUp {
+				if following++; s.Dealing && s.Vault {
+					dealing++
+				}
+			}
+		}
+		if dealing < n.Quorum() {
+			return fmt.Errorf("%d of %d dealers take trades (%s)", dealing, n, phase)
+		}
+		if i := slices.Index(ask(ctx, gateways, ready), false); i >= 0 {
+			return fmt.Errorf("gateway %s is not ready", gateways[i].Name)
+		}
+		if enough.IsZero() {
+			enough = time.Now()
+		}
+		if (dealing < int(n) || following < len(c.Nodes())) && time.Since(enough) < stragglerGrace {
+			return fmt.Errorf("%d dealers take trades, and %d nodes follow", dealing, following)
+		}
+		c.Committee(ctx)
+		return nil
+	})
+}
+
+// WaitStarted returns once the processes are ready, or have stayed alive for a
+// while: they may have to wait for others that are down.
+func (c *Cluster) WaitStarted(ctx context.Context, processes ...Process) error {
+	began := time.Now()
+	return c.poll(ctx, processes, func() error {
+		if i := slices.Index(ask(ctx, processes, ready), false); i >= 0 && time.Since(began) < stragglerGrace/2 {
+			return fmt.Errorf("%s is not ready", processes[i].Name)
+		}
+		return nil
+	})
+}
+
+func ready(ctx context.Context, p Process) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Monitor+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	request.Close = true
+	response, err := new(http.Transport).RoundTrip(request) // never through a proxy
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// Handover has the authority call the next round, and returns once the new
+// committee has signed a block.
+func (c *Cluster) Handover(ctx context.Context) error {
+	var before *remote.StatusReply
+	if err := c.poll(ctx, nil, func() error {
+		if _, before = c.furthest(ctx); before == nil {
+			return errors.New("no node answers")
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	decree := ledger.Decree{Number: before.Decrees + 1, Act: ledger.CallRound}
+	var err error
+	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
+		return err
+	}
+	return c.poll(ctx, nil, func() error {
+		node, s := c.furthest(ctx)
+		switch {
+		case s == nil:
+			return errors.New("no node answers")
+		case s.Decrees < decree.Number:
+			if !c.post(ctx, &ledger.Note{Decree: &decree}) {
+				return errors.New("no gateway takes the authority's call")
+			}
+			return errors.New("the authority's call is not on the ledger")
+		case s.Round <= before.Round || s.TipEpoch < s.Epoch:
+			return fmt.Errorf("round %d has not handed over (%s)", before.Round, s.Handover)
+		}
+		c.committeeFrom(ctx, []Process{node})
+		return nil
+	})
+}
+
+// post offers a note through every gateway, and reports whether any took it.
+func (c *Cluster) post(ctx context.Context, note *ledger.Note) bool {
+	return slices.Contains(ask(ctx, c.Where(Process.IsGateway), func(ctx context.Context, p Process) bool {
+		gateway := api.NewClient(api.Audience{Ledger: c.Genesis.ID(), Gateway: p.Key}, p.Address)
+		defer gateway.Close()
+		return gateway.Post(ctx, wire.Marshal(note)) == nil
+	}), true)
+}
+
+// furthest returns the node that claims the most blocks, and its account.
+func (c *Cluster) furthest(ctx context.Context) (node Process, status *remote.StatusReply) {
+	nodes := c.Nodes()
+	for i, s := range c.Statuses(ctx, nodes) {
+		if s != nil && (status == nil || s.Height > status.Height) {
+			node, status = nodes[i], s
+		}
+	}
+	return node, status
+}
+
+// poll calls pending until it has nothing left to wait for.
+func (c *Cluster) poll(ctx context.Context, watched []Process, pending func() error) error {
+	var waitingFor error
+	for {
+		if err := c.Exited(watched...); err != nil {
+			return err
+		}
+		err := pending()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || waitingFor == nil { // an answer cut short says nothing
+			waitingFor = err
+		}
+		select {
+		case <-ctx.Done():
+			return code.Unavailable.Errorf("gave up waiting: %v; the logs are in %s", waitingFor, c.path("processes"))
+		case <-time.After(pollInterval):
+		}
+	}
+}
