@@ -1,0 +1,47 @@
+// Package cli gives the project's programs one way to parse flags, take signals
+// and exit.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Exit codes.
+const (
+	success    = 0
+	failure    = 1
+	wrongUsage = 2
+)
+
+// Run runs the command of a kong grammar that the arguments name, and returns
+// the exit code. A command's Run method may take a context, which ends at the
+// first interrupt; a second one ends the process.
+func Run(name, description string, grammar any) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	parser := kong.Must(grammar, kong.Name(name), kong.Description(description),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		help := name
+		if parse, ok := errors.AsType[*kong.ParseError](err); ok && parse.Context != nil && parse.Context.Selected() != nil {
+			help = parse.Context.Selected().FullPath()
+		}
+		fmt.Fprintf(os.Stderr, "%s: %v\nRun `%s --help` for usage.\n", name, err, help)
+		return wrongUsage
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		return failure
+	}
+	return success
+}
