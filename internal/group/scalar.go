@@ -83,3 +83,13 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func (s Scalar) MarshalText() ([]byte, error) { return Encoded(s.Bytes()).MarshalText() }
+
+func (s *Scalar) UnmarshalText(text []byte) error {
+	var b [32]byte
+	if err := wire.FromHex(b[:], text); err != nil {
+		return err
+	}
+	return s.SetBytes(b)
+}
