@@ -93,6 +93,11 @@ type Ballot struct {
 	Message []byte
 }
 
+// Whispered is a handover's message from one node to another.
+type Whispered []byte
+
+func (w *Whispered) Code(c *wire.Codec) { c.Bytes((*[]byte)(w), Whisper.MaxRequest) }
+
 func (r *BlocksRequest) Code(c *wire.Codec) {
 	c.Version(1)
 	c.U64(&r.Height)

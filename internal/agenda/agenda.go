@@ -1,0 +1,178 @@
+// Package agenda holds what waits for a block at one dealer: certified batches
+// and notes. Each sender has a bounded share of it and an equal turn, so none
+// can crowd out another. Nothing here is durable, for senders repeat themselves.
+package agenda
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	offersPerGateway = 256
+	notesPerSender   = 32
+	noteLife         = 10 * time.Second
+	orderedKept      = 4096 // batches whose ordering is remembered
+)
+
+// An Agenda serves one epoch. It is not safe for concurrent use.
+type Agenda struct {
+	size   quorum.Size
+	offers []offer
+	notes  []note
+
+	ordered map[batch.ID]batch.Bitmap // the trades that blocks have dealt with
+	history []batch.ID                // the keys of ordered, oldest first
+}
+
+type offer struct {
+	ledger.Offer
+	accepted batch.Bitmap
+}
+
+type note struct {
+	ledger.Note
+	hash    digest.Hash
+	sender  sign.PublicKey
+	expires time.Time
+}
+
+// New returns an empty agenda.
+func New(size quorum.Size) *Agenda {
+	return &Agenda{size: size, ordered: make(map[batch.ID]batch.Bitmap)}
+}
+
+// Wants reports whether a certificate covers any trade that is neither ordered
+// nor waiting. It lets the caller skip the signatures of a repeat.
+func (a *Agenda) Wants(c *batch.Certificate) bool {
+	accepted := c.Accepted(a.size)
+	return !covers(a.ordered[c.Batch], accepted) && !slices.ContainsFunc(a.offers, func(o offer) bool {
+		return o.Certificate.Batch == c.Batch && covers(o.accepted, accepted)
+	})
+}
+
+// Offer adds a checked certificate.
+func (a *Agenda) Offer(o ledger.Offer) error {
+	if !a.Wants(o.Certificate) {
+		return nil
+	}
+	if count(a.offers, func(other offer) bool { return other.Manifest.Gateway == o.Manifest.Gateway }) >= offersPerGateway {
+		return code.Overloaded.Errorf("%d certificates of this gateway are waiting", offersPerGateway)
+	}
+	a.offers = append(a.offers, offer{o, o.Certificate.Accepted(a.size)})
+	return nil
+}
+
+// Ordered reports whether blocks have dealt with all of a batch's trades.
+func (a *Agenda) Ordered(id batch.ID, trades int) bool { return a.ordered[id].Len() == trades }
+
+// Knows reports whether a note is waiting.
+func (a *Agenda) Knows(hash digest.Hash) bool {
+	return slices.ContainsFunc(a.notes, func(n note) bool { return n.hash == hash })
+}
+
+// Post adds a note that is valid, or early.
+func (a *Agenda) Post(n ledger.Note, sender sign.PublicKey, now time.Time) error {
+	a.notes = slices.DeleteFunc(a.notes, func(n note) bool { return now.After(n.expires) })
+	hash := n.Hash()
+	if a.Knows(hash) {
+		return nil
+	}
+	if count(a.notes, func(other note) bool { return other.sender == sender }) >= notesPerSender {
+		return code.Overloaded.Errorf("%d notes of this sender are waiting", notesPerSender)
+	}
+	a.notes = append(a.notes, note{n, hash, sender, now.Add(noteLife)})
+	return nil
+}
+
+// Idle reports whether a block after s would be empty.
+func (a *Agenda) Idle(s *ledger.State, now time.Time) bool {
+	return len(a.offers) == 0 && len(a.ripe(s, now)) == 0
+}
+
+// Proposal returns what should go in the block after s.
+func (a *Agenda) Proposal(s *ledger.State, now time.Time) ledger.Proposal {
+	p := ledger.Proposal{TimeMs: uint64(now.UnixMilli()), Notes: a.ripe(s, now)}
+	for _, o := range inTurns(a.offers, func(o offer) sign.PublicKey { return o.Manifest.Gateway }) {
+		p.Offers = append(p.Offers, o.Offer)
+	}
+	return p
+}
+
+// ripe returns the notes whose time it is. A deadline goes last, so that it
+// does not shut out what arrived before it.
+func (a *Agenda) ripe(s *ledger.State, now time.Time) (notes []ledger.Note) {
+	for _, n := range inTurns(a.notes, func(n note) sign.PublicKey { return n.sender }) {
+		if now.Before(n.expires) && s.Screen(&n.Note) == nil {
+			notes = append(notes, n.Note)
+		}
+	}
+	if due, ok := s.Due(uint64(now.UnixMilli())); ok {
+		notes = append(notes, due)
+	}
+	return notes
+}
+
+// Strike removes what a block has settled. s is the state after it.
+func (a *Agenda) Strike(b *ledger.Block, s *ledger.State) {
+	for i := range b.Body.Entries {
+		c := &b.Body.Entries[i].Certificate
+		done, known := a.ordered[c.Batch]
+		for trade := range c.Accepted(a.size).Each() {
+			done.Set(trade)
+		}
+		if a.ordered[c.Batch] = done; !known {
+			a.history = append(a.history, c.Batch)
+		}
+	}
+	for ; len(a.history) > orderedKept; a.history = a.history[1:] {
+		delete(a.ordered, a.history[0])
+	}
+	a.offers = slices.DeleteFunc(a.offers, func(o offer) bool { return covers(a.ordered[o.Certificate.Batch], o.accepted) })
+	if len(b.Body.Notes) > 0 {
+		a.notes = slices.DeleteFunc(a.notes, func(n note) bool {
+			err := s.Screen(&n.Note)
+			return err != nil && code.Of(err) != code.Unavailable
+		})
+	}
+}
+
+// inTurns orders items so that every sender's first comes before any second.
+func inTurns[T any](items []T, sender func(T) sign.PublicKey) []T {
+	var turns [][]T
+	taken := make(map[sign.PublicKey]int)
+	for _, item := range items {
+		turn := taken[sender(item)]
+		taken[sender(item)]++
+		if turn == len(turns) {
+			turns = append(turns, nil)
+		}
+		turns[turn] = append(turns[turn], item)
+	}
+	return slices.Concat(turns...)
+}
+
+func covers(set, subset batch.Bitmap) bool {
+	for i, bits := range subset {
+		if bits != 0 && (i >= len(set) || bits&^set[i] != 0) {
+			return false
+		}
+	}
+	return true
+}
+
+func count[T any](items []T, match func(T) bool) (n int) {
+	for _, item := range items {
+		if match(item) {
+			n++
+		}
+	}
+	return n
+}

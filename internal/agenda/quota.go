@@ -1,0 +1,63 @@
+package agenda
+
+import (
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	quotaBytes = 64 << 20
+	batchBytes = 16 << 10 // what a batch costs beyond its trades
+	forgiveIn  = time.Minute
+)
+
+// A Quota bounds what each gateway may have a dealer store without getting it
+// ordered. An honest gateway has a second's worth outstanding; a lying one can
+// waste about a megabyte a second of each disk until the authority removes it.
+// The zero value is ready for use, by one goroutine at a time.
+type Quota struct {
+	charges map[batch.ID]charge
+	owed    map[sign.PublicKey]int
+	swept   time.Time
+}
+
+type charge struct {
+	gateway sign.PublicKey
+	bytes   int
+	at      time.Time
+}
+
+// Charge counts a batch against its gateway, once, or refuses it.
+func (q *Quota) Charge(gateway sign.PublicKey, id batch.ID, bytes int, now time.Time) error {
+	if q.charges == nil {
+		q.charges, q.owed = make(map[batch.ID]charge), make(map[sign.PublicKey]int)
+	}
+	if now.Sub(q.swept) > time.Second {
+		q.swept = now
+		for id, c := range q.charges {
+			if now.Sub(c.at) > forgiveIn {
+				q.Refund(id)
+			}
+		}
+	}
+	if _, charged := q.charges[id]; charged {
+		return nil
+	}
+	if bytes += batchBytes; q.owed[gateway]+bytes > quotaBytes {
+		return code.Overloaded.After(time.Second, "this gateway has too much that is not ordered")
+	}
+	q.charges[id] = charge{gateway, bytes, now}
+	q.owed[gateway] += bytes
+	return nil
+}
+
+// Refund takes back the charge for a batch that was ordered.
+func (q *Quota) Refund(id batch.ID) {
+	if c, ok := q.charges[id]; ok {
+		q.owed[c.gateway] -= c.bytes
+		delete(q.charges, id)
+	}
+}

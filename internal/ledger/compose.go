@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// An Offer is a certificate and its batch's manifest, both already checked.
+type Offer struct {
+	Certificate *batch.Certificate
+	Manifest    *batch.Manifest
+}
+
+// A Proposal is all that a proposer gets to choose.
+type Proposal struct {
+	TimeMs uint64
+	Offers []Offer
+	Notes  []Note
+}
+
+// An Index knows which trades have a position, up to the tip.
+type Index interface {
+	Saved(ids []share.ID, saved []bool) error
+}
+
+// Compose returns the unsealed block that follows from a proposal, and the
+// state after it. It leaves out whatever is invalid or does not fit.
+//
+// Proposing and voting are this one function: a voter composes the block again
+// from the proposer's choices, and accepts only the same header.
+func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
+	d := s.draft(s.Tip.Height+1, p.TimeMs)
+	b := &Block{Header: Header{
+		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: s.Tip.Hash(), First: s.Tip.End(),
+	}}
+	var err error
+	if b.Body.Entries, err = s.entries(p.Offers, index); err != nil {
+		return nil, nil, err
+	}
+	room := MaxNoteBytes
+	for i := range p.Notes {
+		size := len(wire.Marshal(&p.Notes[i]))
+		if size > room || len(b.Body.Notes) == MaxNotes || b.Body.Next != nil || d.apply(&p.Notes[i]) != nil {
+			continue
+		}
+		room -= size
+		b.Body.Notes = append(b.Body.Notes, p.Notes[i])
+		b.Body.Next = d.Handover.Closing()
+	}
+	b.summarize()
+	return b, d.finish(b), nil
+}
+
+// entries gives a position to each trade that a quorum holds, unless an earlier
+// block, entry or index gave it one. An entry with none still goes in: that is
+// how its gateway learns that they were all saved before.
+func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
+	total := 0
+	for _, o := range offers[:min(len(offers), MaxEntries)] {
+		total += o.Manifest.Len()
+	}
+	var (
+		entries []Entry
+		placed  = make(map[share.ID]struct{}, total)
+		ids     [batch.MaxTrades]share.ID
+		saved   [batch.MaxTrades]bool
+		room    = MaxEntryBytes
+	)
+	for _, o := range offers {
+		count, size := o.Manifest.Len(), len(wire.Marshal(o.Certificate))
+		if size > room || len(entries) == MaxEntries || o.Certificate.Count != count ||
+			o.Certificate.Epoch != s.Committee.Epoch || o.Manifest.Header.Epoch != s.Committee.Epoch {
+			continue
+		}
+		room -= size
+		for i := range count {
+			ids[i] = o.Manifest.ID(i)
+		}
+		if err := index.Saved(ids[:count], saved[:count]); err != nil {
+			return nil, code.Internal.Errorf("looking for duplicates: %v", err)
+		}
+		accepted := o.Certificate.Accepted(s.Committee.Size())
+		e := Entry{Certificate: *o.Certificate}
+		for i, id := range ids[:count] {
+			if !accepted.Has(i) || saved[i] {
+				continue
+			}
+			before := len(placed)
+			if placed[id] = struct{}{}; len(placed) > before {
+				e.Counted.Set(i)
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}

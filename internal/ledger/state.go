@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"fmt"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// State is what the blocks so far add up to, apart from the trades themselves.
+// Every node holds the same one. It is never changed: a block gives a new one.
+//
+// Only notes move anything but the tip, so a State can be rebuilt from an
+// earlier one by applying just the blocks that have notes, and then the last.
+type State struct {
+	Chain
+	Registry *genesis.Registry
+	Decrees  uint64 // how many have been ordered
+	Handover *handover.State
+
+	authority genesis.Authority
+}
+
+// Rules returns the part of genesis that governs handovers.
+func Rules(g *genesis.Genesis) handover.Rules {
+	return handover.Rules{Ledger: g.ID(), RoundMs: g.RoundSeconds * 1000}
+}
+
+// NewState returns the state before the first block.
+func NewState(g *genesis.Genesis) *State {
+	chain := NewChain(g)
+	return &State{
+		Chain:     chain,
+		Registry:  &g.Registry,
+		Handover:  handover.New(Rules(g), chain.Committee),
+		authority: g.Authority,
+	}
+}
+
+// Apply returns the state after a sealed block. An error means that a quorum
+// sealed what this build finds invalid, and the caller must stop.
+func (s *State) Apply(b *Block) (*State, error) {
+	d := s.draft(b.Header.Height, b.Header.TimeMs)
+	for i := range b.Body.Notes {
+		if err := d.apply(&b.Body.Notes[i]); err != nil {
+			return nil, fmt.Errorf("note %d of sealed block %d: %w", i, b.Header.Height, err)
+		}
+	}
+	if next := d.Handover.Closing(); (next != nil) != b.Header.Closes() || next != nil && next.Hash() != b.Header.Next {
+		return nil, fmt.Errorf("sealed block %d does not name the committee that its notes lead to", b.Header.Height)
+	}
+	return d.finish(b), nil
+}
+
+// Screen says cheaply whether a note could go in the next block. Replayed means
+// that its time has passed, and Unavailable that it may yet come.
+func (s *State) Screen(n *Note) error {
+	switch {
+	case n.Decree == nil:
+		return s.Handover.Screen(n.Handover)
+	case n.Decree.Number <= s.Decrees:
+		return code.Replayed.Errorf("decree %d is already on the ledger", n.Decree.Number)
+	case n.Decree.Number > s.Decrees+1:
+		return code.Unavailable.Errorf("decree %d must wait for decree %d", n.Decree.Number, s.Decrees+1)
+	}
+	return nil
+}
+
+// Try is Screen with every check made.
+func (s *State) Try(n *Note, nowMs uint64) error {
+	if err := s.Screen(n); err != nil {
+		return err
+	}
+	return s.draft(s.Tip.Height+1, nowMs).apply(n)
+}
+
+// Due returns the note by which a proposer says that a deadline has passed.
+func (s *State) Due(nowMs uint64) (Note, bool) {
+	due := s.Handover.Due(s.draft(s.Tip.Height+1, nowMs).env())
+	return Note{Handover: due}, due != nil
+}
+
+// A draft is a state part of the way through a block.
+type draft struct {
+	State
+	height, timeMs uint64
+	cloned         bool
+}
+
+func (s *State) draft(height, timeMs uint64) *draft {
+	return &draft{State: *s, height: height, timeMs: max(timeMs, s.Tip.TimeMs)}
+}
+
+func (d *draft) env() handover.Env {
+	return handover.Env{Height: d.height, TimeMs: d.timeMs, Pools: d.Registry.Pools}
+}
+
+// apply leaves the draft as it was if the note is refused.
+func (d *draft) apply(n *Note) error {
+	if !d.cloned {
+		d.Handover, d.cloned = d.Handover.Clone(), true
+	}
+	if n.Decree == nil {
+		return d.Handover.Apply(n.Handover, d.env())
+	}
+	if err := d.Screen(n); err != nil {
+		return err
+	}
+	if err := d.authority.Verify(n.Decree.Digest(d.Ledger), n.Decree.Endorsements); err != nil {
+		return err
+	}
+	registry, err := n.Decree.Amend(d.Registry)
+	if err != nil {
+		return err
+	}
+	d.Registry = registry
+	d.Decrees++
+	if n.Decree.Act == CallRound {
+		d.Handover.Call(d.env())
+	}
+	return nil
+}
+
+func (d *draft) finish(b *Block) *State {
+	if b.Header.Closes() {
+		d.Handover.Advance()
+	}
+	d.Chain = d.After(b)
+	return &d.State
+}
+
+// Code is the form of a snapshot.
+func (s *State) Code(c *wire.Codec) {
+	if c.Decoding() {
+		s.Registry, s.Handover = new(genesis.Registry), new(handover.State)
+	}
+	c.Version(1)
+	s.Ledger.Code(c)
+	s.Tip.Code(c)
+	s.authority.Code(c)
+	s.Registry.Code(c)
+	c.U64(&s.Decrees)
+	if s.Handover.Code(c); c.Decoding() && !c.Failed() {
+		s.Committee = s.Handover.Committee()
+	}
+}
