@@ -1,0 +1,28 @@
+package load
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestACrewWaitsOnlyAtItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var done atomic.Int32
+		c := newCrew(10, func(d time.Duration) {
+			time.Sleep(d)
+			done.Add(1)
+		})
+		began := time.Now()
+		for i := range 25 {
+			c.assign(time.Second)
+			if got, want := time.Since(began), time.Duration(i/10)*time.Second; got != want {
+				t.Fatalf("job %d began after %v, want %v", i, got, want)
+			}
+		}
+		if c.finish(); done.Load() != 25 {
+			t.Errorf("%d jobs were done", done.Load())
+		}
+	})
+}

@@ -1,0 +1,222 @@
+// Package load plays a workload's honest members against a cluster, through the
+// SDK, and records what they send and get.
+//
+// The load is open loop: a trade is timed from when it was due, whenever it
+// could be sent. The schedule is drawn as it is needed, so under overload the
+// backlog takes no memory.
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	// Drain is how long trades and reads may go on after the last falls due.
+	Drain = 30 * time.Second
+
+	maxTrades = 1 << 16 // in flight: enough for every controller to send at one instant
+	maxReads  = 1 << 13
+
+	receiptEvery  = 500 // trades for each receipt that is kept whole
+	progressEvery = 5 * time.Second
+)
+
+// Config describes one part of a load.
+type Config struct {
+	Workload *workload.Workload
+	Ledger   *client.Ledger
+	Members  []*client.Keys // the controllers; at least three, so that every trade has a stranger
+	Bodies   history.Bodies
+	Start    time.Time
+
+	// The part sends the trades whose index is Part modulo Parts, and reads
+	// those. A Part of Parts or more sends none, and may still follow settlement.
+	Part, Parts int
+
+	Settlement *client.Keys // follows every part's trades, unless nil,
+	SettleFrom uint64       // from this position
+
+	Log *slog.Logger
+}
+
+// A Load is ready to run.
+type Load struct {
+	Config
+	members  []*client.Member
+	index    map[sign.PublicKey]int32
+	gateways []client.Gateway
+	record   *history.Recorder
+	highest  atomic.Uint64 // position on any receipt
+}
+
+// New does what would otherwise delay the first trades.
+func New(c Config) *Load {
+	l := &Load{Config: c, index: make(map[sign.PublicKey]int32), gateways: c.Ledger.Gateways(), record: history.NewRecorder(c.Start, c.Bodies)}
+	for i, keys := range c.Members {
+		l.members = append(l.members, c.Ledger.Member(keys))
+		l.index[keys.Address().Sign] = int32(i)
+	}
+	return l
+}
+
+// Run applies the load, and returns when it has drained.
+func (l *Load) Run(ctx context.Context) *history.History {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go l.reportProgress(ctx)
+
+	draining, cancel := context.WithDeadline(ctx, l.Start.Add(l.Workload.Duration()+Drain))
+	defer cancel()
+	sent := make(chan struct{})
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		defer close(sent)
+		l.sendAll(draining)
+	})
+	wg.Go(func() { l.readAll(draining) })
+	if l.Settlement != nil {
+		wg.Go(func() { l.settleAll(ctx, sent) })
+	}
+	wg.Wait()
+	return l.record.History()
+}
+
+func (l *Load) mine(index uint64) bool { return index%uint64(l.Parts) == uint64(l.Part) }
+
+func (l *Load) waitUntil(ctx context.Context, due time.Duration) {
+	if wait := due - time.Since(l.Start); wait > 0 {
+		follow.Sleep(ctx, wait)
+	}
+}
+
+func (l *Load) sendAll(ctx context.Context) {
+	senders := newCrew(maxTrades, func(t workload.Trade) { l.send(ctx, t) })
+	defer senders.finish()
+	for t := range l.Workload.Trades() {
+		if l.mine(t.Index) {
+			l.waitUntil(ctx, t.Due)
+			senders.assign(t)
+		}
+	}
+}
+
+func (l *Load) send(ctx context.Context, t workload.Trade) {
+	entry := history.Trade{Index: t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes), Due: t.Due}
+	if ctx.Err() != nil {
+		l.record.Trade(entry, ctx.Err())
+		return
+	}
+	author := l.members[t.From]
+	draft, err := author.Prepare(l.members[t.To].Address(), l.Bodies.Body(t.Index, t.Bytes))
+	if err != nil {
+		l.record.Trade(entry, err)
+		return
+	}
+	entry.ID = draft.ID()
+	if !t.Resend {
+		l.record.Trade(l.save(ctx, author, draft, entry))
+		return
+	}
+
+	g := rand.IntN(len(l.gateways))
+	first, second := author.Via(l.gateways[g].Name), author.Via(l.gateways[(g+1)%len(l.gateways)].Name)
+	resend := func() { l.record.Resend(l.save(ctx, second, draft, entry)) }
+	// Half of the copies race the original, and half come after its receipt.
+	var racing sync.WaitGroup
+	if rand.IntN(2) == 0 {
+		racing.Go(resend)
+		defer racing.Wait()
+	} else {
+		defer resend()
+	}
+	l.record.Trade(l.save(ctx, first, draft, entry))
+}
+
+func (l *Load) save(ctx context.Context, author *client.Member, draft *client.Draft, entry history.Trade) (history.Trade, error) {
+	receipt, err := author.Save(ctx, draft)
+	if err != nil {
+		return entry, err
+	}
+	entry.Position = receipt.Position
+	for seen := l.highest.Load(); seen < entry.Position && !l.highest.CompareAndSwap(seen, entry.Position); {
+		seen = l.highest.Load()
+	}
+	if entry.Index%receiptEvery == 0 {
+		text, err := json.Marshal(receipt)
+		if err != nil {
+			return entry, err
+		}
+		l.record.Receipt(history.Receipt{Trade: entry.Index, JSON: text})
+	}
+	return entry, nil
+}
+
+func (l *Load) readAll(ctx context.Context) {
+	readers := newCrew(maxReads, func(r workload.Read) { l.read(ctx, r) })
+	defer readers.finish()
+	for r := range l.Workload.ScheduledReads() {
+		if l.mine(r.Index) {
+			l.waitUntil(ctx, r.Due)
+			readers.assign(r)
+		}
+	}
+}
+
+func (l *Load) read(ctx context.Context, r workload.Read) {
+	t, ok := l.record.Saved(func(saved int) int { return l.Workload.Reads.Age.Choose(r.Pick, saved) })
+	if !ok {
+		return // nothing has been saved yet
+	}
+	entry := history.Read{Trade: t.Index, Due: r.Due}
+	switch r.Reader {
+	case workload.Author:
+		entry.Reader = t.From
+	case workload.Counterparty:
+		entry.Reader = t.To
+	case workload.Stranger:
+		for entry.Reader = int32(r.Other); entry.Reader == t.From || entry.Reader == t.To; {
+			entry.Reader = (entry.Reader + 1) % int32(len(l.members))
+		}
+	}
+	if ctx.Err() != nil {
+		l.record.Read(entry, ctx.Err())
+		return
+	}
+	trade, err := l.members[entry.Reader].Read(ctx, t.ID)
+	if err == nil {
+		entry.Got = l.content(trade)
+	}
+	l.record.Read(entry, err)
+}
+
+func (l *Load) content(t *client.Trade) history.Content {
+	controller := func(key sign.PublicKey) int32 {
+		if i, ok := l.index[key]; ok {
+			return i
+		}
+		return -1
+	}
+	return history.Content{From: controller(t.Author), To: controller(t.To.Sign), Body: history.SumOf(t.Body)}
+}
+
+func (l *Load) reportProgress(ctx context.Context) {
+	l.waitUntil(ctx, 0)
+	for before := 0; follow.Sleep(ctx, progressEvery); {
+		saved, failed, settled := l.record.Counts()
+		l.Log.Info("load", "at", time.Since(l.Start).Round(time.Second), "saved", saved,
+			"per_s", (saved-before)/int(progressEvery/time.Second), "failed", failed, "settled", settled)
+		before = saved
+	}
+}
