@@ -1,0 +1,61 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/lab/history"
+)
+
+const (
+	denied history.Outcome = iota + 1
+	unanswered
+)
+
+// sound returns a run of four trades in which nothing went wrong.
+func sound() (*history.History, *Order) {
+	h := &history.History{Failures: []history.Failure{{Code: code.NotAuthorized}, {Code: history.Unanswered}}}
+	order := new(Order)
+	for i := range uint64(4) {
+		t := history.Trade{Index: i, From: 1, To: 2, Bytes: 100, ID: history.ID{1, byte(i)}, Position: i + 1}
+		got := history.Content{From: 1, To: 2, Body: history.SumOf(h.Bodies.Body(i, 100))}
+		h.Trades, h.Resends = append(h.Trades, t), append(h.Resends, t)
+		h.Reads = append(h.Reads, history.Read{Trade: i, Reader: 2, Got: got})
+		h.Settled = append(h.Settled, history.Settled{Position: t.Position, ID: t.ID, Got: got})
+		order.IDs = append(order.IDs, t.ID)
+	}
+	h.Reads = append(h.Reads, history.Read{Reader: 3, Outcome: denied}, history.Read{Reader: 1, Outcome: unanswered})
+	return h, order
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	for _, c := range []struct {
+		want  string
+		spoil func(*history.History, *Order)
+	}{
+		{"", func(*history.History, *Order) {}},
+		{savedTwice, func(_ *history.History, o *Order) { o.IDs = append(o.IDs, o.IDs[0]) }},
+		{unsent, func(_ *history.History, o *Order) { o.IDs = append(o.IDs, history.ID{9}) }},
+		{misplaced, func(_ *history.History, o *Order) { o.IDs = o.IDs[:3] }},
+		{misplaced, func(h *history.History, _ *Order) { h.Resends[1].Position = 3 }},
+		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got = h.Reads[0].Got }},
+		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got.From = 7 }},
+		{leakedRead, func(h *history.History, _ *Order) { h.Reads[1].Reader = 3 }},
+		{refusedRead, func(h *history.History, _ *Order) { h.Reads[1].Outcome = denied }},
+		{refusedRead, func(h *history.History, _ *Order) { h.Settled = append(h.Settled, history.Settled{Outcome: denied}) }},
+		{untestedRead, func(h *history.History, _ *Order) { h.Failures[0].Code = code.UnknownID }},
+		{wrongSettled, func(h *history.History, _ *Order) { h.Settled[1].Got.Body[0]++ }},
+		{wrongSettled, func(h *history.History, _ *Order) { slices.Reverse(h.Settled) }},
+		{unsettled, func(h *history.History, _ *Order) { h.Settled = h.Settled[1:] }},
+	} {
+		h, order := sound()
+		c.spoil(h, order)
+		var f Findings
+		History(h, order, true, &f)
+		if got := strings.Join(f.List(), "\n"); !strings.HasPrefix(got, c.want) || c.want == "" && got != "" {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}

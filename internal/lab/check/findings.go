@@ -1,0 +1,45 @@
+package check
+
+import (
+	"fmt"
+	"sync"
+)
+
+// Findings collects violations from any goroutine. It keeps one example of each
+// kind and a count, since one bug can spoil a million trades.
+type Findings struct {
+	mu    sync.Mutex
+	found []finding
+}
+
+type finding struct {
+	kind, example string
+	count         int
+}
+
+// Add notes one violation.
+func (f *Findings) Add(kind, format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range f.found {
+		if f.found[i].kind == kind {
+			f.found[i].count++
+			return
+		}
+	}
+	f.found = append(f.found, finding{kind, fmt.Sprintf(format, args...), 1})
+}
+
+// List returns a line for each kind of violation.
+func (f *Findings) List() (lines []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, v := range f.found {
+		line := v.kind + ": " + v.example
+		if v.count > 1 {
+			line += fmt.Sprintf(" (and %d more)", v.count-1)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}

@@ -1,0 +1,115 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	// wholeLogs is how many nodes are read from genesis on. The others are asked
+	// for the last block, whose hash stands for all that came before.
+	wholeLogs = 3
+	// catchUp is how long a node that is behind may take to get no further.
+	catchUp = time.Minute
+)
+
+// An Order is the ledger as one node holds it.
+type Order struct {
+	Blocks []history.Block
+	Hashes []digest.Hash // of the blocks
+	IDs    []history.ID  // by position, less one
+}
+
+// Logs reads the order from the nodes, all of which must be honest and running,
+// and finds where they differ. It returns the longest that it read.
+func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findings) *Order {
+	var whole errgroup.Group
+	sample := rand.Perm(len(nodes))[:min(wholeLogs, len(nodes))]
+	orders := make([]Order, len(sample))
+	for i, n := range sample {
+		whole.Go(func() error {
+			if err := follow.Walk(ctx, nodes[n], g, orders[i].add); err != nil {
+				f.Add(logUnreadable, "%s: %v", nodes[n].Name, err)
+			}
+			return nil
+		})
+	}
+	whole.Wait()
+	longest := &orders[0]
+	for i := range orders {
+		if len(orders[i].Blocks) > len(longest.Blocks) {
+			longest = &orders[i]
+		}
+	}
+	if len(longest.Blocks) == 0 {
+		return longest
+	}
+	for i, o := range orders {
+		if last := len(o.Hashes) - 1; last >= 0 && o.Hashes[last] != longest.Hashes[last] {
+			f.Add(logsDiffer, "%s, at block %d", nodes[sample[i]].Name, last+1)
+		}
+	}
+
+	var heads errgroup.Group
+	heads.SetLimit(64)
+	height := uint64(len(longest.Blocks))
+	for _, node := range nodes {
+		heads.Go(func() error {
+			if hash, err := hashAt(ctx, node, height); err != nil {
+				f.Add(logUnreadable, "%s: %v", node.Name, err)
+			} else if hash != longest.Hashes[height-1] {
+				f.Add(logsDiffer, "%s, at block %d", node.Name, height)
+			}
+			return nil
+		})
+	}
+	heads.Wait()
+	return longest
+}
+
+func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
+	h := &b.Header
+	noted := history.Block{Height: h.Height, Epoch: h.Epoch, Time: time.UnixMilli(int64(h.TimeMs)), First: h.First, Trades: uint64(h.Trades)}
+	for i := range b.Body.Notes {
+		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))
+	}
+	o.Blocks, o.Hashes = append(o.Blocks, noted), append(o.Hashes, h.Hash())
+	for entry, m := range manifests {
+		for index := range b.Body.Entries[entry].Positions(0) {
+			o.IDs = append(o.IDs, m.ID(index))
+		}
+	}
+	return nil
+}
+
+// hashAt waits for a node to reach a height, for as long as it makes progress.
+func hashAt(ctx context.Context, node remote.Node, height uint64) (digest.Hash, error) {
+	for tip, moved := uint64(0), time.Now(); time.Since(moved) < catchUp; {
+		call, cancel := context.WithTimeout(ctx, catchUp)
+		reply, err := node.Blocks(call, remote.BlocksRequest{Height: height, WaitMs: 1000})
+		cancel()
+		switch {
+		case err != nil:
+			return digest.Hash{}, err
+		case len(reply.Blocks) > 0:
+			return reply.Blocks[0].Header.Hash(), nil
+		case reply.Tip > tip:
+			tip, moved = reply.Tip, time.Now()
+		}
+		follow.Sleep(ctx, 100*time.Millisecond)
+	}
+	return digest.Hash{}, fmt.Errorf("stuck before block %d", height)
+}

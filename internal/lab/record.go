@@ -1,0 +1,41 @@
+package lab
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/meter"
+)
+
+const recordFormat = "sealed-lab record 1"
+
+// A Record is what one part of an experiment saw.
+type Record struct {
+	History *history.History // nil if it only measured
+	Usage   meter.Usage
+}
+
+// Write writes r for ReadRecord.
+func (r *Record) Write(w io.Writer) error {
+	out := gob.NewEncoder(w)
+	return errors.Join(out.Encode(recordFormat), out.Encode(r))
+}
+
+// ReadRecord reads a file that a part of an experiment wrote.
+func ReadRecord(path string) (*Record, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%v", err)
+	}
+	defer f.Close()
+	in, format, r := gob.NewDecoder(bufio.NewReader(f)), "", new(Record)
+	if in.Decode(&format) != nil || format != recordFormat || in.Decode(r) != nil {
+		return nil, code.BadConfig.Errorf("%s is not a whole record of this version; copy it again", path)
+	}
+	return r, nil
+}
