@@ -88,9 +88,8 @@ const (
 
 // Ordering.
 const (
-	ChainID    Label = "sealed/1/chain"
-	Proposal   Label = "sealed/1/proposal"
-	LastSigned Label = "sealed/1/last-signed"
+	ChainID  Label = "sealed/1/chain"
+	Proposal Label = "sealed/1/proposal"
 )
 
 // Members and reading.

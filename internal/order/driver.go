@@ -1,0 +1,287 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/order/machine"
+	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A driver takes one height from idle to committed. It does the height's I/O on
+// the engine's goroutine, and is the host of its machine. What to do next is
+// decided in round.go.
+type driver struct {
+	*Engine
+	h       *height
+	machine *machine.Machine // nil while the height is idle
+
+	// The call to the App that is under way, if any.
+	endCall  context.CancelFunc
+	callDone chan struct{}
+
+	// Under the engine's lock.
+	round    *round // nil until the machine enters one
+	failures int    // rounds that had their time and decided nothing
+	valid    map[digest.Hash]bool
+}
+
+func newDriver(e *Engine, h *height) *driver {
+	return &driver{Engine: e, h: h, valid: make(map[digest.Hash]bool)}
+}
+
+// run returns when the ledger has this height's block, or the engine must stop.
+func (d *driver) run() error {
+	decided, err := d.decide()
+	committed := make(chan error, 1)
+	if d.hangUp() && decided != nil {
+		go func() { committed <- d.cfg.App.Commit(*decided) }()
+	} else {
+		committed <- err
+	}
+	if d.machine != nil {
+		d.machine.Stop()
+	}
+	select {
+	case err = <-committed:
+	case <-d.ctx.Done():
+	}
+	if err != nil || d.ctx.Err() != nil || d.machine == nil {
+		return err
+	}
+	return d.files.dropLogs(d.h.number + 1)
+}
+
+// decide returns no block if the ledger got it elsewhere or the engine is stopping.
+func (d *driver) decide() (*Decided, error) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	// An epoch's first block shows the last committee that this one is at work. A
+	// height that we have signed at may need our votes, though we forgot its work.
+	must := d.h.number == d.cfg.First || d.h.number == d.signer.remembered().last.height
+	for {
+		work := d.machine == nil && (must || d.cfg.App.HasWork())
+		var out effects
+		now := time.Now()
+
+		d.mu.Lock()
+		if d.current != d.h {
+			d.mu.Unlock()
+			return nil, nil
+		}
+		if decided := d.h.decided(); decided != nil {
+			d.finish(decided, now)
+			d.mu.Unlock()
+			return decided, nil
+		}
+		d.h.active = d.h.active || work
+		begin := d.h.active && d.machine == nil
+		wake := d.step(now, &out)
+		d.mu.Unlock()
+
+		if out.run(); begin {
+			if err := d.start(); err != nil {
+				return nil, err
+			}
+		}
+		timer.Reset(time.Until(wake))
+		select {
+		case <-d.kicked:
+		case <-timer.C:
+		case <-d.ctx.Done():
+		}
+		if d.ctx.Err() != nil {
+			return nil, nil
+		}
+	}
+}
+
+// start runs the machine, from wherever an earlier process left it.
+func (d *driver) start() error {
+	h, path := d.h, d.files.log(d.h.number)
+	history, err := machine.Recover(d.rules, h.number, path)
+	if err != nil {
+		return err
+	}
+	if history.Damaged > 0 {
+		d.cfg.Log.Warn("dropped the damaged end of the ordering log", "height", h.number, "bytes", history.Damaged)
+	}
+	if len(history.Votes)+len(history.Blocks) > 0 {
+		d.files.synced(h.number)
+	}
+	record := d.signer.remembered()
+	d.update(func(now time.Time) {
+		if record.last.height == h.number {
+			h.crowd = max(h.crowd, record.last.round) // we are honest, and were there
+		}
+		for _, v := range history.Votes {
+			h.count(v)
+		}
+		for _, p := range history.Proposals {
+			h.proposals[p.Round] = &offer{p, now}
+		}
+		for _, b := range history.Blocks {
+			h.blocks[b.ID] = b
+		}
+	})
+	for _, m := range record.votes {
+		if m.height == h.number {
+			d.cast(seal.Kind(m.step), m.round, m.block, d.signer.repeat(m))
+		}
+	}
+	d.machine, err = machine.Start(d.rules, h.number, d.cfg.Seat, path, d)
+	return err
+}
+
+// call runs a call to the App in the background, in place of the last one. The
+// machine goes on meanwhile, so a block that is slow to check holds up no round.
+func (d *driver) call(f func(context.Context)) {
+	if !d.hangUp() {
+		return
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	done := make(chan struct{})
+	d.endCall, d.callDone = cancel, done
+	go func() {
+		defer close(done)
+		f(ctx)
+	}()
+}
+
+// hangUp ends the call under way, and reports whether the App may be called again.
+func (d *driver) hangUp() bool {
+	if d.endCall != nil {
+		d.endCall()
+		select {
+		case <-d.callDone:
+		case <-d.ctx.Done():
+		}
+	}
+	return d.ctx.Err() == nil
+}
+
+// draft asks the App for a block to propose in r.
+func (d *driver) draft(ctx context.Context, r *round) {
+	header, body, err := d.cfg.App.Propose(ctx, d.h.number)
+	if err == nil && (len(header) > MaxHeader || len(body) > MaxBody) {
+		err = fmt.Errorf("a header of %d bytes and a body of %d are too large", len(header), len(body))
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			d.cfg.Log.Warn("gave up a turn to propose", "height", d.h.number, "round", r.number, "error", err)
+		}
+		return
+	}
+	block := d.rules.Block(d.h.number, header, body)
+	d.update(func(time.Time) { r.draft = block })
+}
+
+// propose signs and sends a block, after the polka that it cites, if any.
+func (d *driver) propose(round int, block *machine.Block, polka *votes) {
+	p := machine.Proposal{Round: round, Polka: -1, Block: block}
+	if polka != nil {
+		p.Polka = polka.round
+	}
+	var err error
+	if p.Signature, err = d.signer.propose(d.h.number, round, p.Polka, block.ID); !d.signed(err) {
+		return
+	}
+	d.update(func(now time.Time) { d.h.addProposal(p, now) })
+	if polka != nil {
+		d.send(d.others(), d.h.number, polka)
+	}
+	d.send(d.others(), d.h.number, proposalOf(p))
+}
+
+// check asks the App about r's proposal.
+func (d *driver) check(ctx context.Context, r *round, block *machine.Block) {
+	err := d.cfg.App.Check(ctx, d.h.number, block.Header, block.Body)
+	if err != nil && ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		d.cfg.Log.Warn("refused a proposed block", "height", d.h.number, "round", r.number, "seat", r.proposer, "error", err)
+	}
+	d.update(func(time.Time) {
+		// A refusal holds for this round only: its cause may pass.
+		if r.refused = err != nil; err == nil {
+			d.valid[block.ID.Hash] = true
+		}
+	})
+}
+
+// signed reports whether the signer gave a signature, and stops the engine if
+// the disk is why it did not.
+func (d *driver) signed(err error) bool {
+	if err != nil && !errors.Is(err, errSigned) {
+		d.Fail(err)
+	}
+	return err == nil
+}
+
+// cast sends our vote to everyone, ourselves included.
+func (d *driver) cast(kind seal.Kind, round int, id seal.BlockID, signature sign.Signature) {
+	m := &votes{kind, round, id, only(d.cfg.Seat), []sign.Signature{signature}}
+	d.send(d.others(), d.h.number, m)
+	d.update(func(now time.Time) {
+		d.pace.hear(d.cfg.Seat)
+		d.h.count(m.pick(m.seats)[0])
+		if t := d.h.tally(kind, round); t.ripe(d.size) {
+			d.shun(d.h.settle(t), now)
+		}
+	})
+}
+
+// Vote implements machine.Host.
+func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
+	if d.ctx.Err() != nil {
+		return // perhaps because an earlier sync of the log failed
+	}
+	d.files.synced(d.h.number)
+	lock := d.signer.remembered().lock
+
+	d.mu.Lock()
+	d.round.voted = true
+	pointless := d.current != d.h || round+1 < d.h.crowd
+	// The machine keeps the lock too, but forgets it if its log is lost.
+	if kind == seal.Prevote && lock.height == d.h.number && id != lock.block && !d.h.releases(lock, round) {
+		id = seal.BlockID{}
+	}
+	d.mu.Unlock()
+
+	if !pointless {
+		if signature, err := d.signer.vote(kind, d.h.number, round, id); d.signed(err) {
+			d.cast(kind, round, id, signature)
+		}
+	}
+	d.Wake()
+}
+
+// Waiting implements machine.Host.
+func (d *driver) Waiting(round int, w machine.Wait) {
+	d.update(func(now time.Time) {
+		switch {
+		case w == machine.ForProposal:
+			d.enter(round, now)
+		case round != d.round.number:
+		case w == machine.ForPrevotes:
+			d.round.split[0] = now
+		case w == machine.ForPrecommits:
+			d.round.split[1] = now
+		}
+	})
+}
+
+// Valid implements machine.Host.
+func (d *driver) Valid(block digest.Hash) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.valid[block]
+}
+
+// Fail implements machine.Host.
+func (d *driver) Fail(err error) { d.cancel(fmt.Errorf("ordering block %d: %w", d.h.number, err)) }

@@ -1,0 +1,244 @@
+// Package order makes a committee agree on one block at each height.
+//
+// The protocol is Tendermint (Buchman, Kwon and Milosevic, 2018), and its voting
+// rules are CometBFT's own, run by package machine. This package supplies what
+// is around them. Each dealer sends its proposals and votes straight to all the
+// others, and asks a few of them for what it lacks only when it is stalled. It
+// checks signatures a quorum at a time, waits less for proposers that have gone
+// silent, and does nothing while there is no work.
+//
+// Safety needs fewer than a third of the seats to be faulty, and nothing of
+// clocks or the network. docs/spec/ordering.md gives the argument.
+package order
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/order/machine"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// An App is the ledger that blocks are ordered for. Propose, Check and Commit
+// are called one at a time. HasWork and Behind are called at any time and must
+// not block. No method may call Stop.
+type App interface {
+	// Propose returns the block to follow height-1, which may be empty if the
+	// work is at other dealers. An error gives up the turn.
+	Propose(ctx context.Context, height uint64) (header, body []byte, err error)
+	// Check judges a proposed block. It may block until ctx ends.
+	Check(ctx context.Context, height uint64, header, body []byte) error
+	// Commit stores a decided block, durably once it returns. The block may not
+	// have been through Check, and the ledger may have it already. An error is fatal.
+	Commit(Decided) error
+	// HasWork reports whether there is reason to make a block.
+	HasWork() bool
+	// Behind says that seat claims to be at a later height. It may be lying.
+	Behind(seat int)
+}
+
+// A Network reaches the other seats, and must tell Receive truly who sent what.
+type Network interface {
+	// Send never blocks and may drop. The message is shared and must not change.
+	Send(seat int, msg []byte)
+	// Up reports whether there is a link. It must not block or call the engine.
+	Up(seat int) bool
+}
+
+// A SyncObserver is a disk.FS that wants to simulate loss of power. CometBFT
+// writes its log past any FS, so the engine tells how much of it is durable.
+type SyncObserver interface {
+	Synced(path string, size int64)
+}
+
+// Decided is a block and the proof that it was chosen.
+type Decided struct {
+	Height       uint64
+	Header, Body []byte
+	Seal         seal.Seal
+}
+
+// Config describes one seat in one epoch.
+type Config struct {
+	Chain seal.Chain
+	First uint64 // the epoch's first height
+	Seat  int
+	Key   *sign.PrivateKey
+	Turns []int    // every seat once, in proposing order
+	Tip   *Decided // the ledger's last block, or nil if this epoch has none
+
+	// Dir is the engine's own, for all epochs. It is made in FS, for the record of
+	// what was signed, and in the real file system, for CometBFT's log.
+	Dir string
+	FS  disk.FS
+
+	Interval time.Duration // the least time from one proposal to the next height's
+	App      App
+	Network  Network
+	Log      *slog.Logger
+}
+
+func (c *Config) check() error {
+	n := c.Chain.Size()
+	switch {
+	case !n.Valid():
+		return code.BadConfig.Errorf("a committee cannot have %d seats", n)
+	case c.Seat < 0 || c.Seat >= int(n) || c.Key == nil || c.Key.Public() != c.Chain.Keys[c.Seat]:
+		return code.BadConfig.Errorf("the key is not that of seat %d", c.Seat)
+	case !slices.Equal(slices.Sorted(slices.Values(c.Turns)), slices.Collect(n.All().Each())):
+		return code.BadConfig.Errorf("the turns do not name each seat once")
+	case c.First == 0 || c.Tip != nil && c.Tip.Height < c.First:
+		return code.BadConfig.Errorf("the epoch cannot begin at height %d", c.First)
+	}
+	return nil
+}
+
+// An Engine is one dealer's part in ordering one epoch. Its methods may be
+// called from any goroutine, and do nothing once it has stopped or failed.
+type Engine struct {
+	cfg    Config
+	size   quorum.Size
+	rules  *machine.Rules
+	files  files
+	signer *signer
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	kicked chan struct{}
+	done   chan struct{}
+	failed chan error
+
+	// mu is never held over a disk write, a send or a call to the App.
+	mu      sync.Mutex
+	tip     *Decided
+	current *height
+	next    *height // collects what arrives early
+	pace    pace
+	peers   []peer
+}
+
+var errStopped = errors.New("stopped")
+
+// Start resumes ordering after the tip.
+func Start(cfg Config) (*Engine, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	e := &Engine{
+		cfg:    cfg,
+		size:   cfg.Chain.Size(),
+		files:  files{cfg.FS, cfg.Dir, cfg.Chain.Epoch},
+		kicked: make(chan struct{}, 1),
+		done:   make(chan struct{}),
+		failed: make(chan error, 1),
+		tip:    cfg.Tip,
+		peers:  make([]peer, len(cfg.Chain.Keys)),
+	}
+	number := cfg.First
+	if cfg.Tip != nil {
+		number = cfg.Tip.Height + 1
+	}
+	var err error
+	if e.rules, err = machine.NewRules(cfg.Chain); err != nil {
+		return nil, err
+	}
+	if err := e.files.prepare(number); err != nil {
+		return nil, fmt.Errorf("preparing %s: %w", cfg.Dir, err)
+	}
+	if e.signer, err = openSigner(cfg.FS, e.files.record(), cfg.Chain, cfg.Key); err != nil {
+		return nil, err
+	}
+	e.current, e.next = newHeight(cfg.Chain, number), newHeight(cfg.Chain, number+1)
+	e.current.askAt = time.Now() // we may have missed blocks while we were down
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	go e.run()
+	return e, nil
+}
+
+// Wake says that the App may have work.
+func (e *Engine) Wake() {
+	select {
+	case e.kicked <- struct{}{}:
+	default:
+	}
+}
+
+// Advance says that the ledger got this block of the epoch elsewhere, and has
+// verified it. It does nothing unless the block is news.
+func (e *Engine) Advance(d Decided) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if d.Height >= e.current.number {
+		e.moveOn(&d, time.Now())
+		e.Wake()
+	}
+}
+
+// moveOn makes d the tip.
+func (e *Engine) moveOn(d *Decided, now time.Time) {
+	if e.next.number != d.Height+1 {
+		e.next = newHeight(e.cfg.Chain, d.Height+1)
+	}
+	e.tip, e.current, e.next = d, e.next, newHeight(e.cfg.Chain, d.Height+2)
+	e.current.askAt = now.Add(idleAsk)
+}
+
+// Stop ends the engine and closes its files. It cancels a call to the App that
+// is under way, but does not wait for it: Commit has no context to cancel.
+func (e *Engine) Stop() {
+	e.cancel(errStopped)
+	<-e.done
+}
+
+// Failed yields the error, if one ever does, that made the engine stop by itself.
+// Its disk is then in doubt, and the node must stop too.
+func (e *Engine) Failed() <-chan error { return e.failed }
+
+func (e *Engine) run() {
+	defer close(e.done)
+	for e.ctx.Err() == nil {
+		e.mu.Lock()
+		h := e.current
+		e.mu.Unlock()
+		if err := newDriver(e, h).run(); err != nil {
+			e.cancel(fmt.Errorf("ordering block %d: %w", h.number, err))
+		}
+	}
+	e.signer.close()
+	if err := context.Cause(e.ctx); err != errStopped {
+		e.failed <- err
+	}
+}
+
+// proposer returns the seat whose turn it is.
+func (e *Engine) proposer(height uint64, round int) int {
+	return e.cfg.Turns[(height-e.cfg.First+uint64(round))%uint64(e.size)]
+}
+
+// others returns every seat but ours.
+func (e *Engine) others() quorum.Seats {
+	seats := e.size.All()
+	seats.Remove(e.cfg.Seat)
+	return seats
+}
+
+func (e *Engine) send(to quorum.Seats, height uint64, p payload) {
+	msg := encode(e.cfg.Chain.Epoch, height, p)
+	for seat := range to.Each() {
+		e.cfg.Network.Send(seat, msg)
+	}
+}
+
+func only(seat int) quorum.Seats { return 1 << seat }

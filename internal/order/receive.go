@@ -1,0 +1,176 @@
+package order
+
+import (
+	"time"
+
+	"tidewater.example/sealed/internal/order/machine"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A peer is the limits on what one seat can make us do.
+type peer struct {
+	shunned    limit // it sent a forgery, which costs a whole batch its speed
+	answered   limit
+	sentBlock  limit
+	saidBehind limit
+}
+
+const (
+	shunFor     = 5 * time.Second
+	answerEvery = 10 * time.Millisecond
+	blockEvery  = 100 * time.Millisecond
+	behindEvery = 250 * time.Millisecond
+)
+
+// A limit is the time until which something may not happen again.
+type limit struct{ until time.Time }
+
+func (l *limit) allow(now time.Time, every time.Duration) bool {
+	if now.Before(l.until) {
+		return false
+	}
+	l.until = now.Add(every)
+	return true
+}
+
+// Receive takes a message from a seat, and keeps it: the caller must not reuse
+// msg. It drops whatever is malformed, forged or of no use, and does not wait
+// for the disk or the App.
+func (e *Engine) Receive(seat int, msg []byte) {
+	var m message
+	if e.ctx.Err() != nil || seat < 0 || !e.others().Has(seat) || wire.Unmarshal(msg, &m) != nil {
+		return
+	}
+	now := time.Now()
+	var out effects
+	e.mu.Lock()
+	if !now.Before(e.peers[seat].shunned.until) {
+		e.dispatch(seat, &m, now, &out)
+	}
+	e.mu.Unlock()
+	out.run()
+}
+
+// effects are what a decision made under the lock leaves to be done outside it.
+type effects []func()
+
+func (out *effects) add(f func()) { *out = append(*out, f) }
+
+func (out effects) run() {
+	for _, f := range out {
+		f()
+	}
+}
+
+func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
+	h := e.current
+	_, isStatus := m.payload.(*status)
+	if !isStatus && m.epoch == e.cfg.Chain.Epoch && m.height >= h.number-1 {
+		e.pace.hear(from)
+	}
+	switch {
+	case m.epoch < e.cfg.Chain.Epoch || m.epoch == e.cfg.Chain.Epoch && m.height < h.number:
+		if isStatus {
+			e.answerLaggard(from, m, now, out)
+		}
+		return
+	case m.epoch > e.cfg.Chain.Epoch || m.height > e.next.number:
+		e.behind(from, now, out)
+		return
+	case m.height == e.next.number:
+		// The last votes may be a moment away. If not, the sender has the block.
+		if h.ahead == 0 {
+			h.askBy(now.Add(e.pace.forStraggler()))
+			e.Wake()
+		}
+		h.ahead.Add(from)
+		h = e.next
+	}
+
+	switch p := m.payload.(type) {
+	case *votes:
+		news, forgers := h.addVotes(from, p)
+		e.shun(forgers, now)
+		if news || !h.active {
+			h.active = true
+			e.Wake()
+		}
+	case *status:
+		if crowd := h.crowd; p.active {
+			if h.saw(from, p.round); h.crowd > crowd || !h.active {
+				h.active = true
+				e.Wake()
+			}
+		}
+		if h == e.current {
+			e.answer(from, p, now, out)
+		}
+	// Blocks are hashed outside the lock.
+	case *proposal:
+		if h.proposals[p.round] == nil && h.keeps(p.round) || h.missing() != nil {
+			out.add(func() { e.receiveProposal(from, h, p) })
+		}
+	case *content:
+		if h.missing() != nil {
+			out.add(func() { e.receiveContent(h, p) })
+		}
+	case *verdict:
+		if h.verdict == nil {
+			out.add(func() { e.receiveVerdict(from, h, p) })
+		}
+	}
+}
+
+// update changes what we know, and lets the driver look at it.
+func (e *Engine) update(change func(now time.Time)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	change(time.Now())
+	e.Wake()
+}
+
+func (e *Engine) receiveProposal(from int, h *height, p *proposal) {
+	block := e.rules.Block(h.number, p.header, p.body)
+	key := e.cfg.Chain.Keys[e.proposer(h.number, p.round)]
+	genuine := key.Verify(proposalDigest(e.cfg.Chain, h.number, p.round, p.polka, block.ID), p.signature)
+	e.update(func(now time.Time) {
+		if !genuine {
+			e.shun(only(from), now)
+			return
+		}
+		h.active = true
+		h.addProposal(machine.Proposal{Round: p.round, Polka: p.polka, Block: block, Signature: p.signature}, now)
+	})
+}
+
+func (e *Engine) receiveContent(h *height, c *content) {
+	block := e.rules.Block(h.number, c.header, c.body)
+	e.update(func(time.Time) { h.addBlock(block) })
+}
+
+func (e *Engine) receiveVerdict(from int, h *height, v *verdict) {
+	genuine := v.seal.Covers(v.body) && v.seal.Verify(e.cfg.Chain, h.number, v.header) == nil
+	e.update(func(now time.Time) {
+		if !genuine {
+			e.shun(only(from), now)
+			return
+		}
+		h.verdict = &Decided{Height: h.number, Header: v.header, Body: v.body, Seal: v.seal}
+	})
+}
+
+// shun ignores seats for a while. An honest dealer never passes on a bad signature.
+func (e *Engine) shun(seats quorum.Seats, now time.Time) {
+	for seat := range seats.Each() {
+		if e.peers[seat].shunned.allow(now, shunFor) {
+			e.cfg.Log.Warn("a dealer sent a forged signature", "seat", seat, "height", e.current.number)
+		}
+	}
+}
+
+func (e *Engine) behind(seat int, now time.Time, out *effects) {
+	if e.peers[seat].saidBehind.allow(now, behindEvery) {
+		out.add(func() { e.cfg.App.Behind(seat) })
+	}
+}

@@ -1,0 +1,157 @@
+package order
+
+import (
+	"tidewater.example/sealed/internal/order/machine"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A tally holds the votes of one kind in one round.
+//
+// Nothing in Tendermint happens on less than a quorum, so votes wait unchecked
+// until there are that many and are then checked in one batch. Once a quorum
+// agrees, the rest are not looked at.
+type tally struct {
+	kind  seal.Kind
+	round int
+
+	seats  quorum.Seats // with a checked vote
+	camps  []*camp
+	agreed *camp // the one with a quorum
+
+	waiting   quorum.Seats // with a vote in unchecked
+	unchecked []machine.Vote
+}
+
+// A camp is the checked votes for one block, or for none.
+type camp struct {
+	block seal.BlockID
+	seats quorum.Seats
+	votes []machine.Vote
+
+	given    int  // how many of votes the machine has had
+	expected bool // the machine has been told that this camp has a quorum
+}
+
+func (t *tally) camp(block seal.BlockID) *camp {
+	for _, c := range t.camps {
+		if c.block == block {
+			return c
+		}
+	}
+	return nil
+}
+
+// supporters returns the seats with a checked vote for block.
+func (t *tally) supporters(block seal.BlockID) quorum.Seats {
+	if c := t.camp(block); c != nil {
+		return c.seats
+	}
+	return 0
+}
+
+// add counts a checked vote, even if its seat is in another camp already.
+func (t *tally) add(v machine.Vote, n quorum.Size) {
+	c := t.camp(v.Block)
+	if c == nil {
+		c = &camp{block: v.Block}
+		t.camps = append(t.camps, c)
+	}
+	if c.seats.Has(v.Seat) {
+		return
+	}
+	c.seats.Add(v.Seat)
+	c.votes = append(c.votes, v)
+	t.seats.Add(v.Seat)
+	if t.agreed == nil && c.seats.Len() >= n.Quorum() {
+		t.agreed = c
+	}
+}
+
+// hold keeps a seat's first vote until it is worth checking.
+func (t *tally) hold(v machine.Vote) {
+	if t.agreed == nil && !(t.seats | t.waiting).Has(v.Seat) {
+		t.waiting.Add(v.Seat)
+		t.unchecked = append(t.unchecked, v)
+	}
+}
+
+// ripe reports whether checking the votes held could move the machine.
+func (t *tally) ripe(n quorum.Size) bool {
+	return t.waiting != 0 && (t.seats|t.waiting).Len() >= n.Quorum()
+}
+
+// news picks from relayed votes those worth checking. A seat's second vote counts
+// only as part of a quorum, which bounds what an equivocator can make us keep.
+func (t *tally) news(v *votes, n quorum.Size) quorum.Seats {
+	if t.agreed != nil {
+		return 0
+	}
+	if known := t.supporters(v.block); (known | v.seats).Len() >= n.Quorum() {
+		return v.seats &^ known
+	}
+	return v.seats &^ t.seats
+}
+
+// hopeless reports whether the seats still expected cannot bring a quorum that
+// is worth waiting for: among precommits, one for a block.
+func (t *tally) hopeless(expected quorum.Seats, n quorum.Size) bool {
+	largest := 0
+	for _, c := range t.camps {
+		if t.kind == seal.Prevote || !c.block.IsZero() {
+			largest = max(largest, c.seats.Len())
+		}
+	}
+	return largest+(expected&^t.seats).Len() < n.Quorum()
+}
+
+// message returns the votes of these seats in the camp, or nil if there are none.
+func (c *camp) message(seats quorum.Seats) *votes {
+	if seats &= c.seats; seats == 0 {
+		return nil
+	}
+	m := &votes{kind: c.votes[0].Kind, round: c.votes[0].Round, block: c.block, seats: seats}
+	m.signatures = make([]sign.Signature, seats.Len())
+	for _, v := range c.votes {
+		if seats.Has(v.Seat) {
+			m.signatures[(seats & (only(v.Seat) - 1)).Len()] = v.Signature
+		}
+	}
+	return m
+}
+
+// pick returns the votes of these seats in the message.
+func (v *votes) pick(seats quorum.Seats) []machine.Vote {
+	picked := make([]machine.Vote, 0, (seats & v.seats).Len())
+	next := 0
+	for seat := range v.seats.Each() {
+		if seats.Has(seat) {
+			picked = append(picked, machine.Vote{Kind: v.kind, Round: v.round, Block: v.block, Seat: seat, Signature: v.signatures[next]})
+		}
+		next++
+	}
+	return picked
+}
+
+// forgeries checks votes of one kind and round, and returns the seats whose
+// signatures fail.
+func forgeries(chain seal.Chain, height uint64, list []machine.Vote) (forged quorum.Seats) {
+	var (
+		batch  sign.Batch
+		signed []byte
+	)
+	for i, v := range list {
+		if i == 0 || v.Block != list[i-1].Block {
+			signed = chain.VoteBytes(v.Kind, height, v.Round, v.Block)
+		}
+		batch.Add(chain.Keys[v.Seat], signed, v.Signature)
+	}
+	_, each := batch.Verify()
+	for i, ok := range each {
+		if !ok {
+			forged.Add(list[i].Seat)
+		}
+	}
+	return forged
+}
