@@ -12,8 +12,8 @@ import (
 
 // Pools lays nodes out in n pools whose sizes differ by at most one, keeping each
 // operator's nodes together, because an operator can win only the seats of the
-// pools that it is in. The layout depends only on the order of each operator's
-// own nodes. It is an error if the result fails CheckPools.
+// pools that it is in. It is an error if the result fails CheckPools. The packing
+// is a heuristic: close to that limit, a layout by hand may pass where this fails.
 func Pools(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
 	if !n.Valid() || len(nodes) < int(n) {
 		return nil, code.BadConfig.Errorf("cannot fill %d seats from %d nodes: want %d to %d seats, and a node for each",
@@ -31,9 +31,15 @@ func Pools(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
 		return cmp.Or(len(owned[b])-len(owned[a]), cmp.Compare(a, b))
 	})
 	pools := make([][]committee.Node, n)
+	seat := 0
 	for _, operator := range largestFirst {
+		// Operators that fill more than a pool go end to end. Giving each the best
+		// fit would leave all the scraps to the last of them.
+		large := len(owned[operator]) > slices.Max(room)
 		for rest := owned[operator]; len(rest) > 0; {
-			seat := bestFit(room, len(rest))
+			if !large || room[seat] == 0 {
+				seat = bestFit(room, len(rest))
+			}
 			k := min(room[seat], len(rest))
 			pools[seat] = append(pools[seat], rest[:k]...)
 			room[seat], rest = room[seat]-k, rest[k:]
