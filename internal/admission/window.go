@@ -1,0 +1,64 @@
+package admission
+
+import "time"
+
+// Bounds on a Window, in places. A place is one trade of the usual size.
+const (
+	MinWindow = 1 << 10
+	MaxWindow = 1 << 15
+)
+
+const (
+	// Tick is how often a Window expects to be adjusted.
+	Tick = 250 * time.Millisecond
+	// Target is the delay that a Window settles at under overload. It is well
+	// above the delay of a healthy ledger, and of one that waits out a dead proposer.
+	Target = 2 * time.Second
+)
+
+// A Window says how many trades may be unsaved at once. It stands wide open
+// while trades are saved promptly, so that a burst is taken whole. Once they are
+// not, it closes to what the ledger saves in the Target time (Little's law):
+// enough to keep the dealers busy, and no backlog beyond that.
+type Window struct {
+	places float64
+	rate   float64 // places saved a second, smoothed
+
+	// Since the last tick.
+	saved  int
+	waited time.Duration // summed over places
+	// For how long trades have been waiting with none saved.
+	stalled time.Duration
+}
+
+// NewWindow returns an open window.
+func NewWindow() *Window { return &Window{places: MaxWindow} }
+
+// Saved notes that a trade of so many places was saved after this delay.
+func (w *Window) Saved(places int, delay time.Duration) {
+	w.saved += places
+	w.waited += time.Duration(places) * delay
+}
+
+// Adjust ends a tick, given the places now taken, and returns the new size.
+func (w *Window) Adjust(taken int) int {
+	w.rate += (float64(w.saved)/Tick.Seconds() - w.rate) / 8
+	if w.stalled += Tick; w.saved > 0 || taken == 0 {
+		w.stalled = 0
+	}
+	delay, enough := w.stalled, w.rate*Target.Seconds()
+	if w.saved > 0 {
+		delay = w.waited / time.Duration(w.saved)
+	}
+	switch {
+	case delay > Target:
+		w.places += (min(enough, w.places) - w.places) / 4
+	case delay > Target/2 || w.stalled > 0:
+		w.places = max(w.places, enough)
+	default:
+		w.places *= 1.25
+	}
+	w.places = min(max(w.places, MinWindow), MaxWindow)
+	w.saved, w.waited = 0, 0
+	return int(w.places)
+}
