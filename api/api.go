@@ -9,6 +9,6 @@ package api
 
 // Limits on one message, in bytes.
 const (
-	MaxRequest  = 1 << 20
+	MaxRequest  = 128 << 10
 	MaxResponse = 256 << 20
 )

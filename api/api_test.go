@@ -31,8 +31,8 @@ func (s *stand) Submit(_ context.Context, r *SubmitRequest) (*SubmitResponse, er
 	return &SubmitResponse{Receipt: receipt}, err
 }
 
-func (s *stand) gate(ctx context.Context, _, text string, serve func(context.Context) error) error {
-	token, err := ParseToken(text)
+func (s *stand) gate(ctx context.Context, call Call, serve func(context.Context) error) error {
+	token, err := ParseToken(call.Token)
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,6 @@ func toConnect(err error) *connect.Error {
 	if e, ok := errors.AsType[*code.Error](err); ok {
 		message = e.Message
 		refusal.RetryAfterMs = uint32((e.RetryAfter + time.Millisecond - 1).Milliseconds())
-	} else if e, ok := errors.AsType[*connect.Error](err); ok && c == code.Internal {
-		c, message = codeOfTransport(e.Code()), e.Message()
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		c, message = code.Unavailable, "the time ran out"
 	} else if c == code.Internal {
@@ -69,13 +67,16 @@ func connectCode(c code.Code) connect.Code {
 	return connect.CodeInvalidArgument
 }
 
-// codeOfTransport names what Connect itself finds wrong with a request.
-func codeOfTransport(c connect.Code) code.Code {
-	switch c {
-	case connect.CodeResourceExhausted:
-		return code.TooLarge
-	case connect.CodeInvalidArgument:
-		return code.Malformed
+// fromTransport gives a code to what Connect itself finds wrong with a request.
+func fromTransport(err error) error {
+	e, ok := errors.AsType[*connect.Error](err)
+	switch {
+	case !ok:
+		return err
+	case e.Code() == connect.CodeResourceExhausted:
+		return code.TooLarge.Errorf("%s", e.Message())
+	case e.Code() == connect.CodeInvalidArgument:
+		return code.Malformed.Errorf("%s", e.Message())
 	}
-	return code.Unavailable
+	return code.Unavailable.Errorf("%s", e.Message())
 }

@@ -837,7 +837,7 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 type StatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger []byte                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// The gateway has caught up, and a quorum of dealers is within reach and can take trades.
+	// The gateway follows the order, and a quorum of dealers that have keys is within reach.
 	Ready bool   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`

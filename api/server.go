@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,18 +16,22 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
-// A Gate stands before every call, whose body has not been read yet. It
-// refuses the call, or returns what serve returns.
-type Gate func(ctx context.Context, procedure, token string, serve func(context.Context) error) error
+// A Call is what is known of a request before its body is read.
+type Call struct {
+	Procedure string
+	Token     string
+	Size      int // the most that the body can turn out to be
+}
+
+// A Gate stands before every call. It refuses the call, or returns what serve returns.
+type Gate func(ctx context.Context, call Call, serve func(context.Context) error) error
 
 // NewServer returns a gateway's server, to be started with ServeTLS(listener, "", "").
 // Errors of package code reach the caller intact; others are only logged.
 func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, log *slog.Logger) *http.Server {
 	server := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-			info, _ := connect.CallInfoForServerContext(ctx)
-			token, _ := strings.CutPrefix(info.RequestHeader().Get("Authorization"), bearer)
-			err := gate(ctx, spec.Procedure, token, func(ctx context.Context) error { return next(ctx, spec, stream) })
+			err := gate(ctx, callOf(ctx, spec), func(ctx context.Context) error { return fromTransport(next(ctx, spec, stream)) })
 			if err == nil {
 				return nil
 			}
@@ -57,4 +62,14 @@ func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, l
 			WriteByteTimeout:              30 * time.Second,
 		},
 	}
+}
+
+func callOf(ctx context.Context, spec connect.Spec) Call {
+	info, _ := connect.CallInfoForServerContext(ctx)
+	header := info.RequestHeader()
+	call := Call{Procedure: spec.Procedure, Token: strings.TrimPrefix(header.Get("Authorization"), bearer), Size: MaxRequest}
+	if size, err := strconv.Atoi(header.Get("Content-Length")); err == nil && size > 0 {
+		call.Size = min(size, MaxRequest)
+	}
+	return call
 }

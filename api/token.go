@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/subtle"
 	"encoding/base64"
 	"sync"
 	"time"
@@ -42,6 +43,11 @@ func (t *Token) Code(c *wire.Codec) {
 
 func (t *Token) digest(a Audience) digest.Hash {
 	return digest.Sum(digest.GatewayToken, a.Ledger[:], a.Gateway[:], t.Member[:], digest.U64(t.Expires))
+}
+
+// Equal takes the same time wherever the signatures differ.
+func (t *Token) Equal(other *Token) bool {
+	return subtle.ConstantTimeCompare(t.Signature[:], other.Signature[:]) == 1 && t.Member == other.Member && t.Expires == other.Expires
 }
 
 // String returns the token as it follows "Bearer ".

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	maxBlocksWait = 10 * time.Second
+	fetchTimeout  = 5 * time.Second
+	fetchHedge    = 300 * time.Millisecond
+)
+
+// Successions implements api.GatewayServiceHandler.
+func (g *gateway) Successions(ctx context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
+	if _, err := g.epochFor(ctx, 0); err != nil {
+		return nil, err
+	}
+	known := g.verifier.Successions(r.FromEpoch)
+	response := &api.SuccessionsResponse{Epoch: g.verifier.Latest().Epoch}
+	for _, s := range known[:min(len(known), remote.MaxSuccessions)] {
+		response.Successions = append(response.Successions, wire.Marshal(s))
+	}
+	return response, nil
+}
+
+// Blocks implements api.GatewayServiceHandler.
+func (g *gateway) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.BlocksResponse, error) {
+	height, position := r.GetHeight(), r.GetPosition()
+	if height == 0 && position == 0 {
+		return nil, code.Malformed.Errorf("name a height or a position to start from; both count from 1")
+	}
+	if _, err := g.epochFor(ctx, 0); err != nil {
+		return nil, err
+	}
+	patience := time.NewTimer(min(time.Duration(r.WaitMs)*time.Millisecond, maxBlocksWait))
+	defer patience.Stop()
+	blocks, grown := g.recent.from(height, position)
+	for ; grown != nil; blocks, grown = g.recent.from(height, position) {
+		select {
+		case <-grown:
+		case <-patience.C:
+			return &api.BlocksResponse{Tip: g.recent.tip().Header.Height}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+
+	p := page{limit: remote.MaxBlocks}
+	if r.Limit > 0 {
+		p.limit = min(p.limit, int(r.Limit))
+	}
+	for _, k := range blocks {
+		if manifests, ok := k.manifests(ctx, len(p.blocks) == 0); !ok || !p.add(k.block, manifests) {
+			break
+		}
+	}
+	if len(p.blocks) == 0 {
+		var err error
+		if p, err = g.fetchPage(ctx, height, position, p.limit); err != nil {
+			return nil, err
+		}
+	}
+	return &api.BlocksResponse{Blocks: p.blocks, Tip: g.recent.tip().Header.Height}, nil
+}
+
+// A page is the blocks of one response.
+type page struct {
+	blocks      []*api.Block
+	limit, size int
+}
+
+// add reports whether there is room for more.
+func (p *page) add(b *ledger.Block, manifests []*batch.Manifest) bool {
+	encoded := &api.Block{Block: wire.Marshal(b)}
+	p.size += len(encoded.Block)
+	for _, m := range manifests {
+		data := wire.Marshal(m)
+		encoded.Manifests, p.size = append(encoded.Manifests, data), p.size+len(data)
+	}
+	p.blocks = append(p.blocks, encoded)
+	return len(p.blocks) < p.limit && p.size < remote.ReplyBudget
+}
+
+// manifests returns them if all have arrived.
+func (k *kept) manifests(ctx context.Context, wait bool) ([]*batch.Manifest, bool) {
+	if wait {
+		select {
+		case <-k.fetched:
+		case <-ctx.Done():
+		}
+	}
+	select {
+	case <-k.fetched:
+	default:
+		return nil, false
+	}
+	manifests := make([]*batch.Manifest, len(k.entries))
+	for i := range manifests {
+		if manifests[i] = k.entries[i].manifest; manifests[i] == nil {
+			return nil, false
+		}
+	}
+	return manifests, true
+}
+
+// complete fetches the manifests of other gateways' batches in a new block.
+func (g *gateway) complete(k *kept) {
+	defer close(k.fetched)
+	ctx, cancel := context.WithTimeout(k.ctx, fetchTimeout)
+	defer cancel()
+	var fetches errgroup.Group
+	fetches.SetLimit(8)
+	for i := range k.entries {
+		if entry := &k.entries[i]; entry.manifest == nil {
+			fetches.Go(func() (err error) {
+				entry.manifest, err = first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
+					return from.Manifest(ctx, k.scope, k.block.Body.Entries[i].Certificate.Batch)
+				})
+				if err == nil {
+					g.recent.index(entry)
+				}
+				return err
+			})
+		}
+	}
+	if err := fetches.Wait(); err != nil && k.ctx.Err() == nil {
+		g.Log.Debug("a block's manifests are out of reach", "height", k.block.Header.Height, "error", err)
+	}
+}
+
+// fetchPage gets older blocks from a dealer. The member will check them too, but
+// only the gateway can turn to another dealer if they are wrong.
+func (g *gateway) fetchPage(ctx context.Context, height, position uint64, limit int) (page, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*fetchTimeout)
+	defer cancel()
+	return first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (page, error) {
+		p := page{limit: limit}
+		reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: height, Position: position, Manifests: true})
+		if err != nil {
+			return p, err
+		}
+		next := height
+		for i := range reply.Blocks {
+			b := &reply.Blocks[i]
+			if h := &b.Header; next != h.Height && (next != 0 || position < h.First || position >= h.End()) {
+				return p, code.BadBlock.Errorf("block %d was not asked for", h.Height)
+			}
+			if err := g.verifier.Block(b); err != nil {
+				return p, err
+			}
+			manifests, err := follow.Manifests(ctx, from, g.verifier.Scope(b.Header.Epoch), b, reply)
+			if err != nil {
+				return p, err
+			}
+			if next = b.Header.Height + 1; !p.add(b, manifests) {
+				break
+			}
+		}
+		if len(p.blocks) == 0 {
+			return p, code.Unavailable
+		}
+		return p, nil
+	})
+}
+
+// first returns the first answer that any dealer of e can give.
+func first[T any](ctx context.Context, e *epoch, ask func(context.Context, remote.Node) (T, error)) (T, error) {
+	var found T
+	search := follow.Search{Sources: e.ranked(0), Width: 1, Hedge: fetchHedge}
+	err := follow.Ask(ctx, search, timed(e, ask), func(_ remote.Node, answer T, err error) (useful, enough bool) {
+		if err == nil {
+			found = answer
+		}
+		return err == nil, err == nil
+	})
+	return found, err
+}

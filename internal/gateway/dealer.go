@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// Bounds on what one dealer is owed, in bytes of deliveries.
+const (
+	maxOwed     = 24 << 20 // past this, the oldest is given up
+	maxInFlight = 8 << 20
+	leastWeight = maxInFlight / 32
+)
+
+const (
+	deliveryTimeout = 6 * time.Second
+	firstRetry      = 25 * time.Millisecond
+	maxRetry        = time.Second
+	// How long after a quorum a failed delivery is still tried again.
+	retryGrace = 2 * time.Second
+)
+
+// A shipment is one batch's deliveries.
+type shipment struct {
+	trades     int
+	wanted     context.Context // ends when no answer is of use any more
+	recall     context.CancelFunc
+	vital      context.Context // ends when a failure is no longer worth a retry
+	stopTrying context.CancelFunc
+}
+
+func newShipment(ctx context.Context, trades int) *shipment {
+	s := &shipment{trades: trades}
+	s.wanted, s.recall = context.WithCancel(ctx)
+	s.vital, s.stopTrying = context.WithCancel(s.wanted)
+	return s
+}
+
+func (s *shipment) acked() { time.AfterFunc(retryGrace, s.stopTrying) }
+
+// A dealer is one seat of an epoch: its queue of deliveries, which never holds
+// up another's, and what the gateway has seen of it.
+type dealer struct {
+	remote.Node
+	metrics  seatMetrics
+	inFlight *semaphore.Weighted
+
+	mu        sync.Mutex
+	owed      []*parcel // oldest first
+	owedBytes int
+	seen      seen
+}
+
+type seen struct {
+	ackDelay, answerDelay     time.Duration // running means
+	accepted, refused, missed uint64
+}
+
+type parcel struct {
+	size   int
+	giveUp context.CancelFunc
+}
+
+func newDealer(node remote.Node, m seatMetrics) *dealer {
+	return &dealer{Node: node, metrics: m, inFlight: semaphore.NewWeighted(maxInFlight)}
+}
+
+func hasKeys(s *committee.Seat) bool { return s.Delivery != group.Encoded{} }
+
+// deliver returns the dealer's ack, or nil if it gives up.
+func (d *dealer) deliver(s *shipment, delivery []byte) *batch.Ack {
+	began := time.Now()
+	ctx, giveUp := context.WithCancel(s.wanted)
+	defer giveUp()
+	p := &parcel{len(delivery), giveUp}
+	d.owe(p)
+
+	var ack *batch.Ack
+	var err error
+	for pause := firstRetry; ; pause = min(2*pause, maxRetry) {
+		ack, err = d.attempt(ctx, delivery)
+		if !worthRetry(err) || !follow.Sleep(ctx, pause) || s.vital.Err() != nil {
+			break
+		}
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.release(p)
+	switch {
+	case err == nil:
+		refused := min(ack.Refused.Len(), s.trades)
+		d.seen.ackDelay += (time.Since(began) - d.seen.ackDelay) / 8
+		d.seen.accepted += uint64(s.trades - refused)
+		d.seen.refused += uint64(refused)
+		d.metrics.refused.Add(float64(refused))
+	case code.Of(err) != code.Replayed: // late, but it has its column
+		d.seen.missed++
+		d.metrics.missed.Inc()
+	}
+	return ack
+}
+
+func (d *dealer) attempt(ctx context.Context, delivery []byte) (*batch.Ack, error) {
+	weight := int64(min(max(len(delivery), leastWeight), maxInFlight))
+	if err := d.inFlight.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer d.inFlight.Release(weight)
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	return d.Deliver(ctx, delivery)
+}
+
+// worthRetry counts StaleEpoch in: one dealer's word does not close an epoch, a block does.
+func worthRetry(err error) bool {
+	switch code.Of(err) {
+	case code.Unavailable, code.Overloaded, code.StaleEpoch, code.Unauthenticated, code.Internal:
+		return true
+	}
+	return false
+}
+
+func (d *dealer) owe(p *parcel) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.owed = append(d.owed, p)
+	for d.owedBytes += p.size; d.owedBytes > maxOwed; d.release(d.owed[0]) {
+		d.owed[0].giveUp()
+	}
+}
+
+func (d *dealer) release(p *parcel) {
+	if i := slices.Index(d.owed, p); i >= 0 {
+		d.owed = slices.Delete(d.owed, i, i+1)
+		d.owedBytes -= p.size
+	}
+}
+
+func (d *dealer) report() (s seen, owed int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.seen, len(d.owed)
+}
+
+// failurePenalty is the delay that a dealer is charged for an answer it could not give.
+const failurePenalty = 500 * time.Millisecond
+
+// answered notes how a question to the dealer went.
+func (d *dealer) answered(ctx context.Context, began time.Time, err error) {
+	took := time.Since(began)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if ctx.Err() != nil {
+		took = max(took, d.seen.answerDelay) // cut short, so it may have been far longer
+	} else if err != nil {
+		took += failurePenalty
+	}
+	d.seen.answerDelay += (took - d.seen.answerDelay) / 4
+}
+
+// forgive lets a slow dealer's record fade, so that it gets another chance.
+func (d *dealer) forgive() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.seen.answerDelay -= d.seen.answerDelay / 32
+}
+
+// ranked returns the dealers to ask, the most responsive first. Those of like
+// speed come in random order, which spreads the load.
+func (e *epoch) ranked(avoid quorum.Seats) []remote.Node {
+	type rank struct {
+		seat int
+		cost time.Duration
+	}
+	up := quorum.Seats(e.up.Load())
+	ranks := make([]rank, 0, len(e.dealers))
+	for seat := range (e.scope.Size.All() &^ avoid).Each() {
+		s, _ := e.dealers[seat].report()
+		cost := s.answerDelay + 10*time.Millisecond
+		if !up.Has(seat) {
+			cost += time.Minute
+		}
+		ranks = append(ranks, rank{seat, cost + rand.N(2*cost)})
+	}
+	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Compare(a.cost, b.cost) })
+	nodes := make([]remote.Node, len(ranks))
+	for i, r := range ranks {
+		nodes[i] = e.dealers[r.seat].Node
+	}
+	return nodes
+}
+
+// timed has the dealer's record reflect a question put to it.
+func timed[T any](e *epoch, ask func(context.Context, remote.Node) (T, error)) func(context.Context, remote.Node) (T, error) {
+	return func(ctx context.Context, from remote.Node) (T, error) {
+		began := time.Now()
+		answer, err := ask(ctx, from)
+		if seat, ok := e.committee.SeatOf(from.Addr.Key); ok {
+			e.dealers[seat].answered(ctx, began, err)
+		}
+		return answer, err
+	}
+}

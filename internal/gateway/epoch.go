@@ -1,0 +1,258 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/pipeline"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+)
+
+// An epoch drives the pipeline of one committee.
+type epoch struct {
+	g         *gateway
+	committee *committee.Committee
+	scope     share.Scope
+	dealers   []*dealer
+	up        atomic.Uint64 // quorum.Seats, as of the last survey
+
+	ctx   context.Context // its cause is what unsaved trades fail with
+	close context.CancelCauseFunc
+	wake  chan struct{}
+
+	mu        sync.Mutex
+	pipeline  *pipeline.Pipeline[*ticket]
+	claims    map[claim]*ticket
+	shipments map[batch.ID]*shipment
+}
+
+// open makes c the sitting committee, and starts dialling it.
+func (g *gateway) open(ctx context.Context, c *committee.Committee) *epoch {
+	e := &epoch{
+		g: g, committee: c, scope: g.verifier.Scope(c.Epoch), wake: make(chan struct{}, 1),
+		claims: make(map[claim]*ticket), shipments: make(map[batch.ID]*shipment),
+	}
+	e.pipeline = pipeline.New[*ticket](e.scope, c, secretRandom())
+	for seat, node := range remote.Dealers(g.Network, c) {
+		e.dealers = append(e.dealers, newDealer(node, g.metrics.seat(seat)))
+	}
+	// The pipeline ends by close alone, so that the cause always has a code.
+	e.ctx, e.close = context.WithCancelCause(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { e.close(code.Unavailable.Errorf("the gateway is stopping")) })
+	g.running.Go(func() {
+		defer stop()
+		e.run()
+	})
+	e.survey()
+	g.sitting.Store(e)
+	g.Log.Info("a committee sits", "epoch", c.Epoch, "round", c.Round)
+	return e
+}
+
+func (e *epoch) run() {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for e.ctx.Err() == nil {
+		if next := e.step(); next.IsZero() {
+			timer.Stop()
+		} else {
+			timer.Reset(time.Until(next))
+		}
+		select {
+		case <-e.wake:
+		case <-timer.C:
+		case <-e.ctx.Done():
+		}
+	}
+	e.update(func() {})
+}
+
+// update changes the pipeline and has it stepped, or emptied if the epoch is over.
+func (e *epoch) update(change func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if change(); e.ctx.Err() != nil {
+		e.fail(e.pipeline.Close(context.Cause(e.ctx)))
+	}
+	e.nudge()
+}
+
+func (e *epoch) nudge() {
+	select {
+	case e.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (e *epoch) step() (next time.Time) {
+	e.mu.Lock()
+	out := e.pipeline.Step(time.Now())
+	e.fail(out.Failed)
+	for _, id := range out.Acked {
+		e.shipments[id].acked()
+	}
+	for _, closed := range out.Closed {
+		e.shipments[closed.Batch].recall()
+		delete(e.shipments, closed.Batch)
+	}
+	e.mu.Unlock()
+
+	for _, certificate := range out.Certificates {
+		for _, d := range e.dealers {
+			d.Certify(certificate)
+		}
+		e.g.metrics.certificates.Inc()
+	}
+	for _, trades := range out.Build {
+		e.g.running.Go(func() { e.ship(trades) })
+	}
+	for _, probe := range out.Probe {
+		e.g.running.Go(func() { e.probe(probe) })
+	}
+	for _, closed := range out.Closed {
+		e.g.metrics.convictions.Add(float64(e.g.door.compare(closed.Trades)))
+		for seat := range closed.Forged.Each() {
+			e.g.Log.Warn("refused an ack with a wrong signature", "sender", e.dealers[seat].Name)
+			e.dealers[seat].metrics.forged.Inc()
+		}
+	}
+	return out.Wake
+}
+
+// enqueue returns the trade's own ticket, or else that of the same claim in flight.
+func (e *epoch) enqueue(trade pipeline.Trade[*ticket]) (*ticket, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	t := trade.Ticket
+	if e.ctx.Err() != nil {
+		return nil, context.Cause(e.ctx)
+	}
+	if earlier := e.claims[t.claim]; earlier != nil {
+		return earlier, nil
+	}
+	e.claims[t.claim] = t
+	t.visit.holders.Add(1)
+	if e.pipeline.Add(trade, time.Now()) {
+		e.nudge()
+	}
+	return t, nil
+}
+
+// finish hands out an outcome. The caller holds e.mu.
+func (e *epoch) finish(t *ticket, p place, err error) {
+	switch {
+	case err == nil:
+		e.g.door.saved(t.visit)
+	case errors.Is(err, code.BadShare):
+		e.g.door.offend(t.member)
+	case errors.Is(err, code.Overloaded):
+		err = e.g.door.shed()
+	}
+	delete(e.claims, t.claim)
+	e.g.door.leave(t.visit)
+	t.place, t.err = p, err
+	close(t.done)
+}
+
+func (e *epoch) fail(failures []pipeline.Failure[*ticket]) {
+	for _, f := range failures {
+		e.finish(f.Ticket, place{}, f.Err)
+	}
+}
+
+// ship builds a batch and hands it to every dealer.
+func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
+	prepared := make([]*batch.Prepared, len(trades))
+	for i := range trades {
+		prepared[i] = trades[i].Prepared
+	}
+	b, rejected := batch.Build(e.scope, e.g.Key.Public(), prepared)
+	var s *shipment
+	e.update(func() {
+		if e.pipeline.Built(trades, b, rejected, time.Now()); b != nil {
+			s = newShipment(e.ctx, b.Manifest.Count)
+			e.shipments[b.ID] = s
+		}
+	})
+	if b == nil {
+		return
+	}
+	e.g.metrics.batchTrades.Observe(float64(len(b.Trades)))
+	// A slow dealer must keep only its own part alive, and not the whole batch.
+	id, deliveries := b.ID, make([][]byte, len(e.dealers))
+	var encoding sync.WaitGroup
+	for seat := range deliveries {
+		encoding.Go(func() { deliveries[seat] = b.Delivery(seat) })
+	}
+	encoding.Wait()
+	for seat, delivery := range deliveries {
+		d := e.dealers[seat]
+		e.g.running.Go(func() {
+			ack := d.deliver(s, delivery)
+			e.update(func() {
+				if err := e.pipeline.Answer(id, seat, ack); err != nil {
+					e.g.Log.Warn("refused an ack", "sender", d.Name, "error", err)
+				}
+			})
+		})
+	}
+}
+
+// ordered settles the trades of this gateway that a block orders.
+func (e *epoch) ordered(k *kept) {
+	e.update(func() {
+		for i := range k.block.Body.Entries {
+			entry := &k.block.Body.Entries[i]
+			own := &k.entries[i]
+			if own.manifest = e.pipeline.Manifest(entry.Certificate.Batch); own.manifest != nil {
+				e.g.recent.index(own)
+			}
+			e.pipeline.Ordered(&entry.Certificate, func(index int, t *ticket) {
+				if entry.Counted.Has(index) {
+					e.finish(t, place{own, index}, nil)
+				} else {
+					e.finish(t, place{}, nil)
+				}
+			})
+		}
+	})
+}
+
+// probe finds out whether a trade was saved in a block that has already gone by.
+func (e *epoch) probe(p pipeline.Probe[*ticket]) {
+	tip := e.g.recent.tip()
+	if _, ok := e.g.recent.find(p.Ticket.id); !ok {
+		if _, r := e.g.askOne(e.ctx, e.ranked(0)[:2], p.Ticket.id); r == nil || r.Header.Height > tip.Header.Height {
+			return
+		}
+	}
+	e.update(func() {
+		if e.pipeline.Found(p) {
+			e.finish(p.Ticket, place{}, nil)
+		}
+	})
+}
+
+// survey notes which dealers are within reach, and reports whether they can take trades.
+func (e *epoch) survey() (ready bool) {
+	var up quorum.Seats
+	dealing := 0
+	for seat, d := range e.dealers {
+		if d.forgive(); d.Up() {
+			if up.Add(seat); hasKeys(&e.committee.Seats[seat]) {
+				dealing++
+			}
+		}
+	}
+	e.up.Store(uint64(up))
+	e.g.metrics.dealersUp.Set(float64(up.Len()))
+	return dealing >= e.scope.Size.Quorum()
+}

@@ -1,0 +1,168 @@
+// Package gateway is the members' way to the ledger. It knows who they are and
+// keeps that from the nodes, shares the ledger's capacity among them, carries
+// their trades to the dealers in batches, and relays their reads.
+//
+// A gateway keeps nothing on disk, and nothing that it says needs to be trusted.
+// This package is its I/O. The decisions are in three others: pipeline (when to
+// cut and certify a batch), admission (how much to take on) and throttle (whom
+// to turn away).
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/admission"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// Config is all that a gateway needs.
+type Config struct {
+	Genesis *genesis.Genesis
+	Key     *sign.PrivateKey
+	Listen  string // for members
+	Roster  string // a file, read again whenever it changes
+	Network peer.Network
+
+	// Optional.
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+}
+
+type gateway struct {
+	Config
+	verifier *ledger.Verifier
+	members  *members
+	door     *door
+	recent   *recent
+	metrics  *metrics
+	posts    *rate.Limiter
+
+	sitting atomic.Pointer[epoch] // nil until the first block has been seen
+	started chan struct{}         // closed when it has
+	ready   atomic.Bool           // trades can be taken
+	running sync.WaitGroup
+}
+
+// Run serves members until ctx ends, and then returns nil.
+func Run(ctx context.Context, c Config) error {
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("listening for members: %w", err)
+	}
+	defer listener.Close()
+	return serve(ctx, c, listener)
+}
+
+func serve(ctx context.Context, c Config, listener net.Listener) error {
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	g := &gateway{
+		Config: c, verifier: ledger.NewVerifier(c.Genesis),
+		door: newDoor(), posts: rate.NewLimiter(10, 20), recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
+	}
+	g.members = &members{genesis: c.Genesis, path: c.Roster, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
+	if _, err := g.members.reload(); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer g.running.Wait()
+	defer cancel()
+	g.running.Go(func() { g.keepHouse(ctx) })
+	g.running.Go(func() {
+		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, func(b *ledger.Block) { g.onBlock(ctx, b) })
+	})
+	server := api.NewServer(c.Key, g, g.gate, c.Log)
+	context.AfterFunc(ctx, func() { server.Close() })
+	g.Log.Info("serving members", "address", listener.Addr())
+	if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
+		return fmt.Errorf("serving members: %w", err)
+	}
+	return nil
+}
+
+// onBlock takes each verified block, in order.
+func (g *gateway) onBlock(ctx context.Context, b *ledger.Block) {
+	e := g.sitting.Load()
+	if e == nil {
+		defer close(g.started)
+		sealedBy, _ := g.verifier.Committee(b.Header.Epoch) // known, since b was verified
+		e = g.open(ctx, sealedBy)
+	}
+	k := g.recent.add(ctx, e.scope, b)
+	e.ordered(k)
+	g.metrics.block(b, time.Now())
+	g.running.Go(func() { g.complete(k) })
+	if next := b.Body.Next; next != nil {
+		// The new epoch comes first, so that whoever is told to split again can do so.
+		g.open(ctx, next)
+		e.close(code.StaleEpoch.Errorf("epoch %d has closed; split the trade again", e.scope.Epoch))
+	}
+}
+
+// epochFor returns the sitting epoch. A member may have heard of it a moment
+// before this gateway does, so it waits a little for one that is at least want.
+func (g *gateway) epochFor(ctx context.Context, want uint64) (*epoch, error) {
+	e := g.sitting.Load()
+	if e != nil && e.scope.Epoch >= want {
+		return e, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for ; e == nil || e.scope.Epoch < want; e = g.sitting.Load() {
+		changed := (<-chan struct{})(g.started)
+		if e != nil {
+			changed = e.ctx.Done()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return nil, code.Unavailable.After(200*time.Millisecond, "this gateway has not caught up with the ledger")
+		}
+	}
+	return e, nil
+}
+
+func (g *gateway) keepHouse(ctx context.Context) {
+	ticks, seconds := time.NewTicker(admission.Tick), time.NewTicker(time.Second)
+	defer ticks.Stop()
+	defer seconds.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+			unsaved, window := g.door.adjust()
+			g.metrics.unsaved.Set(float64(unsaved))
+			g.metrics.window.Set(float64(window))
+			if e := g.sitting.Load(); e != nil {
+				g.ready.Store(e.survey())
+			}
+		case now := <-seconds.C:
+			g.metrics.throttled.Set(float64(g.door.sweep(now)))
+			if changed, err := g.members.reload(); err != nil {
+				g.Log.Error("keeping the last good roster", "error", err)
+			} else if changed {
+				g.Log.Info("took a new roster", "number", g.members.roster.Load().Number)
+			}
+		}
+	}
+}

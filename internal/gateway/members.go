@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// members knows who may use the gateway.
+type members struct {
+	genesis  *genesis.Genesis
+	audience api.Audience
+	path     string
+	file     os.FileInfo // as reload last saw it, or nil if it was missing
+	roster   atomic.Pointer[member.Roster]
+
+	mu       sync.RWMutex
+	verified map[sign.PublicKey]api.Token // each member's latest
+}
+
+// reload takes the roster from its file, if that has changed. It reports each
+// version of a bad file once.
+func (m *members) reload() (changed bool, err error) {
+	last, current := m.file, m.roster.Load()
+	m.file, _ = os.Stat(m.path) // if it fails, so will loading
+	if current != nil && sameVersion(last, m.file) {
+		return false, nil
+	}
+	next, err := member.LoadRoster(m.path, m.genesis)
+	switch {
+	case err != nil:
+		return false, err
+	case current == nil || next.Number > current.Number:
+		m.roster.Store(next)
+		return true, nil
+	case next.Digest() != current.Digest():
+		return false, code.Replayed.Errorf("%s holds roster %d, which does not come after roster %d", m.path, next.Number, current.Number)
+	}
+	return false, nil
+}
+
+func sameVersion(a, b os.FileInfo) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+// authenticate returns the member that a token speaks for.
+func (m *members) authenticate(text string, now time.Time) (sign.PublicKey, error) {
+	token, err := api.ParseToken(text)
+	if err == nil {
+		err = token.CheckTime(now)
+	}
+	if err != nil {
+		return sign.PublicKey{}, err
+	}
+	m.mu.RLock()
+	last := m.verified[token.Member]
+	m.mu.RUnlock()
+	// The signature comes first, or anyone could find out who is on the roster.
+	known := last.Equal(&token)
+	if !known {
+		if err := token.CheckSignature(m.audience); err != nil {
+			return sign.PublicKey{}, err
+		}
+	}
+	if _, ok := m.roster.Load().ByKey(token.Member); !ok {
+		return sign.PublicKey{}, code.UnknownMember.Errorf("this key is not on the gateway's roster")
+	}
+	if !known {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.verified == nil {
+			m.verified = make(map[sign.PublicKey]api.Token)
+		}
+		m.verified[token.Member] = token
+	}
+	return token.Member, nil
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"path"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+)
+
+// metrics name seats and outcomes, and never a member.
+type metrics struct {
+	calls, refusedShares, missedBatches, forgedAcks *prometheus.CounterVec
+
+	saveSeconds, batchTrades              prometheus.Histogram
+	certificates, convictions             prometheus.Counter
+	unsaved, window, throttled, dealersUp prometheus.Gauge
+	height, epoch, blockTime              prometheus.Gauge
+
+	minute minute
+}
+
+type seatMetrics struct{ refused, missed, forged prometheus.Counter }
+
+func newMetrics(registry *prometheus.Registry) *metrics {
+	if registry == nil {
+		registry = prometheus.NewRegistry()
+	}
+	const prefix = "sealed_gateway_"
+	with := promauto.With(registry)
+	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return with.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	histogram := func(name, help string, buckets []float64) prometheus.Histogram {
+		return with.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
+	}
+	return &metrics{
+		calls:         counters("calls_total", "Calls from members, by outcome.", "method", "code"),
+		refusedShares: counters("refused_shares_total", "Shares that a seat refused.", "seat"),
+		missedBatches: counters("missed_batches_total", "Batches given up before a seat had them.", "seat"),
+		forgedAcks:    counters("forged_acks_total", "Acks with a wrong signature.", "seat"),
+		certificates:  counters("certificates_total", "Certificates offered to the dealers, repeats included.").WithLabelValues(),
+		convictions:   counters("convictions_total", "Times that a member's refusals were too many for chance.").WithLabelValues(),
+		saveSeconds:   histogram("save_seconds", "From a trade's arrival to its receipt.", prometheus.ExponentialBuckets(1.0/64, 2, 12)),
+		batchTrades:   histogram("batch_trades", "Trades in a batch.", prometheus.ExponentialBuckets(1, 2, 11)),
+		unsaved:       gauge("unsaved", "Places taken by unsaved trades."),
+		window:        gauge("window", "Places for unsaved trades."),
+		throttled:     gauge("throttled_members", "Members turned away for bad shares."),
+		dealersUp:     gauge("dealers_up", "Dealers within reach."),
+		height:        gauge("height", "Height of the latest block."),
+		epoch:         gauge("epoch", "Epoch of the latest block."),
+		blockTime:     gauge("block_timestamp_seconds", "Time of the latest block."),
+		minute:        minute{delays: hdrhistogram.New(1, time.Hour.Milliseconds(), 2)},
+	}
+}
+
+func (m *metrics) seat(seat int) seatMetrics {
+	label := strconv.Itoa(seat)
+	return seatMetrics{m.refusedShares.WithLabelValues(label), m.missedBatches.WithLabelValues(label), m.forgedAcks.WithLabelValues(label)}
+}
+
+func (m *metrics) call(procedure string, err error, arrived time.Time) {
+	outcome := code.Of(err)
+	if err == nil {
+		outcome = "ok"
+	}
+	m.calls.WithLabelValues(path.Base(procedure), string(outcome)).Inc()
+	if procedure != api.GatewayServiceSubmitProcedure {
+		return
+	}
+	now := time.Now()
+	if err == nil {
+		m.saveSeconds.Observe(now.Sub(arrived).Seconds())
+	}
+	m.minute.write(now, func(s *api.Second) {
+		switch {
+		case err == nil:
+			s.Saved++
+			m.minute.delays.RecordValue(now.Sub(arrived).Milliseconds())
+		case outcome == code.Overloaded:
+			s.Shed++
+		default:
+			s.Refused++
+		}
+	})
+}
+
+func (m *metrics) block(b *ledger.Block, now time.Time) {
+	m.height.Set(float64(b.Header.Height))
+	m.epoch.Set(float64(b.Header.Epoch))
+	m.blockTime.Set(float64(b.Header.TimeMs) / 1000)
+	m.minute.write(now, func(s *api.Second) { s.Ordered += uint32(b.Header.Trades) })
+}
+
+// A minute sums up the last sixty seconds, one by one.
+type minute struct {
+	mu     sync.Mutex
+	past   []*api.Second // no longer changed
+	second *api.Second
+	delays *hdrhistogram.Histogram // of second
+}
+
+func (m *minute) write(now time.Time, change func(*api.Second)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.turn(uint64(now.Unix()))
+	change(m.second)
+}
+
+func (m *minute) read(now time.Time) []*api.Second {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.turn(uint64(now.Unix()))
+	return slices.Clone(m.past)
+}
+
+func (m *minute) turn(unix uint64) {
+	if m.second == nil || unix+60 < m.second.Unix { // or the clock was set back
+		m.past, m.second = nil, &api.Second{Unix: unix}
+	}
+	for m.second.Unix < unix {
+		if m.second.Saved > 0 {
+			m.second.P50Ms, m.second.P99Ms = uint32(m.delays.ValueAtQuantile(50)), uint32(m.delays.ValueAtQuantile(99))
+			m.delays.Reset()
+		}
+		m.past = append(m.past[max(0, len(m.past)-59):], m.second)
+		m.second = &api.Second{Unix: max(m.second.Unix+1, unix-60)}
+	}
+}

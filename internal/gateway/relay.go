@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	lookupHedge   = 100 * time.Millisecond
+	lookupTimeout = 2 * time.Second
+	readHedge     = 300 * time.Millisecond
+	readTimeout   = 3 * time.Second
+)
+
+// Lookup implements api.GatewayServiceHandler.
+func (g *gateway) Lookup(ctx context.Context, r *api.LookupRequest) (*api.LookupResponse, error) {
+	if len(r.Id) != len(share.ID{}) {
+		return nil, code.Malformed.Errorf("an ID has %d bytes, not %d", len(share.ID{}), len(r.Id))
+	}
+	receipt, err := g.lookup(ctx, share.ID(r.Id))
+	if err != nil {
+		return nil, err
+	}
+	return &api.LookupResponse{Receipt: receipt}, nil
+}
+
+// lookup believes one receipt, but a denial only from a quorum: fewer could be
+// the liars and one honest dealer that is a block behind.
+func (g *gateway) lookup(ctx context.Context, id share.ID) ([]byte, error) {
+	if p, ok := g.recent.find(id); ok {
+		return p.receipt(), nil
+	}
+	e, err := g.epochFor(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	dealers := e.ranked(0)
+	if receipt, _ := g.askOne(ctx, dealers[:3], id); receipt != nil {
+		return receipt, nil
+	}
+
+	wait, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	var receipt []byte
+	denials := 0
+	follow.Ask(wait, follow.Search{Sources: dealers, Width: len(dealers), Hedge: lookupTimeout}, g.askReceipt(id),
+		func(_ remote.Node, answer checkedReceipt, err error) (useful, enough bool) {
+			if receipt = answer.encoded; errors.Is(err, code.UnknownID) {
+				denials++
+			}
+			return true, receipt != nil || denials == e.scope.Size.Quorum()
+		})
+	switch {
+	case receipt != nil:
+		return receipt, nil
+	case denials == e.scope.Size.Quorum():
+		return nil, code.UnknownID.Errorf("%d dealers know of no saved trade with this ID", denials)
+	}
+	return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers answered to tell whether the trade is saved")
+}
+
+// askOne asks a few dealers in turn for a receipt, and returns nils if none gives it soon.
+func (g *gateway) askOne(ctx context.Context, dealers []remote.Node, id share.ID) ([]byte, *ledger.Receipt) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout/2)
+	defer cancel()
+	var found checkedReceipt
+	follow.Ask(ctx, follow.Search{Sources: dealers, Width: 1, Hedge: lookupHedge}, g.askReceipt(id),
+		func(_ remote.Node, answer checkedReceipt, err error) (useful, enough bool) {
+			found = answer
+			return err == nil, err == nil
+		})
+	return found.encoded, found.Receipt
+}
+
+type checkedReceipt struct {
+	*ledger.Receipt
+	encoded []byte
+}
+
+func (g *gateway) askReceipt(id share.ID) func(context.Context, remote.Node) (checkedReceipt, error) {
+	return func(ctx context.Context, from remote.Node) (checkedReceipt, error) {
+		encoded, err := from.Lookup(ctx, id)
+		if err != nil {
+			return checkedReceipt{}, err
+		}
+		r, err := g.verifier.Receipt(encoded)
+		if unknown, ok := errors.AsType[*ledger.UnknownEpochError](err); ok {
+			if follow.Learn(ctx, from, g.verifier, unknown.Epoch) != nil {
+				return checkedReceipt{}, err
+			}
+			r, err = g.verifier.Receipt(encoded)
+		}
+		if err == nil && r.ID() != id {
+			err = code.BadReceipt.Errorf("the receipt is of another trade")
+		}
+		if err != nil {
+			g.Log.Warn("refused a receipt", "sender", from.Name, "error", err)
+			return checkedReceipt{}, err
+		}
+		return checkedReceipt{r, encoded}, nil
+	}
+}
+
+// Read implements api.GatewayServiceHandler. The answers, denials too, are sealed
+// to the reader, who alone can tell a wrong one and will ask again, avoiding that seat.
+func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	var q read.Query
+	if err := wire.Unmarshal(r.Query, &q); err != nil {
+		return nil, code.Malformed.Errorf("the query: %v", err)
+	}
+	e, err := g.epochFor(ctx, q.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if r.Want < 1 || r.Want > uint32(e.scope.Size) {
+		return nil, code.Malformed.Errorf("want must be from 1 to %d", e.scope.Size)
+	}
+	asked, sources := e.committee, e.ranked(quorum.Seats(r.Avoid))
+	if q.Epoch+1 < asked.Epoch {
+		return nil, code.StaleEpoch.Errorf("the dealers of epoch %d have left; ask those of epoch %d", q.Epoch, asked.Epoch)
+	} else if q.Epoch < asked.Epoch {
+		asked, _ = g.verifier.Committee(q.Epoch) // known, like all before the sitting one
+		sources = sources[:0]
+		for seat := range (e.scope.Size.All() &^ quorum.Seats(r.Avoid)).Each() {
+			sources = append(sources, remote.At(g.Network, asked.Seats[seat].Node))
+		}
+		follow.Shuffled(sources)
+	}
+
+	wait, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	response := &api.ReadResponse{}
+	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: readHedge},
+		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
+		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
+			if err != nil {
+				return false, false
+			}
+			seat, _ := asked.SeatOf(from.Addr.Key)
+			response.Answers = append(response.Answers, &api.Answer{Seat: uint32(seat), Answer: answer})
+			return true, len(response.Answers) == int(r.Want)
+		})
+	return response, nil
+}
+
+// Post implements api.GatewayServiceHandler. A decree needs no token: it carries
+// the authority's signatures. Whether it is ordered, only the ledger can tell.
+func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostResponse, error) {
+	var note ledger.Note
+	if err := wire.Unmarshal(r.Note, &note); err != nil {
+		return nil, code.Malformed.Errorf("the note: %v", err)
+	}
+	if note.Decree == nil {
+		return nil, code.BadNote.Errorf("a gateway relays only decrees")
+	}
+	if err := g.Genesis.Authority.Verify(note.Decree.Digest(g.verifier.Ledger()), note.Decree.Endorsements); err != nil {
+		return nil, err
+	}
+	e, err := g.epochFor(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	// Anyone can replay a decree, and each copy goes to every dealer.
+	if !g.posts.Allow() {
+		return nil, overloaded(time.Second)
+	}
+	for _, d := range e.dealers {
+		d.Post(r.Note)
+	}
+	return &api.PostResponse{}, nil
+}

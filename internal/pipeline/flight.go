@@ -1,0 +1,180 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/throttle"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	// While trades are in doubt a certificate waits a little for more acks, since a
+	// second one costs every node as much as the first. Only the first wait can
+	// fall on a trade that no dealer has refused.
+	firstLinger = 20 * time.Millisecond
+	laterLinger = 150 * time.Millisecond
+	// How long after a quorum a slow dealer is still served. Later it must repair its column.
+	maxLateness = 10 * time.Second
+
+	firstRepeat = time.Second
+	maxRepeat   = 3 * time.Second
+	// Longer than it takes every node to restart.
+	maxFlight = 2 * time.Minute
+)
+
+// A flight is a batch on its way to a block.
+type flight[T any] struct {
+	id       batch.ID
+	manifest *batch.Manifest
+	slots    []slot[T]
+	open     batch.Bitmap // trades that have not ended
+	sent     time.Time
+
+	tally   *batch.Tally
+	changed bool      // the tally has news
+	acked   time.Time // when a quorum had answered
+	linger  time.Time // until when doubt holds back a certificate
+	closed  bool      // no seat is waited for
+
+	offers []offer
+	probed batch.Bitmap // since the last repeat
+}
+
+type slot[T any] struct {
+	ticket T
+	member sign.PublicKey
+	look   uint64
+}
+
+// An offer is a certificate that some trade still depends on.
+type offer struct {
+	certificate []byte
+	trades      batch.Bitmap
+	repeat      time.Time
+	interval    time.Duration
+}
+
+// take ends a trade, unless it has ended.
+func (f *flight[T]) take(i int) (ticket T, ok bool) {
+	if ok = f.open.Has(i); ok {
+		f.open.Clear(i)
+		ticket, f.slots[i].ticket = f.slots[i].ticket, ticket
+	}
+	return ticket, ok
+}
+
+func (p *Pipeline[T]) advance(f *flight[T], now time.Time) {
+	expired := p.due(f.sent.Add(maxFlight), now)
+	if !f.closed {
+		p.certify(f, now, expired)
+	}
+	if expired {
+		p.failOpen(f, code.Unavailable.Errorf("the batch was not ordered within %v", maxFlight))
+	}
+
+	f.offers = slices.DeleteFunc(f.offers, func(o offer) bool {
+		for i := range o.trades.Each() {
+			if f.open.Has(i) {
+				return false
+			}
+		}
+		return true
+	})
+	for i := range f.offers {
+		if o := &f.offers[i]; p.due(o.repeat, now) {
+			o.interval = min(2*o.interval, maxRepeat)
+			o.repeat = now.Add(o.interval)
+			p.due(o.repeat, now)
+			p.out.Certificates = append(p.out.Certificates, o.certificate)
+			f.probed = nil
+			p.probe(f, 1)
+		}
+	}
+}
+
+func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
+	if f.acked.IsZero() && f.tally.Acked().Len() >= p.scope.Size.Quorum() {
+		f.acked, f.linger = now, now.Add(firstLinger)
+		p.out.Acked = append(p.out.Acked, f.id)
+	}
+	if expired || !f.acked.IsZero() && p.due(f.acked.Add(maxLateness), now) {
+		for seat := range f.tally.Waiting().Each() {
+			f.tally.GiveUp(seat)
+		}
+		f.changed = true
+	}
+	if !f.linger.IsZero() && p.due(f.linger, now) {
+		f.linger, f.changed = time.Time{}, true
+	}
+	if !f.changed {
+		return
+	}
+	f.changed = false
+
+	if c, trades := f.tally.Certify(!f.linger.IsZero()); c != nil {
+		o := offer{wire.Marshal(c), trades, now.Add(firstRepeat), firstRepeat}
+		f.offers, f.linger = append(f.offers, o), now.Add(laterLinger)
+		p.due(f.linger, now)
+		p.out.Certificates = append(p.out.Certificates, o.certificate)
+	}
+	for i := range f.tally.Lost().Each() {
+		// With seats given up, a bad trade is lost before its guilt is plain.
+		guilty := p.guilty(f, i)
+		if !guilty && f.tally.Waiting() != 0 && p.refusers(f, i) != 0 && (p.refusers(f, i)|f.tally.Waiting()).Len() > p.scope.Size.Faulty() {
+			continue
+		}
+		ticket, ok := f.take(i)
+		switch refusals := p.refusers(f, i).Len(); {
+		case ok && guilty:
+			p.fail(ticket, code.BadShare.Errorf("%d dealers refused their shares", refusals))
+		case ok:
+			p.fail(ticket, code.Unavailable.Errorf("no quorum of dealers took their shares; %d refused", refusals))
+		}
+	}
+	if f.closed = f.tally.Waiting() == 0; f.closed {
+		closed := Closed{Batch: f.id, Forged: f.tally.Forged(), Trades: make([]throttle.Trade[sign.PublicKey], 0, len(f.slots))}
+		for i, s := range f.slots {
+			if !p.guilty(f, i) {
+				closed.Trades = append(closed.Trades, throttle.Trade[sign.PublicKey]{Member: s.member, Look: s.look, Refused: p.refusers(f, i)})
+			}
+		}
+		p.out.Closed = append(p.out.Closed, closed)
+	}
+}
+
+// refusers leaves out seats without a key: nobody can deal them a good share.
+func (p *Pipeline[T]) refusers(f *flight[T], i int) quorum.Seats {
+	return f.tally.Refusers(i) &^ p.keyless
+}
+
+// guilty reports whether an honest dealer must be among those who refused.
+func (p *Pipeline[T]) guilty(f *flight[T], i int) bool {
+	return p.refusers(f, i).Len() > p.scope.Size.Faulty()
+}
+
+func (p *Pipeline[T]) probe(f *flight[T], count int) {
+	for _, o := range f.offers {
+		for i := range o.trades.Each() {
+			if f.open.Has(i) && !f.probed.Has(i) {
+				f.probed.Set(i)
+				p.out.Probe = append(p.out.Probe, Probe[T]{f.id, i, f.slots[i].ticket})
+				if count--; count == 0 {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *Pipeline[T]) failOpen(f *flight[T], why error) {
+	for i := range f.slots {
+		if ticket, ok := f.take(i); ok {
+			p.fail(ticket, why)
+		}
+	}
+}

@@ -1,0 +1,283 @@
+// Package pipeline is a gateway's side of saving trades in one epoch, as a state
+// machine with no socket, clock or goroutine.
+//
+// A trade waits in a queue until it is cut into a batch. The driver builds the
+// batch and delivers it, and reports each dealer's answer. Acks become
+// certificates, which are offered again and again until a block orders them.
+// Every trade ends exactly once: in [Pipeline.Ordered], in [Pipeline.Found], in
+// [Pipeline.Close], or as a [Failure].
+package pipeline
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/throttle"
+)
+
+const (
+	// Every dealer pays for a batch, however few its trades. So a batch that is not
+	// full keeps this far behind the last: 100 ms for 64 seats.
+	gapPerSeat = 100 * time.Millisecond / 64
+	// Past either bound trades stay in the queue, where they make the next batch
+	// larger and cheaper, instead of piling up at the dealers.
+	maxUnacked   = 6
+	maxUnordered = 48
+	maxQueueWait = 3 * time.Second
+)
+
+// A Trade is one submission. T is the driver's way back to whoever waits for it.
+type Trade[T any] struct {
+	Prepared *batch.Prepared
+	Member   sign.PublicKey
+	Gone     <-chan struct{} // closed if nobody waits any more
+	Ticket   T
+
+	arrived time.Time
+}
+
+// A Failure is a trade that this pipeline will not save.
+type Failure[T any] struct {
+	Ticket T
+	Err    error // code.BadShare only if its member is certainly to blame
+}
+
+// Output is what the driver has to do after a Step.
+type Output[T any] struct {
+	Build        [][]Trade[T] // shuffled; answer each with Built
+	Certificates [][]byte     // for every dealer
+	Failed       []Failure[T]
+	// Probe lists trades that may have been saved before, which would explain why
+	// their certificate is not ordered. Answer with Found for any that was.
+	Probe []Probe[T]
+	// Acked lists batches that a quorum has answered: the rest are no longer vital.
+	Acked []batch.ID
+	// Closed lists batches that take no more answers.
+	Closed []Closed
+	Wake   time.Time // when to Step again at the latest, if not zero
+}
+
+// A Probe names a trade to look up.
+type Probe[T any] struct {
+	Batch  batch.ID
+	Index  int
+	Ticket T
+}
+
+// Closed is the dealers' last word on a batch.
+type Closed struct {
+	Batch batch.ID
+	// Trades leaves out those that are certainly bad, which have failed as such.
+	Trades []throttle.Trade[sign.PublicKey]
+	Forged quorum.Seats // their acks had wrong signatures
+}
+
+// A Pipeline is not safe for concurrent use. After any other method, call Step.
+type Pipeline[T any] struct {
+	scope   share.Scope
+	keys    []sign.PublicKey
+	keyless quorum.Seats
+	random  *rand.Rand
+
+	queue    []Trade[T]
+	lastCut  time.Time
+	building int
+	flights  []*flight[T] // oldest first
+	out      Output[T]
+}
+
+// New returns an empty pipeline. Dealers must not be able to predict random.
+func New[T any](scope share.Scope, c *committee.Committee, random *rand.Rand) *Pipeline[T] {
+	p := &Pipeline[T]{scope: scope, keys: c.SigningKeys(), random: random}
+	for seat, key := range c.DeliveryKeys() {
+		if key == (group.Encoded{}) {
+			p.keyless.Add(seat)
+		}
+	}
+	return p
+}
+
+// Add queues a trade. Step need only follow if it returns true.
+func (p *Pipeline[T]) Add(t Trade[T], now time.Time) (step bool) {
+	t.arrived = now
+	p.queue = append(p.queue, t)
+	return len(p.queue) == 1 || len(p.queue)%(batch.MaxTrades/4) == 0
+}
+
+// Built takes what batch.Build made of some trades from Output.Build. The driver
+// then delivers the batch, if there is one.
+func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, now time.Time) {
+	p.building--
+	slots := make([]slot[T], 0, len(trades))
+	for i, t := range trades {
+		if _, bad := slices.BinarySearch(rejected, i); bad {
+			p.fail(t.Ticket, code.BadShare.Errorf("the proof does not match the commitment"))
+			continue
+		}
+		m := &t.Prepared.Split.Commitment
+		slots = append(slots, slot[T]{ticket: t.Ticket, member: t.Member, look: uint64(m.Birth)<<8 | uint64(m.Class)})
+	}
+	if b != nil {
+		p.flights = append(p.flights, &flight[T]{
+			id: b.ID, manifest: b.Manifest, slots: slots, open: batch.Full(len(slots)), sent: now,
+			tally: batch.NewTally(p.scope, b.ID, len(slots), p.keys),
+		})
+	}
+}
+
+// Answer takes a seat's ack, or nil if the driver has given up on that seat.
+func (p *Pipeline[T]) Answer(id batch.ID, seat int, ack *batch.Ack) error {
+	f := p.flight(id)
+	if f == nil || f.closed {
+		return nil
+	}
+	f.changed = true
+	if ack == nil {
+		f.tally.GiveUp(seat)
+		return nil
+	}
+	return f.tally.Add(seat, *ack)
+}
+
+// Manifest returns that of a batch in flight, or nil.
+func (p *Pipeline[T]) Manifest(id batch.ID) *batch.Manifest {
+	if f := p.flight(id); f != nil {
+		return f.manifest
+	}
+	return nil
+}
+
+// Ordered takes a certificate from a sealed block, and yields the trades that it
+// settles. Each has a position now: here, or else where it was saved before.
+func (p *Pipeline[T]) Ordered(c *batch.Certificate, settle func(index int, ticket T)) {
+	if f := p.flight(c.Batch); f != nil {
+		for i := range c.Accepted(p.scope.Size).Each() {
+			if ticket, ok := f.take(i); ok {
+				settle(i, ticket)
+			}
+		}
+	}
+}
+
+// Found notes that a probed trade was saved before, and reports whether that ends
+// it. Where there is one duplicate there may be more, so two more are probed.
+func (p *Pipeline[T]) Found(probe Probe[T]) bool {
+	f := p.flight(probe.Batch)
+	if f == nil {
+		return false
+	}
+	_, ok := f.take(probe.Index)
+	if ok {
+		p.probe(f, 2)
+	}
+	return ok
+}
+
+// Close fails every trade, except those that are being built: Close again after Built.
+func (p *Pipeline[T]) Close(why error) []Failure[T] {
+	for _, t := range p.queue {
+		p.fail(t.Ticket, why)
+	}
+	for _, f := range p.flights {
+		p.failOpen(f, why)
+	}
+	failed := p.out.Failed
+	p.queue, p.flights, p.out = nil, nil, Output[T]{}
+	return failed
+}
+
+// Step does all that is due.
+func (p *Pipeline[T]) Step(now time.Time) Output[T] {
+	unacked, unordered := p.building, 0
+	p.flights = slices.DeleteFunc(p.flights, func(f *flight[T]) bool {
+		p.advance(f, now)
+		if f.acked.IsZero() && !f.closed {
+			unacked++
+		} else if len(f.offers) > 0 {
+			unordered++
+		}
+		return f.closed && len(f.offers) == 0
+	})
+
+	for len(p.queue) > 0 && p.due(p.queue[0].arrived.Add(maxQueueWait), now) {
+		p.fail(p.queue[0].Ticket, code.Overloaded.Errorf("the dealers took nothing for %v", maxQueueWait))
+		p.shift(1)
+	}
+	for ; len(p.queue) > 0 && unacked < maxUnacked && unordered < maxUnordered; unacked++ {
+		n := p.batchful()
+		full := n < len(p.queue) || n == batch.MaxTrades
+		if !full && !p.due(p.lastCut.Add(gapPerSeat*time.Duration(p.scope.Size)), now) {
+			break
+		}
+		p.cut(n, now)
+	}
+	out := p.out
+	p.out = Output[T]{}
+	return out
+}
+
+// due reports whether a time has come, and if not asks to be woken then.
+func (p *Pipeline[T]) due(at, now time.Time) bool {
+	if !at.After(now) {
+		return true
+	}
+	if p.out.Wake.IsZero() || at.Before(p.out.Wake) {
+		p.out.Wake = at
+	}
+	return false
+}
+
+// batchful returns how many trades at the head of the queue fit in a batch.
+func (p *Pipeline[T]) batchful() int {
+	size := 0
+	for n, t := range p.queue {
+		if size += t.Prepared.Size(); n == batch.MaxTrades || size > batch.MaxBytes {
+			return n
+		}
+	}
+	return len(p.queue)
+}
+
+func (p *Pipeline[T]) cut(n int, now time.Time) {
+	trades := make([]Trade[T], 0, n)
+	for _, t := range p.queue[:n] {
+		select {
+		case <-t.Gone:
+			p.fail(t.Ticket, code.Unavailable.Errorf("its sender stopped waiting"))
+		default:
+			trades = append(trades, t)
+		}
+	}
+	if p.shift(n); len(p.queue) > 0 {
+		p.due(p.queue[0].arrived.Add(maxQueueWait), now)
+	}
+	// The order of arrival would tell dealers which trades came together.
+	p.random.Shuffle(len(trades), func(i, j int) { trades[i], trades[j] = trades[j], trades[i] })
+	p.out.Build = append(p.out.Build, trades)
+	p.building++
+	p.lastCut = now
+}
+
+func (p *Pipeline[T]) shift(n int) {
+	clear(p.queue[:n])
+	p.queue = p.queue[n:]
+}
+
+func (p *Pipeline[T]) fail(ticket T, why error) {
+	p.out.Failed = append(p.out.Failed, Failure[T]{ticket, why})
+}
+
+func (p *Pipeline[T]) flight(id batch.ID) *flight[T] {
+	if i := slices.IndexFunc(p.flights, func(f *flight[T]) bool { return f.id == id }); i >= 0 {
+		return p.flights[i]
+	}
+	return nil
+}
