@@ -242,6 +242,18 @@ func TestBorrowedEphemeralKeyIsRefused(t *testing.T) {
 	m.refuses(liar, r, "ephemeral key")
 }
 
+// A seat with no key has the identity in its place, and everyone knows that logarithm.
+func TestNothingIsSealedToAKeylessSeat(t *testing.T) {
+	m := founded(t, 4, 1)
+	m.nodes[3].unready, m.call = true, true
+	m.untilEpoch(2, 12_000)
+	for _, deal := range m.head().origin.deals {
+		if _, opened := deal.Open(3, new(group.Scalar)); opened || deal.Sealed[3] != (Pair{}) {
+			t.Fatalf("dealer %d published the keyless seat's sub-shares", deal.Dealer)
+		}
+	}
+}
+
 func TestResharingOfHigherDegreeIsRefused(t *testing.T) {
 	m := founded(t, 4, 1)
 	m.call = true
