@@ -171,7 +171,7 @@ func (s *State) chosenDeals() (deals []*Deal) {
 // are welcome, so that winners accept spares in advance, and liars cannot force
 // a new round of acceptances with each complaint that they have held back.
 func (s *State) wantsDeal(dealer int) bool {
-	return dealOf(s.deals, dealer) == nil && len(s.deals)-s.struck.Len() < s.size().Threshold()
+	return dealOf(s.deals, dealer) == nil && (s.struck != 0 || len(s.deals) < s.size().Threshold())
 }
 
 // acceptors returns the winners that accept all the chosen re-sharings.
