@@ -1,6 +1,8 @@
 package order
 
 import (
+	"encoding/binary"
+
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
@@ -38,6 +40,14 @@ func (*proposal) tag() uint8 { return proposalTag }
 func (*status) tag() uint8   { return statusTag }
 func (*content) tag() uint8  { return contentTag }
 func (*verdict) tag() uint8  { return verdictTag }
+
+// EpochOf returns the epoch whose engine a message is for, or 0 if it is cut short.
+func EpochOf(msg []byte) uint64 {
+	if len(msg) < 9 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(msg[1:])
+}
 
 func encode(epoch, height uint64, p payload) []byte { return wire.Marshal(&message{epoch, height, p}) }
 

@@ -87,12 +87,6 @@ type StatusReply struct {
 	Registry *genesis.Registry `json:"registry,omitempty"`
 }
 
-// A Ballot is a message of the engine, for one epoch's instance.
-type Ballot struct {
-	Epoch   uint64
-	Message []byte
-}
-
 // Whispered is a handover's message from one node to another.
 type Whispered []byte
 
@@ -147,9 +141,4 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	c.Int(&s.Missing, 1<<20)
 	c.String(&s.Handover, 4<<10)
 	wire.Optional(c, &s.Registry)
-}
-
-func (b *Ballot) Code(c *wire.Codec) {
-	c.U64(&b.Epoch)
-	c.Bytes(&b.Message, Vote.MaxRequest)
 }

@@ -27,7 +27,7 @@ var (
 
 // What nodes tell each other. Gateways may Post too.
 var (
-	Vote    = peer.Method{ID: 5, Name: "vote", Lane: peer.Prompt, MaxRequest: 1 << 20}
+	Vote    = peer.Method{ID: 5, Name: "vote", Lane: peer.Prompt, MaxRequest: 2 * ReplyBudget}
 	Post    = peer.Method{ID: 6, Name: "post", Lane: peer.Bulk, MaxRequest: ledger.MaxNoteBytes + small}
 	Whisper = peer.Method{ID: 7, Name: "whisper", Lane: peer.Bulk, MaxRequest: 64 << 10} // a handover's messages off the ledger
 	Columns = peer.Method{ID: 8, Name: "columns", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply}

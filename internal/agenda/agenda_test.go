@@ -1,0 +1,80 @@
+package agenda
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/sign"
+)
+
+func TestAFloodDoesNotCrowdOutAnotherGateway(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	for i := range offersPerGateway + 1 {
+		if err := a.Offer(l.Offer(nil, l.Draft())); errors.Is(err, code.Overloaded) != (i == offersPerGateway) {
+			t.Fatalf("offer %d: %v", i, err)
+		}
+	}
+	l.Gateway = sign.NewKey()
+	honest := l.Offer(nil, l.Draft())
+	if err := a.Offer(honest); err != nil {
+		t.Fatal(err)
+	}
+	a.Strike(l.Add(a.Proposal(l.State, now)), l.State)
+	if !a.Ordered(honest.Certificate.Batch, 1) || a.Wants(honest.Certificate) || a.Idle(l.State, now) {
+		t.Fatal("the last to come did not get its turn in the first block")
+	}
+}
+
+func TestALaterCertificateIsWantedForDoubtfulTrades(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	first := l.Offer(batch.Bitmap{0b10}, l.Draft(), l.Draft())
+	a.Offer(first)
+	a.Strike(l.Add(a.Proposal(l.State, now)), l.State)
+	second := *first.Certificate
+	second.Acks = append(second.Acks[:3:3], batch.Ack{Seat: 3})
+	if !a.Idle(l.State, now) || a.Ordered(second.Batch, 2) || a.Wants(first.Certificate) || !a.Wants(&second) {
+		t.Fatal("only the second certificate should be wanted")
+	}
+}
+
+func TestAnEarlyNoteWaitsAndThenExpires(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	early := ledger.Note{Decree: &ledger.Decree{Number: 2, Act: ledger.CallRound}}
+	a.Post(early, sign.PublicKey{}, now)
+	if !a.Idle(l.State, now) {
+		t.Fatal("an early note makes blocks")
+	}
+	a.Strike(l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: l.Gateway.Public()})}}), l.State)
+	if a.Idle(l.State, now) || !a.Idle(l.State, now.Add(noteLife)) {
+		t.Fatal("it should be proposed now, and not for ever")
+	}
+}
+
+func TestQuota(t *testing.T) {
+	var q Quota
+	liar, honest, now := sign.PublicKey{1}, sign.PublicKey{2}, time.Unix(100, 0)
+	const size = quotaBytes/2 - batchBytes
+	for i, c := range []struct {
+		gateway sign.PublicKey
+		batch   byte
+		refund  byte
+		after   time.Duration
+		ok      bool
+	}{
+		{liar, 1, 0, 0, true}, {liar, 2, 0, 0, true}, {liar, 2, 0, 0, true}, {liar, 3, 0, 0, false},
+		{honest, 4, 0, 0, true}, {liar, 3, 1, 0, true}, {liar, 5, 0, 0, false}, {liar, 5, 0, 2 * forgiveIn, true},
+	} {
+		q.Refund(batch.ID{c.refund})
+		if err := q.Charge(c.gateway, batch.ID{c.batch}, size, now.Add(c.after)); (err == nil) != c.ok {
+			t.Errorf("step %d: %v", i, err)
+		}
+	}
+}

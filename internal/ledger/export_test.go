@@ -1,0 +1,4 @@
+package ledger
+
+// Summarize lets a test forge a block whose header fits its body.
+func (b *Block) Summarize() { b.summarize() }

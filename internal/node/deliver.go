@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// openingSlots leaves a thread for votes.
+func openingSlots() int { return max(1, runtime.GOMAXPROCS(0)-1) }
+
+// deliver checks this dealer's shares of a batch, syncs the valid ones to disk,
+// and only then acknowledges them. A bad share costs one bit in the ack.
+func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delivery) ([]byte, error) {
+	m := &d.Manifest
+	if !n.now().gateways[from] || m.Gateway != from {
+		return nil, n.blame(from, "batch", code.Unauthenticated.Errorf("a batch must come from the gateway that it names"))
+	}
+	if !await(ctx, &n.changed, blockWait, n.caughtUp.Load) {
+		return nil, errCatchingUp
+	}
+	t, err := n.enterTerm(ctx, m.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	defer t.running.End()
+	id := m.Header.ID(t.scope.Ledger)
+
+	select {
+	case n.opening <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	release := func() { <-n.opening }
+	ackless, err := t.admit(from, id, m)
+	if err != nil || ackless {
+		defer release()
+		if err != nil {
+			return nil, err
+		}
+		return nil, n.keepOnly(t, id, d)
+	}
+	keyShares, refused, err := d.Open(t.scope, t.keys.Seat, t.keys.Delivery)
+	release()
+	if err != nil {
+		return nil, n.blame(from, "batch", err)
+	}
+	defer clear(keyShares)
+
+	if err := errors.Join(n.keepManifest(id, m), n.keepColumns(id, []batch.Column{d.Column})); err != nil {
+		return nil, err
+	}
+	synced := make(chan error, 1)
+	go func() { synced <- n.store.Sync() }()
+	if err := errors.Join(t.keyShares.Put(id, refused, keyShares), <-synced); err != nil {
+		return nil, n.must(err, "syncing a batch")
+	}
+	n.metrics.shares.Add(float64(m.Count - refused.Len()))
+	n.metrics.refusedShares.Add(float64(refused.Len()))
+	ack := batch.NewAck(t.scope, id, t.keys.Seat, refused, t.keys.Signing)
+	return wire.Marshal(&ack), nil
+}
+
+// keepOnly stores the column of a batch that this dealer will not acknowledge.
+// That saves a late dealer the unsealing, and the others a repair.
+func (n *node) keepOnly(t *term, id batch.ID, d *batch.Delivery) error {
+	m := &d.Manifest
+	if d.Column.Seat != t.keys.Seat {
+		return n.blame(m.Gateway, "batch", code.BadBatch.Errorf("the column is of seat %d", d.Column.Seat))
+	}
+	if err := m.Check(t.scope); err != nil {
+		return n.blame(m.Gateway, "batch", err)
+	}
+	if err := m.CheckColumn(t.scope.Ledger, &d.Column); err != nil {
+		return n.blame(m.Gateway, "batch", err)
+	}
+	if err := errors.Join(n.keepManifest(id, m), n.keepColumns(id, []batch.Column{d.Column})); err != nil {
+		return err
+	}
+	if n.now().Committee != t.committee {
+		return code.StaleEpoch.Errorf("epoch %d is over", t.scope.Epoch)
+	}
+	return code.Replayed.Errorf("the column is kept, and no ack will come")
+}
+
+// admit charges a batch to its gateway's quota, and says whether it is past
+// acknowledging: it is ordered, its epoch is over, or this seat has no key.
+func (t *term) admit(gateway sign.PublicKey, id batch.ID, m *batch.Manifest) (ackless bool, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.agenda.Ordered(id, m.Count) {
+		return true, nil
+	}
+	if err := t.quota.Charge(gateway, id, len(m.Commitments)+m.ColumnSize(), time.Now()); err != nil {
+		return false, err
+	}
+	return t.keys.Delivery == nil || t.node.now().Committee != t.committee, nil
+}
+
+// certify puts a gateway's certificate on the agenda.
+func (n *node) certify(_ context.Context, from sign.PublicKey, c *batch.Certificate) ([]byte, error) {
+	v := n.now()
+	if !v.gateways[from] {
+		return nil, n.blame(from, "certificate", code.Unauthenticated.Errorf("only a gateway may certify"))
+	}
+	t := n.term(c.Epoch)
+	if t == nil || t.committee != v.Committee || !t.wants(c) {
+		return nil, nil
+	}
+	if err := t.verify(c); err != nil {
+		return nil, n.blame(from, "certificate", err)
+	}
+	offer := func(m *batch.Manifest) {
+		if !c.Matches(v.Ledger, &m.Header) {
+			n.blame(from, "certificate", code.BadBatch.Errorf("it miscounts its batch"))
+			return
+		}
+		t.offer(ledger.Offer{Certificate: c, Manifest: m})
+	}
+	if m, err := n.store.Manifest(c.Batch); err == nil {
+		offer(m)
+		return nil, nil
+	}
+	select {
+	case t.awaiting <- struct{}{}:
+	default:
+		return nil, nil
+	}
+	t.running.Go(func() {
+		defer func() { <-t.awaiting }()
+		// Others can propose it meanwhile, so there is no hurry to fetch.
+		if m, err := n.manifest(t.ctx, c.Epoch, c, 4*deliveryWait); err == nil {
+			offer(m)
+		}
+	})
+	return nil, nil
+}
+
+// post puts a handover message or a decree on the agenda.
+func (n *node) post(_ context.Context, from sign.PublicKey, note *ledger.Note) ([]byte, error) {
+	v := n.now()
+	t := n.term(v.Committee.Epoch)
+	if t == nil || t.knows(note) {
+		return nil, nil
+	}
+	switch err := v.Try(note, nowMs()); code.Of(err) {
+	case "", code.Unavailable:
+		t.post(*note, from)
+	case code.Replayed:
+		n.metrics.stale.WithLabelValues(v.names[from]).Inc()
+		n.Log.Debug("dropped a note", "sender", v.names[from], "error", err)
+	default:
+		n.blame(from, "note", err)
+	}
+	return nil, nil
+}
+
+func nowMs() uint64 { return uint64(time.Now().UnixMilli()) }

@@ -1,0 +1,210 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A view is the ledger as of one block, and this node's place in it.
+type view struct {
+	*ledger.State
+	block *ledger.Block // the tip, or nil before the first
+	*directory
+}
+
+// A directory says who is who. It changes only with a decree or an epoch.
+type directory struct {
+	names    map[sign.PublicKey]string // of every node and gateway
+	gateways map[sign.PublicKey]bool
+	seat     int // of this node's pool, or -1 until the ledger lists it
+	rank     int // its place in the pool
+	dealer   bool
+}
+
+func (n *node) now() *view { return n.view.Load() }
+
+func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
+	if before != nil && before.Registry == s.Registry && before.Committee == s.Committee {
+		return &view{s, tip, before.directory}
+	}
+	d := &directory{names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool), seat: -1}
+	for seat, pool := range s.Registry.Pools {
+		for rank, member := range pool {
+			if d.names[member.Key] = member.Name; member.Key == n.self {
+				d.seat, d.rank = seat, rank
+			}
+		}
+	}
+	// A node that was replaced after it was drawn still serves its round.
+	for seat, dealer := range s.Committee.Seats {
+		if d.names[dealer.Key] = dealer.Name; dealer.Key == n.self {
+			d.seat, d.dealer = seat, true
+		}
+	}
+	for _, dealer := range s.Handover.Incoming() {
+		d.names[dealer.Key] = dealer.Name
+	}
+	for _, g := range s.Registry.Gateways {
+		d.names[g.Key], d.gateways[g.Key] = g.Name, true
+	}
+	return &view{s, tip, d}
+}
+
+// claimDir refuses a directory that another node or ledger has written to.
+func (n *node) claimDir() error {
+	if err := disk.MakeDir(n.FS, n.Dir); err != nil {
+		return err
+	}
+	id := n.Genesis.ID()
+	owner, path := slices.Concat(id[:], n.self[:]), n.FS.PathJoin(n.Dir, OwnerFile)
+	found, err := disk.Load(n.FS, path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrCorrupt):
+		return disk.Replace(n.FS, path, owner)
+	case err == nil && !bytes.Equal(found, owner):
+		return code.BadConfig.Errorf("dir: %s belongs to another node or ledger; check the key and genesis, or give an empty directory", n.Dir)
+	}
+	return err
+}
+
+// openHistory loads the tip and the state. History too damaged for that is set
+// aside, and fetched again like that of a new node.
+func (n *node) openHistory() error {
+	dir := n.FS.PathJoin(n.Dir, HistoryDir)
+	err := n.loadHistory(dir)
+	if !absent(err) {
+		return err
+	}
+	aside := dir + ".damaged"
+	n.Log.Error("history is damaged, and will be fetched again", "error", err, "moved_to", aside)
+	if err := errors.Join(n.FS.RemoveAll(aside), n.FS.Rename(dir, aside), disk.SyncDir(n.FS, n.Dir)); err != nil {
+		return err
+	}
+	return n.loadHistory(dir)
+}
+
+func (n *node) loadHistory(dir string) (err error) {
+	if n.store, err = store.Open(n.FS, dir); err != nil {
+		return err
+	}
+	s, err := n.replay()
+	if err != nil {
+		n.store.Close()
+		return err
+	}
+	n.view.Store(n.newView(s, n.store.Tip(), nil))
+	return nil
+}
+
+// replay rebuilds the state from the snapshot of the epoch's start and the few
+// blocks with notes since, so it takes the same time whatever the history.
+func (n *node) replay() (*ledger.State, error) {
+	s, tip := ledger.NewState(n.Genesis), n.store.Tip()
+	if tip == nil {
+		return s, nil
+	}
+	if _, snapshot, err := n.store.Snapshot(); err == nil {
+		s = new(ledger.State)
+		if err := wire.Unmarshal(snapshot, s); err != nil {
+			return nil, fmt.Errorf("the snapshot: %w", err)
+		}
+	} else if !absent(err) {
+		return nil, err
+	}
+	heights, err := n.store.NoteHeights(s.Tip.Height + 1)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range append(heights, tip.Header.Height) {
+		if height <= s.Tip.Height {
+			continue
+		}
+		b, err := n.store.Block(height)
+		if err != nil {
+			return nil, err
+		}
+		if s, err = s.Apply(b); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// extend makes a sealed block the tip, unless it is there already. The block
+// follows before, and its manifests are stored. after is the state that it leads
+// to, if the caller has that at hand. Nobody sees the block until it is durable.
+func (n *node) extend(b *ledger.Block, after *ledger.State) error {
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	before := n.now()
+	if b.Header.Height <= before.Tip.Height {
+		return nil
+	}
+	if err := n.must(n.append(before, b, after), fmt.Sprint("adding block ", b.Header.Height)); err != nil {
+		return err
+	}
+	if b.Header.Closes() {
+		v := n.now()
+		n.Log.Info("a new committee sits", "epoch", v.Committee.Epoch, "round", v.Committee.Round, "height", b.Header.Height, "dealer", v.dealer)
+	}
+	n.changed.raise()
+	return nil
+}
+
+func (n *node) append(before *view, b *ledger.Block, after *ledger.State) (err error) {
+	if b.Header.Previous != before.Tip.Hash() {
+		return fmt.Errorf("it is sealed, but does not follow this node's block %d: too many dealers are faulty", before.Tip.Height)
+	}
+	if after == nil {
+		if after, err = before.Apply(b); err != nil {
+			return err
+		}
+	}
+	if err := n.store.Append(b); err != nil {
+		return err
+	}
+	if b.Header.Closes() {
+		if err := n.store.PutSnapshot(b.Header.Height, wire.Marshal(after)); err != nil {
+			return err
+		}
+	}
+	if err := n.store.Sync(); err != nil {
+		return err
+	}
+	if t := n.term(b.Header.Epoch); t != nil {
+		t.strike(b, after)
+	}
+	if len(b.Body.Notes) > 0 {
+		before = nil // the winners of a draw may have changed
+	}
+	n.view.Store(n.newView(after, b, before))
+	return nil
+}
+
+// absent reports whether the store lacks a record, or lost it to damage.
+func absent(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt)
+}
+
+// lacks turns a failure to read from the block at height into a refusal, and has
+// the block and its batches fetched again.
+func (n *node) lacks(height uint64, err error) error {
+	if !absent(err) {
+		return err
+	}
+	select {
+	case n.damaged <- height:
+	default:
+	}
+	return code.Unavailable.Errorf("this node lacks a part of block %d", height)
+}

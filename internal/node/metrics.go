@@ -1,0 +1,72 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"tidewater.example/sealed/internal/sign"
+)
+
+type metrics struct {
+	shares, refusedShares, reads prometheus.Counter
+	fetched, refused, stale      *prometheus.CounterVec
+
+	blames *rate.Limiter // a liar must not fill the log
+}
+
+func newMetrics(n *node) *metrics {
+	registry := n.Metrics
+	if registry == nil {
+		registry = prometheus.NewRegistry()
+	}
+	with := promauto.With(registry)
+	opts := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "sealed", Subsystem: "node", Name: name, Help: help}
+	}
+	gauge := func(name, help string, value func() uint64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(value()) })
+	}
+	flag := func(name, help string, value func() bool) {
+		gauge(name, help, func() uint64 { return map[bool]uint64{true: 1}[value()] })
+	}
+	gauge("height", "The last block.", func() uint64 { return n.now().Tip.Height })
+	gauge("trades", "Trades saved since genesis.", func() uint64 { return n.now().Tip.End() - 1 })
+	gauge("epoch", "The sitting committee's epoch.", func() uint64 { return n.now().Committee.Epoch })
+	gauge("round", "The sitting committee's round.", func() uint64 { return n.now().Committee.Round })
+	gauge("handover_lapses", "Handovers that lapsed since genesis.", func() uint64 { return n.now().Handover.Status().Lapses })
+	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.missing.Load()) })
+	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
+	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })
+	flag("voting", "Whether the node votes.", n.voting)
+	flag("vault_share", "Whether the node holds a share of the vault key.", func() bool {
+		t := n.term(n.now().Committee.Epoch)
+		return t != nil && t.vault.Load() != nil
+	})
+	return &metrics{
+		shares:        with.NewCounter(opts("shares_total", "Shares checked, synced and acknowledged.")),
+		refusedShares: with.NewCounter(opts("refused_shares_total", "Shares that failed their commitment.")),
+		reads:         with.NewCounter(opts("reads_total", "Queries answered.")),
+		fetched:       with.NewCounterVec(opts("fetched_total", "Things taken from other nodes."), []string{"what"}),
+		refused:       with.NewCounterVec(opts("refused_total", "Messages that no honest peer would send."), []string{"what", "sender"}),
+		stale:         with.NewCounterVec(opts("stale_notes_total", "Notes that were replayed, or came too late."), []string{"sender"}),
+		blames:        rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
+	}
+}
+
+// blame names the sender of something invalid, and returns err.
+func (n *node) blame(sender sign.PublicKey, what string, err error) error {
+	name := n.now().names[sender]
+	if name == "" {
+		name = "stranger"
+	} else {
+		n.shunned.add(sender)
+	}
+	n.metrics.refused.WithLabelValues(what, name).Inc()
+	if n.metrics.blames.Allow() {
+		n.Log.Warn("refused", "what", what, "sender", name, "error", err)
+	}
+	return err
+}

@@ -1,0 +1,219 @@
+// Package node runs one ledger node. It is the driver that connects the pure
+// protocol packages to a disk, a network and a clock.
+//
+// Every node keeps the one order (history.go), fetches what it lacks (catchup.go
+// and columns.go) and serves it to others (serve.go). It takes its part in
+// handovers (seat.go), and while it sits as a dealer it has a term (term.go), in
+// which it acknowledges batches (deliver.go), votes (vote.go) and answers
+// readers (reads.go).
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
+)
+
+// Config is what a node needs.
+type Config struct {
+	Genesis *genesis.Genesis
+	Key     *sign.PrivateKey // its identity
+	Dir     string           // may be empty, old or damaged
+	FS      disk.FS
+	Network peer.Network
+	Log     *slog.Logger
+	Metrics *prometheus.Registry // optional
+}
+
+// What lives in a node's directory.
+const (
+	OwnerFile    = "owner"     // the ledger and the node that it belongs to
+	SecretsFile  = "secrets"   // the keys of the epochs at hand
+	HistoryDir   = "history"   // blocks, manifests and columns
+	KeySharesDir = "keyshares" // one log for each epoch at hand
+	EngineDir    = "engine"    // the engine's log and last vote
+)
+
+type node struct {
+	Config
+	self    sign.PublicKey
+	store   *store.Store
+	metrics *metrics
+
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	running tasks
+
+	extending sync.Mutex // held while the tip moves, and by those who need it still
+	view      atomic.Pointer[view]
+	changed   signal // the tip moved, a term began, or the node caught up
+	arrived   signal // a manifest was stored
+
+	caughtUp  atomic.Bool // a quorum was seen to be no further along
+	answering atomic.Bool // that, or all that could be reached were
+	hints     chan remote.Node
+	damaged   chan uint64 // heights at which a record failed its checksum
+	missing   atomic.Int64
+	shunned   shunList
+
+	terms    atomic.Pointer[[]*term]
+	attended atomic.Uint64 // the first epoch that the terms do not yet reflect
+	early    earlyBallots
+	whispers chan whisper
+	opening  chan struct{} // one slot for each batch being unsealed
+}
+
+// Run runs a node until ctx ends, which is no error, or until its state is in
+// doubt, as after a failed write. The caller should then exit.
+func Run(ctx context.Context, c Config) (err error) {
+	n := &node{
+		Config:   c,
+		self:     c.Key.Public(),
+		hints:    make(chan remote.Node, 1),
+		damaged:  make(chan uint64, 64),
+		whispers: make(chan whisper, 256),
+		opening:  make(chan struct{}, openingSlots()),
+	}
+	n.terms.Store(new([]*term))
+	n.ctx, n.fail = context.WithCancelCause(ctx)
+	defer n.fail(nil)
+	if err := n.claimDir(); err != nil {
+		return err
+	}
+	if err := n.openHistory(); err != nil {
+		return fmt.Errorf("opening history: %w", err)
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	participant, err := n.loadSecrets()
+	if err != nil {
+		return fmt.Errorf("loading secrets: %w", err)
+	}
+	n.metrics = newMetrics(n)
+	n.Log.Info("started", "height", n.now().Tip.Height, "epoch", n.now().Committee.Epoch)
+
+	n.serve()
+	n.running.Go(n.catchUp)
+	n.running.Go(n.keepUp)
+	n.running.Go(n.followHints)
+	n.running.Go(n.fillColumns)
+	n.running.Go(func() { n.attend(participant) })
+
+	select {
+	case <-n.ctx.Done():
+	case <-n.store.Failed():
+		n.must(n.store.Err(), "keeping history")
+	}
+	n.running.Close()
+	for _, t := range *n.terms.Load() {
+		t.close()
+	}
+	if cause := context.Cause(n.ctx); cause != context.Cause(ctx) {
+		return cause
+	}
+	return nil
+}
+
+// must stops the node if err is not nil, and returns err. It is for failures
+// that leave the disk or the order in doubt.
+func (n *node) must(err error, doing string) error {
+	if err != nil {
+		n.fail(fmt.Errorf("%s: %w", doing, err))
+	}
+	return err
+}
+
+// await waits until done holds, which it must come to do along with a raise of s.
+func await(ctx context.Context, s *signal, patience time.Duration, done func() bool) bool {
+	if done() {
+		return true
+	}
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
+	for {
+		raised := s.next()
+		if done() {
+			return true
+		}
+		select {
+		case <-raised:
+		case <-timeout.C:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// A signal wakes everyone who waits for it.
+type signal struct {
+	mu sync.Mutex
+	ch chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch == nil {
+		s.ch = make(chan struct{})
+	}
+	return s.ch
+}
+
+func (s *signal) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch != nil {
+		close(s.ch)
+		s.ch = nil
+	}
+}
+
+// tasks counts work in progress, and turns new work away once it is closed.
+type tasks struct {
+	mu     sync.RWMutex
+	closed bool
+	active sync.WaitGroup
+}
+
+var errStopping = code.Unavailable.Errorf("stopping")
+
+func (t *tasks) Begin() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if !t.closed {
+		t.active.Add(1)
+	}
+	return !t.closed
+}
+
+func (t *tasks) End() { t.active.Done() }
+
+func (t *tasks) Go(f func()) {
+	if t.Begin() {
+		go func() {
+			defer t.End()
+			f()
+		}()
+	}
+}
+
+func (t *tasks) Close() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.active.Wait()
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// blockWait is how long a request waits for a block that its sender has seen.
+const blockWait = 500 * time.Millisecond
+
+var errCatchingUp = code.Unavailable.After(time.Second, "this node is catching up")
+
+// admitReader lets only gateways ask about trades, and only once caught up.
+func (n *node) admitReader(from sign.PublicKey) error {
+	if !n.now().gateways[from] {
+		return n.blame(from, "read", code.Unauthenticated.Errorf("only a gateway may ask"))
+	}
+	if !n.answering.Load() {
+		return errCatchingUp
+	}
+	return nil
+}
+
+// lookup returns a trade's receipt.
+func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([]byte, error) {
+	if err := n.admitReader(from); err != nil {
+		return nil, err
+	}
+	// A receipt exists as soon as a quorum has voted, which is before most of it
+	// has committed. Those that voted must not deny the trade in between.
+	v := n.now()
+	t := n.term(v.Committee.Epoch)
+	undecided := t != nil && t.deciding.Load() > v.Tip.Height
+	position, saved, err := n.store.Position(*id)
+	if err == nil && !saved && undecided {
+		if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height > v.Tip.Height }) {
+			return nil, code.Unavailable.Errorf("block %d is undecided", v.Tip.Height+1)
+		}
+		position, saved, err = n.store.Position(*id)
+	}
+	if err != nil {
+		return nil, err
+	} else if !saved {
+		return nil, code.UnknownID.Errorf("no trade with this ID up to block %d", v.Tip.Height)
+	}
+	height, err := n.store.HeightOf(position)
+	if err != nil {
+		return nil, err
+	}
+	b, err := n.block(height)
+	if err != nil {
+		return nil, err
+	}
+	entry, index, _ := b.Place(position)
+	m, err := n.store.Manifest(b.Body.Entries[entry].Certificate.Batch)
+	if err != nil {
+		return nil, n.lacks(height, err)
+	}
+	return ledger.NewIssuer(v.Scope(b.Header.Epoch), b, entry, m).Receipt(index), nil
+}
+
+// read gathers what this dealer holds for a query. Who may have it, and how it
+// is sealed, is package read's business.
+func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]byte, error) {
+	if err := n.admitReader(from); err != nil {
+		return nil, err
+	}
+	if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= q.Height }) || q.Height == 0 {
+		return nil, code.Unavailable.Errorf("this node has no block %d", q.Height)
+	}
+	t, err := n.enterTerm(ctx, q.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	defer t.running.End()
+	if t.keys.Delivery == nil {
+		return nil, code.Unavailable.Errorf("this dealer waits for a refresh")
+	}
+	v := n.now()
+	h := read.Holding{
+		Ledger: v.Ledger, Seat: t.keys.Seat,
+		Delivery: t.keys.Delivery, Vault: t.vault.Load(), Granted: v.Registry.Granted,
+	}
+	if h.Block, err = n.block(q.Height); err != nil {
+		return nil, err
+	}
+	if q.Entry >= len(h.Block.Body.Entries) {
+		return nil, code.Malformed.Errorf("block %d has no entry %d", q.Height, q.Entry)
+	}
+	id := h.Block.Body.Entries[q.Entry].Certificate.Batch
+	if h.Manifest, err = n.store.Manifest(id); err != nil {
+		return nil, n.lacks(q.Height, err)
+	}
+	// What cannot be loaded is left out, and the reader turns elsewhere.
+	if q.Text != read.NoText {
+		h.Columns, _ = n.store.Columns(id)
+	}
+	if q.Secret == read.KeyShares && h.Block.Header.Epoch == q.Epoch {
+		h.Refused, h.KeyShares, _ = t.keyShares.Get(id)
+		defer clear(h.KeyShares)
+	}
+	answer, err := read.Respond(q, &h)
+	if err != nil {
+		return nil, err
+	}
+	n.metrics.reads.Inc()
+	return wire.Marshal(answer), nil
+}

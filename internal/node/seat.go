@@ -1,0 +1,198 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	stepEvery = 250 * time.Millisecond
+	// A winner is ready if it lacks no column but of the last few blocks, which
+	// it can fetch in the time that the handover takes.
+	readyLag = 64
+)
+
+type whisper struct {
+	from    sign.PublicKey
+	message []byte
+}
+
+// loadSecrets resumes the node's part in handovers. Damaged secrets are as good
+// as lost: the node goes on without, and gets new ones by a refresh.
+func (n *node) loadSecrets() (*handover.Participant, error) {
+	saved, err := disk.Load(n.FS, n.FS.PathJoin(n.Dir, SecretsFile))
+	if errors.Is(err, disk.ErrCorrupt) {
+		n.Log.Error("the secrets file is damaged, so this node has no keys until a refresh", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	defer clear(saved)
+	return handover.NewParticipant(ledger.Rules(n.Genesis), n.Key, saved, rand.Reader)
+}
+
+func (n *node) whisper(_ context.Context, from sign.PublicKey, w *remote.Whispered) ([]byte, error) {
+	select {
+	case n.whispers <- whisper{from, *w}:
+	default: // it will be sent again
+	}
+	return nil, nil
+}
+
+// attend drives the node's part in handovers, and begins and ends its terms to
+// match. It alone touches the participant.
+func (n *node) attend(p *handover.Participant) {
+	tick := time.NewTicker(stepEvery)
+	defer tick.Stop()
+	var told string
+	for first := true; ; first = false {
+		changed := n.changed.next()
+		v := n.now()
+		in := handover.Input{NowMs: nowMs(), CaughtUp: n.caughtUp.Load(), Tip: v.Tip.Epoch}
+		in.Ready = in.CaughtUp && !n.store.MissingUpTo(max(v.Tip.Height, readyLag)-readyLag)
+		out := p.Step(v.Handover, in)
+		out.KeysChanged = out.KeysChanged || first
+		if n.must(n.act(p, v, out), "handing over") != nil {
+			return
+		}
+		if status := v.Handover.Status(); status.Phase.String()+status.Lapse != told && in.CaughtUp {
+			told = status.Phase.String() + status.Lapse
+			n.Log.Info("handover", "round", status.Round, "state", describe(status))
+		}
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-changed:
+		case <-tick.C:
+		case w := <-n.whispers:
+			out, err := p.Receive(v.Handover, w.from, w.message)
+			if err != nil && !errors.Is(err, code.Replayed) && !errors.Is(err, code.Unavailable) {
+				n.blame(w.from, "opening", err)
+			}
+			if n.must(n.act(p, v, out), "handing over") != nil {
+				return
+			}
+		}
+	}
+}
+
+// act carries out a participant's output. Secrets reach the disk before anything
+// that depends on them leaves.
+func (n *node) act(p *handover.Participant, v *view, out handover.Output) error {
+	if out.Save != nil {
+		defer clear(out.Save)
+		if err := disk.Replace(n.FS, n.FS.PathJoin(n.Dir, SecretsFile), out.Save); err != nil {
+			return err
+		}
+	}
+	if out.KeysChanged {
+		if err := n.matchTerms(p, v); err != nil {
+			return err
+		}
+	}
+	if err := n.matchVoting(v); err != nil {
+		return err
+	}
+	for _, message := range out.Notes {
+		note := &ledger.Note{Handover: message}
+		encoded := wire.Marshal(note)
+		for _, dealer := range remote.Dealers(n.Network, v.Committee) {
+			if dealer.Addr.Key == n.self {
+				n.post(n.ctx, n.self, note)
+			} else {
+				dealer.Post(encoded)
+			}
+		}
+	}
+	for _, m := range out.Direct {
+		n.Network.Send(remote.At(n.Network, m.To).Addr, remote.Whisper, wire.Marshal((*remote.Whispered)(&m.Body)))
+	}
+	// Winners dial each other ahead of time, so that their first block is prompt.
+	if incoming := v.Handover.Incoming(); slices.ContainsFunc(incoming, n.is) {
+		for _, winner := range incoming {
+			if !n.is(winner) {
+				remote.At(n.Network, winner).Up()
+			}
+		}
+	}
+	return nil
+}
+
+func (n *node) is(other committee.Node) bool { return other.Key == n.self }
+
+// matchTerms leaves a term for each epoch that the node has keys for, and
+// nothing in memory or on disk of any other.
+func (n *node) matchTerms(p *handover.Participant, v *view) error {
+	held := p.Epochs()
+	before := *n.terms.Load()
+	var terms []*term
+	for _, epoch := range held {
+		if epoch > v.Committee.Epoch {
+			continue // the history is behind the secrets
+		}
+		keys, t := p.Keys(epoch), n.term(epoch)
+		if t != nil {
+			if t.vault.CompareAndSwap(nil, keys.Vault) {
+				keys.Vault = nil
+			}
+			keys.Erase()
+			terms = append(terms, t)
+			continue
+		}
+		c, err := v.Committee, error(nil)
+		if epoch < c.Epoch {
+			if c, err = n.committeeOf(epoch); err != nil {
+				continue // the new committee serves those reads as well
+			}
+		}
+		if t, err = n.openTerm(c, keys); err != nil {
+			return err
+		}
+		terms = append(terms, t)
+	}
+	n.terms.Store(&terms)
+	n.attended.Store(v.Committee.Epoch + 1)
+	n.changed.raise()
+	for _, t := range before {
+		if !slices.Contains(terms, t) {
+			t.close()
+			n.Log.Info("destroyed the secrets of an epoch", "epoch", t.scope.Epoch)
+		}
+	}
+	keep := func(epoch uint64) bool { return slices.Contains(held, epoch) || epoch >= v.Committee.Epoch }
+	return store.DestroyKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), keep)
+}
+
+// matchVoting has the dealer vote in the sitting epoch alone, and only once it
+// has caught up and holds its columns of all earlier ones: the last committee
+// may vanish as soon as this one has signed.
+func (n *node) matchVoting(v *view) error {
+	t := n.term(v.Committee.Epoch)
+	if t != nil && t.engine.Load() == nil && n.caughtUp.Load() && !n.store.MissingUpTo(v.Committee.First-1) {
+		if err := t.startVoting(); err != nil {
+			return err
+		}
+		n.Log.Info("voting", "epoch", t.scope.Epoch, "seat", t.keys.Seat)
+	}
+	for _, other := range *n.terms.Load() {
+		if other != t {
+			other.stopVoting()
+		} else if e := t.engine.Load(); e != nil && t.HasWork() {
+			e.Wake() // a deadline may have passed
+		}
+	}
+	return nil
+}

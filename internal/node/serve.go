@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// serve routes requests. What proves itself is served even while the node is
+// catching up, or 64 nodes that restart together would wait for each other.
+func (n *node) serve() {
+	handle(n, remote.Status, n.status)
+	handle(n, remote.Blocks, n.blocks)
+	handle(n, remote.Successions, n.successions)
+	handle(n, remote.Manifest, n.serveManifest)
+	handle(n, remote.Columns, n.serveColumns)
+
+	handle(n, remote.Deliver, n.deliver)
+	handle(n, remote.Certify, n.certify)
+	handle(n, remote.Post, n.post)
+	n.Network.Handle(remote.Vote, n.ballot)
+	handle(n, remote.Whisper, n.whisper)
+
+	handle(n, remote.Lookup, n.lookup)
+	handle(n, remote.Read, n.read)
+
+	n.Network.Admit(func(key sign.PublicKey) bool { return n.now().names[key] != "" })
+}
+
+// handle decodes a method's requests, and ties their handling to the node's life.
+func handle[T any, P wire.Pointer[T]](n *node, m peer.Method, h func(context.Context, sign.PublicKey, P) ([]byte, error)) {
+	n.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, data []byte) ([]byte, error) {
+		if !n.running.Begin() {
+			return nil, errStopping
+		}
+		defer n.running.End()
+		request := P(new(T))
+		if err := wire.Unmarshal(data, request); err != nil {
+			return nil, n.blame(from, m.Name, code.Malformed.Errorf("%v", err))
+		}
+		return h(ctx, from, request)
+	})
+}
+
+func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusRequest) ([]byte, error) {
+	v := n.now()
+	s := remote.StatusReply{
+		Ledger: v.Ledger, Epoch: v.Committee.Epoch, Round: v.Committee.Round,
+		Height: v.Tip.Height, TipEpoch: v.Tip.Epoch, Trades: v.Tip.End() - 1, Decrees: v.Decrees,
+		Seat: max(v.seat, 0), Dealer: v.dealer, CaughtUp: n.caughtUp.Load(), Voting: n.voting(),
+		Missing: int(n.missing.Load()), Handover: describe(v.Handover.Status()),
+	}
+	if t := n.term(s.Epoch); t != nil {
+		s.Dealing, s.Vault = s.CaughtUp && t.keys.Delivery != nil, t.vault.Load() != nil
+	}
+	if r.Registry {
+		s.Registry = v.Registry
+	}
+	return wire.Marshal(&s), nil
+}
+
+func describe(s handover.Status) string {
+	switch {
+	case s.Waiting != "":
+		return fmt.Sprintf("%v: %s", s.Phase, s.Waiting)
+	case s.Lapse != "":
+		return fmt.Sprintf("%v: %s", s.Phase, s.Lapse)
+	}
+	return s.Phase.String()
+}
+
+func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.BlocksRequest) ([]byte, error) {
+	v := n.now()
+	height := r.Height
+	switch {
+	case height > 0:
+	case r.Position == 0:
+		height = max(v.Tip.Height, 1)
+	case r.Position >= v.Tip.End():
+		height = v.Tip.Height + 1
+	default:
+		var err error
+		if height, err = n.store.HeightOf(r.Position); err != nil {
+			return nil, err
+		}
+	}
+	await(ctx, &n.changed, time.Duration(r.WaitMs)*time.Millisecond, func() bool { return n.now().Tip.Height >= height })
+
+	reply := remote.BlocksReply{CaughtUp: n.answering.Load()}
+	v = n.now()
+	reply.Tip = v.Tip.Height
+	room := remote.ReplyBudget
+	for ; height <= v.Tip.Height && room > 0 && len(reply.Blocks) < remote.MaxBlocks; height++ {
+		b, err := n.block(height)
+		if err != nil && len(reply.Blocks) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		reply.Blocks = append(reply.Blocks, *b)
+		room -= weight(b)
+		for i := 0; r.Manifests && i < len(b.Body.Entries) && room > -remote.ReplyBudget; i++ {
+			room -= n.attach(&reply, b.Body.Entries[i].Certificate.Batch, r.Columns && v.names[from] != "")
+		}
+	}
+	return wire.Append(make([]byte, 0, remote.ReplyBudget-room+64), &reply), nil
+}
+
+// weight is about the size of a block's encoding, and never much less.
+func weight(b *ledger.Block) int {
+	size := 6 << 10
+	for i := range b.Body.Entries {
+		for _, ack := range b.Body.Entries[i].Certificate.Acks {
+			size += 72 + len(ack.Refused)
+		}
+	}
+	for i := range b.Body.Notes {
+		size += 256 + len(b.Body.Notes[i].Handover)
+	}
+	if b.Body.Next != nil {
+		size += 16 << 10
+	}
+	return size
+}
+
+// attach adds what the node has of a batch to a reply, and returns its size.
+func (n *node) attach(reply *remote.BlocksReply, id batch.ID, withColumn bool) int {
+	m, err := n.store.Manifest(id)
+	if err != nil || reply.Attached(id) != nil {
+		return 0
+	}
+	a := remote.Attachment{Batch: id, Manifest: *m}
+	size := len(m.Commitments) + 3<<10
+	if withColumn {
+		if columns, _ := n.store.Columns(id); len(columns) == 1 {
+			a.Columns = columns
+			size += len(columns[0].Pieces)
+		}
+	}
+	reply.Batches = append(reply.Batches, a)
+	return size
+}
+
+func (n *node) successions(_ context.Context, _ sign.PublicKey, from *remote.Epoch) ([]byte, error) {
+	var list remote.SuccessionList
+	for epoch := uint64(*from); epoch < n.now().Committee.Epoch && len(list) < remote.MaxSuccessions; epoch++ {
+		b, err := n.closingBlock(epoch)
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, *b.Succession())
+	}
+	return wire.Marshal(&list), nil
+}
+
+var errNotHeld = code.Unavailable.Errorf("this node does not hold that")
+
+func (n *node) serveManifest(_ context.Context, _ sign.PublicKey, id *batch.ID) ([]byte, error) {
+	m, err := n.store.Manifest(*id)
+	if err != nil {
+		return nil, errNotHeld
+	}
+	return wire.Marshal(m), nil
+}
+
+func (n *node) serveColumns(_ context.Context, _ sign.PublicKey, id *batch.ID) ([]byte, error) {
+	columns, err := n.store.Columns(*id)
+	if err != nil {
+		return nil, errNotHeld
+	}
+	return wire.Marshal((*remote.ColumnList)(&columns)), nil
+}

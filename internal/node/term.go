@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/agenda"
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A term is a node's time as a dealer in one epoch. It lasts as long as the
+// epoch's keys, so it outlives the epoch by the grace in which readers finish.
+type term struct {
+	node      *node
+	committee *committee.Committee
+	scope     share.Scope
+	dealers   []remote.Node
+	signers   []sign.PublicKey
+	keys      *handover.Keys
+	vault     atomic.Pointer[vault.Share] // may come late, by an opening
+	keyShares *store.KeyShares
+
+	ctx      context.Context // ends with the epoch
+	retire   context.CancelFunc
+	running  tasks
+	awaiting chan struct{} // one slot for each certificate that waits for its manifest
+
+	engine   atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
+	deciding atomic.Uint64                // the highest block that it has seen proposed
+
+	mu       sync.Mutex
+	agenda   *agenda.Agenda
+	quota    agenda.Quota
+	verified map[digest.Hash]bool // certificates, lately
+	composed composition
+}
+
+const maxVerified = 2048
+
+func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, error) {
+	keyShares, err := store.OpenKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), c.Epoch, keys.Storage)
+	if err != nil {
+		return nil, err
+	}
+	t := &term{
+		node: n, committee: c, scope: n.now().Scope(c.Epoch), dealers: remote.Dealers(n.Network, c), signers: c.SigningKeys(),
+		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
+		agenda: agenda.New(c.Size()), verified: make(map[digest.Hash]bool),
+	}
+	t.vault.Store(keys.Vault)
+	t.ctx, t.retire = context.WithCancel(n.ctx)
+	return t, nil
+}
+
+// close waits for the term's work to end, and erases its secrets from memory.
+func (t *term) close() {
+	t.stopVoting()
+	t.running.Close()
+	t.node.must(t.keyShares.Close(), "closing key shares")
+	if share := t.vault.Load(); share != nil {
+		*share = vault.Share{}
+	}
+	t.keys.Erase()
+}
+
+// term returns the node's term in an epoch, or nil.
+func (n *node) term(epoch uint64) *term {
+	for _, t := range *n.terms.Load() {
+		if t.scope.Epoch == epoch {
+			return t
+		}
+	}
+	return nil
+}
+
+// enterTerm returns a term whose keys stay until the caller ends its task there.
+// A gateway may learn of an epoch first, so it waits a little for a new one.
+func (n *node) enterTerm(ctx context.Context, epoch uint64) (*term, error) {
+	await(ctx, &n.changed, 2*blockWait, func() bool { return n.term(epoch) != nil || n.attended.Load() > epoch })
+	if t := n.term(epoch); t != nil && t.running.Begin() {
+		return t, nil
+	}
+	if epoch < n.now().Committee.Epoch {
+		return nil, code.StaleEpoch.Errorf("epoch %d is over", epoch)
+	}
+	return nil, code.Unavailable.After(time.Second, "this node has no keys for epoch %d", epoch)
+}
+
+// verify checks a certificate's signatures, once.
+func (t *term) verify(c *batch.Certificate) error {
+	key := digest.Sum(digest.BlockEntry, wire.Marshal(c))
+	t.mu.Lock()
+	known := t.verified[key]
+	t.mu.Unlock()
+	if known {
+		return nil
+	}
+	if err := c.Verify(t.scope, t.signers); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.verified) >= maxVerified {
+		clear(t.verified)
+	}
+	t.verified[key] = true
+	return nil
+}
+
+func (t *term) wants(c *batch.Certificate) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.agenda.Wants(c)
+}
+
+func (t *term) knows(note *ledger.Note) bool {
+	hash := note.Hash()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.agenda.Knows(hash)
+}
+
+func (t *term) offer(o ledger.Offer) {
+	t.mu.Lock()
+	err := t.agenda.Offer(o)
+	t.mu.Unlock()
+	t.added(o.Manifest.Gateway, err)
+}
+
+func (t *term) post(note ledger.Note, sender sign.PublicKey) {
+	t.mu.Lock()
+	err := t.agenda.Post(note, sender, time.Now())
+	t.mu.Unlock()
+	t.added(sender, err)
+}
+
+func (t *term) added(sender sign.PublicKey, err error) {
+	if err != nil {
+		t.node.blame(sender, "flood", err)
+	} else if e := t.engine.Load(); e != nil {
+		e.Wake()
+	}
+}
+
+func (t *term) strike(b *ledger.Block, after *ledger.State) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.agenda.Strike(b, after)
+	for i := range b.Body.Entries {
+		t.quota.Refund(b.Body.Entries[i].Certificate.Batch)
+	}
+}

@@ -1,0 +1,292 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	blockInterval = 200 * time.Millisecond
+	clockSlack    = 10 * time.Second // how far ahead of this clock a proposer's may be
+	checkPatience = time.Second      // for the manifests of a proposal
+)
+
+var errMovedOn = errors.New("the ledger is not at that height")
+
+func (n *node) voting() bool {
+	t := n.term(n.now().Committee.Epoch)
+	return t != nil && t.engine.Load() != nil
+}
+
+func (t *term) startVoting() error {
+	n := t.node
+	e, err := order.Start(order.Config{
+		Chain: ledger.SealChain(t.scope.Ledger, t.committee), First: t.committee.First, Turns: t.committee.Turns(),
+		Seat: t.keys.Seat, Key: t.keys.Signing, Tip: t.tip(), Interval: blockInterval,
+		Dir: n.FS.PathJoin(n.Dir, EngineDir), FS: n.FS,
+		App: t, Network: t, Log: n.Log,
+	})
+	if err != nil {
+		return err
+	}
+	t.running.Go(func() {
+		select {
+		case err := <-e.Failed():
+			if t.ctx.Err() == nil {
+				n.must(err, "ordering")
+			}
+		case <-t.ctx.Done():
+		}
+	})
+	for _, b := range n.early.release(func() { t.engine.Store(e) }) {
+		t.receive(b.from, b.message)
+	}
+	t.advance()
+	return nil
+}
+
+func (t *term) stopVoting() {
+	t.retire()
+	if e := t.engine.Swap(nil); e != nil {
+		e.Stop()
+	}
+}
+
+// tip returns the last block, if it is of this epoch.
+func (t *term) tip() *order.Decided {
+	b := t.node.now().block
+	if b == nil || b.Header.Epoch != t.scope.Epoch {
+		return nil
+	}
+	return &order.Decided{Height: b.Header.Height, Header: wire.Marshal(&b.Header), Body: wire.Marshal(&b.Body), Seal: b.Seal}
+}
+
+// advance brings the engine up to blocks that came by catch-up.
+func (t *term) advance() {
+	if e, tip := t.engine.Load(), t.tip(); e != nil && tip != nil && t.node.now().Committee == t.committee {
+		e.Advance(*tip)
+	}
+}
+
+// A composition is the last block that this dealer found valid, kept so that
+// the work is not done again to vote for it and to commit it.
+type composition struct {
+	header []byte
+	after  *ledger.State
+}
+
+func (t *term) compose(height uint64, proposal func(*ledger.State) ledger.Proposal) (header, body []byte, err error) {
+	n := t.node
+	if !n.running.Begin() {
+		return nil, nil, errStopping
+	}
+	defer n.running.End()
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	v := n.now()
+	if v.Committee != t.committee || v.Tip.Height+1 != height {
+		return nil, nil, errMovedOn
+	}
+	b, after, err := v.Compose(proposal(v.State), n.store)
+	if err != nil {
+		return nil, nil, n.must(err, "composing a block")
+	}
+	header = wire.Marshal(&b.Header)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.composed = composition{header, after}
+	return header, wire.Marshal(&b.Body), nil
+}
+
+func (t *term) stateAfter(header []byte) *ledger.State {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if bytes.Equal(t.composed.header, header) {
+		return t.composed.after
+	}
+	return nil
+}
+
+// HasWork implements order.App.
+func (t *term) HasWork() bool {
+	v := t.node.now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return v.Committee == t.committee && !t.agenda.Idle(v.State, time.Now())
+}
+
+// Propose implements order.App.
+func (t *term) Propose(_ context.Context, height uint64) (header, body []byte, err error) {
+	return t.compose(height, func(s *ledger.State) ledger.Proposal {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.agenda.Proposal(s, time.Now())
+	})
+}
+
+// Check implements order.App.
+func (t *term) Check(ctx context.Context, height uint64, header, body []byte) error {
+	if !t.node.running.Begin() {
+		return errStopping
+	}
+	defer t.node.running.End()
+	b, err := decode(header, body)
+	if err != nil {
+		return err
+	}
+	if b.Header.TimeMs > max(nowMs()+uint64(clockSlack.Milliseconds()), t.node.now().Tip.TimeMs) {
+		return code.BadBlock.Errorf("it is dated %v ahead of this clock", time.Until(time.UnixMilli(int64(b.Header.TimeMs))))
+	}
+	p := ledger.Proposal{TimeMs: b.Header.TimeMs, Notes: b.Body.Notes}
+	for i := range b.Body.Entries {
+		if err := t.verify(&b.Body.Entries[i].Certificate); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	manifests, err := t.node.manifests(ctx, t.scope.Epoch, b.Body.Entries, deliveryWait)
+	if err != nil {
+		return err
+	}
+	for i, m := range manifests {
+		p.Offers = append(p.Offers, ledger.Offer{Certificate: &b.Body.Entries[i].Certificate, Manifest: m})
+	}
+	wantHeader, wantBody, err := t.compose(height, func(*ledger.State) ledger.Proposal { return p })
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(header, wantHeader) || !bytes.Equal(body, wantBody) {
+		return code.BadBlock.Errorf("block %d is not what follows from its certificates and notes", height)
+	}
+	t.deciding.Store(height)
+	return nil
+}
+
+// Commit implements order.App.
+func (t *term) Commit(d order.Decided) error {
+	n := t.node
+	if !n.running.Begin() {
+		return errStopping
+	}
+	defer n.running.End()
+	b, err := decode(d.Header, d.Body)
+	if err != nil {
+		return fmt.Errorf("sealed block %d: %w", d.Height, err)
+	}
+	b.Seal = d.Seal
+	after := t.stateAfter(d.Header)
+	// A quorum may have decided a block whose batches never reached this dealer.
+	for after == nil && n.now().Tip.Height < d.Height {
+		if _, err := n.manifests(t.ctx, t.scope.Epoch, b.Body.Entries, 0); err == nil {
+			break
+		}
+		if !follow.Sleep(t.ctx, retryPause) {
+			return t.ctx.Err()
+		}
+	}
+	return n.extend(b, after)
+}
+
+// Behind implements order.App.
+func (t *term) Behind(seat int) { t.node.hint(t.committee.Seats[seat].Node) }
+
+// Send implements order.Network.
+func (t *term) Send(seat int, message []byte) {
+	t.node.Network.Send(t.dealers[seat].Addr, remote.Vote, message)
+}
+
+// Up implements order.Network.
+func (t *term) Up(seat int) bool { return seat == t.keys.Seat || t.dealers[seat].Up() }
+
+func decode(header, body []byte) (*ledger.Block, error) {
+	b := new(ledger.Block)
+	return b, errors.Join(wire.Unmarshal(header, &b.Header), wire.Unmarshal(body, &b.Body))
+}
+
+// ballot hands a message to its epoch's engine.
+func (n *node) ballot(_ context.Context, from sign.PublicKey, message []byte) ([]byte, error) {
+	v, epoch := n.now(), order.EpochOf(message)
+	if epoch < v.Committee.Epoch {
+		return nil, nil
+	}
+	if epoch > v.Committee.Epoch {
+		if sender, _, ok := v.Registry.Node(from); ok {
+			n.hint(sender)
+		}
+	}
+	started := func() bool { t := n.term(epoch); return t != nil && t.engine.Load() != nil }
+	if started() || !n.early.hold(earlyBallot{from, message}, started) {
+		if t := n.term(epoch); t != nil {
+			t.receive(from, message)
+		}
+	}
+	return nil, nil
+}
+
+func (t *term) receive(from sign.PublicKey, message []byte) {
+	if seat, ok := t.committee.SeatOf(from); ok {
+		if e := t.engine.Load(); e != nil {
+			e.Receive(seat, message)
+		}
+	}
+}
+
+// earlyBallots keeps the latest few messages of each sender for an engine that
+// has yet to start. The new dealers do not all see an epoch begin at once, and
+// its first votes should not have to be asked for again.
+type earlyBallots struct {
+	mu   sync.Mutex
+	held map[sign.PublicKey][]earlyBallot
+}
+
+type earlyBallot struct {
+	from    sign.PublicKey
+	message []byte
+}
+
+const (
+	earlyPerSender = 8
+	maxEarlyBytes  = 80 << 10
+)
+
+// hold reports whether b was dealt with, which it is not if its engine has started.
+func (e *earlyBallots) hold(b earlyBallot, started func() bool) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if started() {
+		return false
+	}
+	if e.held == nil {
+		e.held = make(map[sign.PublicKey][]earlyBallot)
+	}
+	if len(b.message) <= maxEarlyBytes {
+		held := append(e.held[b.from], b)
+		e.held[b.from] = held[max(0, len(held)-earlyPerSender):]
+	}
+	return true
+}
+
+// release marks an engine as started and returns all that was held.
+func (e *earlyBallots) release(start func()) (ballots []earlyBallot) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	start()
+	for _, held := range e.held {
+		ballots = append(ballots, held...)
+	}
+	e.held = nil
+	return ballots
+}

@@ -1,0 +1,29 @@
+package remote
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/wire/wiretest"
+)
+
+func FuzzBlocksRequest(f *testing.F) { wiretest.Fuzz(f, nil, &BlocksRequest{Height: 1, WaitMs: 5}) }
+
+func FuzzStatusReply(f *testing.F) {
+	wiretest.Fuzz(f, nil, &StatusReply{Handover: "idle", Registry: ledgertest.New(f, 4).State.Registry})
+}
+
+func FuzzBlocksReply(f *testing.F) {
+	l := ledgertest.New(f, 4)
+	o := l.Offer(nil, l.Draft())
+	seed := &BlocksReply{
+		Blocks:  []ledger.Block{*l.Add(ledger.Proposal{Offers: []ledger.Offer{o}})},
+		Batches: []Attachment{{Batch: o.Certificate.Batch, Manifest: *o.Manifest, Columns: ColumnList{{Pieces: []byte("pieces")}}}},
+	}
+	wiretest.Fuzz(f, func(_ *testing.T, r *BlocksReply) {
+		for i := range r.Batches {
+			CheckManifest(l.State.Scope(1), r.Batches[i].Batch, &r.Batches[i].Manifest)
+		}
+	}, seed)
+}
