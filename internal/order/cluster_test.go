@@ -69,10 +69,12 @@ type dealer struct {
 	calls  atomic.Int32
 
 	// Hooks, set before start.
-	hasWork func() bool
-	propose func(context.Context) error
-	check   func(context.Context) error
-	commit  func() error
+	noCatchUp bool
+	network   Network
+	hasWork   func() bool
+	propose   func(context.Context) error
+	check     func(context.Context) error
+	commit    func() error
 
 	mu     sync.Mutex
 	ledger []Decided
@@ -216,6 +218,9 @@ func (d *dealer) config() Config {
 	if d.c.measured {
 		cfg.FS = disk.OS
 	}
+	if d.network != nil {
+		cfg.Network = d.network
+	}
 	if d.wrap != nil {
 		cfg.FS = d.wrap(cfg.FS)
 	}
@@ -354,6 +359,9 @@ func (d *dealer) HasWork() bool {
 }
 
 func (d *dealer) Behind(seat int) {
+	if d.noCatchUp {
+		return
+	}
 	select {
 	case d.behind <- seat:
 	default:

@@ -49,7 +49,12 @@ func (e *Engine) ask(now time.Time, out *effects) {
 	if h.askAt = now.Add(idleAsk); h.active || ahead != 0 {
 		h.asked++
 		h.askAt = now.Add(e.pace.forProgress(h.asked))
-		rest |= pick(up, e.others()) | pick(e.others())
+		// A seat whose vote we lack is the likeliest to have it.
+		unheard := up &^ s.have[0].seats
+		if s.have[0].agreed || s.have[1].seats.Has(e.cfg.Seat) {
+			unheard = up &^ s.have[1].seats
+		}
+		rest |= pick(unheard, up) | pick(e.others())
 	}
 	if full.wantProposal {
 		// The proposer may not know that there is work.

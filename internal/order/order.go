@@ -123,7 +123,7 @@ type Engine struct {
 	current *height
 	next    *height // collects what arrives early
 	pace    pace
-	peers   []peer
+	peers   []limits
 }
 
 var errStopped = errors.New("stopped")
@@ -144,7 +144,7 @@ func Start(cfg Config) (*Engine, error) {
 		done:   make(chan struct{}),
 		failed: make(chan error, 1),
 		tip:    cfg.Tip,
-		peers:  make([]peer, len(cfg.Chain.Keys)),
+		peers:  make([]limits, len(cfg.Chain.Keys)),
 	}
 	number := cfg.First
 	if cfg.Tip != nil {

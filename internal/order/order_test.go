@@ -146,9 +146,7 @@ func TestIdleLaggardsCatchUp(t *testing.T) {
 	t.Parallel()
 	for _, missed := range []int{1, 6} {
 		c := newCluster(t, 4)
-		if missed == 1 {
-			c.dealers[0].behind = nil // the engine alone must do it
-		}
+		c.dealers[0].noCatchUp = missed == 1 // the engine alone must do it
 		c.start()
 		c.grow(1)
 		c.setRoute(func(from, to *dealer, _ *message) (time.Duration, bool) { return 0, from.seat != 0 && to.seat != 0 })
@@ -223,7 +221,7 @@ func TestLockSurvivesACrash(t *testing.T) {
 				return 0, true
 			})
 			for _, d := range c.dealers {
-				d.behind = nil
+				d.noCatchUp = true
 			}
 			c.start()
 			c.reach(firstHeight, c.dealers[0])

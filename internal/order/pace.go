@@ -54,6 +54,15 @@ func (p *pace) typical() time.Duration {
 	return slices.Sorted(slices.Values(p.samples))[len(p.samples)/2]
 }
 
+// fastest returns how long a round takes when nothing is lost. Asking for lost
+// messages must not go by the typical time, which includes the wait to ask.
+func (p *pace) fastest() time.Duration {
+	if len(p.samples) < 3 {
+		return firstTypical
+	}
+	return slices.Min(p.samples)
+}
+
 func (p *pace) hear(seat int) { p.heard[seat] = p.rounds }
 
 func (p *pace) patience(seat int, up bool) patience {
@@ -108,9 +117,9 @@ const (
 // forProgress is how long a round may last before we ask for what we might have
 // missed, having asked so many times already.
 func (p *pace) forProgress(asked int) time.Duration {
-	first := p.typical()*3/2 + 30*time.Millisecond
-	return max(first, min(grown(first, asked), maxAsk))
+	wait := min(2*p.fastest()+30*time.Millisecond, maxAsk)
+	return min(grown(wait, asked/8), maxAsk)
 }
 
 // forStraggler is the wait for a message that others are known to have had.
-func (p *pace) forStraggler() time.Duration { return p.typical()/2 + 10*time.Millisecond }
+func (p *pace) forStraggler() time.Duration { return p.forProgress(0) / 3 }

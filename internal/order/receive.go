@@ -8,8 +8,8 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// A peer is the limits on what one seat can make us do.
-type peer struct {
+// limits bounds what one seat can make us do.
+type limits struct {
 	shunned    limit // it sent a forgery, which costs a whole batch its speed
 	answered   limit
 	sentBlock  limit
