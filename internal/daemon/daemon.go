@@ -1,0 +1,152 @@
+// Package daemon runs a node or a gateway as a process: from a config file,
+// with logs, metrics and health checks.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/gateway"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// Options hold what a config file cannot say.
+type Options struct {
+	Log io.Writer
+
+	// FS and Network, if set, stand between the process and its disk and
+	// peers. They let a test make it fail or lie with no such code in the product.
+	FS      disk.FS
+	Network func(peer.Network) peer.Network
+}
+
+// RunNode runs the node of a config file until ctx ends, which is no error, or
+// until it cannot go on.
+func RunNode(ctx context.Context, path string, o Options) error {
+	c, err := config.LoadNode(path)
+	if err != nil {
+		return err
+	}
+	p, err := open(&c.Process, c.Listen, o)
+	if err != nil {
+		return err
+	}
+	defer p.links.Close()
+	if o.FS == nil {
+		o.FS = disk.OS
+	}
+	return p.run(ctx, p.nodeReady, func() error {
+		return node.Run(ctx, node.Config{
+			Genesis: p.genesis, Key: p.key, Dir: c.Dir, FS: o.FS, Network: p.network, Log: p.log, Metrics: p.metrics,
+		})
+	})
+}
+
+// RunGateway is RunNode for a gateway.
+func RunGateway(ctx context.Context, path string, o Options) error {
+	c, err := config.LoadGateway(path)
+	if err != nil {
+		return err
+	}
+	p, err := open(&c.Process, "", o) // nodes never dial a gateway
+	if err != nil {
+		return err
+	}
+	defer p.links.Close()
+	return p.run(ctx, p.gatewayReady, func() error {
+		return gateway.Run(ctx, gateway.Config{
+			Genesis: p.genesis, Key: p.key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
+		})
+	})
+}
+
+// A process is what nodes and gateways both stand on.
+type process struct {
+	config  *config.Process
+	genesis *genesis.Genesis
+	key     *sign.PrivateKey
+	log     *slog.Logger
+	metrics *prometheus.Registry
+	links   *peer.Links
+	network peer.Network
+}
+
+func open(c *config.Process, listen string, o Options) (p *process, err error) {
+	p = &process{
+		config:  c,
+		log:     slog.New(slog.NewJSONHandler(o.Log, &slog.HandlerOptions{Level: c.Level()})),
+		metrics: prometheus.NewRegistry(),
+	}
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
+		return nil, err
+	}
+	if p.key, err = config.LoadKey(c.Key); err != nil {
+		return nil, err
+	}
+	if p.links, err = peer.New(p.key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics}); err != nil {
+		return nil, code.BadConfig.Errorf("listen: %v; stop whatever uses that port, or choose another", err)
+	}
+	if p.network = p.links; o.Network != nil {
+		p.network = o.Network(p.links)
+	}
+	return p, nil
+}
+
+func (p *process) run(ctx context.Context, ready func(context.Context) error, serve func() error) error {
+	if p.config.Monitor != "" {
+		server, err := startMonitor(p.config.Monitor, p.metrics, ready, p.log)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	p.log.Info("starting", "ledger", p.genesis.ID(), "key", p.key.Public(), "listen", p.config.Listen)
+	if err := serve(); err != nil && !(ctx.Err() != nil && errors.Is(err, ctx.Err())) {
+		p.log.Error("stopped", "error", err)
+		return err
+	}
+	p.log.Info("stopped")
+	return nil
+}
+
+// nodeReady asks the node as a peer would, so it also shows that peers can.
+func (p *process) nodeReady(ctx context.Context) error {
+	self := remote.Node{Network: p.links, Addr: peer.Addr{Key: p.key.Public(), Address: p.links.Address()}}
+	status, err := self.Status(ctx, remote.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	if !status.CaughtUp {
+		return fmt.Errorf("catching up, at block %d", status.Height)
+	}
+	return nil
+}
+
+// gatewayReady asks the gateway as a member would.
+func (p *process) gatewayReady(ctx context.Context) error {
+	self := api.NewClient(api.Audience{Ledger: p.genesis.ID(), Gateway: p.key.Public()}, p.config.Listen)
+	defer self.Close()
+	status, err := self.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.Ready {
+		return errors.New("not in touch with a committee that takes trades")
+	}
+	return nil
+}
