@@ -1,0 +1,50 @@
+// Sealed runs and uses a ledger whose nodes order and keep trades without
+// reading them.
+package main
+
+import (
+	"context"
+	"os"
+
+	"tidewater.example/sealed/internal/cli"
+	"tidewater.example/sealed/internal/daemon"
+)
+
+type commands struct {
+	Submit submitCommand `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
+	Read   readCommand   `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
+	Settle settleCommand `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
+
+	Verify verifyCommand `cmd:"" group:"Anyone" help:"Check a receipt, with no network."`
+	Log    logCommand    `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
+
+	Node    nodeCommand    `cmd:"" group:"Operators" help:"Run a ledger node."`
+	Gateway gatewayCommand `cmd:"" group:"Operators" help:"Run a gateway."`
+
+	Dev devCommands `cmd:"" group:"A cluster on this machine" help:"Run a whole cluster on this machine."`
+}
+
+const description = `A ledger whose nodes order and keep trades without reading them.
+
+For example:
+
+  sealed dev up --dir run --dealers 4
+  sealed submit --profile run/members/m0 --to m1 trade.txt`
+
+func main() { os.Exit(cli.Run("sealed", description, new(commands))) }
+
+type nodeCommand struct {
+	Config string `required:"" placeholder:"FILE" help:"The node's TOML file."`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	return daemon.RunNode(ctx, c.Config, daemon.Options{Log: os.Stderr})
+}
+
+type gatewayCommand struct {
+	Config string `required:"" placeholder:"FILE" help:"The gateway's TOML file."`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	return daemon.RunGateway(ctx, c.Config, daemon.Options{Log: os.Stderr})
+}
