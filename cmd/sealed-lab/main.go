@@ -1,0 +1,148 @@
+// Sealed-lab puts a cluster under load, checks what its clients got, and
+// reports the figures.
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/sealed/internal/cli"
+	"tidewater.example/sealed/internal/daemon"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab"
+	"tidewater.example/sealed/internal/lab/report"
+	"tidewater.example/sealed/internal/lab/workload"
+)
+
+type commands struct {
+	Run runCommand `cmd:"" help:"Start a cluster on this machine, load it, check it, stop it and report."`
+
+	Layout layoutCommand `cmd:"" group:"On many machines" help:"Lay out a cluster in a folder, to be copied to each machine."`
+	Start  startCommand  `cmd:"" group:"On many machines" help:"Start one machine's processes."`
+	Wait   waitCommand   `cmd:"" group:"On many machines" help:"Return once trades can be saved."`
+	Load   loadCommand   `cmd:"" group:"On many machines" help:"Apply one part of the load, and print its record."`
+	Meter  meterCommand  `cmd:"" group:"On many machines" help:"Measure one machine's processes during the load, and print the record."`
+	Check  checkCommand  `cmd:"" group:"On many machines" help:"Hold all records against the running cluster, and report."`
+	Stop   stopCommand   `cmd:"" group:"On many machines" help:"Stop this machine's processes."`
+
+	Node    nodeCommand    `cmd:"" hidden:""`
+	Gateway gatewayCommand `cmd:"" hidden:""`
+}
+
+const description = `Puts a cluster under load, checks what its clients got, and reports the figures.
+
+For example:
+
+  sealed-lab run --workload workloads/peak.json --dealers 4 --scale 0.01`
+
+func main() { os.Exit(cli.Run("sealed-lab", description, new(commands))) }
+
+type workloadFlags struct {
+	Workload string  `required:"" placeholder:"FILE" help:"The workload."`
+	Scale    float64 `default:"1" help:"Multiplies the workload's rates."`
+	Seed     *uint64 `placeholder:"N" help:"Replaces the workload's seed."`
+}
+
+// experiment returns one that lacks only its cluster.
+func (f *workloadFlags) experiment() (*lab.Experiment, error) {
+	w, err := workload.Load(f.Workload)
+	if err != nil {
+		return nil, err
+	}
+	if f.Seed != nil {
+		w.Seed = *f.Seed
+	}
+	if w, err = w.Scaled(f.Scale); err != nil {
+		return nil, err
+	}
+	return &lab.Experiment{Workload: w, Scale: f.Scale, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}, lab.Supports(w)
+}
+
+type shapeFlags struct {
+	Nodes    int           `placeholder:"N" help:"Ledger nodes. The default is as many as dealers."`
+	Dealers  int           `default:"64" help:"Seats on the committee."`
+	Gateways int           `placeholder:"N" help:"Gateways. The default is 2, or one for each of their machines."`
+	Round    time.Duration `default:"15m" help:"How long a committee sits."`
+}
+
+func (f *shapeFlags) options(members int) devnet.Options {
+	return devnet.Options{Nodes: f.Nodes, Dealers: f.Dealers, Gateways: f.Gateways, Round: f.Round, Members: members}
+}
+
+func (f *shapeFlags) Validate() error { return f.options(0).Check() }
+
+type profileFlag struct {
+	Profiles string `placeholder:"DIR" help:"Write a CPU profile of one process in each role here."`
+}
+
+type reportFlag struct {
+	JSON bool `help:"Print the whole report, as JSON."`
+}
+
+func (f reportFlag) print(r *report.Report) error {
+	write := r.WriteText
+	if f.JSON {
+		write = r.WriteJSON
+	}
+	if err := write(os.Stdout); err != nil {
+		return err
+	}
+	if !r.Passed() {
+		return errors.New("the run broke a promise or missed an expectation; see the report")
+	}
+	return nil
+}
+
+type runCommand struct {
+	workloadFlags
+	shapeFlags
+	profileFlag
+	reportFlag
+	Dir  string `placeholder:"DIR" help:"A new folder for the cluster. The default is among the system's temporary files."`
+	Keep bool   `help:"Leave the cluster's folder, with its logs and data."`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	e, err := c.experiment()
+	if err != nil {
+		return err
+	}
+	dir := cmp.Or(c.Dir, filepath.Join(os.TempDir(), "sealed-lab-"+rand.Text()[:8]))
+	if e.Cluster, err = devnet.Create(dir, c.options(e.Workload.Controllers)); err != nil {
+		return err
+	}
+	if c.Keep {
+		e.Log.Info("keeping the cluster", "dir", dir)
+	} else {
+		defer os.RemoveAll(dir)
+	}
+	defer e.Cluster.Close()
+	e.Profiles = c.Profiles
+	r, err := e.Run(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(r)
+}
+
+type nodeCommand struct {
+	Config string `required:""`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	return daemon.RunNode(ctx, c.Config, daemon.Options{Log: os.Stderr})
+}
+
+type gatewayCommand struct {
+	Config string `required:""`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	return daemon.RunGateway(ctx, c.Config, daemon.Options{Log: os.Stderr})
+}

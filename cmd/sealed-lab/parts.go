@@ -1,0 +1,173 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab"
+)
+
+type clusterFlag struct {
+	Dir string `required:"" placeholder:"DIR" help:"This machine's copy of the cluster's folder."`
+}
+
+func (f clusterFlag) with(do func(*devnet.Cluster) error) error {
+	cluster, err := devnet.Open(f.Dir)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return do(cluster)
+}
+
+// experimentFlags must be the same for every step of an experiment.
+type experimentFlags struct {
+	clusterFlag
+	workloadFlags
+}
+
+func (f *experimentFlags) with(do func(*lab.Experiment) error) error {
+	e, err := f.experiment()
+	if err != nil {
+		return err
+	}
+	return f.clusterFlag.with(func(cluster *devnet.Cluster) error {
+		e.Cluster = cluster
+		return do(e)
+	})
+}
+
+type layoutCommand struct {
+	Dir string `required:"" placeholder:"DIR" help:"A new folder for the cluster."`
+	shapeFlags
+	Members      int      `default:"40000" help:"Members: at least as many as any workload's controllers."`
+	Hosts        []string `required:"" placeholder:"HOST" help:"The machines that the nodes are dealt out to, in turn."`
+	GatewayHosts []string `placeholder:"HOST" help:"The gateways' machines. The default is the nodes'."`
+}
+
+func (c *layoutCommand) Run() error {
+	o := c.options(c.Members)
+	o.Hosts, o.GatewayHosts = c.Hosts, c.GatewayHosts
+	cluster, err := devnet.Create(c.Dir, o)
+	if err != nil {
+		return err
+	}
+	return cluster.Close()
+}
+
+type startCommand struct {
+	clusterFlag
+	Host string `required:"" help:"This machine, as it was named to layout."`
+	Data string `placeholder:"DIR" help:"Keep the nodes' data here, not in the cluster's folder."`
+}
+
+func (c *startCommand) Run() error {
+	return c.with(func(cluster *devnet.Cluster) error {
+		processes, err := cluster.On(c.Host)
+		if err == nil && c.Data != "" {
+			err = cluster.KeepDataIn(c.Data)
+		}
+		if err != nil {
+			return err
+		}
+		return cluster.Start(processes...)
+	})
+}
+
+type waitCommand struct {
+	clusterFlag
+	Timeout time.Duration `default:"5m" help:"How long to wait."`
+}
+
+func (c *waitCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.with(func(cluster *devnet.Cluster) error { return cluster.WaitReady(ctx) })
+}
+
+type loadCommand struct {
+	experimentFlags
+	profileFlag
+	Start  int64 `placeholder:"UNIX" help:"When all parts begin, in seconds since 1970. One part alone needs none."`
+	Parts  int   `default:"1" help:"How many parts send trades."`
+	Part   int   `help:"Which part this is, from 0. The number of parts itself names one that sends nothing."`
+	Settle *bool `negatable:"" help:"Follow settlement, as exactly one part must. The default is for part 0 to."`
+}
+
+func (c *loadCommand) Validate() error {
+	switch {
+	case c.Parts < 1 || c.Part < 0 || c.Part > c.Parts:
+		return errors.New("--part must be from 0 to --parts, which must be 1 or more")
+	case c.Start == 0 && (c.Parts > 1 || c.Part > 0):
+		return errors.New("several parts need a common --start")
+	}
+	return nil
+}
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	part := lab.Part{Number: c.Part, Of: c.Parts, Settles: c.Part == 0}
+	if c.Settle != nil {
+		part.Settles = *c.Settle
+	}
+	if c.Start != 0 {
+		part.Start = time.Unix(c.Start, 0)
+	}
+	return c.with(func(e *lab.Experiment) error {
+		e.Profiles = c.Profiles
+		return printRecord(e.Load(ctx, part))
+	})
+}
+
+type meterCommand struct {
+	experimentFlags
+	profileFlag
+	Start int64  `required:"" placeholder:"UNIX" help:"When the load begins, in seconds since 1970."`
+	Host  string `required:"" help:"This machine, as it was named to layout."`
+}
+
+func (c *meterCommand) Run(ctx context.Context) error {
+	return c.with(func(e *lab.Experiment) error {
+		processes, err := e.Cluster.On(c.Host)
+		if err != nil {
+			return err
+		}
+		e.Profiles = c.Profiles
+		return printRecord(e.Meter(ctx, time.Unix(c.Start, 0), processes))
+	})
+}
+
+func printRecord(r *lab.Record, err error) error {
+	if err != nil {
+		return err
+	}
+	return r.Write(os.Stdout)
+}
+
+type checkCommand struct {
+	experimentFlags
+	reportFlag
+	Records []string `arg:"" name:"record" help:"What each load and meter printed."`
+}
+
+func (c *checkCommand) Run(ctx context.Context) error {
+	return c.with(func(e *lab.Experiment) (err error) {
+		records := make([]*lab.Record, len(c.Records))
+		for i, path := range c.Records {
+			if records[i], err = lab.ReadRecord(path); err != nil {
+				return err
+			}
+		}
+		r, err := e.Check(ctx, records...)
+		if err != nil {
+			return err
+		}
+		return c.print(r)
+	})
+}
+
+type stopCommand struct{ clusterFlag }
+
+func (c *stopCommand) Run() error { return c.with((*devnet.Cluster).Down) }
