@@ -1,0 +1,76 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tidewater.example/sealed/internal/devnet"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"sealed": main}) }
+
+// TestTranscripts runs the scripts in testdata against real processes.
+func TestTranscripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:                 "testdata",
+		RequireExplicitExec: true,
+		Setup: func(env *testscript.Env) error {
+			env.Defer(func() { // whatever became of the script
+				if cluster, err := devnet.Open(env.WorkDir + "/run"); err == nil {
+					cluster.Down()
+					cluster.Close()
+				}
+			})
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "field": field, "crash": crash},
+	})
+}
+
+// exits CODE PROGRAM ARG... is exec for a given exit code.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	got := 0
+	err := ts.Exec(args[1], args[2:]...)
+	if exit, ok := err.(*exec.ExitError); ok {
+		got, err = exit.ExitCode(), nil
+	}
+	if ts.Check(err); strconv.Itoa(got) != args[0] {
+		ts.Fatalf("exit code %d", got)
+	}
+}
+
+// field VARIABLE FILE KEY... sets a variable to a text in a JSON file.
+func field(ts *testscript.TestScript, _ bool, args []string) {
+	var v any
+	ts.Check(json.Unmarshal([]byte(ts.ReadFile(args[1])), &v))
+	for _, key := range args[2:] {
+		if i, err := strconv.Atoi(key); err == nil {
+			v = v.([]any)[i]
+		} else {
+			v = v.(map[string]any)[key]
+		}
+	}
+	ts.Setenv(args[0], v.(string))
+}
+
+// crash [-wipe] NAME... kills processes of the cluster in run.
+func crash(ts *testscript.TestScript, _ bool, args []string) {
+	wipe := args[0] == "-wipe"
+	cluster, err := devnet.Open(ts.MkAbs("run"))
+	ts.Check(err)
+	defer cluster.Close()
+	victims, err := cluster.Named(slices.DeleteFunc(args, func(arg string) bool { return arg == "-wipe" })...)
+	ts.Check(err)
+	ts.Check(cluster.Kill(victims...))
+	for _, p := range victims {
+		if wipe {
+			ts.Check(os.RemoveAll(cluster.DataDir(p)))
+		}
+	}
+}
