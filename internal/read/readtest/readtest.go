@@ -1,0 +1,322 @@
+// Package readtest is a whole ledger in memory, made of the real splits, batches,
+// blocks and answers, whose dealers a test can stop or turn into liars.
+package readtest
+
+import (
+	"context"
+	crand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/merkle"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/seal/sealtest"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// The members of every World. Genesis grants Settlement everything, and Regulator
+// positions 3 to 5.
+var (
+	Author       = share.NewKeys([32]byte{1})
+	Counterparty = share.NewKeys([32]byte{2})
+	Settlement   = share.NewKeys([32]byte{3})
+	Regulator    = share.NewKeys([32]byte{4})
+	Stranger     = share.NewKeys([32]byte{5})
+)
+
+// Authority is the one authority key of every World.
+var Authority = sign.KeyFromSeed([32]byte{6})
+
+// A World is a ledger that has reached epoch 1. Its methods are safe for
+// concurrent use, and it is a read.Source.
+type World struct {
+	Genesis  *genesis.Genesis
+	Verifier *ledger.Verifier
+	Size     quorum.Size
+
+	t      testing.TB
+	mu     sync.RWMutex
+	vault  group.Scalar
+	epochs []*epoch
+	chain  ledger.Chain
+	blocks []*Block
+	saved  map[share.ID]place
+	faults Faults
+
+	askMu   sync.Mutex
+	rand    *rand.Rand
+	queries []read.Query
+}
+
+// Faults says which dealers misbehave. Liars are the first to answer.
+type Faults struct {
+	Down   quorum.Seats
+	Liars  quorum.Seats
+	Lie    Liar
+	Erased uint64 // the keys of epochs up to this one are destroyed
+}
+
+type epoch struct {
+	signers  []*sign.PrivateKey
+	delivery []group.Scalar
+	shares   []group.Scalar
+	splitter *share.Splitter
+}
+
+// A Block has one entry, unless it closes an epoch.
+type Block struct {
+	*ledger.Block
+	Manifest *batch.Manifest
+	holdings []read.Holding // by seat
+}
+
+type place struct {
+	block *Block
+	index int
+}
+
+// New returns a World with n seats.
+func New(t testing.TB, n quorum.Size) *World {
+	g := &genesis.Genesis{Version: genesis.Version, Name: "test", RoundSeconds: 900}
+	g.Authority = genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{Authority.Public()}}
+	_, settlement := Settlement.GrantKey()
+	_, regulator := Regulator.GrantKey()
+	g.Grants = []genesis.Grant{{Key: settlement, From: 1}, {Key: regulator, From: 3, To: 5}}
+	founders := new(epoch)
+	for seat := range int(n) {
+		key, name := sign.NewKey(), fmt.Sprint("n", seat)
+		founders.signers = append(founders.signers, key)
+		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key.Public()}})
+	}
+	w := &World{
+		Genesis: g, Verifier: ledger.NewVerifier(g), Size: n, t: t, vault: group.RandomScalar(crand.Reader),
+		epochs: []*epoch{founders}, chain: ledger.NewChain(g), saved: make(map[share.ID]place), rand: rand.New(rand.NewPCG(1, 2)),
+	}
+	w.Handover()
+	return w
+}
+
+func (w *World) must(err error) {
+	if err != nil {
+		w.t.Helper()
+		w.t.Errorf("building the world: %v", err)
+		panic(err)
+	}
+}
+
+// Handover closes the epoch. The same nodes sit on, with new keys and shares.
+func (w *World) Handover() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f := group.Poly{w.vault}
+	for len(f) < w.Size.Threshold() {
+		f = append(f, group.RandomScalar(crand.Reader))
+	}
+	e := &epoch{shares: make([]group.Scalar, w.Size)}
+	f.AtSeats(e.shares)
+	number := uint64(len(w.epochs))
+	next := &committee.Committee{Epoch: number, Round: number, First: w.chain.Tip.Height + 2, Vault: vault.Commit(f)}
+	for _, pool := range w.Genesis.Pools {
+		signer, y := sign.NewKey(), group.RandomScalar(crand.Reader)
+		e.signers, e.delivery = append(e.signers, signer), append(e.delivery, y)
+		next.Seats = append(next.Seats, committee.Seat{Node: pool[0], Signing: signer.Public(), Delivery: new(group.Point).BaseMul(&y).Encode()})
+	}
+	var err error
+	e.splitter, err = share.NewSplitter(w.chain.Scope(number), next.Vault[0], next.DeliveryKeys())
+	w.must(err)
+	w.append(&Block{Block: &ledger.Block{Header: ledger.Header{Next: next.Hash()}, Body: ledger.Body{Next: next}}})
+	w.epochs = append(w.epochs, e)
+}
+
+// append completes a block's header, and has a bare quorum seal it.
+func (w *World) append(b *Block) {
+	h, tip, c := &b.Header, &w.chain.Tip, w.chain.Committee
+	h.Epoch, h.Height, h.TimeMs, h.Previous, h.First = c.Epoch, tip.Height+1, uint64(time.Now().UnixMilli()), tip.Hash(), tip.End()
+	for _, e := range b.Body.Entries {
+		h.Entries, h.Trades = 1, e.Counted.Len()
+		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&e))}).Root()
+	}
+	h.Body = digest.Of(digest.BlockBody, &b.Body)
+	signers := make([]*sign.PrivateKey, w.Size)
+	copy(signers, w.epochs[c.Epoch].signers[:w.Size.Quorum()])
+	b.Seal = sealtest.Sign(ledger.SealChain(w.chain.Ledger, c), signers, h.Height, wire.Marshal(h), wire.Marshal(&b.Body))
+	w.must(w.Verifier.Block(b.Block))
+	w.chain, w.blocks = w.chain.After(b.Block), append(w.blocks, b)
+}
+
+// Splitter returns that of the sitting committee.
+func (w *World) Splitter() *share.Splitter {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.epochs[len(w.epochs)-1].splitter
+}
+
+// Draft returns a trade of random bytes from Author to Counterparty.
+func (w *World) Draft(size int) *share.Draft {
+	body := make([]byte, size)
+	crand.Read(body)
+	d, err := share.NewDraft(Author, w.Verifier.Ledger(), Counterparty.Address(), body, time.Now(), crand.Reader)
+	w.must(err)
+	return d
+}
+
+// Trade saves one batch of honest trades.
+func (w *World) Trade(count, size int) (drafts []*share.Draft, b *Block) {
+	var splits []*share.Split
+	for i := range count {
+		drafts = append(drafts, w.Draft(size))
+		splits = append(splits, w.Splitter().Split(drafts[i]))
+	}
+	b, err := w.Save(0, splits...)
+	w.must(err)
+	return drafts, b
+}
+
+// Save orders one batch. Its gateway forges the columns and roots of some seats,
+// none of which may be among the first threshold.
+func (w *World) Save(forged quorum.Seats, splits ...*share.Split) (*Block, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	scope := w.chain.Scope(w.chain.Committee.Epoch)
+	var prepared []*batch.Prepared
+	for _, s := range splits {
+		p, err := batch.Prepare(scope, s)
+		if err != nil {
+			return nil, err
+		}
+		prepared = append(prepared, p)
+	}
+	built := batch.Assemble(scope, sign.PublicKey{}, prepared)
+	for seat := range forged.Each() {
+		crand.Read(built.Columns[seat].Pieces)
+		built.Manifest.ColumnRoots[seat] = built.Manifest.ColumnTree(&built.Columns[seat]).Root()
+	}
+	built.Seal(scope)
+
+	b, e := &Block{Block: new(ledger.Block), Manifest: built.Manifest}, w.epochs[scope.Epoch]
+	entry := ledger.Entry{Certificate: batch.Certificate{Epoch: scope.Epoch, Batch: built.ID, Count: len(splits)}}
+	for seat := range int(w.Size) {
+		h := read.Holding{
+			Ledger: scope.Ledger, Seat: seat, Block: b.Block, Manifest: b.Manifest,
+			Columns: built.Columns[seat : seat+1], Granted: w.Genesis.Granted,
+		}
+		var d batch.Delivery
+		w.must(wire.Unmarshal(built.Delivery(seat), &d))
+		var err error
+		if h.KeyShares, h.Refused, err = d.Open(scope, seat, &e.delivery[seat]); err == nil {
+			entry.Certificate.Acks = append(entry.Certificate.Acks, batch.NewAck(scope, built.ID, seat, h.Refused, e.signers[seat]))
+		} else {
+			h.Columns, err = batch.Repair(scope.Ledger, b.Manifest, seat, built.Columns[:w.Size.Threshold()])
+			w.must(err)
+		}
+		b.holdings = append(b.holdings, h)
+	}
+	for index := range entry.Certificate.Accepted(w.Size).Each() {
+		if id := b.Manifest.ID(index); w.saved[id].block == nil {
+			w.saved[id] = place{b, index}
+			entry.Counted.Set(index)
+		}
+	}
+	b.Body.Entries = []ledger.Entry{entry}
+	w.append(b)
+
+	// A liar in a forged seat has the one column that matches the junk root.
+	for seat := range (forged & w.faults.Liars).Each() {
+		b.holdings[seat].Columns = built.Columns[seat : seat+1]
+	}
+	return b, nil
+}
+
+// Receipt returns the encoded receipt of a saved trade.
+func (w *World) Receipt(id share.ID) ([]byte, error) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	p, ok := w.saved[id]
+	if !ok {
+		return nil, code.UnknownID.Errorf("no such trade")
+	}
+	return ledger.NewIssuer(w.chain.Scope(p.block.Header.Epoch), p.block.Block, 0, p.block.Manifest).Receipt(p.index), nil
+}
+
+// Blocks returns the ledger so far.
+func (w *World) Blocks() []*Block {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.blocks
+}
+
+// Break sets the faults.
+func (w *World) Break(f Faults) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.faults = f
+}
+
+// Holding returns what a seat of an epoch's committee holds of a block.
+func (w *World) Holding(b *Block, epoch uint64, seat int) *read.Holding {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	h, e := b.holdings[seat], w.epochs[epoch]
+	h.Delivery, h.Vault = &e.delivery[seat], &vault.Share{Seat: seat, Secret: e.shares[seat]}
+	return &h
+}
+
+// Queries returns those asked since it was last called.
+func (w *World) Queries() (queries []read.Query) {
+	w.askMu.Lock()
+	defer w.askMu.Unlock()
+	queries, w.queries = w.queries, nil
+	return queries
+}
+
+// Ask is an honest gateway's part in a read.
+func (w *World) Ask(_ context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	w.askMu.Lock()
+	w.queries = append(w.queries, *q)
+	order := w.rand.Perm(int(w.Size))
+	w.askMu.Unlock()
+	w.mu.RLock()
+	f, blocks, sitting := w.faults, w.blocks, w.chain.Committee.Epoch
+	w.mu.RUnlock()
+	if q.Epoch != sitting && q.Epoch+1 != sitting {
+		return nil, code.StaleEpoch.Errorf("epoch %d does not sit", q.Epoch)
+	}
+
+	answers := make(map[int][]byte)
+	for _, lying := range []bool{true, false} {
+		for _, seat := range order {
+			if len(answers) == want || f.Liars.Has(seat) != lying || (avoid | f.Down).Has(seat) || q.Epoch <= f.Erased {
+				continue
+			}
+			h := w.Holding(blocks[q.Height-1], q.Epoch, seat)
+			d, err := read.Disclose(q, h)
+			w.must(err)
+			if lying {
+				f.Lie(q, h, d)
+			}
+			a, err := d.Seal(q, h)
+			w.must(err)
+			answers[seat] = wire.Marshal(a)
+		}
+	}
+	return answers, nil
+}
+
+// Manifest returns that of a block's one entry.
+func (w *World) Manifest(_ context.Context, height uint64, _ int) (*batch.Manifest, error) {
+	return w.Blocks()[height-1].Manifest, nil
+}

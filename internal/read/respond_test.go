@@ -1,0 +1,162 @@
+package read_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/share/sharetest"
+	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/wire/wiretest"
+)
+
+func queryBy(who *share.Keys, b *readtest.Block, secret read.Secret, text read.Text, trades ...int) *read.Query {
+	key, ok := who.ReaderKey(new(b.Manifest.At(trades[0])))
+	if !ok {
+		key, _ = who.GrantKey()
+	}
+	return &read.Query{Epoch: 1, Height: b.Header.Height, Trades: trades, Reader: sharetest.Public(key), Secret: secret, Text: text}
+}
+
+func eachKind(do func(read.Secret, read.Text)) {
+	for secret := range read.ProvenVaultShares + 1 {
+		for text := range read.Columns + 1 {
+			do(secret, text)
+		}
+	}
+}
+
+func TestAStrangerIsToldNothing(t *testing.T) {
+	w := readtest.New(t, 4)
+	_, b := w.Trade(2, 100)
+	nothing := wire.Marshal(&read.Disclosure{Parts: []read.Part{{Verdict: read.Denied}}})
+	eachKind(func(secret read.Secret, text read.Text) {
+		neighbour := queryBy(readtest.Author, b, secret, text, 0)
+		neighbour.Trades[0] = 1
+		for _, q := range []*read.Query{queryBy(readtest.Stranger, b, secret, text, 0), queryBy(readtest.Regulator, b, secret, text, 1), neighbour} {
+			if d, err := read.Disclose(q, w.Holding(b, 1, 0)); err != nil || !bytes.Equal(wire.Marshal(d), nothing) {
+				t.Errorf("%+v: %+v, %v", q, d, err)
+			}
+		}
+	})
+
+	// One trade of its own does not buy the shares of another.
+	for secret := read.KeyShares; secret <= read.ProvenVaultShares; secret++ {
+		d, err := read.Disclose(queryBy(readtest.Author, b, secret, read.Columns, 0, 1), w.Holding(b, 1, 0))
+		if err != nil || d.Parts[0].Verdict != read.Given || d.Parts[1] != (read.Part{Verdict: read.Denied}) {
+			t.Errorf("%+v, %v", d, err)
+		}
+	}
+}
+
+// A commitment that copies a victim's R and names the attacker as its reader can
+// get into a batch, but never counts.
+func TestOnlyTradesThatCountAreServed(t *testing.T) {
+	w := readtest.New(t, 4)
+	drafts, _ := w.Trade(1, 100)
+	b, err := w.Save(0, w.Splitter().Split(w.Draft(100)), w.Splitter().Split(drafts[0]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		spoil func(*read.Query)
+		want  code.Code
+	}{
+		"as it is":        {func(*read.Query) {}, ""},
+		"not counted":     {func(q *read.Query) { q.Trades = []int{1} }, code.UnknownID},
+		"past the batch":  {func(q *read.Query) { q.Trades = []int{2} }, code.UnknownID},
+		"another entry":   {func(q *read.Query) { q.Entry = 1 }, code.UnknownID},
+		"another block":   {func(q *read.Query) { q.Height-- }, code.UnknownID},
+		"no trades":       {func(q *read.Query) { q.Trades = nil }, code.Malformed},
+		"a trade twice":   {func(q *read.Query) { q.Trades = []int{0, 0} }, code.Malformed},
+		"the identity":    {func(q *read.Query) { q.Reader = group.Encoded{} }, code.Malformed},
+		"no point at all": {func(q *read.Query) { q.Reader = group.Encoded{1} }, code.Malformed},
+	} {
+		q := queryBy(readtest.Settlement, b, read.VaultShares, read.Columns, 0)
+		test.spoil(q)
+		if _, err := read.Respond(q, w.Holding(b, 1, 0)); code.Of(err) != test.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAnswersShowNoSecret(t *testing.T) {
+	w := readtest.New(t, 4)
+	drafts, b := w.Trade(1, 100)
+	h, r := w.Holding(b, 1, 0), drafts[0].R
+	keyShare, partial, padPoint := h.KeyShares[0].Bytes(), sharetest.Times(h.Vault.Secret, r), sharetest.Times(*h.Delivery, r)
+	eachKind(func(secret read.Secret, text read.Text) {
+		// Naming the trade's R as the reader makes the dealer compute the point behind its pad.
+		oracle := queryBy(readtest.Author, b, secret, text, 0)
+		oracle.Reader = r
+		for _, q := range []*read.Query{queryBy(readtest.Author, b, secret, text, 0), oracle} {
+			a, err := read.Respond(q, h)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, secret := range [][32]byte{keyShare, partial, padPoint} {
+				if bytes.Contains(a.Sealed, secret[:8]) {
+					t.Errorf("%+v: a secret is in the clear", q)
+				}
+			}
+			if again, _ := read.Respond(q, h); bytes.Equal(again.Sealed[:12], a.Sealed[:12]) {
+				t.Error("a replayed query reuses a nonce")
+			}
+
+			other := *q
+			other.Nonce[0]++
+			if _, err := read.Unseal(&other, h, a); !errors.Is(err, code.Unauthenticated) {
+				t.Errorf("the answer passes for that of another query: %v", err)
+			}
+			if _, err := read.Unseal(q, h, a); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func FuzzQuery(f *testing.F) {
+	w := readtest.New(f, 4)
+	_, b := w.Trade(9, 100)
+	var seeds []*read.Query
+	eachKind(func(secret read.Secret, text read.Text) {
+		seeds = append(seeds, queryBy(readtest.Settlement, b, secret, text, 8), queryBy(readtest.Regulator, b, secret, text, 1, 2))
+	})
+	wiretest.Fuzz(f, func(t *testing.T, q *read.Query) {
+		if a, err := read.Respond(q, w.Holding(b, 1, 0)); err == nil && len(wire.Marshal(a)) > read.MaxAnswer {
+			t.Error("the answer is over the limit")
+		}
+	}, seeds...)
+}
+
+func FuzzAnswer(f *testing.F) { wiretest.Fuzz(f, nil, &read.Answer{Sealed: []byte("sealed")}) }
+
+// FuzzDisclosure has a liar seal whatever it likes, on every rung.
+func FuzzDisclosure(f *testing.F) {
+	w := readtest.New(f, 4)
+	drafts, b := w.Trade(1, 100)
+	var seeds []*read.Disclosure
+	eachKind(func(secret read.Secret, text read.Text) {
+		d, _ := read.Disclose(queryBy(readtest.Author, b, secret, text, 0), w.Holding(b, 1, 0))
+		seeds = append(seeds, d)
+	})
+	wiretest.Fuzz(f, func(t *testing.T, said *read.Disclosure) {
+		w.Break(readtest.Faults{Liars: 1, Down: 2, Lie: func(q *read.Query, h *read.Holding, d *read.Disclosure) {
+			if q.Secret == read.KeyShares && len(said.Pieces) > 0 && said.Pieces[0].Run != nil {
+				readtest.WrongShares(q, h, d) // up to where runs are read
+			} else {
+				*d = *said
+			}
+		}})
+		for _, road := range roads {
+			wantTrades(t, drafts, readOne(t, w, newReader(w), drafts[0].ID(), readtest.Author, road))
+			wantTrades(t, drafts, readBlock(t, w, newReader(w), b, readtest.Settlement, road)...)
+		}
+		w.Queries()
+	}, seeds...)
+}
