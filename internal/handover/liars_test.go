@@ -52,7 +52,6 @@ func spoil(m *sim, r *Resharing, victims quorum.Seats) {
 // A staggerer spoils only its friends' sub-shares. It never accepts, and its gang
 // lets one complaint out in each step, to void the acceptances on their way.
 type staggerer struct {
-	plain
 	friends quorum.Seats
 	lastMs  *uint64 // the gang's
 }
