@@ -116,6 +116,9 @@ func (h *height) settle(t *tally) (forgers quorum.Seats) {
 // addVotes takes votes from a peer. It reports whether the machine may have
 // something new to act on, and who is now known to have sent a forgery.
 func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) {
+	if m.seats&^h.size.All() != 0 {
+		return false, only(from)
+	}
 	if h.decisive != nil {
 		return false, 0
 	}
@@ -124,7 +127,7 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 		h.saw(from, m.round) // the link vouches for that much
 		if h.keeps(m.round) {
 			t := h.tally(m.kind, m.round)
-			if t.hold(m.pick(m.seats)[0]); t.ripe(h.size) {
+			if t.hold(m.pick(m.seats)[0], h.size); t.ripe(h.size) {
 				return true, h.settle(t)
 			}
 		}

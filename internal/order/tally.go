@@ -1,6 +1,8 @@
 package order
 
 import (
+	"slices"
+
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
@@ -55,7 +57,7 @@ func (t *tally) supporters(block seal.BlockID) quorum.Seats {
 func (t *tally) add(v machine.Vote, n quorum.Size) {
 	c := t.camp(v.Block)
 	if c == nil {
-		c = &camp{block: v.Block}
+		c = &camp{block: v.Block, votes: make([]machine.Vote, 0, 1+len(t.unchecked))}
 		t.camps = append(t.camps, c)
 	}
 	if c.seats.Has(v.Seat) {
@@ -70,10 +72,10 @@ func (t *tally) add(v machine.Vote, n quorum.Size) {
 }
 
 // hold keeps a seat's first vote until it is worth checking.
-func (t *tally) hold(v machine.Vote) {
+func (t *tally) hold(v machine.Vote, n quorum.Size) {
 	if t.agreed == nil && !(t.seats | t.waiting).Has(v.Seat) {
 		t.waiting.Add(v.Seat)
-		t.unchecked = append(t.unchecked, v)
+		t.unchecked = append(slices.Grow(t.unchecked, max(0, n.Quorum()-(t.seats|t.waiting).Len())+1), v)
 	}
 }
 
@@ -137,10 +139,8 @@ func (v *votes) pick(seats quorum.Seats) []machine.Vote {
 // forgeries checks votes of one kind and round, and returns the seats whose
 // signatures fail.
 func forgeries(chain seal.Chain, height uint64, list []machine.Vote) (forged quorum.Seats) {
-	var (
-		batch  sign.Batch
-		signed []byte
-	)
+	batch := sign.NewBatch(len(list))
+	var signed []byte
 	for i, v := range list {
 		if i == 0 || v.Block != list[i-1].Block {
 			signed = chain.VoteBytes(v.Kind, height, v.Round, v.Block)

@@ -80,7 +80,7 @@ func (s *Seal) Verify(chain Chain, height uint64, header []byte) error {
 		return code.BadBlock.Errorf("block %d has %d signatures and needs %d", height, s.Seats.Len(), n.Quorum())
 	}
 	vote := chain.VoteBytes(Precommit, height, s.Round, s.BlockID(header))
-	var batch sign.Batch
+	batch := sign.NewBatch(len(s.Signatures))
 	next := 0
 	for seat := range s.Seats.Each() {
 		batch.Add(chain.Keys[seat], vote, s.Signatures[next])

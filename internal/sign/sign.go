@@ -63,6 +63,9 @@ var expanded = cache.NewVerifier(cache.NewLRUCache(512))
 // A Batch checks many signatures at once. The zero value is empty.
 type Batch struct{ v *voi.BatchVerifier }
 
+// NewBatch returns an empty Batch with room for n signatures.
+func NewBatch(n int) *Batch { return &Batch{voi.NewBatchVerifierWithCapacity(n)} }
+
 // Add queues a signature of a labelled digest, or of a vote of the engine.
 func (b *Batch) Add(p PublicKey, message []byte, s Signature) {
 	if b.v == nil {
