@@ -77,7 +77,7 @@ type receiptFile struct {
 func (r *Receipt) file(successions [][]byte) *receiptFile {
 	return &receiptFile{
 		Version: 1, Ledger: r.verifier.Ledger(), ID: r.ID, Position: r.Position, Epoch: r.Epoch, Height: r.Height,
-		Time: r.Time.Format(time.RFC3339Nano), Proof: r.proof, Successions: successions,
+		Time: r.Time.Format(time.RFC3339Nano), Proof: r.proof, Successions: append([][]byte{}, successions...),
 	}
 }
 
@@ -91,7 +91,8 @@ func (r *Receipt) JSONSince(epoch uint64) ([]byte, error) {
 	if r.verified == nil {
 		return nil, errUnverified
 	}
-	successions, end := [][]byte{}, r.verified.Header.Epoch
+	var successions [][]byte
+	end := r.verified.Header.Epoch
 	for _, s := range r.verifier.Successions(0)[min(epoch, end):end] {
 		successions = append(successions, wire.Marshal(s))
 	}

@@ -1,0 +1,222 @@
+package client_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// patience is that of every test's Ledger.
+const patience = 100 * time.Millisecond
+
+// A fake is a gateway to a World, behind the real server.
+type fake struct {
+	client.Gateway
+	world *readtest.World
+	stop  func() error
+
+	mu    sync.Mutex
+	calls map[string]int
+	vice  vice
+}
+
+// A vice is how a fake misbehaves. Each field may be nil.
+type vice struct {
+	gate     func(ctx context.Context, procedure string) error // runs before the call
+	receipt  func(honest []byte) ([]byte, error)               // runs once the trade is saved
+	blocks   func(*api.BlocksResponse)
+	answers  func(*api.ReadResponse)
+	sequence func(*api.SuccessionsResponse)
+}
+
+func newFake(t testing.TB, w *readtest.World, name string) *fake {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := sign.NewKey()
+	f := &fake{Gateway: client.Gateway{Name: name, Address: listener.Addr().String(), Key: key.Public()}, world: w, calls: map[string]int{}}
+	server := api.NewServer(key, f, f.gate, slog.New(slog.DiscardHandler))
+	f.stop = server.Close
+	go server.ServeTLS(listener, "", "")
+	t.Cleanup(func() { server.Close() })
+	return f
+}
+
+// A site is a World with two gateways, "bad" and "good", and a Ledger on them.
+type site struct {
+	*readtest.World
+	bad, good *fake
+	ledger    *client.Ledger
+}
+
+func newSite(t testing.TB, n quorum.Size) *site {
+	w := readtest.New(t, n)
+	s := &site{World: w, bad: newFake(t, w, "bad"), good: newFake(t, w, "good")}
+	s.ledger = s.connect(t, client.Options{})
+	return s
+}
+
+func (s *site) connect(t testing.TB, o client.Options) *client.Ledger {
+	o.Gateways, o.Patience = []client.Gateway{s.bad.Gateway, s.good.Gateway}, patience
+	l, err := client.Connect(s.Genesis, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	return l
+}
+
+// as returns a member that tries the bad gateway first.
+func (s *site) as(keys *client.Keys) *client.Member { return s.ledger.Member(keys).Via("bad") }
+
+// within bounds a test's calls. Only a test that expects to fail passes a short time.
+func within(t testing.TB, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func (f *fake) set(v vice) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.vice = v
+}
+
+func (f *fake) get() vice {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.vice
+}
+
+func (f *fake) count(procedure string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.calls[procedure]
+}
+
+func refusing(err error) vice {
+	return vice{gate: func(context.Context, string) error { return err }}
+}
+
+// refusingOnly refuses the first calls of one procedure.
+func refusingOnly(procedure string, times int32, err error) vice {
+	var refused atomic.Int32
+	return vice{gate: func(_ context.Context, called string) error {
+		if called == procedure && refused.Add(1) <= times {
+			return err
+		}
+		return nil
+	}}
+}
+
+var hung = vice{gate: func(ctx context.Context, _ string) error {
+	<-ctx.Done()
+	return ctx.Err()
+}}
+
+func (f *fake) gate(ctx context.Context, call api.Call, serve func(context.Context) error) error {
+	f.mu.Lock()
+	f.calls[call.Procedure]++
+	f.mu.Unlock()
+	if gate := f.get().gate; gate != nil {
+		if err := gate(ctx, call.Procedure); err != nil {
+			return err
+		}
+	}
+	return serve(ctx)
+}
+
+func (f *fake) receipt(id share.ID) ([]byte, error) {
+	receipt, err := f.world.Receipt(id)
+	if spoil := f.get().receipt; spoil != nil && err == nil {
+		return spoil(receipt)
+	}
+	return receipt, err
+}
+
+func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+	s := new(share.Split)
+	if err := wire.Unmarshal(r.Split, s); err != nil {
+		return nil, err
+	}
+	if _, err := f.world.Save(0, s); err != nil {
+		return nil, err
+	}
+	receipt, err := f.receipt(s.Commitment.ID())
+	return &api.SubmitResponse{Receipt: receipt}, err
+}
+
+func (f *fake) Lookup(_ context.Context, r *api.LookupRequest) (*api.LookupResponse, error) {
+	receipt, err := f.receipt(share.ID(r.Id))
+	return &api.LookupResponse{Receipt: receipt}, err
+}
+
+// Successions gives two at a time.
+func (f *fake) Successions(_ context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
+	response := &api.SuccessionsResponse{Epoch: f.world.Verifier.Latest().Epoch}
+	all := f.world.Verifier.Successions(r.FromEpoch)
+	for _, s := range all[:min(len(all), 2)] {
+		response.Successions = append(response.Successions, wire.Marshal(s))
+	}
+	if spoil := f.get().sequence; spoil != nil {
+		spoil(response)
+	}
+	return response, nil
+}
+
+// Blocks gives three at a time, and never waits.
+func (f *fake) Blocks(_ context.Context, r *api.BlocksRequest) (*api.BlocksResponse, error) {
+	response := new(api.BlocksResponse)
+	for _, b := range f.world.Blocks() {
+		if b.Header.Height >= r.GetHeight() && b.Header.End() > r.GetPosition() && len(response.Blocks) < 3 {
+			sent := &api.Block{Block: wire.Marshal(b.Block)}
+			if b.Manifest != nil {
+				sent.Manifests = [][]byte{wire.Marshal(b.Manifest)}
+			}
+			response.Blocks = append(response.Blocks, sent)
+		}
+	}
+	if spoil := f.get().blocks; spoil != nil && len(response.Blocks) > 0 {
+		spoil(response)
+	}
+	return response, nil
+}
+
+func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	q := new(read.Query)
+	if err := wire.Unmarshal(r.Query, q); err != nil {
+		return nil, err
+	}
+	answers, err := f.world.Ask(ctx, q, int(r.Want), quorum.Seats(r.Avoid))
+	response := new(api.ReadResponse)
+	for seat, answer := range answers {
+		response.Answers = append(response.Answers, &api.Answer{Seat: uint32(seat), Answer: answer})
+	}
+	if spoil := f.get().answers; spoil != nil {
+		spoil(response)
+	}
+	return response, err
+}
+
+func (f *fake) Post(context.Context, *api.PostRequest) (*api.PostResponse, error) {
+	return nil, code.Unavailable.Errorf("the SDK never posts")
+}
+
+func (f *fake) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return nil, code.Unavailable.Errorf("the SDK trusts no status")
+}

@@ -1,0 +1,283 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/read/readtest"
+)
+
+const (
+	ample = time.Minute
+	brief = 20 * patience
+
+	submits     = api.GatewayServiceSubmitProcedure
+	successions = api.GatewayServiceSuccessionsProcedure
+)
+
+var (
+	counterparty = readtest.Counterparty.Address()
+	body         = []byte("40 kWh at 7 cents")
+)
+
+func submit(t testing.TB, m *client.Member) *client.Receipt {
+	t.Helper()
+	r, err := m.Submit(within(t, ample), counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestProfileToTrade(t *testing.T) {
+	s, dir := newSite(t, 64), t.TempDir()
+	roster := &client.Roster{Ledger: s.Genesis.ID(), Gateways: []client.Gateway{s.good.Gateway}, Cards: []client.Card{
+		{Name: "ann", Address: readtest.Author.Address()}, {Name: "bob", Address: counterparty},
+	}}
+	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, roster.Digest())}
+	if err := errors.Join(roster.Save(filepath.Join(dir, "roster")), os.WriteFile(filepath.Join(dir, "genesis"), s.Genesis.JSON(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	open := func(name string, seed byte) *client.Member {
+		p, err := member.CreateProfile(filepath.Join(dir, name), [32]byte{seed}, "../genesis", "../roster")
+		if err != nil {
+			t.Fatal(err)
+		}
+		m, err := client.Open(p.Dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(m.Close)
+		return m
+	}
+	ann, bob := open("ann", 1), open("bob", 2)
+	if _, err := ann.Ledger().Resolve("eve"); !errors.Is(err, client.ErrUnknownMember) {
+		t.Errorf("resolving a stranger: %v", err)
+	}
+	to, err := ann.Ledger().Resolve("bob")
+	if err != nil {
+		t.Fatal(err)
+	}
+	receipt, err := ann.Submit(within(t, ample), to, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	id, _ := client.ParseID(receipt.ID.String())
+	got, err := bob.Read(within(t, ample), id)
+	if err != nil || !bytes.Equal(got.Body, body) || got.Author != ann.Address().Sign || got.To != to || got.Position != 1 || got.ID != id {
+		t.Fatalf("%+v, %v", got, err)
+	}
+	if _, err := ann.Submit(t.Context(), to, make([]byte, client.MaxBody+1)); !errors.Is(err, client.ErrTooLarge) {
+		t.Errorf("an oversized trade: %v", err)
+	}
+}
+
+func TestABadGatewayCostsOnlyTime(t *testing.T) {
+	s := newSite(t, 4)
+	other := submit(t, s.as(readtest.Author)).Proof()
+	vices := map[string]vice{
+		"hangs":           hung,
+		"loses receipts":  {receipt: func([]byte) ([]byte, error) { return nil, code.Unavailable.Errorf("lost") }},
+		"another receipt": {receipt: func([]byte) ([]byte, error) { return other, nil }},
+		"forges receipts": {receipt: func(r []byte) ([]byte, error) { r[len(r)/2] ^= 1; return r, nil }},
+		"forges committees": {sequence: func(r *api.SuccessionsResponse) {
+			for _, s := range r.Successions {
+				s[len(s)-40] ^= 1
+			}
+		}},
+		"promises committees": {sequence: func(r *api.SuccessionsResponse) { r.Successions, r.Epoch = nil, 99 }},
+		"asks for an hour":    refusing(code.Overloaded.After(time.Hour, "later")),
+	}
+	for _, c := range []code.Code{code.BadShare, code.Malformed, code.UnknownMember, code.UnknownID, code.Throttled,
+		code.StaleEpoch, code.NotAuthorized, code.MalformedTrade, "unheard_of"} {
+		vices["says "+string(c)] = vice{gate: func(_ context.Context, procedure string) error {
+			if procedure == successions {
+				return nil
+			}
+			return c.Errorf("no")
+		}}
+	}
+	position := uint64(1)
+	for name, v := range vices {
+		s.bad.set(v)
+		s.ledger = s.connect(t, client.Options{})
+		r := submit(t, s.as(readtest.Author))
+		if position++; r.Position != position {
+			t.Fatalf("%s: position %d, want %d", name, r.Position, position)
+		}
+		if got, err := s.as(readtest.Counterparty).Read(within(t, ample), r.ID); err != nil || !bytes.Equal(got.Body, body) || got.ID != r.ID {
+			t.Fatalf("%s: %+v, %v", name, got, err)
+		}
+	}
+	s.bad.stop()
+	submit(t, s.as(readtest.Author))
+}
+
+func TestAHungGatewayIsShunned(t *testing.T) {
+	s := newSite(t, 4)
+	submit(t, s.as(readtest.Author))
+	s.bad.set(hung)
+	submit(t, s.as(readtest.Author))
+	before, began := s.bad.count(submits), time.Now()
+	for range 30 {
+		submit(t, s.ledger.Member(readtest.Author))
+	}
+	// On a stalled machine a probe may fall due, or the good gateway may seem hung too.
+	if sent, allowed := s.bad.count(submits)-before, 1+int(time.Since(began)/(2*patience)); sent > allowed {
+		t.Errorf("%d of 30 trades went to the hung gateway", sent)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	s := newSite(t, 4)
+	m := s.as(readtest.Author)
+	submit(t, m)
+	if _, err := m.Read(within(t, ample), client.ID{1}); client.CodeOf(err) != client.ErrUnknownID {
+		t.Errorf("an unknown ID: %v", err)
+	}
+
+	unknown := refusingOnly(submits, 1<<30, code.UnknownMember.Errorf("who?"))
+	s.bad.set(unknown)
+	s.good.set(unknown)
+	_, err := m.Submit(within(t, ample), counterparty, body)
+	if _, pending := errors.AsType[*client.PendingError](err); pending || client.CodeOf(err) != client.ErrUnknownMember {
+		t.Errorf("refused by all: %v", err)
+	}
+
+	// A gateway that is only busy, or briefly down, still remains.
+	for _, excuse := range []error{code.Overloaded.After(patience, "busy"), code.Unavailable.Errorf("down")} {
+		s.good.set(refusingOnly(submits, 3, excuse))
+		submit(t, m)
+	}
+
+	s.good.stop()
+	if _, err := m.Read(within(t, brief), client.ID{1}); client.CodeOf(err) != client.ErrUnavailable {
+		t.Errorf("reading on one gateway's word: %v", err)
+	}
+	if _, err := m.Lookup(within(t, ample), client.ID{1}); client.CodeOf(err) != client.ErrUnknownID {
+		t.Errorf("looking up with a gateway gone for good: %v", err)
+	}
+}
+
+func TestRetryAfterIsHonoured(t *testing.T) {
+	s := newSite(t, 4)
+	const wait = 4 * patience
+	s.bad.set(refusingOnly(submits, 1, code.Overloaded.After(wait, "busy")))
+	s.good.set(refusingOnly(submits, 1, code.Throttled.After(wait, "calm down")))
+	began := time.Now()
+	submit(t, s.as(readtest.Author))
+	if took := time.Since(began); took < wait {
+		t.Errorf("came back after %v", took)
+	}
+}
+
+func TestAfterADeadlineTheTradeCanBeTraced(t *testing.T) {
+	s := newSite(t, 4)
+	m := s.as(readtest.Author)
+	ctx, expire := context.WithCancel(t.Context())
+	mute := vice{receipt: func([]byte) ([]byte, error) { expire(); return nil, code.Unavailable.Errorf("lost") }}
+	s.bad.set(mute)
+	s.good.set(mute)
+	_, err := m.Submit(ctx, counterparty, body)
+	pending, ok := errors.AsType[*client.PendingError](err)
+	if !ok || !errors.Is(err, context.Canceled) || client.CodeOf(err) != client.ErrUnavailable {
+		t.Fatal(err)
+	}
+
+	// The controller crashes, and comes back after a handover with its stored draft.
+	s.bad.set(vice{})
+	s.good.set(vice{})
+	s.Handover()
+	m = s.connect(t, client.Options{}).Member(readtest.Author)
+	found, err := m.Lookup(within(t, ample), pending.ID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft, err := client.UnmarshalDraft(client.MarshalDraft(pending.Draft))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again, err := m.Save(within(t, ample), draft); err != nil || again.Position != found.Position || again.Epoch != 1 {
+		t.Fatalf("%+v, %v", again, err)
+	}
+}
+
+func TestHandoversGoUnnoticed(t *testing.T) {
+	s := newSite(t, 4)
+	old := submit(t, s.as(readtest.Author))
+	for range 5 {
+		s.Handover()
+	}
+
+	// The fetch is held until every trade has been sent, so that all need it.
+	const trades = 40
+	sent, fetched := s.bad.count(submits), s.bad.count(successions)
+	s.good.set(hung)
+	s.bad.set(vice{gate: func(_ context.Context, procedure string) error {
+		for procedure == successions && s.bad.count(submits) < sent+trades {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}})
+	var all sync.WaitGroup
+	for range trades {
+		all.Go(func() {
+			if r, err := s.as(readtest.Author).Submit(within(t, ample), counterparty, body); err != nil || r.Epoch != 6 {
+				t.Errorf("%+v, %v", r, err)
+			}
+		})
+	}
+	all.Wait()
+	if got := s.bad.count(successions) - fetched; got > trades/4 {
+		t.Errorf("%d fetches of committees for %d trades", got, trades)
+	}
+
+	// A reader that slept through more handovers finds the sitting committee too.
+	s.Handover()
+	s.Handover()
+	if got, err := s.as(readtest.Counterparty).ReadReceipt(within(t, ample), old); err != nil || !bytes.Equal(got.Body, body) {
+		t.Fatalf("%+v, %v", got, err)
+	}
+}
+
+func TestRawSplitsAndShares(t *testing.T) {
+	s := newSite(t, 4)
+	m, ctx := s.as(readtest.Author), within(t, ample)
+	draft, _ := m.Prepare(counterparty, body)
+	shares, err := m.Shares(ctx, draft)
+	if err != nil || len(shares) != 4 {
+		t.Fatal(err)
+	}
+	good, _ := json.Marshal(shares[2])
+	shares[2].Piece[0] ^= 1
+	bad, _ := json.Marshal(shares[2])
+	if err := client.CheckShare(good); err != nil || !errors.Is(client.CheckShare(bad), client.ErrBadShare) {
+		t.Errorf("good: %v, bad: %v", err, client.CheckShare(bad))
+	}
+
+	s.Handover()
+	for _, want := range []client.Code{client.ErrStaleEpoch, ""} {
+		sp, err := m.Splitter(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := m.SaveSplit(ctx, sp.Split(draft)); client.CodeOf(err) != want {
+			t.Fatalf("got %v, want %q", err, want)
+		}
+	}
+	if s.bad.count(submits) != 2 || s.good.count(submits) != 0 {
+		t.Error("SaveSplit did not keep to one attempt at the chosen gateway")
+	}
+}

@@ -1,0 +1,187 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// history saves trades over three epochs. The fifth is junk, and has no body.
+func history(t *testing.T, s *site) (drafts []*client.Draft) {
+	trade := func(count int) {
+		more, _ := s.Trade(count, 300)
+		drafts = append(drafts, more...)
+	}
+	trade(1)
+	trade(3)
+	junk := s.Draft(300)
+	dealing := s.Splitter().Deal(junk)
+	rand.Read(dealing.Ciphertext)
+	junk.Body, drafts = nil, append(drafts, junk)
+	if _, err := s.Save(0, s.Splitter().Split(drafts[0]), s.Splitter().Seal(dealing)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Save(0, s.Splitter().Split(drafts[1])); err != nil { // an entry in which nothing counts
+		t.Fatal(err)
+	}
+	for range 2 {
+		s.Handover()
+		trade(2)
+		trade(9)
+	}
+	return drafts
+}
+
+// settles checks that a stream yields just these drafts, the first at position first.
+func settles(t *testing.T, m *client.Member, from uint64, drafts []*client.Draft, first uint64) {
+	t.Helper()
+	i := 0
+	for trade, err := range m.Settle(within(t, ample), from, false) {
+		if err != nil || i == len(drafts) {
+			t.Fatalf("after %d trades: %+v, %v", i, trade, err)
+		}
+		d := drafts[i]
+		if trade.Position != first+uint64(i) || trade.ID != d.ID() || !bytes.Equal(trade.Body, d.Body) || trade.Malformed != (d.Body == nil) {
+			t.Fatalf("trade %d: %+v", i, trade)
+		}
+		i++
+	}
+	if i != len(drafts) {
+		t.Fatalf("%d trades of %d", i, len(drafts))
+	}
+}
+
+func TestSettle(t *testing.T) {
+	s := newSite(t, 7)
+	settles(t, s.as(readtest.Settlement), 0, nil, 0)
+	drafts := history(t, s)
+	for _, f := range []readtest.Faults{{}, {Liars: 0b11, Lie: readtest.Medley, Down: 0b1100, Erased: 2}} {
+		s.Break(f)
+		for from := 0; from <= len(drafts)+1; from += 4 {
+			first := max(from, 1)
+			m := s.connect(t, client.Options{}).Member(readtest.Settlement)
+			settles(t, m, uint64(from), drafts[first-1:], uint64(first))
+		}
+		settles(t, s.as(readtest.Settlement).By(client.VaultRoad), 1, drafts, 1)
+		settles(t, s.as(readtest.Regulator), 1, drafts[2:5], 3)
+		if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[4].ID()); !errors.Is(err, client.ErrMalformedTrade) {
+			t.Errorf("reading junk: %v", err)
+		}
+		if _, err := s.as(readtest.Stranger).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, client.ErrNotAuthorized) {
+			t.Errorf("a stranger's read: %v", err)
+		}
+		var errs []error
+		for _, err := range s.as(readtest.Stranger).Settle(within(t, ample), 0, true) {
+			errs = append(errs, err)
+		}
+		if len(errs) != 1 || !errors.Is(errs[0], client.ErrNotAuthorized) {
+			t.Errorf("a stranger's stream: %v", errs)
+		}
+	}
+}
+
+func TestSettleThroughALyingGateway(t *testing.T) {
+	s := newSite(t, 4)
+	drafts := history(t, s)
+	last := func(r *api.BlocksResponse) *api.Block { return r.Blocks[len(r.Blocks)-1] }
+	for name, v := range map[string]vice{
+		"hangs":             hung,
+		"denies the grant":  refusingOnly(api.GatewayServiceReadProcedure, 1<<30, code.NotAuthorized.Errorf("no")),
+		"hides the rest":    {blocks: func(r *api.BlocksResponse) { r.Blocks = nil }},
+		"skips a block":     {blocks: func(r *api.BlocksResponse) { r.Blocks = r.Blocks[1:] }},
+		"leaves a hole":     {blocks: func(r *api.BlocksResponse) { r.Blocks = slices.Delete(r.Blocks, len(r.Blocks)/2, len(r.Blocks)/2+1) }},
+		"repeats a block":   {blocks: func(r *api.BlocksResponse) { r.Blocks = append(r.Blocks, last(r)) }},
+		"changes a block":   {blocks: func(r *api.BlocksResponse) { last(r).Block[20] ^= 1 }},
+		"drops a manifest":  {blocks: func(r *api.BlocksResponse) { last(r).Manifests = nil }},
+		"swaps a manifest":  {blocks: func(r *api.BlocksResponse) { last(r).Manifests = [][]byte{wire.Marshal(s.Blocks()[2].Manifest)} }},
+		"withholds answers": {answers: func(r *api.ReadResponse) { r.Answers = nil }},
+		"changes a commitment": {blocks: func(r *api.BlocksResponse) {
+			for _, m := range last(r).Manifests {
+				m[len(m)-80] ^= 1
+			}
+		}},
+		"garbles answers": {answers: func(r *api.ReadResponse) {
+			for _, a := range r.Answers {
+				a.Answer[len(a.Answer)-1] ^= 1
+			}
+			r.Answers = append(r.Answers, &api.Answer{Seat: 1 << 31})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s.bad.set(v)
+			settles(t, s.connect(t, client.Options{}).Member(readtest.Settlement).Via("bad"), 1, drafts, 1)
+		})
+	}
+}
+
+func TestFollowing(t *testing.T) {
+	s := newSite(t, 4)
+	ctx, stop := context.WithCancel(within(t, ample))
+	s.Trade(1, 100)
+	var seen uint64
+	var end error
+	for trade, err := range s.as(readtest.Settlement).Settle(ctx, 1, true) {
+		if end = err; err != nil {
+			continue // it must be the last
+		}
+		if seen++; trade.Position != seen {
+			t.Fatalf("position %d after %d", trade.Position, seen-1)
+		}
+		if seen == 4 {
+			stop()
+			continue
+		}
+		s.Handover()
+		s.Trade(1, 100)
+	}
+	if stop(); seen != 4 || !errors.Is(end, context.Canceled) {
+		t.Fatalf("%d trades, then %v", seen, end)
+	}
+	for range s.as(readtest.Settlement).Settle(t.Context(), 1, true) {
+		break // returns only once every goroutine of the stream has
+	}
+}
+
+func TestFind(t *testing.T) {
+	s := newSite(t, 4)
+	var positions []uint64
+	for _, author := range []*client.Keys{readtest.Author, readtest.Stranger, readtest.Author, readtest.Author} {
+		if r := submit(t, s.as(author)); author == readtest.Author {
+			positions = append(positions, r.Position)
+		}
+		s.Handover()
+	}
+	for _, test := range []struct {
+		who  *client.Keys
+		from uint64
+		want []uint64
+	}{
+		{readtest.Author, 0, positions},
+		{readtest.Author, 2, positions[1:]},
+		{readtest.Counterparty, 0, []uint64{1, 2, 3, 4}},
+		{readtest.Settlement, 0, nil},
+	} {
+		var got []uint64
+		for e, err := range s.as(test.who).Find(within(t, ample), test.from, false) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := s.as(test.who).Read(within(t, ample), e.ID); err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, e.Position)
+		}
+		if !slices.Equal(got, test.want) {
+			t.Errorf("found %v, want %v", got, test.want)
+		}
+	}
+}
