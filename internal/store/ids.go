@@ -82,20 +82,18 @@ func (b *bucket) position(seed maphash.Seed, t *tail) uint64 {
 	return 0
 }
 
+// add needs room for one more entry.
 func (b *bucket) add(seed maphash.Seed, e idEntry) {
-	if 2*len(b.entries) >= len(b.slots) {
-		b.entries = slices.Grow(b.entries, len(b.entries))
-		b.rehash(seed)
-	}
 	if slot, tag := b.probe(seed, &e.tail); *slot == 0 {
 		b.entries = append(b.entries, e)
 		*slot = tag | uint32(len(b.entries))
 	}
 }
 
-// rehash makes slots for the entries, at most half full.
-func (b *bucket) rehash(seed maphash.Seed) {
-	b.slots = make([]uint32, 2<<bits.Len(uint(len(b.entries)|1)))
+// reserve makes room for n entries in all, with slots at most two thirds full.
+func (b *bucket) reserve(seed maphash.Seed, n int) {
+	b.entries = append(make([]idEntry, 0, n), b.entries...)
+	b.slots = make([]uint32, 1<<bits.Len(uint(n+n/2)))
 	for i := range b.entries {
 		slot, tag := b.probe(seed, &b.entries[i].tail)
 		*slot = tag | uint32(i+1)
@@ -114,7 +112,7 @@ func (x *ids) newBucket(birth uint32) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.rehash(x.seed)
+	b.reserve(x.seed, 1)
 	x.buckets[birth] = b
 	return b, nil
 }
@@ -132,9 +130,21 @@ func (x *ids) add(ids []share.ID, first uint64) (work int, err error) {
 			}
 			work += bucketWork
 		}
+		if len(b.entries) == cap(b.entries) {
+			b.reserve(x.seed, max(2*len(b.entries), x.expected(id.Birth())))
+		}
 		b.add(x.seed, idEntry{tail(id[4:]), first + uint64(i)})
 	}
 	return work + len(ids), nil
+}
+
+// expected guesses the size of a birth's bucket from the one before, which saves
+// growing it step by step. x.mu is held.
+func (x *ids) expected(birth uint32) int {
+	if before := x.buckets[birth-1]; before != nil {
+		return len(before.entries) * 9 / 8
+	}
+	return 0
 }
 
 // find calls found with the number and position of each ID that has one.
@@ -209,10 +219,12 @@ func (x *ids) retire(cold []coldBucket) error {
 	slices.SortFunc(cold, func(a, b coldBucket) int { return cmp.Compare(a.birth, b.birth) })
 	err := x.index.ingest(func(yield func(key, value []byte) bool) {
 		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
+		var scratch []idEntry
 		for _, c := range cold {
 			prefix := binary.BigEndian.AppendUint32(key, c.birth)
-			for _, i := range sorted(c.entries) {
-				e := &c.entries[i]
+			scratch = sorted(scratch, c.entries)
+			for i := range scratch {
+				e := &scratch[i]
 				if !yield(append(prefix, e.tail[:]...), binary.AppendUvarint(value, e.position)) {
 					return
 				}
@@ -229,18 +241,18 @@ func (x *ids) retire(cold []coldBucket) error {
 		late := x.buckets[c.birth].entries[len(c.entries):]
 		delete(x.buckets, c.birth)
 		if len(late) > 0 {
-			b := &bucket{entries: slices.Clone(late), generation: x.generation}
-			b.rehash(x.seed)
+			b := &bucket{entries: late, generation: x.generation}
+			b.reserve(x.seed, len(late))
 			x.buckets[c.birth] = b
 		}
 	}
 	return nil
 }
 
-// sorted returns the numbers of the entries in the order of their tails. Tails
-// are hashes, so dealing them out by their first bits leaves runs of one or two
-// to sort. Tails ground to collide make longer runs, at the usual n log n.
-func sorted(entries []idEntry) []uint32 {
+// sorted copies the entries into dst in the order of their tails. Tails are
+// hashes, so dealing them out by their first bits leaves runs of one or two to
+// sort. Tails ground to collide make longer runs, at the usual n log n.
+func sorted(dst, entries []idEntry) []idEntry {
 	width := bits.Len(uint(len(entries) / 2))
 	run := func(i int) uint64 { return binary.BigEndian.Uint64(entries[i].tail[:]) >> (64 - width) }
 	next := make([]uint32, 1<<width+1)
@@ -250,19 +262,17 @@ func sorted(entries []idEntry) []uint32 {
 	for r := range 1 << width {
 		next[r+1] += next[r]
 	}
-	order := make([]uint32, len(entries))
+	dst = slices.Grow(dst[:0], len(entries))[:len(entries)]
 	for i := range entries {
-		order[next[run(i)]] = uint32(i)
+		dst[next[run(i)]] = entries[i]
 		next[run(i)]++
 	}
 	start := uint32(0)
 	for _, end := range next {
 		if end-start > 1 {
-			slices.SortFunc(order[start:end], func(a, b uint32) int {
-				return bytes.Compare(entries[a].tail[:], entries[b].tail[:])
-			})
+			slices.SortFunc(dst[start:end], func(a, b idEntry) int { return bytes.Compare(a.tail[:], b.tail[:]) })
 		}
 		start = end
 	}
-	return order
+	return dst
 }

@@ -99,10 +99,7 @@ func TestSortedAgreesWithAPlainSort(t *testing.T) {
 			for i := range entries {
 				r.source.Read(entries[i].tail[shared:])
 			}
-			var got []idEntry
-			for _, i := range sorted(entries) {
-				got = append(got, entries[i])
-			}
+			got := sorted(nil, entries)
 			slices.SortFunc(entries, func(a, b idEntry) int { return bytes.Compare(a.tail[:], b.tail[:]) })
 			if !slices.Equal(got, entries) {
 				t.Errorf("%d entries that share %d bytes are out of order", n, shared)

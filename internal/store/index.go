@@ -45,7 +45,7 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		DisableTableStats:  true,
-		CacheSize:          2 << 20,
+		CacheSize:          6 << 20, // the memtables are charged to it
 		MemTableSize:       1 << 20,
 		MaxOpenFiles:       64,
 		// A stalled write waits for a flush, which on a failed disk never comes.
