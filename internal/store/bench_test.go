@@ -101,9 +101,7 @@ func BenchmarkIDs(b *testing.B) {
 			s := openReal(b, dir)
 			run(b, a, func(ids []share.ID, first uint64) {
 				must(b, s.ids.find(ids, func(int, uint64) { b.Fatal("a duplicate") }))
-				work, err := s.ids.add(ids, first)
-				must(b, err)
-				s.checkpoints.work += work
+				s.checkpoints.work += s.ids.add(ids, first)
 				s.checkpointIfDue()
 			}, func() error {
 				s.checkpoints.running.Wait()

@@ -90,9 +90,10 @@ func (s *Store) tradesOf(b *ledger.Block) ([]share.ID, error) {
 // some or all of it before. s.mu is held.
 func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	height := b.Header.Height
-	work, err := s.ids.add(saved, b.Header.First)
+	work := s.ids.add(saved, b.Header.First)
+	var err error
 	if len(saved) > 0 {
-		err = errors.Join(err, s.index.set(positions.at(b.Header.End()-1), number(height)))
+		err = s.index.set(positions.at(b.Header.End()-1), number(height))
 	}
 	if len(b.Body.Notes) > 0 {
 		err = errors.Join(err, s.index.set(notes.at(height), nil))

@@ -17,7 +17,7 @@ import (
 //
 // An ID starts with the time of its birth, and nearly all IDs that are saved or
 // checked were born seconds ago. So each birth has a bucket in memory. If the
-// index had no ID of that birth when the bucket was made, the bucket alone can
+// index has no ID of that birth, which one search shows, the bucket alone can
 // say that an ID is new. After one whole interval between checkpoints, a bucket
 // is sorted, handed to the index and dropped. A birth is only the author's
 // claim: an odd one costs a lookup in the index, never a wrong answer.
@@ -52,9 +52,9 @@ type bucket struct {
 	// Zero, or an index into entries plus one in as many low bits as it takes to
 	// number the slots. The bits above are the hash's, so that a probe for a new ID
 	// seldom touches entries.
-	slots      []uint32
-	complete   bool // the index has no ID of this birth that is not here
-	generation int
+	slots          []uint32
+	asked, partial bool // see ids.complete
+	generation     int
 }
 
 func newIDs(index *index) *ids {
@@ -101,33 +101,40 @@ func (b *bucket) reserve(seed maphash.Seed, n int) {
 }
 
 // newBucket makes the bucket of a birth that has none. x.mu is held.
-func (x *ids) newBucket(birth uint32) (*bucket, error) {
-	b := &bucket{complete: true, generation: x.generation}
-	lower := binary.BigEndian.AppendUint32(trades.start(), birth)
-	upper := append(slices.Clone(lower), bytes.Repeat([]byte{0xff}, len(tail{})+1)...)
-	err := x.index.each(lower, upper, func(_, _ []byte) bool {
-		b.complete = false
-		return false
-	})
-	if err != nil {
-		return nil, err
-	}
+func (x *ids) newBucket(birth uint32) *bucket {
+	b := &bucket{generation: x.generation}
 	b.reserve(x.seed, 1)
 	x.buckets[birth] = b
-	return b, nil
+	return b
+}
+
+// complete reports whether the index has no ID of a birth that its bucket lacks.
+// It asks the index once, and only when needed: no filter speeds up this search.
+func (x *ids) complete(b *bucket, birth uint32) (bool, error) {
+	if !b.asked {
+		lower := binary.BigEndian.AppendUint32(trades.start(), birth)
+		upper := append(slices.Clone(lower), bytes.Repeat([]byte{0xff}, len(tail{})+1)...)
+		err := x.index.each(lower, upper, func(_, _ []byte) bool {
+			b.partial = true
+			return false
+		})
+		if err != nil {
+			return false, err
+		}
+		b.asked = true
+	}
+	return !b.partial, nil
 }
 
 // add gives IDs the positions from first on, and returns the work that took.
-func (x *ids) add(ids []share.ID, first uint64) (work int, err error) {
+func (x *ids) add(ids []share.ID, first uint64) (work int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for i := range ids {
 		id := &ids[i]
 		b := x.buckets[id.Birth()]
 		if b == nil {
-			if b, err = x.newBucket(id.Birth()); err != nil {
-				return 0, err
-			}
+			b = x.newBucket(id.Birth())
 			work += bucketWork
 		}
 		if len(b.entries) == cap(b.entries) {
@@ -135,7 +142,7 @@ func (x *ids) add(ids []share.ID, first uint64) (work int, err error) {
 		}
 		b.add(x.seed, idEntry{tail(id[4:]), first + uint64(i)})
 	}
-	return work + len(ids), nil
+	return work + len(ids)
 }
 
 // expected guesses the size of a birth's bucket from the one before, which saves
@@ -173,15 +180,15 @@ func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []in
 		id := &ids[i]
 		b := x.buckets[id.Birth()]
 		if b == nil && len(x.buckets) < maxLookupBuckets {
-			if b, err = x.newBucket(id.Birth()); err != nil {
-				return nil, err
-			}
+			b = x.newBucket(id.Birth())
 		}
 		if b == nil {
 			unsure = append(unsure, i)
 		} else if position := b.position(x.seed, (*tail)(id[4:])); position != 0 {
 			found(i, position)
-		} else if !b.complete {
+		} else if complete, err := x.complete(b, id.Birth()); err != nil {
+			return nil, err
+		} else if !complete {
 			unsure = append(unsure, i)
 		}
 	}

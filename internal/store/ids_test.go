@@ -71,11 +71,9 @@ func TestIDsAreExactWhateverTheirBirths(t *testing.T) {
 		}
 		for from := 0; from < len(all); from += round {
 			// Half arrive while a checkpoint is under way.
-			_, err := x.add(all[from:from+round/2], uint64(from+1))
-			must(t, err)
+			x.add(all[from:from+round/2], uint64(from+1))
 			cold := x.cold()
-			_, err = x.add(all[from+round/2:from+round], uint64(from+round/2+1))
-			must(t, err)
+			x.add(all[from+round/2:from+round], uint64(from+round/2+1))
 			must(t, x.retire(cold))
 			check(from + round)
 			if limit := 2*round*(1+bucketWork) + maxLookupBuckets*bucketWork; x.weight() > limit {
