@@ -217,6 +217,20 @@ func BenchmarkSave(b *testing.B) {
 		must(b, errors.Join(err1, err2))
 	}
 	b.ReportMetric(float64((cpuTime()-start).Microseconds())/reads, "read-cpu-µs")
+
+	ids := make([]share.ID, reads)
+	for i := range ids {
+		m, err := s.Manifest(batches[r.IntN(len(batches))])
+		must(b, err)
+		ids[i] = m.ID(r.IntN(perBatch))
+	}
+	start = cpuTime()
+	for _, id := range ids {
+		if _, saved, err := s.Position(id); !saved {
+			b.Fatal("a trade is lost: ", err)
+		}
+	}
+	b.ReportMetric(float64((cpuTime()-start).Microseconds())/reads, "lookup-cpu-µs")
 }
 
 func BenchmarkKeyShares(b *testing.B) {

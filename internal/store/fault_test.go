@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -11,10 +12,28 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/ledger"
 )
+
+// sweep tries cases 0 to n-1 on several cores. Pebble is some twenty times slower
+// under the race detector, so -short tries a sample.
+func sweep(t *testing.T, n int, try func(i int) error) {
+	t.Helper()
+	stride := 1
+	if testing.Short() {
+		stride = 1 + n/40
+	}
+	var cases errgroup.Group
+	cases.SetLimit(4)
+	for i := 0; i < n; i += stride {
+		cases.Go(func() error { return try(i) })
+	}
+	must(t, cases.Wait())
+}
 
 // recovers checks what a disk holds, and that the history can be finished on it.
 func (h *history) recovers(fsys disk.FS, synced int) error {
@@ -82,27 +101,34 @@ func TestPowerIsLostAtEveryStep(t *testing.T) {
 	if !slices.ContainsFunc(crashes, func(c crash) bool { return strings.HasPrefix(c.before, "link") }) {
 		t.Fatal("no IDs were moved to disk")
 	}
-	for i, c := range crashes {
-		if err := h.recovers(c.disk, c.synced); err != nil {
-			t.Fatalf("crash %d of %d, before %s: %v", i, len(crashes), c.before, err)
+	sweep(t, len(crashes), func(i int) error {
+		if err := h.recovers(crashes[i].disk, crashes[i].synced); err != nil {
+			return fmt.Errorf("crash %d of %d, before %s: %w", i, len(crashes), crashes[i].before, err)
 		}
-	}
+		return nil
+	})
 }
 
 func TestEachWriteFailsBothWays(t *testing.T) {
+	t.Parallel()
 	h := newHistory(7, 20)
+	changes, err := h.failAt(math.MaxInt64, "")
+	must(t, err)
 	for _, way := range []string{"lost", "landed", "full"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			for victim := int64(1); h.failAt(t, victim, way); victim++ {
-			}
+			// Background work makes some runs a little longer than others.
+			sweep(t, int(changes+changes/4), func(i int) error {
+				_, err := h.failAt(int64(i+1), way)
+				return err
+			})
 		})
 	}
 }
 
 // failAt fails one change to the disk, or all from that one on if the disk is
-// full. It reports whether the history made that many.
-func (h *history) failAt(t *testing.T, victim int64, way string) bool {
+// full. It returns how many changes were tried.
+func (h *history) failAt(victim int64, way string) (int64, error) {
 	var count, synced atomic.Int64
 	var failed string
 	mem := disktest.NewMem()
@@ -120,24 +146,23 @@ func (h *history) failAt(t *testing.T, victim int64, way string) bool {
 	}), &synced)
 	if s != nil {
 		if err != nil && s.Sync() == nil {
-			t.Fatalf("%s failed with %v, but the store went on", failed, err)
+			return 0, fmt.Errorf("%s failed with %v, but the store went on", failed, err)
 		}
 		err = errors.Join(err, s.Close())
 	}
 	if count.Load() < victim {
-		must(t, err)
-		return false
+		return count.Load(), err
 	}
 	// Pebble may shrug off a failure that costs nothing, such as that of a removal.
 	if err == nil && !strings.Contains(failed, "/index") || errors.Is(err, ErrCorrupt) {
-		t.Fatalf("%s failed, and the store said: %v", failed, err)
+		return 0, fmt.Errorf("%s failed, and the store said: %v", failed, err)
 	}
 	for _, left := range []*disktest.Mem{mem.Crash(), mem.Tear(100, 0)} {
 		if err := h.recovers(left, int(synced.Load())); err != nil {
-			t.Fatalf("after %s failed (change %d): %v", failed, victim, err)
+			return 0, fmt.Errorf("after %s failed (change %d): %v", failed, victim, err)
 		}
 	}
-	return true
+	return count.Load(), nil
 }
 
 func filled(t *testing.T, h *history) *disktest.Mem {
@@ -149,21 +174,30 @@ func filled(t *testing.T, h *history) *disktest.Mem {
 }
 
 // eachFlip calls try with copies of mem that have one bit of a file in dir changed.
-func eachFlip(t *testing.T, mem *disktest.Mem, dir string, stride int64, try func(*disktest.Mem) error) {
+func eachFlip(t *testing.T, mem *disktest.Mem, dir string, stride int64, try func(*testing.T, *disktest.Mem) error) {
 	names, err := mem.List(dir)
 	must(t, err)
+	type spot struct {
+		path string
+		at   int64
+	}
+	var spots []spot
 	for _, name := range names {
 		path := mem.PathJoin(dir, name)
 		info, err := mem.Stat(path)
 		must(t, err)
 		for at := int64(0); at < info.Size(); at += stride {
-			damaged := mem.Crash()
-			must(t, disktest.Flip(damaged, path, at))
-			if err := try(damaged); err != nil {
-				t.Fatalf("%s, byte %d: %v", path, at, err)
-			}
+			spots = append(spots, spot{path, at})
 		}
 	}
+	sweep(t, len(spots), func(i int) error {
+		t.Run(fmt.Sprint(spots[i]), func(t *testing.T) {
+			damaged := mem.Crash()
+			must(t, disktest.Flip(damaged, spots[i].path, spots[i].at))
+			must(t, try(t, damaged))
+		})
+		return nil
+	})
 }
 
 // lost reads every record, and returns the steps whose records are gone.
@@ -205,9 +239,9 @@ func (h *history) lost(s *Store) (lost []step, err error) {
 func TestAFlippedBitInTheLogCostsOneRecord(t *testing.T) {
 	t.Parallel()
 	h := newHistory(8, 30)
-	found := 0
+	var found atomic.Int64
 	for _, rebuild := range []bool{false, true} {
-		eachFlip(t, filled(t, h), "/store/log", 401, func(mem *disktest.Mem) error {
+		eachFlip(t, filled(t, h), "/store/log", 401, func(t *testing.T, mem *disktest.Mem) error {
 			if rebuild {
 				must(t, mem.RemoveAll("/store/index"))
 			}
@@ -222,7 +256,7 @@ func TestAFlippedBitInTheLogCostsOneRecord(t *testing.T) {
 			}
 			// Given that one record, the store is whole again, even without its index.
 			for _, st := range lost {
-				found++
+				found.Add(1)
 				if must(t, st.do(s)); st.block != nil {
 					must(t, s.Restore(st.block))
 				}
@@ -232,27 +266,27 @@ func TestAFlippedBitInTheLogCostsOneRecord(t *testing.T) {
 			return h.check(s, len(h.steps))
 		})
 	}
-	if found < 100 {
-		t.Errorf("only %d flips hit a record", found)
+	if n := found.Load(); n < 50 || n < 100 && !testing.Short() {
+		t.Errorf("only %d flips hit a record", n)
 	}
 }
 
 func TestAFlippedBitInTheIndexCostsNothing(t *testing.T) {
 	t.Parallel()
 	h := newHistory(9, 30)
-	stops := 0
-	eachFlip(t, filled(t, h), "/store/index", 131, func(mem *disktest.Mem) error {
+	var stops atomic.Int64
+	eachFlip(t, filled(t, h), "/store/index", 131, func(t *testing.T, mem *disktest.Mem) error {
 		s := openTiny(t, mem)
 		defer func() { s.Close() }()
 		if err := h.check(s, len(h.steps)); !errors.Is(s.Err(), errBadIndex) {
 			return err
 		}
-		stops++
+		stops.Add(1)
 		s.Close()
 		s = openTiny(t, mem.Crash())
 		return h.check(s, len(h.steps))
 	})
-	if stops == 0 {
+	if stops.Load() == 0 {
 		t.Error("no flip was found while running")
 	}
 }

@@ -113,7 +113,7 @@ func TestAFlippedBitCostsOneBatchOfKeyShares(t *testing.T) {
 		must(t, k.Put(batchNumber(n), nil, sharesOf(n)))
 	}
 	must(t, k.Close())
-	eachFlip(t, mem, "/shares/epoch-1", 1, func(mem *disktest.Mem) error {
+	eachFlip(t, mem, "/shares/epoch-1", 1, func(t *testing.T, mem *disktest.Mem) error {
 		k, lost := openShares(t, mem, 1), 0
 		for n := range 3 {
 			if !holds(t, k, n) {
