@@ -313,3 +313,30 @@ func TestADirectoryPastSaving(t *testing.T) {
 		}
 	}
 }
+
+// A Pebble that sees its manifest fail goes on with its levels half updated.
+func TestPebbleIsNotToldThatItsCatalogFailed(t *testing.T) {
+	s := openTiny(t, disktest.NewMem())
+	defer s.Close()
+	for _, failing := range []string{"create", "write", "sync"} {
+		fault, after := newFault(), 0
+		fsys := indexFS{disktest.Intercept(disktest.NewMem(), func(op, _ string, do func() error) error {
+			if fault.Err() != nil {
+				after++
+			}
+			if op == failing {
+				return syscall.EIO
+			}
+			return do()
+		}), s.log, fault}
+		f, err := fsys.Create("/MANIFEST-000001", disk.Category)
+		must(t, err)
+		for range 2 {
+			_, err = f.Write([]byte("edit"))
+			must(t, errors.Join(err, f.Sync()))
+		}
+		if must(t, f.Close()); !errors.Is(fault.Err(), syscall.EIO) || after > 0 || fsys.Remove("/MANIFEST-000001") == nil {
+			t.Errorf("after a failed %s: fault %v, and %d more changes", failing, fault.Err(), after)
+		}
+	}
+}

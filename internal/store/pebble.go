@@ -25,10 +25,18 @@ type indexFS struct {
 // Create syncs the log first. Whatever goes into a table was fixed before the
 // table was created, so the records that it names are durable.
 func (i indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
-	if err := cmp.Or(i.fault.Err(), i.fault.set(i.log.Sync())); err != nil {
-		return nil, err
+	var f disk.File
+	err := cmp.Or(i.fault.Err(), i.fault.set(i.log.Sync()))
+	if err == nil {
+		f, err = i.FS.Create(name, category)
 	}
-	return i.FS.Create(name, category)
+	if base := i.PathBase(name); !strings.HasPrefix(base, "MANIFEST") && !strings.HasPrefix(base, "marker") {
+		return f, err
+	}
+	if i.fault.set(err) != nil {
+		f = vfs.NewMemFile(nil)
+	}
+	return catalog{f, i.fault}, nil
 }
 
 // Remove refuses after a fault: what was to replace the file may not be durable.
@@ -57,22 +65,40 @@ func (i indexFS) OpenDir(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return indexDir{f, i.fault}, nil
+	return catalog{f, i.fault}, nil
 }
 
-// An indexDir takes a failed sync to the fault. Pebble would panic.
-type indexDir struct {
+// A catalog is one of the files that say which tables are live: a manifest, a
+// marker or the directory. Pebble cannot survive an error from these, so it is
+// told of none. The error goes to the fault, and from then on the catalog on
+// disk stays as a crash at that moment would have left it.
+type catalog struct {
 	disk.File
 	fault *fault
 }
 
-func (d indexDir) Sync() error {
-	d.fault.set(d.File.Sync())
+func (c catalog) Write(p []byte) (int, error) {
+	if c.fault.Err() == nil {
+		_, err := c.File.Write(p)
+		c.fault.set(err)
+	}
+	return len(p), nil
+}
+
+func (c catalog) Sync() error {
+	if c.fault.Err() == nil {
+		c.fault.set(c.File.Sync())
+	}
 	return nil
 }
 
-// fatalOnly is Pebble's logger. Pebble returns the error that it calls fatal,
-// so the node can stop in good order.
+func (c catalog) Close() error {
+	c.fault.set(c.File.Close())
+	return nil
+}
+
+// fatalOnly is Pebble's logger. It keeps Pebble from ending the process, so that
+// the node can stop in good order.
 type fatalOnly struct{ fault *fault }
 
 func (fatalOnly) Infof(string, ...any)  {}
