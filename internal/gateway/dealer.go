@@ -167,7 +167,7 @@ func (d *dealer) answered(ctx context.Context, began time.Time, err error) {
 	defer d.mu.Unlock()
 	if ctx.Err() != nil {
 		took = max(took, d.seen.answerDelay) // cut short, so it may have been far longer
-	} else if err != nil {
+	} else if err != nil && code.Of(err) != code.UnknownID {
 		took += failurePenalty
 	}
 	d.seen.answerDelay += (took - d.seen.answerDelay) / 4

@@ -114,9 +114,6 @@ func (e *epoch) step() (next time.Time) {
 	for _, trades := range out.Build {
 		e.g.running.Go(func() { e.ship(trades) })
 	}
-	for _, probe := range out.Probe {
-		e.g.running.Go(func() { e.probe(probe) })
-	}
 	for _, closed := range out.Closed {
 		e.g.metrics.convictions.Add(float64(e.g.door.compare(closed.Trades)))
 		for seat := range closed.Forged.Each() {
@@ -222,21 +219,6 @@ func (e *epoch) ordered(k *kept) {
 					e.finish(t, place{}, nil)
 				}
 			})
-		}
-	})
-}
-
-// probe finds out whether a trade was saved in a block that has already gone by.
-func (e *epoch) probe(p pipeline.Probe[*ticket]) {
-	tip := e.g.recent.tip()
-	if _, ok := e.g.recent.find(p.Ticket.id); !ok {
-		if _, r := e.g.askOne(e.ctx, e.ranked(0)[:2], p.Ticket.id); r == nil || r.Header.Height > tip.Header.Height {
-			return
-		}
-	}
-	e.update(func() {
-		if e.pipeline.Found(p) {
-			e.finish(p.Ticket, place{}, nil)
 		}
 	})
 }

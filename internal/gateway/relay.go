@@ -45,71 +45,58 @@ func (g *gateway) lookup(ctx context.Context, id share.ID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A trade that is saved is nearly always known to the first dealer asked.
 	dealers := e.ranked(0)
-	if receipt, _ := g.askOne(ctx, dealers[:3], id); receipt != nil {
-		return receipt, nil
+	receipt, err := g.search(ctx, e, id, dealers[:2], 1, 3*lookupHedge)
+	if err != nil {
+		receipt, err = g.search(ctx, e, id, dealers, len(dealers), lookupTimeout)
 	}
+	return receipt, err
+}
 
-	wait, cancel := context.WithTimeout(ctx, lookupTimeout)
+func (g *gateway) search(ctx context.Context, e *epoch, id share.ID, dealers []remote.Node, width int, limit time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var receipt []byte
 	denials := 0
-	follow.Ask(wait, follow.Search{Sources: dealers, Width: len(dealers), Hedge: lookupTimeout}, g.askReceipt(id),
-		func(_ remote.Node, answer checkedReceipt, err error) (useful, enough bool) {
-			if receipt = answer.encoded; errors.Is(err, code.UnknownID) {
+	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: width, Hedge: lookupHedge},
+		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return g.receiptFrom(ctx, from, id) }),
+		func(_ remote.Node, answer []byte, err error) (useful, enough bool) {
+			if receipt = answer; errors.Is(err, code.UnknownID) {
 				denials++
 			}
-			return true, receipt != nil || denials == e.scope.Size.Quorum()
+			return err == nil, err == nil || denials == e.scope.Size.Quorum()
 		})
 	switch {
-	case receipt != nil:
-		return receipt, nil
-	case denials == e.scope.Size.Quorum():
+	case err != nil:
+		return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers answered to tell whether the trade is saved")
+	case receipt == nil:
 		return nil, code.UnknownID.Errorf("%d dealers know of no saved trade with this ID", denials)
 	}
-	return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers answered to tell whether the trade is saved")
+	return receipt, nil
 }
 
-// askOne asks a few dealers in turn for a receipt, and returns nils if none gives it soon.
-func (g *gateway) askOne(ctx context.Context, dealers []remote.Node, id share.ID) ([]byte, *ledger.Receipt) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout/2)
-	defer cancel()
-	var found checkedReceipt
-	follow.Ask(ctx, follow.Search{Sources: dealers, Width: 1, Hedge: lookupHedge}, g.askReceipt(id),
-		func(_ remote.Node, answer checkedReceipt, err error) (useful, enough bool) {
-			found = answer
-			return err == nil, err == nil
-		})
-	return found.encoded, found.Receipt
-}
-
-type checkedReceipt struct {
-	*ledger.Receipt
-	encoded []byte
-}
-
-func (g *gateway) askReceipt(id share.ID) func(context.Context, remote.Node) (checkedReceipt, error) {
-	return func(ctx context.Context, from remote.Node) (checkedReceipt, error) {
-		encoded, err := from.Lookup(ctx, id)
-		if err != nil {
-			return checkedReceipt{}, err
-		}
-		r, err := g.verifier.Receipt(encoded)
-		if unknown, ok := errors.AsType[*ledger.UnknownEpochError](err); ok {
-			if follow.Learn(ctx, from, g.verifier, unknown.Epoch) != nil {
-				return checkedReceipt{}, err
-			}
-			r, err = g.verifier.Receipt(encoded)
-		}
-		if err == nil && r.ID() != id {
-			err = code.BadReceipt.Errorf("the receipt is of another trade")
-		}
-		if err != nil {
-			g.Log.Warn("refused a receipt", "sender", from.Name, "error", err)
-			return checkedReceipt{}, err
-		}
-		return checkedReceipt{r, encoded}, nil
+// receiptFrom returns a dealer's receipt of a trade, checked.
+func (g *gateway) receiptFrom(ctx context.Context, from remote.Node, id share.ID) ([]byte, error) {
+	encoded, err := from.Lookup(ctx, id)
+	if err != nil {
+		return nil, err
 	}
+	r, err := g.verifier.Receipt(encoded)
+	if unknown, ok := errors.AsType[*ledger.UnknownEpochError](err); ok {
+		if follow.Learn(ctx, from, g.verifier, unknown.Epoch) != nil {
+			return nil, err
+		}
+		r, err = g.verifier.Receipt(encoded)
+	}
+	if err == nil && r.ID() != id {
+		err = code.BadReceipt.Errorf("the receipt is of another trade")
+	}
+	if err != nil {
+		g.Log.Warn("refused a receipt", "sender", from.Name, "error", err)
+		return nil, err
+	}
+	return encoded, nil
 }
 
 // Read implements api.GatewayServiceHandler. The answers, denials too, are sealed

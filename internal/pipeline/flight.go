@@ -42,7 +42,6 @@ type flight[T any] struct {
 	closed  bool      // no seat is waited for
 
 	offers []offer
-	probed batch.Bitmap // since the last repeat
 }
 
 type slot[T any] struct {
@@ -91,8 +90,6 @@ func (p *Pipeline[T]) advance(f *flight[T], now time.Time) {
 			o.repeat = now.Add(o.interval)
 			p.due(o.repeat, now)
 			p.out.Certificates = append(p.out.Certificates, o.certificate)
-			f.probed = nil
-			p.probe(f, 1)
 		}
 	}
 }
@@ -123,18 +120,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 		p.out.Certificates = append(p.out.Certificates, o.certificate)
 	}
 	for i := range f.tally.Lost().Each() {
-		// With seats given up, a bad trade is lost before its guilt is plain.
-		guilty := p.guilty(f, i)
-		if !guilty && f.tally.Waiting() != 0 && p.refusers(f, i) != 0 && (p.refusers(f, i)|f.tally.Waiting()).Len() > p.scope.Size.Faulty() {
-			continue
-		}
-		ticket, ok := f.take(i)
-		switch refusals := p.refusers(f, i).Len(); {
-		case ok && guilty:
-			p.fail(ticket, code.BadShare.Errorf("%d dealers refused their shares", refusals))
-		case ok:
-			p.fail(ticket, code.Unavailable.Errorf("no quorum of dealers took their shares; %d refused", refusals))
-		}
+		p.lose(f, i)
 	}
 	if f.closed = f.tally.Waiting() == 0; f.closed {
 		closed := Closed{Batch: f.id, Forged: f.tally.Forged(), Trades: make([]throttle.Trade[sign.PublicKey], 0, len(f.slots))}
@@ -147,6 +133,21 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	}
 }
 
+// lose fails a trade that cannot reach a quorum. With seats given up, a bad trade
+// is lost before its guilt is plain, so the verdict may wait for the other seats.
+func (p *Pipeline[T]) lose(f *flight[T], i int) {
+	refusers, guilty := p.refusers(f, i), p.guilty(f, i)
+	if !guilty && refusers != 0 && (refusers|f.tally.Waiting()).Len() > p.scope.Size.Faulty() {
+		return
+	}
+	switch ticket, ok := f.take(i); {
+	case ok && guilty:
+		p.fail(ticket, code.BadShare.Errorf("%d dealers refused their shares", refusers.Len()))
+	case ok:
+		p.fail(ticket, code.Unavailable.Errorf("no quorum of dealers took their shares; %d refused", refusers.Len()))
+	}
+}
+
 // refusers leaves out seats without a key: nobody can deal them a good share.
 func (p *Pipeline[T]) refusers(f *flight[T], i int) quorum.Seats {
 	return f.tally.Refusers(i) &^ p.keyless
@@ -155,20 +156,6 @@ func (p *Pipeline[T]) refusers(f *flight[T], i int) quorum.Seats {
 // guilty reports whether an honest dealer must be among those who refused.
 func (p *Pipeline[T]) guilty(f *flight[T], i int) bool {
 	return p.refusers(f, i).Len() > p.scope.Size.Faulty()
-}
-
-func (p *Pipeline[T]) probe(f *flight[T], count int) {
-	for _, o := range f.offers {
-		for i := range o.trades.Each() {
-			if f.open.Has(i) && !f.probed.Has(i) {
-				f.probed.Set(i)
-				p.out.Probe = append(p.out.Probe, Probe[T]{f.id, i, f.slots[i].ticket})
-				if count--; count == 0 {
-					return
-				}
-			}
-		}
-	}
 }
 
 func (p *Pipeline[T]) failOpen(f *flight[T], why error) {

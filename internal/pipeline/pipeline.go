@@ -4,8 +4,7 @@
 // A trade waits in a queue until it is cut into a batch. The driver builds the
 // batch and delivers it, and reports each dealer's answer. Acks become
 // certificates, which are offered again and again until a block orders them.
-// Every trade ends exactly once: in [Pipeline.Ordered], in [Pipeline.Found], in
-// [Pipeline.Close], or as a [Failure].
+// Every trade ends exactly once: in [Pipeline.Ordered], or as a [Failure].
 package pipeline
 
 import (
@@ -55,21 +54,11 @@ type Output[T any] struct {
 	Build        [][]Trade[T] // shuffled; answer each with Built
 	Certificates [][]byte     // for every dealer
 	Failed       []Failure[T]
-	// Probe lists trades that may have been saved before, which would explain why
-	// their certificate is not ordered. Answer with Found for any that was.
-	Probe []Probe[T]
 	// Acked lists batches that a quorum has answered: the rest are no longer vital.
 	Acked []batch.ID
 	// Closed lists batches that take no more answers.
 	Closed []Closed
 	Wake   time.Time // when to Step again at the latest, if not zero
-}
-
-// A Probe names a trade to look up.
-type Probe[T any] struct {
-	Batch  batch.ID
-	Index  int
-	Ticket T
 }
 
 // Closed is the dealers' last word on a batch.
@@ -165,20 +154,6 @@ func (p *Pipeline[T]) Ordered(c *batch.Certificate, settle func(index int, ticke
 			}
 		}
 	}
-}
-
-// Found notes that a probed trade was saved before, and reports whether that ends
-// it. Where there is one duplicate there may be more, so two more are probed.
-func (p *Pipeline[T]) Found(probe Probe[T]) bool {
-	f := p.flight(probe.Batch)
-	if f == nil {
-		return false
-	}
-	_, ok := f.take(probe.Index)
-	if ok {
-		p.probe(f, 2)
-	}
-	return ok
 }
 
 // Close fails every trade, except those that are being built: Close again after Built.

@@ -1,0 +1,281 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/merkle"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/seal/sealtest"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/share/sharetest"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A mood is how a fake dealer behaves.
+type mood int
+
+const (
+	honest    mood = iota
+	dead           // fails at once
+	paused         // answers once it is honest again
+	refusing       // refuses every share, and denies every ID
+	forging        // signs with the wrong key, and makes up receipts and manifests
+	forgetful      // honest, but loses certificates
+)
+
+// fakeDealers is a peer.Network with a whole committee behind it. The dealers
+// really check their shares, and order each certificate in a block of its own.
+type fakeDealers struct {
+	*sharetest.World
+	genesis   *genesis.Genesis
+	authority *sign.PrivateKey
+
+	mu        sync.Mutex
+	changed   chan struct{}
+	moods     []mood
+	chain     ledger.Chain
+	blocks    []ledger.Block
+	manifests map[batch.ID]*batch.Manifest
+	ordered   map[string]bool
+	receipts  map[share.ID][]byte
+	delivered []map[batch.ID]bool // by seat
+	posts     int
+	heard     []byte // every request, end to end
+}
+
+func newFakeDealers(t testing.TB, n quorum.Size) *fakeDealers {
+	f := &fakeDealers{
+		World: sharetest.New(t, n), authority: sign.NewKey(), changed: make(chan struct{}),
+		moods:     make([]mood, n),
+		manifests: map[batch.ID]*batch.Manifest{}, ordered: map[string]bool{}, receipts: map[share.ID][]byte{},
+	}
+	f.genesis = &genesis.Genesis{Version: 1, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{f.authority.Public()}}}
+	for seat, key := range f.Signing {
+		f.genesis.Pools = append(f.genesis.Pools, []committee.Node{{Name: fmt.Sprint("n", seat), Address: fmt.Sprint("n:", seat), Key: key}})
+		f.delivered = append(f.delivered, map[batch.ID]bool{})
+	}
+	f.chain = ledger.NewChain(f.genesis)
+	f.handOver()
+	return f
+}
+
+// with runs change under the lock, and wakes whoever waits for a change.
+func (f *fakeDealers) with(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+// await reports whether holds came true, under the lock, before ctx ended.
+func (f *fakeDealers) await(ctx context.Context, holds func() bool) bool {
+	for {
+		f.mu.Lock()
+		ok, changed := holds(), f.changed
+		f.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (f *fakeDealers) set(m mood, seats ...int) {
+	f.with(func() {
+		for _, seat := range seats {
+			f.moods[seat] = m
+		}
+	})
+}
+
+func (f *fakeDealers) handOver() {
+	f.with(func() {
+		next := *f.chain.Committee
+		next.Epoch, next.Round, next.First = next.Epoch+1, next.Round+1, f.chain.Tip.Height+2
+		next.Seats = slices.Clone(next.Seats)
+		for seat := range next.Seats {
+			next.Seats[seat].Delivery = f.Delivery[seat]
+		}
+		next.Vault = slices.Repeat([]group.Encoded{f.Vault}, f.Scope.Size.Threshold())
+		next.Draw = next.Vault
+		f.seal(ledger.Body{Next: &next})
+	})
+}
+
+func (f *fakeDealers) seal(body ledger.Body) *ledger.Block {
+	tip, c := &f.chain.Tip, f.chain.Committee
+	h := ledger.Header{
+		Epoch: c.Epoch, Height: tip.Height + 1, Previous: tip.Hash(), First: tip.End(),
+		Entries: len(body.Entries), Body: digest.Of(digest.BlockBody, &body),
+	}
+	for _, e := range body.Entries { // one at most
+		h.Trades = e.Counted.Len()
+		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&e))}).Root()
+	}
+	if body.Next != nil {
+		h.Next = body.Next.Hash()
+	}
+	b := ledger.Block{Header: h, Body: body}
+	b.Seal = sealtest.Sign(ledger.SealChain(f.chain.Ledger, c), f.Signers, h.Height, wire.Marshal(&h), wire.Marshal(&body))
+	f.blocks, f.chain = append(f.blocks, b), f.chain.After(&b)
+	return &b
+}
+
+func (f *fakeDealers) order(certificate []byte) {
+	var e ledger.Entry
+	scope := f.chain.Scope(f.chain.Committee.Epoch)
+	if f.ordered[string(certificate)] || wire.Unmarshal(certificate, &e.Certificate) != nil || e.Certificate.Verify(scope, f.Signing) != nil {
+		return
+	}
+	f.ordered[string(certificate)] = true
+	m := f.manifests[e.Certificate.Batch]
+	for i := range e.Certificate.Accepted(scope.Size).Each() {
+		if _, saved := f.receipts[m.ID(i)]; !saved {
+			f.receipts[m.ID(i)] = nil
+			e.Counted.Set(i)
+		}
+	}
+	issuer := ledger.NewIssuer(scope, f.seal(ledger.Body{Entries: []ledger.Entry{e}}), 0, m)
+	for i := range e.Counted.Each() {
+		f.receipts[m.ID(i)] = issuer.Receipt(i)
+	}
+}
+
+func (f *fakeDealers) Handle(peer.Method, peer.Handler) {}
+func (f *fakeDealers) Admit(func(sign.PublicKey) bool)  {}
+
+func (f *fakeDealers) Up(to peer.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.moods[slices.Index(f.Signing, to.Key)] != dead
+}
+
+func (f *fakeDealers) Send(to peer.Addr, m peer.Method, message []byte) {
+	f.with(func() {
+		f.heard = append(f.heard, message...)
+		if f.moods[slices.Index(f.Signing, to.Key)] != honest {
+			return
+		}
+		if m == remote.Post {
+			f.posts++
+		} else {
+			f.order(message)
+		}
+	})
+}
+
+func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) (reply []byte, err error) {
+	seat, feels := slices.Index(f.Signing, to.Key), honest
+	if !f.await(ctx, func() bool { feels = f.moods[seat]; return feels != paused }) {
+		return nil, ctx.Err()
+	}
+	switch {
+	case feels == dead:
+		return nil, code.Unavailable
+	case m == remote.Deliver:
+		return f.deliver(seat, feels, request)
+	case m == remote.Blocks:
+		return f.serveBlocks(ctx, request)
+	}
+	f.with(func() {
+		f.heard = append(f.heard, request...)
+		reply, err = f.answer(seat, feels, m, request)
+	})
+	return reply, err
+}
+
+func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte) ([]byte, error) {
+	switch m {
+	case remote.Lookup:
+		for id, receipt := range f.receipts {
+			if (id == share.ID(request)) != (feels == forging) && feels != refusing {
+				return receipt, nil
+			}
+		}
+		return nil, code.UnknownID
+	case remote.Manifest:
+		for id, manifest := range f.manifests {
+			if (id == batch.ID(request)) != (feels == forging) {
+				return wire.Marshal(manifest), nil
+			}
+		}
+	case remote.Read:
+		return []byte{byte(seat)}, nil
+	case remote.Successions:
+		var list remote.SuccessionList
+		for i := range f.blocks {
+			if s := f.blocks[i].Succession(); s != nil {
+				list = append(list, *s)
+			}
+		}
+		return wire.Marshal(&list), nil
+	}
+	return nil, code.Unavailable
+}
+
+func (f *fakeDealers) deliver(seat int, feels mood, request []byte) ([]byte, error) {
+	var d batch.Delivery
+	if err := wire.Unmarshal(request, &d); err != nil {
+		return nil, err
+	}
+	scope := share.Scope{Ledger: f.genesis.ID(), Epoch: d.Manifest.Epoch, Size: f.Scope.Size}
+	_, refused, err := d.Open(scope, seat, &f.DeliverySecrets[seat])
+	if err != nil {
+		return nil, err
+	}
+	id, key := d.Manifest.Header.ID(scope.Ledger), f.Signers[seat]
+	f.with(func() {
+		f.heard = append(f.heard, request...)
+		f.manifests[id], f.delivered[seat][id] = &d.Manifest, true
+	})
+	switch feels {
+	case refusing:
+		refused = batch.Full(d.Manifest.Count)
+	case forging:
+		key = f.authority
+	}
+	ack := batch.NewAck(scope, id, seat, refused, key)
+	return wire.Marshal(&ack), nil
+}
+
+func (f *fakeDealers) serveBlocks(ctx context.Context, request []byte) ([]byte, error) {
+	var r remote.BlocksRequest
+	if err := wire.Unmarshal(request, &r); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(r.WaitMs)*time.Millisecond)
+	defer cancel()
+	reply := remote.BlocksReply{CaughtUp: true}
+	f.await(ctx, func() bool {
+		reply.Tip = f.chain.Tip.Height
+		from := slices.IndexFunc(f.blocks, func(b ledger.Block) bool {
+			return b.Header.Height == r.Height || r.Position > 0 && b.Header.End() > r.Position ||
+				r.Height+r.Position == 0 && b.Header.Height == reply.Tip
+		})
+		if from >= 0 {
+			reply.Blocks = f.blocks[from:min(len(f.blocks), from+remote.MaxBlocks)]
+		}
+		return from >= 0
+	})
+	return wire.Marshal(&reply), nil
+}

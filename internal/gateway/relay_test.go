@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+func TestLookup(t *testing.T) {
+	r := newRig(t, 64)
+	id, position := r.trade(0)
+	r.trade(0)
+	r.handOver()
+	fresh := r.startGateway()
+	found := func() {
+		t.Helper()
+		got, err := r.lookup(fresh, id)
+		if r.must(err); got != position {
+			t.Fatalf("position %d, want %d", got, position)
+		}
+	}
+	unknown := func(want code.Code) {
+		t.Helper()
+		_, err := r.lookup(fresh, share.ID{1})
+		r.want(want, err)
+	}
+	for _, m := range []mood{refusing, forging, dead} {
+		r.set(m, seats(0, 21)...)
+		found()
+		unknown(code.UnknownID)
+	}
+	r.set(dead, seats(0, 42)...)
+	found()
+	unknown(code.Unavailable)
+
+	// The liars and one dealer that is behind must not make a saved trade unknown.
+	r.set(refusing, seats(42, 64)...)
+	_, err := r.lookup(fresh, id)
+	r.want(code.Unavailable, err)
+}
+
+func TestRead(t *testing.T) {
+	r := newRig(t, 10)
+	ask := func(epoch uint64, want uint32, avoid quorum.Seats) (answered quorum.Seats, err error) {
+		answers, err := r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: epoch}), Want: want, Avoid: uint64(avoid)})
+		for _, a := range answers {
+			if answered.Add(int(a.Seat)); a.Answer[0] != byte(a.Seat) {
+				t.Errorf("the answer of seat %d is credited to seat %d", a.Answer[0], a.Seat)
+			}
+		}
+		return answered, err
+	}
+	var used quorum.Seats
+	for range 200 {
+		answered, err := ask(1, 4, 0b1)
+		if r.must(err); answered.Len() != 4 {
+			t.Fatalf("%d answers", answered.Len())
+		}
+		used |= answered
+	}
+	if used != 0b11_1111_1110 {
+		t.Errorf("the seats asked were %010b", used)
+	}
+
+	r.set(dead, 0, 1, 2)
+	r.set(paused, 3, 4, 5)
+	if answered, err := ask(1, 4, 0); answered != 0b11_1100_0000 {
+		t.Errorf("got the answers of %010b: %v", answered, err)
+	}
+	if answered, err := ask(1, 4, 0b10_0000_0000); answered != 0b01_1100_0000 || err != nil {
+		t.Errorf("with too few left, got the answers of %010b: %v", answered, err)
+	}
+	_, err := ask(1, 11, 0)
+	r.want(code.Malformed, err)
+
+	r.set(honest, seats(0, 10)...)
+	r.handOver()
+	r.handOver()
+	r.until(r.client, "epoch 3 sits", func(s *api.StatusResponse) bool { return s.Epoch == 3 })
+	for epoch, want := range map[uint64]code.Code{1: code.StaleEpoch, 2: "", 3: "", 4: code.Unavailable} {
+		answered, err := ask(epoch, 4, 0)
+		if r.want(want, err); err == nil && answered.Len() != 4 {
+			t.Errorf("epoch %d: %d answers", epoch, answered.Len())
+		}
+	}
+}
+
+func TestBlocks(t *testing.T) {
+	r := newRig(t, 4)
+	r.set(forging, 0)
+	var ids []share.ID
+	var late *api.Client // has not seen the first blocks, and makes none of the batches
+	for i := range 6 {
+		if i == 3 {
+			late = r.startGateway()
+		}
+		id, _ := r.trade(0)
+		ids = append(ids, id)
+	}
+	for _, c := range []*api.Client{r.client, late} {
+		for position := uint64(1); position <= 6; position++ {
+			page, err := c.Blocks(r.ctx, r.as(0), &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: position}, Limit: 1, WaitMs: 10_000})
+			if r.must(err); len(page.Blocks) != 1 {
+				t.Fatalf("%d blocks at position %d", len(page.Blocks), position)
+			}
+			var b ledger.Block
+			var m batch.Manifest
+			r.must(wire.Unmarshal(page.Blocks[0].Block, &b))
+			r.must(wire.Unmarshal(page.Blocks[0].Manifests[0], &m))
+			r.must(r.verifier.Block(&b))
+			r.must(remote.CheckManifest(r.verifier.Scope(1), b.Body.Entries[0].Certificate.Batch, &m))
+			if b.Header.First != position || m.ID(0) != ids[position-1] {
+				t.Errorf("asked for position %d, and got the block at %d", position, b.Header.First)
+			}
+		}
+	}
+
+	next := &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: 8}}
+	if page, err := late.Blocks(r.ctx, r.as(0), next); err != nil || len(page.Blocks) != 0 || page.Tip != 7 {
+		t.Fatalf("past the tip: %v, %v", page, err)
+	}
+	next.WaitMs = 10_000
+	time.AfterFunc(20*time.Millisecond, r.handOver)
+	if page, err := late.Blocks(r.ctx, r.as(0), next); err != nil || len(page.Blocks) != 1 {
+		t.Fatalf("waiting for the next block: %v, %v", page, err)
+	}
+}
+
+func TestOnlyDecreesArePosted(t *testing.T) {
+	r := newRig(t, 4)
+	decree := func(signer *sign.PrivateKey) []byte {
+		d := &ledger.Decree{Number: 1, Act: ledger.CallRound}
+		d.Endorsements = []genesis.Endorsement{genesis.Endorse(signer, d.Digest(r.genesis.ID()))}
+		return wire.Marshal(&ledger.Note{Decree: d})
+	}
+	r.want(code.Malformed, r.client.Post(r.ctx, []byte("junk")))
+	r.want(code.BadNote, r.client.Post(r.ctx, wire.Marshal(&ledger.Note{Handover: []byte{1}})))
+	r.want(code.Unauthenticated, r.client.Post(r.ctx, decree(sign.NewKey())))
+	r.must(r.client.Post(r.ctx, decree(r.authority)))
+	if r.with(func() {}); r.posts != 4 {
+		t.Errorf("the dealers got %d posts", r.posts)
+	}
+}
+
+func TestTheRosterOnlyMovesForward(t *testing.T) {
+	r := newRig(t, 4)
+	r.fails(code.UnknownMember, r.submit(r.client, rigMembers, r.split(r.draft(rigMembers))))
+	_, err := r.client.Submit(r.ctx, nil, nil)
+	r.want(code.Unauthenticated, err)
+	r.trade(0)
+
+	r.writeRoster(2, r.members[1:], r.authority)
+	r.until(r.client, "roster 2 is in force", func(s *api.StatusResponse) bool { return s.Roster == 2 })
+	r.trade(rigMembers)
+	r.fails(code.UnknownMember, r.submit(r.client, 0, r.split(r.draft(0))))
+
+	m := &members{genesis: r.genesis, path: r.roster}
+	_, err = m.reload()
+	r.must(err)
+	for i, bad := range []struct {
+		number uint64
+		signer *sign.PrivateKey
+	}{{1, r.authority}, {2, r.authority}, {3, sign.NewKey()}} {
+		r.writeRoster(bad.number, r.members[:1+i], bad.signer)
+		if changed, err := m.reload(); changed || err == nil || len(m.roster.Load().Cards) != rigMembers {
+			t.Errorf("roster %d was taken: %v", bad.number, err)
+		}
+	}
+}
+
+func TestAForgedTokenIsRefusedAfterARealOne(t *testing.T) {
+	r := newRig(t, 4)
+	m, now := &members{genesis: r.genesis, path: r.roster}, time.Now()
+	_, err := m.reload()
+	r.must(err)
+	text := r.as(0).Authorization(m.audience, now)[len("Bearer "):]
+	_, err = m.authenticate(text, now)
+	r.must(err)
+	_, err = m.authenticate(text, now.Add(time.Hour))
+	r.want(code.Unauthenticated, err)
+	for _, forge := range []func(*api.Token){
+		func(t *api.Token) { t.Expires++ },
+		func(t *api.Token) { t.Signature[0]++ },
+		func(t *api.Token) { t.Member = r.members[1].Address().Sign },
+		func(t *api.Token) { t.Member = r.members[rigMembers].Address().Sign },
+	} {
+		token, _ := api.ParseToken(text)
+		forge(&token)
+		_, err = m.authenticate(token.String(), now)
+		r.want(code.Unauthenticated, err)
+	}
+}

@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A rig is fake dealers, their members, and a real gateway in between.
+type rig struct {
+	*fakeDealers
+	t        *testing.T
+	ctx      context.Context
+	roster   string
+	members  []*share.Keys
+	verifier *ledger.Verifier
+	client   *api.Client
+}
+
+const rigMembers = 40
+
+func newRig(t *testing.T, n quorum.Size) *rig {
+	t.Parallel()
+	r := &rig{fakeDealers: newFakeDealers(t, n), t: t, roster: filepath.Join(t.TempDir(), "roster.json")}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	r.ctx, r.verifier = ctx, ledger.NewVerifier(r.genesis)
+	for i := range rigMembers + 1 { // the last is not on the roster
+		r.members = append(r.members, share.NewKeys([32]byte{'m', byte(i)}))
+	}
+	r.writeRoster(1, r.members[:rigMembers], r.authority)
+	r.client = r.startGateway()
+	return r
+}
+
+func (r *rig) writeRoster(number uint64, members []*share.Keys, signer *sign.PrivateKey) {
+	roster := &member.Roster{Ledger: r.genesis.ID(), Number: number}
+	for i, keys := range members {
+		roster.Cards = append(roster.Cards, member.Card{Name: fmt.Sprint("member-", i), Address: keys.Address()})
+	}
+	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(signer, roster.Digest())}
+	r.must(roster.Save(r.roster))
+}
+
+func (r *rig) startGateway() *api.Client {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	key := sign.NewKey()
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: r.fakeDealers}, listener); err != nil {
+			r.t.Error(err)
+		}
+	})
+	c := api.NewClient(api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
+	r.t.Cleanup(func() { running.Wait(); c.Close() })
+	r.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
+	return c
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) want(c code.Code, err error) {
+	r.t.Helper()
+	if code.Of(err) != c {
+		r.t.Fatalf("got %v, want %s", err, c)
+	}
+}
+
+func (r *rig) until(c *api.Client, what string, holds func(*api.StatusResponse) bool) {
+	r.t.Helper()
+	for {
+		status, err := c.Status(r.ctx)
+		if err != nil {
+			r.t.Fatalf("waiting until %s: %v", what, err)
+		} else if holds(status) {
+			return
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (r *rig) as(member int) *api.Credential { return api.NewCredential(r.members[member].Signer()) }
+
+func (r *rig) draft(member int) *share.Draft {
+	d, err := share.NewDraft(r.members[member], r.genesis.ID(), r.Counterparty.Address(), r.Bytes(200), r.Now, r.Rand)
+	r.must(err)
+	return d
+}
+
+// split splits for the sitting committee, and spoils the shares of the victims.
+func (r *rig) split(d *share.Draft, victims ...int) *share.Split {
+	var scope share.Scope
+	r.with(func() { scope = r.chain.Scope(r.chain.Committee.Epoch) })
+	splitter, err := share.NewSplitter(scope, r.Vault, r.Delivery)
+	r.must(err)
+	s := splitter.Split(d)
+	for _, seat := range victims {
+		s.Sealed[seat][0]++
+	}
+	return s
+}
+
+// An outcome waits for a verified position, or an error.
+type outcome func() (uint64, error)
+
+// submit starts a submission through a gateway.
+func (r *rig) submit(c *api.Client, member int, s *share.Split) outcome {
+	wait := sync.OnceValues(func() (uint64, error) {
+		receipt, err := c.Submit(r.ctx, r.as(member), wire.Marshal(s))
+		return r.position(s.Commitment.ID(), receipt, err)
+	})
+	go wait()
+	return wait
+}
+
+func (r *rig) lookup(c *api.Client, id share.ID) (uint64, error) {
+	receipt, err := c.Lookup(r.ctx, r.as(0), id[:])
+	return r.position(id, receipt, err)
+}
+
+func (r *rig) position(id share.ID, encoded []byte, err error) (uint64, error) {
+	if err != nil {
+		return 0, err
+	}
+	r.with(func() {
+		for i := range r.blocks {
+			if s := r.blocks[i].Succession(); s != nil {
+				r.verifier.Restore(s)
+			}
+		}
+	})
+	receipt, err := r.verifier.Receipt(encoded)
+	if err != nil {
+		return 0, err
+	} else if receipt.ID() != id {
+		return 0, code.BadReceipt
+	}
+	return receipt.Position(), nil
+}
+
+func (r *rig) saved(o outcome) uint64 {
+	r.t.Helper()
+	position, err := o()
+	r.must(err)
+	return position
+}
+
+func (r *rig) fails(c code.Code, o outcome) {
+	r.t.Helper()
+	_, err := o()
+	r.want(c, err)
+}
+
+// trade saves one fresh trade.
+func (r *rig) trade(member int) (share.ID, uint64) {
+	r.t.Helper()
+	d := r.draft(member)
+	return d.ID(), r.saved(r.submit(r.client, member, r.split(d)))
+}
+
+// delivery waits until a seat has been delivered so many batches.
+func (r *rig) delivery(seat, batches int) {
+	r.t.Helper()
+	if !r.await(r.ctx, func() bool { return len(r.delivered[seat]) >= batches }) {
+		r.t.Fatalf("seat %d never got %d batches", seat, batches)
+	}
+}
+
+func seats(from, to int) (list []int) {
+	for seat := from; seat < to; seat++ {
+		list = append(list, seat)
+	}
+	return list
+}
