@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+var start = time.Unix(1e9, 0)
+
+// A model is a ledger that saves capacity trades a second in order of arrival,
+// each no sooner than latency, behind a Room and a Window. Its members are drawn
+// nearly as Zipf(1) does, and do not come back when they are turned away.
+type model struct {
+	capacity int
+	latency  time.Duration
+
+	now     time.Time
+	room    Room[uint64]
+	window  *Window
+	zipf    *rand.Zipf
+	unsaved []arrival
+}
+
+type arrival struct {
+	member uint64
+	at     time.Time
+}
+
+type result struct {
+	saved, shed, mostUnsaved int
+	worstDelay               time.Duration
+}
+
+func newModel(capacity int, latency time.Duration) *model {
+	return &model{
+		capacity: capacity, latency: latency, now: start, room: Room[uint64]{Places: MaxWindow},
+		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
+	}
+}
+
+func (m *model) run(rate int, span time.Duration) (r result) {
+	const step, steps = 10 * time.Millisecond, 100
+	for end := m.now.Add(span); m.now.Before(end); {
+		for range rate / steps {
+			a := arrival{m.zipf.Uint64(), m.now}
+			if _, ok := m.room.Enter(a.member, 1, m.now); ok {
+				m.unsaved = append(m.unsaved, a)
+			} else {
+				r.shed++
+			}
+		}
+		r.mostUnsaved = max(r.mostUnsaved, len(m.unsaved))
+		m.now = m.now.Add(step)
+		for range min(m.capacity/steps, len(m.unsaved)) {
+			delay := m.now.Sub(m.unsaved[0].at)
+			if delay < m.latency {
+				break
+			}
+			m.room.Leave(m.unsaved[0].member, 1)
+			m.window.Saved(1, delay)
+			m.unsaved, r.saved, r.worstDelay = m.unsaved[1:], r.saved+1, max(r.worstDelay, delay)
+		}
+		if m.now.Sub(start)%Tick == 0 {
+			m.room.Places = m.window.Adjust(m.room.Taken())
+		}
+	}
+	return r
+}
+
+func TestNothingIsShedWithinCapacity(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		if r := newModel(21_000, latency).run(20_000, time.Minute); r.shed > 0 {
+			t.Errorf("with a latency of %v, %d trades were shed", latency, r.shed)
+		}
+	}
+}
+
+func TestOverloadKeepsTheLedgerBusyAndTheBacklogShort(t *testing.T) {
+	for _, capacity := range []int{500, 2000, 10_000} {
+		m := newModel(capacity, 400*time.Millisecond)
+		onset := m.run(5*capacity, 30*time.Second)
+		r := m.run(5*capacity, time.Minute)
+		t.Logf("capacity %5d: at the onset %5d unsaved and %5v; then %3d%% saved, %5d unsaved and %v",
+			capacity, onset.mostUnsaved, onset.worstDelay, 100*r.saved/(60*capacity), r.mostUnsaved, r.worstDelay)
+		if r.saved < 60*capacity*95/100 || r.worstDelay > Target*5/4 || onset.mostUnsaved > MaxWindow {
+			t.Errorf("capacity %d: %+v, then %+v", capacity, onset, r)
+		}
+	}
+}
+
+func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
+	m := newModel(5000, 400*time.Millisecond)
+	m.run(25_000, 20*time.Second)
+	m.run(100, 10*time.Second)
+	if r := m.run(100*20_000, 10*time.Millisecond); r.shed > 0 {
+		t.Errorf("%d of a burst of 20,000 were shed", r.shed)
+	}
+}
+
+func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
+	m := newModel(0, 400*time.Millisecond)
+	if m.run(100, 10*time.Second); m.room.Places != MinWindow {
+		t.Errorf("%d places in a stall", m.room.Places)
+	}
+	m.capacity = 10_000
+	m.run(5000, 3*time.Second)
+	if r := m.run(5000, 10*time.Second); r.shed > 0 {
+		t.Errorf("%d trades were shed well after the stall", r.shed)
+	}
+}
+
+func TestHogsLeaveRoom(t *testing.T) {
+	room := Room[int]{Places: 3000}
+	fill := func(member int) (held int) {
+		for ; ; held++ {
+			if _, ok := room.Enter(member, 1, start); !ok {
+				return held
+			}
+		}
+	}
+	if first, second := fill(-1), fill(-2); first != 2000 || second != 667 {
+		t.Errorf("two hogs took %d and %d places", first, second)
+	}
+	for member := 0; room.Taken() < room.Places; member++ {
+		if _, ok := room.Enter(member, 1, start); !ok {
+			t.Fatalf("a newcomer was turned away with %d places taken", room.Taken())
+		}
+	}
+	if fill(-3) != 0 {
+		t.Error("the room is over full")
+	}
+}
+
+func TestACrowdReturnsAsATrickle(t *testing.T) {
+	room := Room[int]{Places: 1000}
+	returning := map[time.Duration]int{}
+	for range 9000 {
+		returning[room.Book(start)/time.Second]++
+	}
+	for second, count := range returning {
+		if count > room.Places {
+			t.Errorf("%d return in second %d", count, second)
+		}
+	}
+	for range 5000 {
+		if retry := room.Book(start); retry > maxRetry {
+			t.Fatalf("told to wait %v", retry)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package pipeline
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share/sharetest"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A sim drives a pipeline on a simulated clock. It steps only when a driver must.
+type sim struct {
+	*sharetest.World
+	t        *testing.T
+	p        *Pipeline[int]
+	prepared *batch.Prepared
+	random   *rand.Rand
+	now      time.Time
+	wake     time.Time
+	events   []event
+
+	// How the world behaves.
+	answer  func(seat int) (after time.Duration, acks bool) // never, if after is negative
+	refuses func(seat, trade int) bool
+	orders  func() (after time.Duration, ok bool)
+
+	trades   int
+	outcomes map[int]code.Code // empty for a trade that was ordered
+	batches  [][]int
+	offered  int
+	closed   int
+}
+
+type event struct {
+	at time.Time
+	do func()
+}
+
+func newSim(t *testing.T, w *sharetest.World, seed uint64, keyless ...int) *sim {
+	c := &committee.Committee{Epoch: w.Scope.Epoch}
+	for seat := range w.Signing {
+		c.Seats = append(c.Seats, committee.Seat{Signing: w.Signing[seat], Delivery: w.Delivery[seat]})
+	}
+	for _, seat := range keyless {
+		c.Seats[seat].Delivery = group.Encoded{}
+	}
+	prepared, err := batch.Prepare(w.Scope, w.Splitter.Split(w.Draft(t, 100)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	return &sim{
+		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now, outcomes: map[int]code.Code{},
+		answer:  func(int) (time.Duration, bool) { return 30 * time.Millisecond, true },
+		refuses: func(int, int) bool { return false },
+		orders:  func() (time.Duration, bool) { return 200 * time.Millisecond, true },
+	}
+}
+
+func (s *sim) after(d time.Duration, do func()) {
+	e := event{s.now.Add(d), do}
+	i, _ := slices.BinarySearchFunc(s.events, e, func(a, b event) int { return cmp.Or(a.at.Compare(b.at), -1) })
+	s.events = slices.Insert(s.events, i, e)
+}
+
+func (s *sim) add() {
+	if s.trades++; s.p.Add(Trade[int]{Prepared: s.prepared, Ticket: s.trades - 1}, s.now) {
+		s.step()
+	}
+}
+
+func (s *sim) end(trade int, outcome code.Code) {
+	if _, again := s.outcomes[trade]; again {
+		s.t.Fatalf("trade %d ended twice", trade)
+	}
+	s.outcomes[trade] = outcome
+}
+
+func (s *sim) step() {
+	out := s.p.Step(s.now)
+	s.wake, s.closed = out.Wake, s.closed+len(out.Closed)
+	for _, f := range out.Failed {
+		s.end(f.Ticket, code.Of(f.Err))
+	}
+	for _, trades := range out.Build {
+		s.after(time.Millisecond, func() { s.ship(trades) })
+	}
+	for _, encoded := range out.Certificates {
+		var c batch.Certificate
+		if err := cmp.Or(wire.Unmarshal(encoded, &c), c.Verify(s.Scope, s.Signing)); err != nil {
+			s.t.Fatal(err)
+		}
+		s.offered++
+		if delay, ok := s.orders(); ok {
+			s.after(delay, func() {
+				s.p.Ordered(&c, func(_, trade int) { s.end(trade, "") })
+				s.step()
+			})
+		}
+	}
+}
+
+func (s *sim) ship(trades []Trade[int]) {
+	b := &batch.Batch{ID: batch.ID(s.Bytes(32))}
+	var tickets []int
+	for _, t := range trades {
+		tickets = append(tickets, t.Ticket)
+	}
+	s.batches = append(s.batches, tickets)
+	s.p.Built(trades, b, nil, s.now)
+	s.step()
+	for seat, key := range s.Signers {
+		delay, acks := s.answer(seat)
+		if delay < 0 {
+			continue
+		}
+		s.after(delay, func() {
+			s.p.Answer(b.ID, seat, s.ack(b.ID, seat, key, tickets, acks))
+			s.step()
+		})
+	}
+}
+
+func (s *sim) ack(id batch.ID, seat int, key *sign.PrivateKey, tickets []int, acks bool) *batch.Ack {
+	if !acks {
+		return nil
+	}
+	var refused batch.Bitmap
+	for i, trade := range tickets {
+		if s.refuses(seat, trade) {
+			refused.Set(i)
+		}
+	}
+	ack := batch.NewAck(s.Scope, id, seat, refused, key)
+	return &ack
+}
+
+// run goes on until nothing more is due, and checks that nothing is left behind.
+func (s *sim) run() {
+	for len(s.events) > 0 || !s.wake.IsZero() {
+		if len(s.events) == 0 || !s.wake.IsZero() && s.wake.Before(s.events[0].at) {
+			s.now = s.wake
+			s.step()
+			continue
+		}
+		e := s.events[0]
+		s.now, s.events = e.at, s.events[1:]
+		e.do()
+	}
+	if len(s.outcomes) != s.trades || s.closed != len(s.batches) || len(s.p.flights)+len(s.p.queue)+s.p.building > 0 {
+		s.t.Fatalf("%d of %d trades ended, and %d of %d batches", len(s.outcomes), s.trades, s.closed, len(s.batches))
+	}
+}
+
+func (s *sim) load(rate int, span time.Duration) {
+	for at := time.Duration(0); at < span; at += time.Second / time.Duration(rate) {
+		s.after(at, s.add)
+	}
+}
+
+func TestBatchesFollowTheLoad(t *testing.T) {
+	w := sharetest.New(t, 64)
+	for rate, want := range map[int]int{2: 4, 500: 21, 5000: 21, 20_000: 41} {
+		s := newSim(t, w, 1)
+		s.load(rate, 2*time.Second)
+		if s.run(); len(s.batches) != want || s.offered != want {
+			t.Errorf("%d trades a second made %d batches and %d certificates, want %d", rate, len(s.batches), s.offered, want)
+		}
+		if len(s.batches[0]) != 1 || rate > 2 && slices.IsSorted(s.batches[1]) {
+			t.Errorf("at %d a second, the first trade waited or the next were not shuffled", rate)
+		}
+	}
+}
+
+func TestSilentDealersGetABoundedNumberOfBatches(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 7), 1)
+	s.answer = func(int) (time.Duration, bool) { return -1, false }
+	s.load(100, 10*time.Second)
+	if s.run(); len(s.batches) != maxUnacked || s.outcomes[0] != code.Unavailable || s.outcomes[999] != code.Overloaded {
+		t.Errorf("%d batches; the first trade ended as %q and the last as %q", len(s.batches), s.outcomes[0], s.outcomes[999])
+	}
+}
+
+// A lone doubtful trade is never certified, and must not hold up the next batch.
+func TestDoubtfulBatchesDoNotBlockThePipeline(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 7), 1)
+	s.answer = func(seat int) (time.Duration, bool) { return time.Duration(5-seat)*time.Millisecond - 1, true }
+	s.refuses = func(seat, trade int) bool { return seat == 0 && trade < 2*maxUnacked }
+	s.load(10, 2*time.Second)
+	if s.run(); s.outcomes[0] != code.Unavailable || s.outcomes[19] != "" {
+		t.Errorf("the doubtful trade ended as %q and the good one as %q", s.outcomes[0], s.outcomes[19])
+	}
+}
+
+func TestASeatWithoutAKeyAccusesNobody(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 7), 1, 2)
+	s.refuses = func(seat, _ int) bool { return seat <= 2 }
+	s.add()
+	if s.run(); s.outcomes[0] != code.Unavailable {
+		t.Errorf("two liars and an empty seat ended a good trade as %q", s.outcomes[0])
+	}
+}
+
+// Up to f seats are dead, silent, slow or lying; certificates get lost; and some
+// trades are spoilt for any number of seats.
+func TestUnderFaults(t *testing.T) {
+	w := sharetest.New(t, 7)
+	for seed := range uint64(300) {
+		s := newSim(t, w, seed)
+		faulty := w.Seats(s.random.IntN(w.Scope.Size.Faulty() + 1))
+		jitter := func(limit time.Duration) time.Duration { return time.Duration(s.random.Int64N(int64(limit))) }
+		s.answer = func(seat int) (time.Duration, bool) {
+			if faulty.Has(seat) {
+				return jitter(20*time.Second)>>s.random.IntN(12) - 10*time.Millisecond, s.random.IntN(4) > 0
+			}
+			return jitter(400 * time.Millisecond), true
+		}
+		victims := make([]quorum.Seats, 60)
+		for trade := range victims {
+			if s.random.IntN(5) == 0 {
+				victims[trade] = w.Seats(1 + s.random.IntN(7))
+			}
+		}
+		s.refuses = func(seat, trade int) bool {
+			return victims[trade].Has(seat) || faulty.Has(seat) && s.random.IntN(2) == 0
+		}
+		s.orders = func() (time.Duration, bool) { return jitter(2 * time.Second), s.random.IntN(3) > 0 }
+		s.load(300, 200*time.Millisecond-time.Microsecond)
+		s.run()
+		for trade, spoilt := range victims {
+			certain := (spoilt &^ faulty).Len() > w.Scope.Size.Faulty()
+			if outcome := s.outcomes[trade]; spoilt == 0 && outcome != "" || certain && outcome != code.BadShare {
+				t.Fatalf("seed %d: a trade spoilt for seats %07b, with %07b faulty, ended as %q", seed, spoilt, faulty, outcome)
+			}
+		}
+	}
+}
