@@ -112,46 +112,37 @@ func (c *climb) climb(ctx context.Context, dealers *committee.Committee, secret 
 		return r, err
 	}
 	r.combine()
-	for i := range r.slots {
-		s := &r.slots[i]
-		if r.refused(s) {
-			s.Err = code.NotAuthorized.Errorf("neither a party to the trade at position %d, nor covered by a grant", s.Position)
-		} else {
-			c.judge(s.trade)
-		}
-	}
+	c.judge(r)
 	return r, nil
 }
 
-// judge opens a trade with what is known, and keeps the verdict only if every
-// other reader must reach it too. That takes the true key and the true ciphertext.
-func (c *climb) judge(t *trade) {
-	if t.ciphertext == nil {
-		return
-	}
-	var opened *share.Trade
-	var err error
-	switch {
-	case t.secret != nil:
-		opened, err = c.sitting.opener.BySecret(&t.Commitment, t.secret, t.ciphertext)
-		if errors.Is(err, code.BadShare) {
-			t.secret, t.misled = nil, true
-			return
+// judge opens the rung's trades with what is known, and keeps a verdict only if
+// every other reader must reach it too. That takes the true key and the true ciphertext.
+func (c *climb) judge(r *rung) {
+	trades, attempts := make([]*trade, 0, len(r.slots)), make([]share.Attempt, 0, len(r.slots))
+	for i := range r.slots {
+		t := r.slots[i].trade
+		if r.refused(&r.slots[i]) {
+			t.Err = code.NotAuthorized.Errorf("neither a party to the trade at position %d, nor covered by a grant", t.Position)
+		} else if t.ciphertext != nil && (t.secret != nil || t.shared != nil) {
+			a := share.Attempt{Commitment: &t.Commitment, Ciphertext: t.ciphertext, Secret: t.secret}
+			if t.shared != nil {
+				a.Shared = *t.shared
+			}
+			trades, attempts = append(trades, t), append(attempts, a)
 		}
-	case t.shared != nil:
-		var secret group.Scalar
-		opened, secret, err = c.sitting.opener.ByVault(&t.Commitment, *t.shared, t.ciphertext)
-		if err == nil {
-			t.secret = &secret
-		} else if !t.proven {
-			t.shared, t.misled = nil, true
-			return
-		}
-	default:
-		return
 	}
-	if c.text == Columns || t.secret != nil && share.Vouches(c.scope, &t.Commitment, t.secret, t.ciphertext) {
-		t.Trade, t.Err = opened, err
+	c.sitting.opener.OpenEach(attempts)
+	for i, t := range trades {
+		a := &attempts[i]
+		if errors.Is(a.Err, code.BadShare) || a.Secret == nil && !t.proven {
+			t.secret, t.shared, t.misled = nil, nil, true
+			continue
+		}
+		t.secret = a.Secret
+		if c.text == Columns || t.secret != nil && share.Vouches(c.scope, &t.Commitment, t.secret, t.ciphertext) {
+			t.Trade, t.Err = a.Trade, a.Err
+		}
 	}
 }
 

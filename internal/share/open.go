@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/erasure"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -79,32 +80,74 @@ func NewOpener(ledger digest.Hash, vault group.Encoded) (*Opener, error) {
 
 // BySecret opens a trade with r. If r is not its secret, the error is code.BadShare.
 func (o *Opener) BySecret(m *Commitment, r *group.Scalar, ciphertext []byte) (*Trade, error) {
-	own, shared := o.multiples(r)
-	if own != m.R {
-		return nil, code.BadShare.Errorf("the key shares do not give the trade's secret")
-	}
-	p, err := o.open(m, shared, ciphertext)
-	if err != nil {
-		return nil, err
-	}
-	if p.Secret.Bytes() != r.Bytes() {
-		return nil, errWrongSecret
-	}
-	return &p.Trade, nil
+	one := []Attempt{{Commitment: m, Ciphertext: ciphertext, Secret: r}}
+	o.OpenEach(one)
+	return one[0].Trade, one[0].Err
 }
 
 // ByVault opens a trade with shared = x·R, and also returns r. Success proves
 // that shared is right; failure blames the author only if that was known already.
 func (o *Opener) ByVault(m *Commitment, shared group.Encoded, ciphertext []byte) (*Trade, group.Scalar, error) {
-	p, err := o.open(m, shared, ciphertext)
+	one := []Attempt{{Commitment: m, Ciphertext: ciphertext, Shared: shared}}
+	if o.OpenEach(one); one[0].Err != nil {
+		return nil, group.Scalar{}, one[0].Err
+	}
+	return one[0].Trade, *one[0].Secret, nil
+}
+
+// An Attempt is the arguments and results of BySecret, or of ByVault if Secret is nil.
+type Attempt struct {
+	Commitment *Commitment
+	Ciphertext []byte
+	Secret     *group.Scalar // set here once the vault has shown it
+	Shared     group.Encoded
+
+	Trade *Trade
+	Err   error
+}
+
+// OpenEach makes many attempts, and checks their authors' signatures in one batch.
+func (o *Opener) OpenEach(attempts []Attempt) {
+	var signatures sign.Batch
+	var signed []*Attempt
+	for i := range attempts {
+		a := &attempts[i]
+		p, err := o.decrypt(a)
+		if a.Err = err; err == nil {
+			a.Trade, a.Secret, signed = &p.Trade, &p.Secret, append(signed, a)
+			signatures.AddStranger(p.Author, p.signed(o.ledger, a.Commitment.ID(), &a.Commitment.Readers), p.Signature)
+		}
+	}
+	_, each := signatures.Verify()
+	for i, a := range signed {
+		if !each[i] {
+			a.Trade, a.Err = nil, code.MalformedTrade.Errorf("the author's signature is wrong")
+		}
+	}
+}
+
+// decrypt checks everything about a plaintext but its signature.
+func (o *Opener) decrypt(a *Attempt) (*Plaintext, error) {
+	m, shared := a.Commitment, a.Shared
+	if a.Secret != nil {
+		var own group.Encoded
+		if own, shared = o.multiples(a.Secret); own != m.R {
+			return nil, code.BadShare.Errorf("the key shares do not give the trade's secret")
+		}
+	}
+	p, err := unpad(m, shared, a.Ciphertext)
 	if err != nil {
-		return nil, group.Scalar{}, err
+		return nil, err
 	}
-	// An author could encrypt under some other point, for lying dealers to steer a reader to.
-	if own, again := o.multiples(&p.Secret); own != m.R || again != shared {
-		return nil, group.Scalar{}, errWrongSecret
+	if a.Secret == nil {
+		// An author could encrypt under some other point, for lying dealers to steer a reader to.
+		if own, again := o.multiples(&p.Secret); own != m.R || again != shared {
+			return nil, errWrongSecret
+		}
+	} else if !p.Secret.Equal(a.Secret) {
+		return nil, errWrongSecret
 	}
-	return &p.Trade, p.Secret, nil
+	return p, nil
 }
 
 var errWrongSecret = code.MalformedTrade.Errorf("the secret inside the trade is not its own")
@@ -116,10 +159,9 @@ func (o *Opener) multiples(r *group.Scalar) (own, shared group.Encoded) {
 	return out[0], out[1]
 }
 
-// open checks everything about a plaintext but its secret.
-func (o *Opener) open(m *Commitment, shared group.Encoded, ciphertext []byte) (*Plaintext, error) {
-	id := m.ID()
-	aead := newCipher(shared, id)
+// unpad decrypts a plaintext and checks its form.
+func unpad(m *Commitment, shared group.Encoded, ciphertext []byte) (*Plaintext, error) {
+	aead := newCipher(shared, m.ID())
 	padded, err := aead.Open(nil, make([]byte, aead.NonceSize()), ciphertext, nil)
 	if err != nil || len(padded) < envelopeSize {
 		return nil, code.MalformedTrade.Errorf("the trade does not decrypt")
@@ -132,9 +174,6 @@ func (o *Opener) open(m *Commitment, shared group.Encoded, ciphertext []byte) (*
 	p := new(Plaintext)
 	if wire.Unmarshal(padded[:end], p) != nil {
 		return nil, errWrongSecret
-	}
-	if !p.Author.Verify(p.signed(o.ledger, id, &m.Readers), p.Signature) {
-		return nil, code.MalformedTrade.Errorf("the author's signature is wrong")
 	}
 	return p, nil
 }

@@ -74,6 +74,15 @@ func (b *Batch) Add(p PublicKey, message []byte, s Signature) {
 	expanded.AddWithOptions(b.v, p[:], message, s[:], zip215)
 }
 
+// AddStranger is Add for a key that will not be seen again soon, and so is not
+// worth a table.
+func (b *Batch) AddStranger(p PublicKey, h digest.Hash, s Signature) {
+	if b.v == nil {
+		b.v = voi.NewBatchVerifier().ForceNoPublicKeyExpansion()
+	}
+	b.v.AddWithOptions(p[:], h[:], s[:], zip215)
+}
+
 // Verify reports whether all signatures hold, and the verdict on each.
 func (b *Batch) Verify() (all bool, each []bool) {
 	if b.v == nil {
