@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
 )
 
@@ -209,12 +210,19 @@ func TestLockSurvivesACrash(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 4)
 			c.turns = []int{0, 1, 2, 3}
-			var crashed atomic.Bool
+			var (
+				crashed  atomic.Bool
+				locked   seal.BlockID
+				lockedBy quorum.Seats
+			)
 			c.setRoute(func(from, to *dealer, m *message) (time.Duration, bool) {
 				switch p := m.payload.(type) {
 				case *verdict:
 					return 0, crashed.Load()
 				case *votes:
+					if p.round > 0 && !p.block.IsZero() && crashed.Load() && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
+						t.Errorf("seat %d voted against its lock in round %d", from.seat, p.round)
+					}
 					// Nobody else ever sees a precommit of round 0.
 					return 0, to.seat == 0 || p.kind == seal.Prevote || crashed.Load() && p.round > 0
 				}
@@ -228,8 +236,15 @@ func TestLockSurvivesACrash(t *testing.T) {
 			for _, d := range c.dealers[1:] {
 				eventually(t, "all have precommitted", func() bool { return d.engine.Load().signer.remembered().votes[1].height != 0 })
 			}
+			for _, d := range c.dealers {
+				if d.engine.Load().signer.remembered().lock.height == firstHeight {
+					lockedBy.Add(d.seat)
+				}
+			}
 			c.dealers[0].stop()
 			crash(c)
+			first := c.block(firstHeight)
+			locked = first.Seal.BlockID(first.Header)
 			crashed.Store(true)
 			for _, d := range c.dealers[1:] {
 				d.start()
