@@ -7,13 +7,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/internal/cli"
-	"tidewater.example/sealed/internal/daemon"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab"
 	"tidewater.example/sealed/internal/lab/report"
@@ -33,6 +33,7 @@ type commands struct {
 
 	Node    nodeCommand    `cmd:"" hidden:""`
 	Gateway gatewayCommand `cmd:"" hidden:""`
+	Parent  int            `hidden:"" help:"A node or gateway stops once this process is no longer its parent."`
 }
 
 const description = `Puts a cluster under load, checks what its clients got, and reports the figures.
@@ -123,26 +124,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 		defer os.RemoveAll(dir)
 	}
 	defer e.Cluster.Close()
+	e.Cluster.Command = append(e.Cluster.Command, fmt.Sprint("--parent=", os.Getpid()))
 	e.Profiles = c.Profiles
 	r, err := e.Run(ctx)
 	if err != nil {
 		return err
 	}
 	return c.print(r)
-}
-
-type nodeCommand struct {
-	Config string `required:""`
-}
-
-func (c *nodeCommand) Run(ctx context.Context) error {
-	return daemon.RunNode(ctx, c.Config, daemon.Options{Log: os.Stderr})
-}
-
-type gatewayCommand struct {
-	Config string `required:""`
-}
-
-func (c *gatewayCommand) Run(ctx context.Context) error {
-	return daemon.RunGateway(ctx, c.Config, daemon.Options{Log: os.Stderr})
 }

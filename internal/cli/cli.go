@@ -24,7 +24,7 @@ const (
 // the exit code. A command's Run method may take a context, which ends at the
 // first interrupt; a second one ends the process.
 func Run(name, description string, grammar any) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
