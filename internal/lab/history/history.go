@@ -35,22 +35,22 @@ type ID = [20]byte
 // A Trade is one submission. If the load fell so far behind that it was never
 // made, its ID is zero.
 type Trade struct {
-	Index     uint64 // in the schedule; it fixes the body
-	From, To  int32  // controllers
-	Bytes     int32
-	Due, Done time.Duration
-	ID        ID
-	Outcome   Outcome
-	Position  uint64 // from the verified receipt
+	Index            uint64 // in the schedule; it fixes the body
+	From, To         int32  // controllers
+	Bytes            int32
+	Due, Began, Done time.Duration
+	ID               ID
+	Outcome          Outcome
+	Position         uint64 // from the verified receipt
 }
 
 // A Read is one attempt to rebuild a saved trade.
 type Read struct {
-	Trade     uint64 // its Index
-	Reader    int32  // a controller, who may be a stranger to the trade
-	Due, Done time.Duration
-	Outcome   Outcome
-	Got       Content
+	Trade            uint64 // its Index
+	Reader           int32  // a controller, who may be a stranger to the trade
+	Due, Began, Done time.Duration
+	Outcome          Outcome
+	Got              Content
 }
 
 // Settled is one line of the settlement stream.

@@ -95,25 +95,20 @@ func (l *Load) Run(ctx context.Context) *history.History {
 
 func (l *Load) mine(index uint64) bool { return index%uint64(l.Parts) == uint64(l.Part) }
 
-func (l *Load) waitUntil(ctx context.Context, due time.Duration) {
-	if wait := due - time.Since(l.Start); wait > 0 {
-		follow.Sleep(ctx, wait)
-	}
-}
-
 func (l *Load) sendAll(ctx context.Context) {
 	senders := newCrew(maxTrades, func(t workload.Trade) { l.send(ctx, t) })
 	defer senders.finish()
+	pace := newPacer(l.Start)
 	for t := range l.Workload.Trades() {
 		if l.mine(t.Index) {
-			l.waitUntil(ctx, t.Due)
+			pace.wait(ctx, t.Due)
 			senders.assign(t)
 		}
 	}
 }
 
 func (l *Load) send(ctx context.Context, t workload.Trade) {
-	entry := history.Trade{Index: t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes), Due: t.Due}
+	entry := history.Trade{Index: t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes), Due: t.Due, Began: time.Since(l.Start)}
 	if ctx.Err() != nil {
 		l.record.Trade(entry, ctx.Err())
 		return
@@ -132,7 +127,11 @@ func (l *Load) send(ctx context.Context, t workload.Trade) {
 
 	g := rand.IntN(len(l.gateways))
 	first, second := author.Via(l.gateways[g].Name), author.Via(l.gateways[(g+1)%len(l.gateways)].Name)
-	resend := func() { l.record.Resend(l.save(ctx, second, draft, entry)) }
+	resend := func() {
+		again := entry
+		again.Began = time.Since(l.Start)
+		l.record.Resend(l.save(ctx, second, draft, again))
+	}
 	// Half of the copies race the original, and half come after its receipt.
 	var racing sync.WaitGroup
 	if rand.IntN(2) == 0 {
@@ -166,9 +165,10 @@ func (l *Load) save(ctx context.Context, author *client.Member, draft *client.Dr
 func (l *Load) readAll(ctx context.Context) {
 	readers := newCrew(maxReads, func(r workload.Read) { l.read(ctx, r) })
 	defer readers.finish()
+	pace := newPacer(l.Start)
 	for r := range l.Workload.ScheduledReads() {
 		if l.mine(r.Index) {
-			l.waitUntil(ctx, r.Due)
+			pace.wait(ctx, r.Due)
 			readers.assign(r)
 		}
 	}
@@ -179,7 +179,7 @@ func (l *Load) read(ctx context.Context, r workload.Read) {
 	if !ok {
 		return // nothing has been saved yet
 	}
-	entry := history.Read{Trade: t.Index, Due: r.Due}
+	entry := history.Read{Trade: t.Index, Due: r.Due, Began: time.Since(l.Start)}
 	switch r.Reader {
 	case workload.Author:
 		entry.Reader = t.From
@@ -212,7 +212,7 @@ func (l *Load) content(t *client.Trade) history.Content {
 }
 
 func (l *Load) reportProgress(ctx context.Context) {
-	l.waitUntil(ctx, 0)
+	follow.Sleep(ctx, time.Until(l.Start))
 	for before := 0; follow.Sleep(ctx, progressEvery); {
 		saved, failed, settled := l.record.Counts()
 		l.Log.Info("load", "at", time.Since(l.Start).Round(time.Second), "saved", saved,

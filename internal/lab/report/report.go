@@ -44,6 +44,7 @@ type Report struct {
 	P50Ms               Figure            `json:"p50_ms"`
 	P99Ms               Figure            `json:"p99_ms"`
 	WorstWindowP99Ms    Figure            `json:"worst_window_p99_ms"`
+	LateP99Ms           Figure            `json:"late_p99_ms"`    // the part of a wait before the load began on the trade
 	LongestGapMs        Figure            `json:"longest_gap_ms"` // between blocks, while trades were waiting
 	Blocks              int               `json:"blocks"`
 	Resends             int               `json:"resends"`

@@ -51,8 +51,9 @@ func wait(due, done time.Duration, o history.Outcome) Figure {
 
 func (r *Report) addTrades(h *history.History, load time.Duration) {
 	r.Due, r.Unsaved = len(h.Trades), make(map[code.Code]int)
-	end := load
-	for _, t := range h.Trades {
+	end, late := load, make([]Figure, len(h.Trades))
+	for i, t := range h.Trades {
+		late[i] = millis(t.Began - t.Due)
 		if t.Outcome == history.OK {
 			r.Saved++
 			end = max(end, t.Done)
@@ -60,7 +61,8 @@ func (r *Report) addTrades(h *history.History, load time.Duration) {
 			r.Unsaved[h.Failure(t.Outcome).Code]++
 		}
 	}
-	r.SavedPerS = Figure(r.Saved) / Figure(end.Seconds())
+	slices.Sort(late)
+	r.SavedPerS, r.LateP99Ms = Figure(r.Saved)/Figure(end.Seconds()), percentile(late, 99)
 
 	r.Seconds = make([]Second, end/time.Second+1)
 	waits := make([][]Figure, len(r.Seconds))
