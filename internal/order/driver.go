@@ -247,9 +247,10 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	d.mu.Lock()
 	d.round.voted = true
 	pointless := d.current != d.h || round+1 < d.h.crowd
-	// The machine keeps the lock too, but forgets it if its log is lost.
-	if kind == seal.Prevote && lock.height == d.h.number && id != lock.block && !d.h.releases(lock, round) {
-		id = seal.BlockID{}
+	// The machine keeps the lock too, but forgets it if its log is lost. A vote for
+	// no block will not do instead, since a quorum of those unlocks everyone.
+	if kind == seal.Prevote && lock.height == d.h.number && !d.h.releases(lock, round) {
+		id = lock.block
 	}
 	d.mu.Unlock()
 

@@ -220,7 +220,7 @@ func TestLockSurvivesACrash(t *testing.T) {
 				case *verdict:
 					return 0, crashed.Load()
 				case *votes:
-					if p.round > 0 && !p.block.IsZero() && crashed.Load() && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
+					if p.round > 0 && p.kind == seal.Prevote && crashed.Load() && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
 						t.Errorf("seat %d voted against its lock in round %d", from.seat, p.round)
 					}
 					// Nobody else ever sees a precommit of round 0.
