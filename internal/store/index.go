@@ -111,7 +111,7 @@ func (x *index) condemn(cause error) error {
 // check turns any error of Pebble's into a fault. An index that cannot answer
 // must not be taken to have said no.
 func (x *index) check(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || segment.Lost(err) {
 		return x.condemn(err)
 	}
 	return x.fault.set(err)
