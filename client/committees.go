@@ -55,9 +55,12 @@ func (l *Ledger) followOnce(ctx context.Context, g *gateway) (more bool, err err
 	return len(response.Successions) > 0 && l.verifier.Latest().Epoch < response.Epoch, nil
 }
 
-// meet follows the committees if nobody has yet, or if trading has yet to begin.
+// met reports whether some gateway has named a committee that takes trades.
+func (l *Ledger) met() bool { return l.followed.Load() && l.verifier.Latest().Epoch > 0 }
+
+// meet follows the committees, unless that has been done.
 func (l *Ledger) meet(ctx context.Context, g *gateway) error {
-	if !l.followed.Load() || l.verifier.Latest().Epoch == 0 {
+	if !l.met() {
 		if err := l.follow(ctx, g); err != nil {
 			return err
 		}
@@ -98,10 +101,14 @@ type splitting struct {
 	splitter func() (*Splitter, error)
 }
 
-func (l *Ledger) splitter(ctx context.Context, g *gateway) (*Splitter, error) {
+func (l *Ledger) splitterFrom(ctx context.Context, g *gateway) (*Splitter, error) {
 	if err := l.meet(ctx, g); err != nil {
 		return nil, err
 	}
+	return l.splitter()
+}
+
+func (l *Ledger) splitter() (*Splitter, error) {
 	for {
 		s, c := l.splitting.Load(), l.verifier.Latest()
 		if s != nil && s.epoch == c.Epoch {

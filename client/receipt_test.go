@@ -44,6 +44,7 @@ func TestAReceiptVerifiesOffline(t *testing.T) {
 }
 
 func TestAnyTamperingFails(t *testing.T) {
+	t.Parallel()
 	s, r, data := savedInEpoch3(t)
 	refused := func(what string, data []byte) {
 		t.Helper()

@@ -74,11 +74,17 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 		}
 		return split
 	}
+	// Splitting is our own work, and should not count as a gateway's silence.
+	if m.ledger.met() {
+		if sp, err := m.ledger.splitter(); err == nil {
+			splitBy(sp)
+		}
+	}
 
 	// Our splits are sound, so bad_share is a lie or bad luck, and not a refusal.
 	id, p := d.ID(), policy{duty: saving, refusal: code.Malformed}
 	receipt, err := anyGateway(ctx, m, p, func(ctx context.Context, g *gateway) (*Receipt, error) {
-		sp, err := m.ledger.splitter(ctx, g)
+		sp, err := m.ledger.splitterFrom(ctx, g)
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +144,7 @@ func (m *Member) lookup(ctx context.Context, id ID, grace time.Duration) (*Recei
 
 // Splitter returns the splitter for the latest committee known.
 func (m *Member) Splitter(ctx context.Context) (*Splitter, error) {
-	return anyGateway(ctx, m, policy{duty: listing}, m.ledger.splitter)
+	return anyGateway(ctx, m, policy{duty: listing}, m.ledger.splitterFrom)
 }
 
 // SaveSplit sends a split, as it is, once and to one gateway. After

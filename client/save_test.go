@@ -141,6 +141,7 @@ func TestAHungGatewayIsShunned(t *testing.T) {
 }
 
 func TestRefusals(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 4)
 	m := s.as(readtest.Author)
 	submit(t, m)
@@ -172,6 +173,7 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestRetryAfterIsHonoured(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 4)
 	const wait = 4 * patience
 	s.bad.set(refusingOnly(submits, 1, code.Overloaded.After(wait, "busy")))

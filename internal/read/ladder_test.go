@@ -449,3 +449,27 @@ func TestAnOldRefusalCannotBeReplayed(t *testing.T) {
 		t.Fatalf("%v, %v", results, err)
 	}
 }
+
+// A garbler is a gateway that spoils every answer.
+type garbler struct{ *readtest.World }
+
+func (g garbler) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	answers, err := g.World.Ask(ctx, q, want, avoid)
+	for _, a := range answers {
+		a[len(a)-1] ^= 1
+	}
+	return answers, err
+}
+
+func TestAGatewayCannotHideLiarsAmongTheHonest(t *testing.T) {
+	w := readtest.New(t, 7)
+	drafts, _ := w.Trade(1, 100)
+	liars, now := seats(4, 2), time.Now()
+	r := read.NewReader(w.Verifier, func() time.Time { return now })
+	w.Break(readtest.Faults{Liars: liars, Lie: readtest.WrongShares})
+	readOne(t, w, r, drafts[0].ID(), readtest.Author, read.AnyRoad)
+	job, key := jobFor(t, w, drafts[0].ID(), readtest.Author)
+	if _, err := r.Read(t.Context(), garbler{w}, job, key, read.AnyRoad); !errors.Is(err, code.Unavailable) || r.Suspects() != liars {
+		t.Errorf("suspects %b, %v", r.Suspects(), err)
+	}
+}

@@ -81,7 +81,8 @@ func (r *rung) gather(ctx context.Context) error {
 		if trusted := open &^ doubted; trusted.Len() >= lacking {
 			open = trusted
 		}
-		answers, err := r.c.source.Ask(ctx, q, min(lacking+spare, open.Len()), r.n.All()&^open)
+		want := min(lacking+spare, open.Len())
+		answers, err := r.c.source.Ask(ctx, q, want, r.n.All()&^open)
 		if err != nil {
 			return err
 		}
@@ -97,6 +98,9 @@ func (r *rung) gather(ctx context.Context) error {
 				r.c.silent |= open
 			}
 			continue
+		}
+		if answered.Len() < want {
+			doubted |= open // rather than wait for the same seats a second time
 		}
 		asked |= answered
 		r.open(q, slots, answered, answers)

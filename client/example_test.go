@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"time"
+
+	"tidewater.example/sealed/client"
+)
+
+// These examples need the cluster of "sealed dev up --dir cluster".
+
+func Example() {
+	seller, err := client.Open("cluster/members/m0")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer seller.Close()
+	buyer, err := seller.Ledger().Resolve("m1")
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	receipt, err := seller.Submit(ctx, buyer, []byte("40 kWh at 7 cents"))
+	if pending, ok := errors.AsType[*client.PendingError](err); ok {
+		log.Fatalf("look up %v later, or save its draft again", pending.ID)
+	} else if err != nil {
+		log.Fatal(err)
+	}
+
+	trade, err := seller.Read(ctx, receipt.ID)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%d: %s\n", trade.Position, trade.Body)
+}
+
+func ExampleMember_Settle() {
+	office, err := client.Open("cluster/members/settlement")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer office.Close()
+	for trade, err := range office.Settle(context.Background(), 1, true) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		if author, ok := office.Ledger().Roster().ByKey(trade.Author); ok && !trade.Malformed {
+			fmt.Printf("%d: %s wrote %s\n", trade.Position, author.Name, trade.Body)
+		}
+	}
+}
