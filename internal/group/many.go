@@ -1,71 +1,52 @@
 package group
 
-import (
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-)
+// An engine works on many points at once. All engines give the same answers.
+type engine interface {
+	decodeEach(in []Encoded, out []Point, ok []bool)
+	mulEach(s *Scalar, points []Point, out []Encoded)
+	multiMul(scalars []Scalar, points []Point) Point
+	combineEach(scalars []Scalar, rows [][]Point, out []Encoded)
+	newBases(points []Point) *Bases
+}
+
+// engineFor returns the library for fewer than least points, where it is faster.
+func engineFor(points, least int) engine {
+	if points < least {
+		return library{}
+	}
+	return fastest
+}
 
 // DecodeEach decodes in[i] into out[i]. Where that fails, ok[i] is false and
-// out[i] is the identity.
+// out[i] is the identity. Its time depends on the input.
 func DecodeEach(in []Encoded, out []Point, ok []bool) {
-	for i := range in {
-		p, err := in[i].Decode()
-		out[i], ok[i] = p, err == nil
-	}
+	engineFor(len(in), 2).decodeEach(in, out, ok)
 }
 
 // MulEach sets out[i] to the encoding of s·points[i].
 func MulEach(s *Scalar, points []Point, out []Encoded) {
-	var p Point
-	for i := range points {
-		out[i] = p.Mul(s, &points[i]).Encode()
-	}
+	engineFor(len(points), 2).mulEach(s, points, out[:len(points)])
 }
 
-// MultiMul returns the sum of scalars[i]·points[i]. Its time depends on the scalars.
+// MultiMul returns the sum of scalars[i]·points[i]. Its time depends on both.
 func MultiMul(scalars []Scalar, points []Point) Point {
-	ss, ps := make([]*scalar.Scalar, len(points)), make([]*curve.RistrettoPoint, len(points))
-	for i := range points {
-		ss[i], ps[i] = scalars[i].multiplier(), points[i].get()
-	}
-	p := Point{set: true}
-	p.v.MultiscalarMulVartime(ss, ps)
-	return p
+	return engineFor(len(points), 8).multiMul(scalars[:len(points)], points)
 }
 
 // CombineEach sets out[i] to the encoding of the sum of scalars[j]·rows[j][i].
-// Its time depends on the scalars.
+// Its time depends on the scalars, but not on the points.
 func CombineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
-	column := make([]Point, len(rows))
-	for i := range out {
-		for j := range rows {
-			column[j] = rows[j][i]
-		}
-		p := MultiMul(scalars, column)
-		out[i] = p.Encode()
-	}
+	engineFor(len(out), 2).combineEach(scalars[:len(rows)], rows, out)
 }
 
 // Bases are points with tables that make multiplying them faster. They are safe
 // for concurrent use.
 type Bases struct {
-	tables []*curve.RistrettoBasepointTable
+	mulEach func(s *Scalar, out []Encoded)
 }
 
 // NewBases builds the tables.
-func NewBases(points []Point) *Bases {
-	b := &Bases{make([]*curve.RistrettoBasepointTable, len(points))}
-	for i := range points {
-		b.tables[i] = curve.NewRistrettoBasepointTable(points[i].get())
-	}
-	return b
-}
+func NewBases(points []Point) *Bases { return engineFor(len(points), 2).newBases(points) }
 
 // MulEach sets out[i] to the encoding of s times the i-th base.
-func (b *Bases) MulEach(s *Scalar, out []Encoded) {
-	p, m := Point{set: true}, s.multiplier()
-	for i, table := range b.tables {
-		p.v.MulBasepoint(table, m)
-		out[i] = p.Encode()
-	}
-}
+func (b *Bases) MulEach(s *Scalar, out []Encoded) { b.mulEach(s, out) }

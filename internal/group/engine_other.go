@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package group
+
+var fastest engine = library{}

@@ -1,0 +1,9 @@
+// Package lanes computes on eight ristretto255 elements at once, with the 52-bit
+// multiply-add of AVX-512 IFMA. It is package group's fast path, and is empty on
+// other architectures and under the purego build tag.
+//
+// The eight lanes never mix: each holds its own number, and every formula is the
+// ordinary one. Assembly supplies field arithmetic, one point addition, one
+// doubling and table look-ups; algorithms are in Go. No branch or address
+// depends on a secret, except in MultiMul, which must be given none.
+package lanes

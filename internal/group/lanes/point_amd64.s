@@ -1,0 +1,207 @@
+//go:build !purego
+
+#include "textflag.h"
+#include "field_amd64.h"
+
+// The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards
+// Curves Revisited" (2008), sections 3.1 and 3.3. They have no special cases.
+
+// The point at DI, the addend at SI, and temporaries at BX.
+#define PX 0(DI)
+#define PY 320(DI)
+#define PZ 640(DI)
+#define PT 960(DI)
+
+#define QSUM  0(SI)
+#define QDIFF 320(SI)
+#define QT    640(SI)
+#define QZ    960(SI)
+
+#define A 0(BX)
+#define B 320(BX)
+#define C 640(BX)
+#define D 960(BX)
+#define E 1280(BX)
+#define F 1600(BX)
+#define G 1920(BX)
+#define H 2240(BX)
+
+// Go aligns its stack to 8 bytes, and a register that straddles cache lines is slow.
+#define TEMPORARIES LEAQ 63(SP), BX; ANDQ $-64, BX
+
+#define FINISH_XYZ \
+	LOAD(E); MUL(F); STORE(PX); \
+	LOAD(G); MUL(H); STORE(PY); \
+	LOAD(F); MUL(G); STORE(PZ)
+
+#define FINISH_T LOAD(E); MUL(H); STORE(PT)
+
+// func double(p *point, times int)
+TEXT ·double(SB), 0, $2624-16
+	MOVQ p+0(FP), DI
+	MOVQ times+8(FP), CX
+	CONSTANTS
+	TEMPORARIES
+
+again:
+	LOAD(PX); CARRY; STORE(C); SQUARE; STORE(A)
+	LOAD(PY); CARRY; STORE(D); SQUARE; STORE(B)
+	LOAD(PZ); CARRY; SQUARE; TWICE; STORE(F)
+	LOAD(B); ADD(A); CARRY; STORE(H)
+	LOAD(B); SUB(A); CARRY; STORE(G)
+	LOAD(C); MUL(D); TWICE; CARRY; STORE(E)
+	LOAD(F); SUB(G); CARRY; STORE(F)
+	LOAD(G); MUL(H); STORE(PY)
+	LOAD(E); MUL(F); STORE(PX)
+	LOAD(F); MUL(G); STORE(PZ)
+	DECQ CX
+	JG   again
+	FINISH_T
+	VZEROUPPER
+	RET
+
+// func addPoint(p *point, q *addend, skip omit)
+TEXT ·addPoint(SB), 0, $2624-17
+	MOVQ p+0(FP), DI
+	MOVQ q+8(FP), SI
+	CONSTANTS
+	TEMPORARIES
+	LOAD(PY); SUB(PX); CARRY; MUL(QDIFF); STORE(A)
+	LOAD(PY); ADD(PX); CARRY; MUL(QSUM); STORE(B)
+	LOAD(PT); CARRY; MUL(QT); STORE(C)
+	LOAD(PZ)
+	TESTB $1, skip+16(FP)
+	JNZ   unitZ
+	CARRY; MUL(QZ)
+
+unitZ:
+	TWICE; STORE(D)
+	LOAD(B); SUB(A); CARRY; STORE(E)
+	LOAD(B); ADD(A); CARRY; STORE(H)
+	LOAD(D); SUB(C); CARRY; STORE(F)
+	LOAD(D); ADD(C); CARRY; STORE(G)
+	TESTB $2, skip+16(FP)
+	JNZ   noT
+	FINISH_T
+
+noT:
+	FINISH_XYZ
+	VZEROUPPER
+	RET
+
+// An addend in registers is Z0-Z14, and its z is Z15-Z19. WRITE_SIGNED stores
+// the former, negated in the lanes of K1: sum and difference change places, and t
+// becomes 2p - t, which is still tight.
+#define SWAP(a, b) VPBLENDMQ b, a, K1, Z20; VMOVDQA64 a, K1, b; VMOVDQA64 Z20, a
+
+#define WRITE_SIGNED \
+	SWAP(Z0, Z5); SWAP(Z1, Z6); SWAP(Z2, Z7); SWAP(Z3, Z8); SWAP(Z4, Z9); \
+	VPSRLQ $10, BIAS0, Z20; VPSRLQ $10, BIAS, Z21; \
+	VPSUBQ Z10, Z20, K1, Z10; VPSUBQ Z11, Z21, K1, Z11; VPSUBQ Z12, Z21, K1, Z12; \
+	VPSUBQ Z13, Z21, K1, Z13; VPSUBQ Z14, Z21, K1, Z14; \
+	WRITE(0(DI), Z0, Z1, Z2, Z3, Z4); \
+	WRITE(320(DI), Z5, Z6, Z7, Z8, Z9); \
+	WRITE(640(DI), Z10, Z11, Z12, Z13, Z14)
+
+// KEEP ors in m & Z20. A masked load would do, but might skip the cache line.
+#define KEEP(m, a, b, c, d, e) \
+	VPTERNLOGQ $0xf8, 0+m, Z20, a; VPTERNLOGQ $0xf8, 64+m, Z20, b; VPTERNLOGQ $0xf8, 128+m, Z20, c; \
+	VPTERNLOGQ $0xf8, 192+m, Z20, d; VPTERNLOGQ $0xf8, 256+m, Z20, e
+
+// func pick(out *addend, table *affine, stride uintptr, d digit)
+TEXT ·pick(SB), NOSPLIT, $0-26
+	MOVQ    out+0(FP), DI
+	MOVQ    table+8(FP), SI
+	MOVQ    stride+16(FP), DX
+	MOVBQZX d_index+24(FP), AX
+	KMOVB   d_negative+25(FP), K1
+	CONSTANTS
+	CLEAR(Z0, Z1, Z2, Z3, Z4); CLEAR(Z5, Z6, Z7, Z8, Z9); CLEAR_COLUMNS
+	MOVQ    $8, CX
+
+entry:
+	SUBQ $1, AX // borrows at the wanted entry alone
+	SBBQ BX, BX
+	VPBROADCASTQ BX, Z20
+	KEEP(QSUM, Z0, Z1, Z2, Z3, Z4)
+	KEEP(QDIFF, Z5, Z6, Z7, Z8, Z9)
+	KEEP(QT, Z10, Z11, Z12, Z13, Z14)
+	CMPQ DX, $960
+	JEQ  next
+	KEEP(QZ, Z15, Z16, Z17, Z18, Z19)
+
+next:
+	ADDQ DX, SI
+	DECQ CX
+	JNZ  entry
+	WRITE_SIGNED
+	WRITE(960(DI), Z15, Z16, Z17, Z18, Z19)
+	VZEROUPPER
+	RET
+
+#define BROADCAST(m, a, b, c, d, e) \
+	VPBROADCASTQ 0+m, a; VPBROADCASTQ 64+m, b; VPBROADCASTQ 128+m, c; VPBROADCASTQ 192+m, d; VPBROADCASTQ 256+m, e
+
+// func spread(out, q *addend, lane int, negative mask)
+TEXT ·spread(SB), NOSPLIT, $0-25
+	MOVQ  out+0(FP), DI
+	MOVQ  q+8(FP), SI
+	MOVQ  lane+16(FP), AX
+	KMOVB negative+24(FP), K1
+	LEAQ  (SI)(AX*8), SI
+	CONSTANTS
+	BROADCAST(QSUM, Z0, Z1, Z2, Z3, Z4)
+	BROADCAST(QDIFF, Z5, Z6, Z7, Z8, Z9)
+	BROADCAST(QT, Z10, Z11, Z12, Z13, Z14)
+	BROADCAST(QZ, Z15, Z16, Z17, Z18, Z19)
+	WRITE_SIGNED
+	WRITE(960(DI), Z15, Z16, Z17, Z18, Z19)
+	VZEROUPPER
+	RET
+
+// TRANSPOSE takes an 8x8 matrix from Z0-Z7 to Z8-Z15.
+#define WORDS(a, b, even, odd) VPUNPCKLQDQ b, a, even; VPUNPCKHQDQ b, a, odd
+#define PAIRS(a, b, even, odd) VSHUFI64X2 $0x88, b, a, even; VSHUFI64X2 $0xdd, b, a, odd
+
+#define TRANSPOSE \
+	WORDS(Z0, Z1, Z8, Z9); WORDS(Z2, Z3, Z10, Z11); WORDS(Z4, Z5, Z12, Z13); WORDS(Z6, Z7, Z14, Z15); \
+	PAIRS(Z8, Z10, Z0, Z2); PAIRS(Z9, Z11, Z1, Z3); PAIRS(Z12, Z14, Z4, Z6); PAIRS(Z13, Z15, Z5, Z7); \
+	PAIRS(Z0, Z4, Z8, Z12); PAIRS(Z1, Z5, Z9, Z13); PAIRS(Z2, Z6, Z10, Z14); PAIRS(Z3, Z7, Z11, Z15)
+
+#define POINTERS \
+	MOVQ 0(SI), AX; MOVQ 8(SI), BX; MOVQ 16(SI), CX; MOVQ 24(SI), DX; \
+	MOVQ 32(SI), R8; MOVQ 40(SI), R9; MOVQ 48(SI), R10; MOVQ 56(SI), R11
+
+// GATHER and SCATTER move limbs i to i+7 of eight points. Three turns, which
+// overlap, cover the twenty.
+#define GATHER(i) \
+	VMOVDQU64 (8*i)(AX), Z0; VMOVDQU64 (8*i)(BX), Z1; VMOVDQU64 (8*i)(CX), Z2; VMOVDQU64 (8*i)(DX), Z3; \
+	VMOVDQU64 (8*i)(R8), Z4; VMOVDQU64 (8*i)(R9), Z5; VMOVDQU64 (8*i)(R10), Z6; VMOVDQU64 (8*i)(R11), Z7; \
+	TRANSPOSE; \
+	WRITE((64*i)(DI), Z8, Z9, Z10, Z11, Z12); \
+	VMOVDQU64 Z13, (64*i+320)(DI); VMOVDQU64 Z14, (64*i+384)(DI); VMOVDQU64 Z15, (64*i+448)(DI)
+
+#define SCATTER(i) \
+	LOAD((64*i)(DI)); \
+	VMOVDQU64 (64*i+320)(DI), Z5; VMOVDQU64 (64*i+384)(DI), Z6; VMOVDQU64 (64*i+448)(DI), Z7; \
+	TRANSPOSE; \
+	VMOVDQU64 Z8, (8*i)(AX); VMOVDQU64 Z9, (8*i)(BX); VMOVDQU64 Z10, (8*i)(CX); VMOVDQU64 Z11, (8*i)(DX); \
+	VMOVDQU64 Z12, (8*i)(R8); VMOVDQU64 Z13, (8*i)(R9); VMOVDQU64 Z14, (8*i)(R10); VMOVDQU64 Z15, (8*i)(R11)
+
+// func gather(p *point, from *[8]*Point)
+TEXT ·gather(SB), NOSPLIT, $0-16
+	MOVQ p+0(FP), DI
+	MOVQ from+8(FP), SI
+	POINTERS
+	GATHER(0); GATHER(8); GATHER(12)
+	VZEROUPPER
+	RET
+
+// func scatter(p *point, to *[8]*Point)
+TEXT ·scatter(SB), NOSPLIT, $0-16
+	MOVQ p+0(FP), DI
+	MOVQ to+8(FP), SI
+	POINTERS
+	SCATTER(0); SCATTER(8); SCATTER(12)
+	VZEROUPPER
+	RET

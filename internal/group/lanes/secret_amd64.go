@@ -1,0 +1,185 @@
+//go:build !purego
+
+package lanes
+
+import (
+	"slices"
+	"sync"
+
+	"filippo.io/edwards25519"
+)
+
+// signs writes a scalar as the sum of ±2^i for i below 256, with a set bit for
+// plus (Hamburg, "Fast and compact elliptic-curve cryptography", 2012). Any four
+// of its terms are then one of eight sums or its negative, and never zero.
+type signs [32]byte
+
+// A digit names an entry of a table of eight, and a sign.
+type digit struct {
+	index    uint8
+	negative mask
+}
+
+var quarter, signsOffset = func() (quarter, offset edwards25519.Scalar) {
+	small := func(b ...byte) *edwards25519.Scalar {
+		s, _ := new(edwards25519.Scalar).SetUniformBytes(append(b, make([]byte, 64-len(b))...))
+		return s
+	}
+	quarter.Invert(small(4))
+	offset.Multiply(small(slices.Repeat([]byte{0xff}, 32)...), new(edwards25519.Scalar).Invert(small(2)))
+	return quarter, offset
+}()
+
+// signsOfHalf recodes s/2, because the encoder doubles. The bits b stand for
+// 2b - (2^256 - 1), so b = s/4 + (2^256 - 1)/2.
+func signsOfHalf(s *edwards25519.Scalar) signs {
+	var b edwards25519.Scalar
+	return signs(b.MultiplyAdd(s, &quarter, &signsOffset).Bytes())
+}
+
+// digit reads four terms, step apart. Tables hold the sums whose top term is plus.
+func (s *signs) digit(first, step int) digit {
+	var bits uint8
+	for k := range 4 {
+		i := first + k*step
+		bits |= s[i/8] >> (i % 8) & 1 << k
+	}
+	negative := bits>>3 - 1
+	return digit{(bits ^ negative) & 7, mask(negative)}
+}
+
+// A workspace lives on the heap, where its size aligns it to cache lines.
+type workspace struct {
+	sum, p point
+	q      addend
+	enc    encoder
+}
+
+var (
+	workspaces = sync.Pool{New: func() any { return new(workspace) }}
+	oddTables  = sync.Pool{New: func() any { return new([][8]addend) }}
+)
+
+// Combine sets out[i] to the encoding of the sum of scalar(j)·at(j, i) over the rows j.
+func Combine[E ~[32]byte](rows int, scalar func(j int) *edwards25519.Scalar, at func(j, i int) *Point, out []E) {
+	w, pooled := workspaces.Get().(*workspace), oddTables.Get().(*[][8]addend)
+	defer workspaces.Put(w)
+	defer oddTables.Put(pooled)
+	*pooled = slices.Grow((*pooled)[:0], rows)
+	tables := (*pooled)[:rows]
+	recoded := make([]signs, rows)
+	for j := range recoded {
+		recoded[j] = signsOfHalf(scalar(j))
+	}
+	encodeDoubles(&w.enc, out, func(first int) *point {
+		for j := range tables {
+			w.p.load(func(i int) *Point { return at(j, i) }, first, len(out))
+			w.oddMultiples(&tables[j])
+		}
+		w.sum = identity
+		for bit := 252; bit >= 0; bit -= 4 {
+			for j := range tables {
+				var skip omit
+				if j == len(tables)-1 {
+					skip = omitT
+				}
+				w.q.pickAddend(&tables[j], recoded[j].digit(bit, 1))
+				addPoint(&w.sum, &w.q, skip)
+			}
+			if bit > 0 {
+				double(&w.sum, 4)
+			}
+		}
+		return &w.sum
+	})
+}
+
+// oddMultiples fills the table with 1, 3, ... 15 times w.p.
+func (w *workspace) oddMultiples(table *[8]addend) {
+	w.sum = w.p
+	double(&w.sum, 1)
+	w.q.set(&w.sum)
+	table[0].set(&w.p)
+	for i := 1; i < len(table); i++ {
+		addPoint(&w.p, &w.q, 0)
+		table[i].set(&w.p)
+	}
+}
+
+// A comb has four teeth, spacing bits apart. More combs save doublings, but each
+// is 7.5 KB for eight bases, and all of it is read at every use.
+const (
+	combs   = 8
+	spacing = 256 / 4 / combs
+)
+
+// Tables are the precomputed multiples of some fixed bases.
+type Tables [][combs][8]affine
+
+// NewTables builds the tables of count bases.
+func NewTables(count int, at func(i int) *Point) Tables {
+	tables := make(Tables, (count+width-1)/width)
+	for v := range tables {
+		var p point
+		p.load(at, v*width, count)
+		for c := range tables[v] {
+			var teeth [4]addend
+			for k := range teeth {
+				teeth[k].set(&p)
+				double(&p, spacing)
+			}
+			for index := range tables[v][c] {
+				tables[v][c][index].setSum(&teeth, 8|index)
+			}
+		}
+	}
+	return tables
+}
+
+// setSum adds the teeth whose bit is set in plus, and subtracts the others.
+func (a *affine) setSum(teeth *[4]addend, plus int) {
+	sum := identity
+	for k, q := range teeth {
+		if plus>>k&1 == 0 {
+			q.sum, q.diff = q.diff, q.sum
+			sub(&q.t, &zero, &q.t)
+		}
+		addPoint(&sum, &q, 0)
+	}
+	var q addend
+	q.set(&sum)
+	invert(&q.z, &q.z)
+	mul(&a.sum, &q.sum, &q.z)
+	mul(&a.diff, &q.diff, &q.z)
+	mul(&a.t, &q.t, &q.z)
+}
+
+// MulTables sets out[i] to the encoding of s times the i-th base.
+func MulTables[E ~[32]byte](s *edwards25519.Scalar, tables Tables, out []E) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	recoded := signsOfHalf(s)
+	var digits [spacing][combs]digit
+	for shift := range digits {
+		for c := range combs {
+			digits[shift][c] = recoded.digit(4*spacing*c+shift, spacing)
+		}
+	}
+	encodeDoubles(&w.enc, out, func(first int) *point {
+		w.sum = identity
+		for shift := spacing - 1; shift >= 0; shift-- {
+			for c, d := range digits[shift] {
+				skip := omitZ
+				if c == combs-1 {
+					skip |= omitT
+				}
+				w.q.pickAffine(&tables[first/width][c], d)
+				addPoint(&w.sum, &w.q, skip)
+			}
+			if shift > 0 {
+				double(&w.sum, 1)
+			}
+		}
+		return &w.sum
+	})
+}
