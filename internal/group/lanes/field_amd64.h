@@ -48,61 +48,64 @@
 	VPMADD52LUQ NINETEEN, Z9, Z0; \
 	VPADDQ Z5, Z1, Z1; VPADDQ Z6, Z2, Z2; VPADDQ Z7, Z3, Z3; VPADDQ Z8, Z4, Z4
 
-// A product is built in ten columns, Z10-Z19. The multiplier cuts each partial
-// product at bit 52, so a high half counts twice in the next column.
+// A product has ten columns. The multiplier cuts each partial product at bit 52,
+// so its high half counts twice in the next column: a column is summed as high
+// halves, doubled, and then given its low halves.
+//
+// Columns 5-9 (Z15-Z19) come first, because each wraps around to the column five
+// below it (Z10-Z14) 19 times over. Starting that one from 9 times the upper one
+// lets its doubling do most of the work. The largest sum is 1 + 19·14 halves.
 #define LO VPMADD52LUQ
 #define HI VPMADD52HUQ
 
-#define CLEAR_COLUMNS CLEAR(Z10, Z11, Z12, Z13, Z14); CLEAR(Z15, Z16, Z17, Z18, Z19)
+#define DOUBLE(c) VPADDQ c, c, c
+#define DOUBLE_UPPER DOUBLE(Z15); DOUBLE(Z16); DOUBLE(Z17); DOUBLE(Z18); DOUBLE(Z19)
+#define DOUBLE_LOWER DOUBLE(Z10); DOUBLE(Z11); DOUBLE(Z12); DOUBLE(Z13); DOUBLE(Z14)
 
-#define DOUBLE_COLUMNS_2_TO_8 \
-	VPADDQ Z12, Z12, Z12; VPADDQ Z13, Z13, Z13; VPADDQ Z14, Z14, Z14; VPADDQ Z15, Z15, Z15; \
-	VPADDQ Z16, Z16, Z16; VPADDQ Z17, Z17, Z17; VPADDQ Z18, Z18, Z18
+#define SHIFT_UPPER(by) \
+	VPSLLQ by, Z15, Z10; VPSLLQ by, Z16, Z11; VPSLLQ by, Z17, Z12; VPSLLQ by, Z18, Z13; VPSLLQ by, Z19, Z14
 
-#define DOUBLE_COLUMNS VPADDQ Z11, Z11, Z11; DOUBLE_COLUMNS_2_TO_8; VPADDQ Z19, Z19, Z19
+#define ADD_UPPER(a, b, c, d, e) \
+	VPADDQ Z15, Z10, a; VPADDQ Z16, Z11, b; VPADDQ Z17, Z12, c; VPADDQ Z18, Z13, d; VPADDQ Z19, Z14, e
 
-// WRAP sets out to low + 19·high. The largest is 1 + 19·14 halves, below 2^61.
-#define WRAP(low, high, out) \
-	VPSLLQ $4, high, out; VPADDQ high, low, low; VPADDQ high, high, high; \
-	VPADDQ low, out, out; VPADDQ high, out, out
-
-#define WRAP_COLUMNS \
-	WRAP(Z14, Z19, Z4); WRAP(Z10, Z15, Z0); WRAP(Z11, Z16, Z1); WRAP(Z12, Z17, Z2); WRAP(Z13, Z18, Z3)
-
-#define ROW(half, b, c0, c1, c2, c3, c4) \
-	half b, Z0, c0; half b, Z1, c1; half b, Z2, c2; half b, Z3, c3; half b, Z4, c4
+// WEIGHTn adds one half of each product of limbs i and j with i + j = n.
+#define WEIGHT0(half, c) half Z5, Z0, c
+#define WEIGHT1(half, c) half Z5, Z1, c; half Z6, Z0, c
+#define WEIGHT2(half, c) half Z5, Z2, c; half Z6, Z1, c; half Z7, Z0, c
+#define WEIGHT3(half, c) half Z5, Z3, c; half Z6, Z2, c; half Z7, Z1, c; half Z8, Z0, c
+#define WEIGHT4(half, c) half Z5, Z4, c; half Z6, Z3, c; half Z7, Z2, c; half Z8, Z1, c; half Z9, Z0, c
+#define WEIGHT5(half, c) half Z6, Z4, c; half Z7, Z3, c; half Z8, Z2, c; half Z9, Z1, c
+#define WEIGHT6(half, c) half Z7, Z4, c; half Z8, Z3, c; half Z9, Z2, c
+#define WEIGHT7(half, c) half Z8, Z4, c; half Z9, Z3, c
+#define WEIGHT8(half, c) half Z9, Z4, c
 
 #define MUL(m) \
 	READ(m, Z5, Z6, Z7, Z8, Z9); \
-	CLEAR_COLUMNS; \
-	ROW(HI, Z5, Z11, Z12, Z13, Z14, Z15); \
-	ROW(HI, Z6, Z12, Z13, Z14, Z15, Z16); \
-	ROW(HI, Z7, Z13, Z14, Z15, Z16, Z17); \
-	ROW(HI, Z8, Z14, Z15, Z16, Z17, Z18); \
-	ROW(HI, Z9, Z15, Z16, Z17, Z18, Z19); \
-	DOUBLE_COLUMNS; \
-	ROW(LO, Z5, Z10, Z11, Z12, Z13, Z14); \
-	ROW(LO, Z6, Z11, Z12, Z13, Z14, Z15); \
-	ROW(LO, Z7, Z12, Z13, Z14, Z15, Z16); \
-	ROW(LO, Z8, Z13, Z14, Z15, Z16, Z17); \
-	ROW(LO, Z9, Z14, Z15, Z16, Z17, Z18); \
-	WRAP_COLUMNS
+	CLEAR(Z15, Z16, Z17, Z18, Z19); \
+	WEIGHT4(HI, Z15); WEIGHT5(HI, Z16); WEIGHT6(HI, Z17); WEIGHT7(HI, Z18); WEIGHT8(HI, Z19); \
+	DOUBLE_UPPER; \
+	WEIGHT5(LO, Z15); WEIGHT6(LO, Z16); WEIGHT7(LO, Z17); WEIGHT8(LO, Z18); \
+	SHIFT_UPPER($3); ADD_UPPER(Z10, Z11, Z12, Z13, Z14); \
+	WEIGHT3(HI, Z14); WEIGHT2(HI, Z13); WEIGHT1(HI, Z12); WEIGHT0(HI, Z11); \
+	DOUBLE_LOWER; \
+	WEIGHT4(LO, Z14); WEIGHT3(LO, Z13); WEIGHT2(LO, Z12); WEIGHT1(LO, Z11); WEIGHT0(LO, Z10); \
+	ADD_UPPER(Z0, Z1, Z2, Z3, Z4)
 
-// CROSS is the ten products of two different limbs, DIAGONAL the five squares.
-#define CROSS(half, c1, c2, c3, c4, c5, c6, c7) \
-	half Z0, Z3, c3; half Z0, Z4, c4; half Z1, Z4, c5; half Z0, Z1, c1; half Z0, Z2, c2; \
-	half Z1, Z2, c3; half Z1, Z3, c4; half Z2, Z3, c5; half Z2, Z4, c6; half Z3, Z4, c7
-
-#define DIAGONAL(half, c0, c2, c4, c6, c8) \
-	half Z0, Z0, c0; half Z1, Z1, c2; half Z2, Z2, c4; half Z3, Z3, c6; half Z4, Z4, c8
-
-// SQUARE adds the terms that count four times, then twice, then once.
+// In a square, a product of two different limbs counts twice more. So a column
+// takes the terms that count four times, then twice, then once.
 #define SQUARE \
-	CLEAR_COLUMNS; \
-	CROSS(HI, Z12, Z13, Z14, Z15, Z16, Z17, Z18); \
-	DOUBLE_COLUMNS_2_TO_8; \
-	DIAGONAL(HI, Z11, Z13, Z15, Z17, Z19); \
-	CROSS(LO, Z11, Z12, Z13, Z14, Z15, Z16, Z17); \
-	DOUBLE_COLUMNS; \
-	DIAGONAL(LO, Z10, Z12, Z14, Z16, Z18); \
-	WRAP_COLUMNS
+	CLEAR(Z15, Z16, Z17, Z18, Z19); \
+	HI Z0, Z4, Z15; HI Z1, Z4, Z16; HI Z2, Z4, Z17; HI Z3, Z4, Z18; HI Z1, Z3, Z15; HI Z2, Z3, Z16; \
+	DOUBLE(Z15); DOUBLE(Z16); DOUBLE(Z17); DOUBLE(Z18); \
+	HI Z2, Z2, Z15; HI Z3, Z3, Z17; HI Z4, Z4, Z19; \
+	LO Z1, Z4, Z15; LO Z2, Z4, Z16; LO Z3, Z4, Z17; LO Z2, Z3, Z15; \
+	DOUBLE_UPPER; \
+	LO Z3, Z3, Z16; LO Z4, Z4, Z18; \
+	VPSLLQ $2, Z19, Z14; VPSLLQ $2, Z18, Z13; VPSLLQ $2, Z17, Z12; VPSLLQ $3, Z16, Z11; VPSLLQ $3, Z15, Z10; \
+	HI Z0, Z3, Z14; HI Z0, Z2, Z13; HI Z0, Z1, Z12; HI Z1, Z2, Z14; \
+	DOUBLE(Z14); DOUBLE(Z13); DOUBLE(Z12); ADD_UPPER(Z10, Z11, Z12, Z13, Z14); \
+	HI Z1, Z1, Z13; HI Z0, Z0, Z11; \
+	LO Z0, Z4, Z14; LO Z0, Z3, Z13; LO Z0, Z2, Z12; LO Z0, Z1, Z11; LO Z1, Z3, Z14; LO Z1, Z2, Z13; \
+	DOUBLE_LOWER; \
+	LO Z2, Z2, Z14; LO Z1, Z1, Z12; LO Z0, Z0, Z10; \
+	ADD_UPPER(Z0, Z1, Z2, Z3, Z4)
