@@ -136,9 +136,7 @@ func (b *Batch) Seal(scope share.Scope) {
 	m.Fingerprint = erasure.Fingerprints(m.fingerprintSeed(scope.Ledger), data...)
 
 	leaves := make([]digest.Hash, scope.Size)
-	for seat := range leaves {
-		leaves[seat] = digest.Sum(digest.SeatResponses, b.responses[seat])
-	}
+	digest.SumEach(digest.SeatResponses, leaves, func(buf []byte, seat int) []byte { return append(buf, b.responses[seat]...) })
 	b.seats = merkle.New(leaves)
 	seed := m.proofSeed(b.seats.Root(), b.ts, b.zeros)
 	rho := group.ScalarFromDigest(seed)

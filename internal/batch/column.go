@@ -98,8 +98,8 @@ func (r *Run) Code(c *wire.Codec) {
 	r.Path.Code(c)
 }
 
-func runLeaf(classes, pieces []byte) digest.Hash {
-	return digest.Sum(digest.ColumnRun, []byte{byte(len(classes))}, classes, pieces)
+func appendRun(buf, classes, pieces []byte) []byte {
+	return append(append(append(buf, byte(len(classes))), classes...), pieces...)
 }
 
 func (h *Header) runs() int { return (h.Count + RunLength - 1) / RunLength }
@@ -120,11 +120,12 @@ func (m *Manifest) appendClasses(b []byte, from, to int) []byte {
 func (m *Manifest) ColumnTree(col *Column) merkle.Tree {
 	var classes [RunLength]byte
 	leaves, rest := make([]digest.Hash, m.runs()), col.Pieces
-	for run := range leaves {
+	digest.SumEach(digest.ColumnRun, leaves, func(buf []byte, run int) []byte {
 		from, to := m.runBounds(run)
 		size := m.span(from, to)
-		leaves[run], rest = runLeaf(m.appendClasses(classes[:0], from, to), rest[:size]), rest[size:]
-	}
+		buf, rest = appendRun(buf, m.appendClasses(classes[:0], from, to), rest[:size]), rest[size:]
+		return buf
+	})
 	return merkle.New(leaves)
 }
 
@@ -146,7 +147,7 @@ func (h *Header) CheckRun(seat, i int, r *Run) ([]byte, error) {
 	n, run := h.Size(), i/RunLength
 	from, to := h.runBounds(run)
 	if seat < 0 || seat >= int(n) || i < 0 || i >= h.Count || len(r.Classes) != to-from ||
-		!r.Path.Proves(h.ColumnRoots[seat], runLeaf(r.Classes, r.Pieces), run, h.runs()) {
+		!r.Path.Proves(h.ColumnRoots[seat], digest.Sum(digest.ColumnRun, appendRun(nil, r.Classes, r.Pieces)), run, h.runs()) {
 		return nil, code.BadBatch.Errorf("the piece of seat %d does not match its root", seat)
 	}
 	var piece []byte

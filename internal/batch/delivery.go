@@ -81,27 +81,33 @@ func (d *Delivery) Open(scope share.Scope, seat int, y *group.Scalar) (keyShares
 	group.MulEach(y, claims.rs(), shared)
 
 	var own group.Point
-	lock := share.Lock{Seat: seat, Delivery: own.BaseMul(y).Encode()}
-	opening := share.Opening{Seat: seat, Path: make(merkle.Path, len(d.ResponsesPath))}
-	keyShares, pieces := make([]group.Scalar, count), d.Column.Pieces
+	delivery := own.BaseMul(y).Encode()
+	pads := share.Pads(count, func(i int) share.Lock {
+		return share.Lock{Shared: shared[i], Commitment: digests[i], Seat: seat, Delivery: delivery}
+	})
+	o := share.Openings{
+		Seat: seat, Ts: d.Ts, Challenges: challenges, Responses: responses, Paths: d.Paths,
+		KeyShares: make([]group.Scalar, count), Pieces: make([][]byte, count),
+	}
+	offsets := m.Offsets()
 	for i := range count {
-		commitment := m.At(i)
-		size := commitment.Class.PieceSize(scope.Size)
-		opening.Piece, pieces = pieces[:size], pieces[size:]
-		opening.T, opening.Challenge, opening.Response = item(d.Ts, i), challenges[i], responses[i]
-		for k := range opening.Path {
-			opening.Path[k] = item(d.Paths, i*len(opening.Path)+k)
-		}
-		lock.Shared, lock.Commitment = shared[i], digests[i]
 		var ok bool
-		opening.KeyShare, ok = lock.Unseal(item(d.Sealed, i))
-		if opening.Matches(scope.Size, commitment.Binding) && ok {
-			keyShares[i] = opening.KeyShare
-		} else {
+		if o.KeyShares[i], ok = share.Sealed(item(d.Sealed, i)).Unseal(&pads[i]); !ok {
+			refused.Set(i)
+		}
+		o.Pieces[i] = d.Column.Pieces[offsets[i]:offsets[i+1]]
+	}
+	bindings, ok := o.Bindings(scope.Size)
+	if !ok {
+		return nil, nil, code.BadBatch.Errorf("the delivery has the wrong shape")
+	}
+	for i := range count {
+		if bindings[i] != m.At(i).Binding || refused.Has(i) {
+			o.KeyShares[i] = group.Scalar{}
 			refused.Set(i)
 		}
 	}
-	return keyShares, refused, nil
+	return o.KeyShares, refused, nil
 }
 
 // wellFormed counts on all trees over the seats having one shape, so that every

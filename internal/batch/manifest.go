@@ -130,11 +130,7 @@ func (m *Manifest) Class(i int) share.Class {
 
 // Tree returns the tree over the commitments' digests, for taking many paths.
 func (m *Manifest) Tree(scope share.Scope) merkle.Tree {
-	digests := make([]digest.Hash, m.Count)
-	for i := range digests {
-		digests[i] = m.At(i).Digest(scope)
-	}
-	return merkle.New(digests)
+	return merkle.New(share.Digests(scope, m.Commitments))
 }
 
 // Path returns the proof that Header.Lists takes. It builds the whole tree.

@@ -19,7 +19,8 @@ var stages = sync.Pool{New: func() any { return new(stage) }}
 // SumEach sets out[i] to Sum(label, message i), and is about three times as fast
 // where the processor can hash many short messages side by side.
 //
-// message appends the i-th message to buf. It may read out[i] and what follows.
+// message appends the i-th message to buf. It is called in order, and before
+// out[i] is written.
 func SumEach(label Label, out []Hash, message func(buf []byte, i int) []byte) {
 	s := stages.Get().(*stage)
 	buf, used := s.buf, 0

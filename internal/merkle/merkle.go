@@ -6,6 +6,8 @@
 package merkle
 
 import (
+	"math/bits"
+
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -16,12 +18,13 @@ type Tree [][]digest.Hash
 // New builds the tree, and keeps leaves.
 func New(leaves []digest.Hash) Tree {
 	t := append(make(Tree, 0, 12), leaves)
-	nodes := make([]digest.Hash, 0, len(leaves)+8)
+	nodes := make([]digest.Hash, 0, len(leaves)+bits.Len(uint(len(leaves))))
 	for level := leaves; len(level) > 1; t = append(t, level) {
 		start := len(nodes)
-		for i := 0; i+1 < len(level); i += 2 {
-			nodes = append(nodes, parent(&level[i], &level[i+1]))
-		}
+		nodes = nodes[:start+len(level)/2]
+		digest.SumEach(digest.TreeNode, nodes[start:], func(buf []byte, i int) []byte {
+			return append(append(buf, level[2*i][:]...), level[2*i+1][:]...)
+		})
 		if len(level)%2 == 1 {
 			nodes = append(nodes, level[len(level)-1])
 		}
@@ -75,6 +78,31 @@ func (p Path) Root(leaf digest.Hash, index, count int) (digest.Hash, bool) {
 		p = p[1:]
 	}
 	return leaf, len(p) == 0
+}
+
+// Roots is Path.Root for the same place in many trees. It replaces each leaf with
+// the root that its path leads to. The paths' hashes are given end to end.
+func Roots(leaves []digest.Hash, paths []byte, index, count int) (ok bool) {
+	const size = len(digest.Hash{})
+	var onRight []bool // at each level that has a sibling
+	for i, n := index, count; n > 1; i, n = i/2, (n+1)/2 {
+		if i^1 < n {
+			onRight = append(onRight, i%2 == 1)
+		}
+	}
+	if index < 0 || index >= count || len(paths) != len(leaves)*len(onRight)*size {
+		return false
+	}
+	for level, right := range onRight {
+		digest.SumEach(digest.TreeNode, leaves, func(buf []byte, i int) []byte {
+			own, sibling := &leaves[i], (*digest.Hash)(paths[(i*len(onRight)+level)*size:])
+			if right {
+				return append(append(buf, sibling[:]...), own[:]...)
+			}
+			return append(append(buf, own[:]...), sibling[:]...)
+		})
+	}
+	return true
 }
 
 // Proves reports whether leaf is the index-th of count leaves under root.

@@ -183,6 +183,16 @@ func (m Commitment) Digest(s Scope) digest.Hash {
 	return digest.Sum(digest.Commitment, s.Ledger[:], digest.U64(s.Epoch), b[:])
 }
 
+// Digests returns the Digest of each of many encoded commitments, given end to end.
+func Digests(s Scope, commitments []byte) []digest.Hash {
+	digests := make([]digest.Hash, len(commitments)/CommitmentSize)
+	digest.SumEach(digest.Commitment, digests, func(buf []byte, i int) []byte {
+		buf = binary.BigEndian.AppendUint64(append(buf, s.Ledger[:]...), s.Epoch)
+		return append(buf, commitments[i*CommitmentSize:][:CommitmentSize]...)
+	})
+	return digests
+}
+
 // Admits reports whether reader is one of the trade's one-time keys.
 func (m Commitment) Admits(reader group.Encoded) bool {
 	return newTag(&m.R, author, reader) == m.Readers[author] ||

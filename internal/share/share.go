@@ -63,17 +63,21 @@ func (s *Share) Check() error {
 		return code.BadShare.Errorf("R or T is not a valid point")
 	}
 
-	o := Opening{
-		Seat: s.Seat, T: s.T, Challenge: Challenge(m.Digest(s.Scope)), Response: s.Proof.At(s.Seat + 1),
-		KeyShare: s.KeyShare, Piece: s.Piece, Path: s.Path,
+	challenge := Challenge(m.Digest(s.Scope))
+	o := Openings{
+		Seat: s.Seat, Ts: s.T[:], Challenges: []group.Scalar{challenge}, Responses: []group.Scalar{s.Proof.At(s.Seat + 1)},
+		KeyShares: []group.Scalar{s.KeyShare}, Pieces: [][]byte{s.Piece},
 	}
-	if !o.Matches(n, m.Binding) {
+	for _, sibling := range s.Path {
+		o.Paths = append(o.Paths, sibling[:]...)
+	}
+	if bindings, ok := o.Bindings(n); !ok || bindings[0] != m.Binding {
 		return code.BadShare.Errorf("the share does not match its commitment")
 	}
 
 	var left, right group.Point
 	left.BaseMul(&s.Proof[0])
-	right.Mul(&o.Challenge, &r)
+	right.Mul(&challenge, &r)
 	right.Add(&right, &t)
 	if !left.Equal(&right) {
 		return code.BadShare.Errorf("the proof is not for the secret behind R")
@@ -81,27 +85,35 @@ func (s *Share) Check() error {
 	return nil
 }
 
-// An Opening is the part of a share's check that differs from seat to seat, and
-// takes only hashes. It means nothing unless the caller also knows that Response
-// lies on a polynomial z of low degree with z(0)·G = T + d·R.
-type Opening struct {
-	Seat      int
-	T         group.Encoded
-	Challenge group.Scalar // d
-	Response  group.Scalar // z at the seat
-	KeyShare  group.Scalar
-	Piece     []byte
-	Path      merkle.Path
+// Openings are one seat's shares of many trades, for the part of their check that
+// takes only hashes. That means nothing unless the caller also knows that each
+// response lies on a polynomial z of low degree with z(0)·G = T + d·R.
+type Openings struct {
+	Seat       int
+	Ts         []byte         // end to end
+	Challenges []group.Scalar // d
+	Responses  []group.Scalar // z at the seat
+	KeyShares  []group.Scalar
+	Pieces     [][]byte
+	Paths      []byte // end to end
 }
 
-// Matches reports whether the key share and piece are those that binding fixed.
-func (o *Opening) Matches(n quorum.Size, binding digest.Hash) bool {
-	var blind group.Scalar
-	blind.Mul(&o.Challenge, &o.KeyShare)
-	blind.Sub(&o.Response, &blind)
-	keys := keyDigest(&o.KeyShare, &blind)
-	root, ok := o.Path.Root(leaf(o.Seat, &keys, o.Piece), o.Seat, int(n))
-	return ok && Bind(&o.T, root) == binding
+// Bindings returns the binding that each key share and piece lead to, or false if
+// the paths have the wrong length.
+func (o *Openings) Bindings(n quorum.Size) ([]digest.Hash, bool) {
+	blinds := make([]group.Scalar, len(o.KeyShares))
+	for i := range blinds {
+		blinds[i].Sub(&o.Responses[i], blinds[i].Mul(&o.Challenges[i], &o.KeyShares[i]))
+	}
+	hashes := keyDigests(o.KeyShares, blinds)
+	hashLeaves(hashes, o.Pieces, func(int) int { return o.Seat })
+	if !merkle.Roots(hashes, o.Paths, o.Seat, int(n)) {
+		return nil, false
+	}
+	digest.SumEach(digest.ShareBinding, hashes, func(buf []byte, i int) []byte {
+		return append(append(buf, o.Ts[32*i:][:32]...), hashes[i][:]...) // as Bind does
+	})
+	return hashes, true
 }
 
 // Challenge returns d for the digest of a commitment.
@@ -113,13 +125,20 @@ func Bind(t *group.Encoded, root digest.Hash) digest.Hash {
 	return digest.Sum(digest.ShareBinding, t[:], root[:])
 }
 
-// keyDigest is hashed apart from the piece, so that a gateway can rebuild the
+// keyDigests are hashed apart from the pieces, so that a gateway can rebuild the
 // leaves without seeing a key share.
-func keyDigest(keyShare, blind *group.Scalar) digest.Hash {
-	f, g := keyShare.Bytes(), blind.Bytes()
-	return digest.Sum(digest.KeyShare, f[:], g[:])
+func keyDigests(keyShares, blinds []group.Scalar) []digest.Hash {
+	digests := make([]digest.Hash, len(keyShares))
+	digest.SumEach(digest.KeyShare, digests, func(buf []byte, i int) []byte {
+		f, g := keyShares[i].Bytes(), blinds[i].Bytes()
+		return append(append(buf, f[:]...), g[:]...)
+	})
+	return digests
 }
 
-func leaf(seat int, keys *digest.Hash, piece []byte) digest.Hash {
-	return digest.Sum(digest.ShareLeaf, []byte{byte(seat)}, keys[:], piece)
+// hashLeaves replaces each key digest with its leaf.
+func hashLeaves(digests []digest.Hash, pieces [][]byte, seat func(i int) int) {
+	digest.SumEach(digest.ShareLeaf, digests, func(buf []byte, i int) []byte {
+		return append(append(append(buf, byte(seat(i))), digests[i][:]...), pieces[i]...)
+	})
 }

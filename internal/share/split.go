@@ -66,10 +66,8 @@ func (s *Split) Expand(scope Scope) (pieces [][]byte, tree merkle.Tree, err erro
 
 func leaves(n quorum.Size, digests []digest.Hash, ciphertext []byte) ([][]byte, merkle.Tree) {
 	pieces := erasure.Encode(n, ciphertext)
-	hashes := make([]digest.Hash, n)
-	for seat := range hashes {
-		hashes[seat] = leaf(seat, &digests[seat], pieces[seat])
-	}
+	hashes := slices.Clone(digests)
+	hashLeaves(hashes, pieces, func(seat int) int { return seat })
 	return pieces, merkle.New(hashes)
 }
 
@@ -88,18 +86,28 @@ type Lock struct {
 	Delivery   group.Encoded // Y
 }
 
-func (l *Lock) pad(b [32]byte) [32]byte {
-	pad := digest.Sum(digest.SharePad, l.Shared[:], l.Commitment[:], []byte{byte(l.Seat)}, l.Delivery[:])
+// Pads returns the pad of each of count locks.
+func Pads(count int, lock func(i int) Lock) []digest.Hash {
+	pads := make([]digest.Hash, count)
+	digest.SumEach(digest.SharePad, pads, func(buf []byte, i int) []byte {
+		l := lock(i)
+		buf = append(append(buf, l.Shared[:]...), l.Commitment[:]...)
+		return append(append(buf, byte(l.Seat)), l.Delivery[:]...)
+	})
+	return pads
+}
+
+// Seal hides a key share.
+func Seal(keyShare *group.Scalar, pad *digest.Hash) Sealed {
+	b := keyShare.Bytes()
 	subtle.XORBytes(b[:], b[:], pad[:])
 	return b
 }
 
-// Seal hides a key share.
-func (l *Lock) Seal(keyShare *group.Scalar) Sealed { return l.pad(keyShare.Bytes()) }
-
 // Unseal returns the key share, which is not yet checked, or false if it is no scalar.
-func (l *Lock) Unseal(s Sealed) (keyShare group.Scalar, ok bool) {
-	err := keyShare.SetBytes(l.pad(s))
+func (s Sealed) Unseal(pad *digest.Hash) (keyShare group.Scalar, ok bool) {
+	subtle.XORBytes(s[:], s[:], pad[:])
+	err := keyShare.SetBytes(s)
 	return keyShare, err == nil
 }
 
@@ -125,8 +133,12 @@ func deal(scope Scope, m Commitment, r *group.Scalar, ciphertext []byte) *Dealin
 	n, t := int(scope.Size), scope.Size.Threshold()
 	all := make([]group.Scalar, 2*t+2*n)
 	all[0] = *r
-	for i := 1; i < 2*t; i++ {
-		all[i] = group.HashToScalar(digest.Coefficient, seed[:], []byte{byte(i)})
+	hashes := make([]digest.Hash, 2*t-1)
+	digest.SumEach(digest.Coefficient, hashes, func(buf []byte, i int) []byte {
+		return append(append(buf, seed[:]...), byte(1+i))
+	})
+	for i, h := range hashes {
+		all[1+i] = group.ScalarFromDigest(h)
 	}
 	d := &Dealing{
 		Commitment: m, Ciphertext: ciphertext,
@@ -141,10 +153,7 @@ func deal(scope Scope, m Commitment, r *group.Scalar, ciphertext []byte) *Dealin
 func (d *Dealing) commit(scope Scope) (s *Split, pieces [][]byte, tree merkle.Tree) {
 	s = &Split{
 		Epoch: scope.Epoch, Commitment: d.Commitment, T: public(&d.G[0]),
-		Ciphertext: d.Ciphertext, Digests: make([]digest.Hash, scope.Size),
-	}
-	for seat := range s.Digests {
-		s.Digests[seat] = keyDigest(&d.KeyShares[seat], &d.Blinds[seat])
+		Ciphertext: d.Ciphertext, Digests: keyDigests(d.KeyShares, d.Blinds),
 	}
 	pieces, tree = leaves(scope.Size, s.Digests, d.Ciphertext)
 	s.Commitment.Binding = Bind(&s.T, tree.Root())
@@ -166,7 +175,7 @@ func (d *Dealing) prove(commitment digest.Hash) group.Poly {
 type Splitter struct {
 	scope    Scope
 	delivery []group.Encoded
-	keyed    quorum.Seats // those with a delivery key
+	keyed    []int // the seats with a delivery key
 	vault    *group.Bases
 	dealers  *group.Bases // the keys of keyed
 }
@@ -192,7 +201,7 @@ func NewSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*S
 			return nil, code.Malformed.Errorf("the delivery key of seat %d is not a key", seat)
 		}
 		keys = append(keys, y)
-		sp.keyed.Add(seat)
+		sp.keyed = append(sp.keyed, seat)
 	}
 	sp.dealers = group.NewBases(keys)
 	return sp, nil
@@ -219,11 +228,13 @@ func (sp *Splitter) Seal(d *Dealing) *Split {
 	commitment := s.Commitment.Digest(sp.scope)
 	s.Proof = d.prove(commitment)
 	s.Sealed = make([]Sealed, sp.scope.Size)
-	shared := make([]group.Encoded, sp.keyed.Len())
+	shared := make([]group.Encoded, len(sp.keyed))
 	sp.dealers.MulEach(&d.F[0], shared)
-	for seat := range sp.keyed.Each() {
-		lock := Lock{Shared: shared[0], Commitment: commitment, Seat: seat, Delivery: sp.delivery[seat]}
-		s.Sealed[seat], shared = lock.Seal(&d.KeyShares[seat]), shared[1:]
+	pads := Pads(len(sp.keyed), func(i int) Lock {
+		return Lock{Shared: shared[i], Commitment: commitment, Seat: sp.keyed[i], Delivery: sp.delivery[sp.keyed[i]]}
+	})
+	for i, seat := range sp.keyed {
+		s.Sealed[seat] = Seal(&d.KeyShares[seat], &pads[i])
 	}
 	return s
 }
