@@ -30,13 +30,13 @@ func MulEach(s *Scalar, points []Point, out []Encoded) {
 
 // MultiMul returns the sum of scalars[i]·points[i]. Its time depends on both.
 func MultiMul(scalars []Scalar, points []Point) Point {
-	return engineFor(len(points), 8).multiMul(scalars[:len(points)], points)
+	return engineFor(len(points), 6).multiMul(scalars[:len(points)], points)
 }
 
 // CombineEach sets out[i] to the encoding of the sum of scalars[j]·rows[j][i].
 // Its time depends on the scalars, but not on the points.
 func CombineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
-	engineFor(len(out), 2).combineEach(scalars[:len(rows)], rows, out)
+	engineFor(len(out), 3).combineEach(scalars[:len(rows)], rows, out)
 }
 
 // Bases are points with tables that make multiplying them faster. They are safe

@@ -60,14 +60,21 @@ var (
 	oddTables  = sync.Pool{New: func() any { return new([][8]addend) }}
 )
 
+// release wipes w, which has held secret multiples.
+func (w *workspace) release() {
+	*w = workspace{}
+	workspaces.Put(w)
+}
+
 // Combine sets out[i] to the encoding of the sum of scalar(j)·at(j, i) over the rows j.
 func Combine[E ~[32]byte](rows int, scalar func(j int) *edwards25519.Scalar, at func(j, i int) *Point, out []E) {
 	w, pooled := workspaces.Get().(*workspace), oddTables.Get().(*[][8]addend)
-	defer workspaces.Put(w)
+	defer w.release()
 	defer oddTables.Put(pooled)
 	*pooled = slices.Grow((*pooled)[:0], rows)
 	tables := (*pooled)[:rows]
 	recoded := make([]signs, rows)
+	defer clear(recoded)
 	for j := range recoded {
 		recoded[j] = signsOfHalf(scalar(j))
 	}
@@ -109,7 +116,7 @@ func (w *workspace) oddMultiples(table *[8]addend) {
 // A comb has four teeth, spacing bits apart. More combs save doublings, but each
 // is 7.5 KB for eight bases, and all of it is read at every use.
 const (
-	combs   = 8
+	combs   = 4
 	spacing = 256 / 4 / combs
 )
 
@@ -157,7 +164,7 @@ func (a *affine) setSum(teeth *[4]addend, plus int) {
 // MulTables sets out[i] to the encoding of s times the i-th base.
 func MulTables[E ~[32]byte](s *edwards25519.Scalar, tables Tables, out []E) {
 	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
+	defer w.release()
 	recoded := signsOfHalf(s)
 	var digits [spacing][combs]digit
 	for shift := range digits {
