@@ -171,3 +171,15 @@ func BenchmarkEngines(b *testing.B) {
 		run("Bases", 66, func() { bases.MulEach(&scalars[0], out) })
 	}
 }
+
+// With every core busy, and two threads to some, instructions count for more than latency.
+func BenchmarkMulEachOnAllCores(b *testing.B) {
+	src := source(nil)
+	points, s := awkwardPoints(src, 128), RandomScalar(src)
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for out := make([]Encoded, len(points)); pb.Next(); {
+			MulEach(&s, points, out)
+		}
+	})
+}
