@@ -84,6 +84,7 @@ func FuzzPoly(f *testing.F) {
 		}
 		shares := make([]Scalar, quorum.MaxSeats+2)
 		poly.AtSeats(shares)
+		poly.AtSeats(shares[:quorum.MaxSeats]) // only this one can take the short way
 		for seat := range shares {
 			var want Scalar
 			for _, c := range slices.Backward(poly) {
