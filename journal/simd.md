@@ -20,7 +20,7 @@ of several short runs on one core, and repeat to about 10%. Commits are named by
 |---|---|---|
 | Decode a point | 3.6 µs | 0.8 µs |
 | Multiply by a secret and encode | 44 µs | 5.9 µs |
-| Multi-scalar sum of 100 / 500 / 2,000 points, a point | 7.4 / 4.9 / 3.7 µs | 2.2 / 1.4 / 1.0 µs |
+| Multi-scalar sum of 100 / 500 / 2,000 points, half with short scalars, a point | 7.4 / 4.9 / 3.7 µs | 2.2 / 1.4 / 1.0 µs |
 | 66 fixed bases, encoded | 880 µs | 130 µs |
 | Building their tables | 6.1 ms | 2.4 ms |
 | 22 vault shares into one point | 186 µs | 50 µs |

@@ -28,7 +28,7 @@ func (s *stage) sumTogether(out []Hash) bool {
 		padded[size] = 0x80
 		binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(size))
 	}
-	sumLanes(&out[0], &s.buf[0], &s.start, &counts)
+	sumLanes(&out[0], &s.buf[0], &s.start, &counts, &sumTables)
 	return true
 }
 
@@ -36,12 +36,18 @@ func (s *stage) sumTogether(out []Hash) bool {
 // alone the lanes with no blocks.
 //
 //go:noescape
-func sumLanes(out *Hash, buf *byte, start, counts *[lanes]uint32)
+func sumLanes(out *Hash, buf *byte, start, counts *[lanes]uint32, t *tables)
 
-// Tables for the assembly. The first two are from FIPS 180-4, sections 5.3.3 and 4.2.2.
-var (
-	initialState   = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
-	roundConstants = [64]uint32{
+type tables struct {
+	initialState   [8]uint32  // FIPS 180-4, section 5.3.3
+	roundConstants [64]uint32 // section 4.2.2
+	bigEndian      [16]byte
+	outputOffsets  [lanes]uint32
+}
+
+var sumTables = tables{
+	initialState: [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19},
+	roundConstants: [64]uint32{
 		0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
 		0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
 		0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
@@ -50,7 +56,7 @@ var (
 		0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
 		0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
 		0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-	}
-	bigEndian     = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12}
-	outputOffsets = [lanes]uint32{0, 32, 64, 96, 128, 160, 192, 224, 256, 288, 320, 352, 384, 416, 448, 480}
-)
+	},
+	bigEndian:     [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12},
+	outputOffsets: [lanes]uint32{0, 32, 64, 96, 128, 160, 192, 224, 256, 288, 320, 352, 384, 416, 448, 480},
+}

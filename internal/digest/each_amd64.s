@@ -1,6 +1,6 @@
 //go:build !purego
 
-#include "textflag.h"
+#include "go_asm.h"
 
 // SHA-256 (FIPS 180-4, section 6.2.2) with one message in each 32-bit lane.
 // Z0-Z15 are the last 16 words of the schedule, Z16-Z23 the working variables,
@@ -36,21 +36,22 @@
 #define EACH_VARIABLE(do) \
 	do(0, Z16); do(1, Z17); do(2, Z18); do(3, Z19); do(4, Z20); do(5, Z21); do(6, Z22); do(7, Z23)
 
-#define START(i, v)    VPBROADCASTD ·initialState+(4*i)(SB), v; VMOVDQA32 v, (64*i)(BX)
+#define START(i, v)    VPBROADCASTD (tables_initialState+4*i)(R9), v; VMOVDQA32 v, (64*i)(BX)
 #define CHAIN(i, v)    VPADDD (64*i)(BX), v, v; VMOVDQA32 v, BUSY, (64*i)(BX)
 #define WORD_OUT(i, v) VMOVDQA32 (64*i)(BX), v; VPSHUFB SWAP, v, v; KMOVW K3, K2; VPSCATTERDD v, K2, (4*i)(DI)(OFFSETS*1)
 
-// func sumLanes(out *Hash, buf *byte, start, counts *[16]uint32)
-TEXT ·sumLanes(SB), 0, $576-32
+// func sumLanes(out *Hash, buf *byte, start, counts *[16]uint32, t *tables)
+TEXT ·sumLanes(SB), 0, $576-40
 	MOVQ out+0(FP), DI
 	MOVQ buf+8(FP), SI
 	MOVQ start+16(FP), AX
 	MOVQ counts+24(FP), DX
+	MOVQ t+32(FP), R9
 	LEAQ 63(SP), BX
 	ANDQ $-64, BX
 	VMOVDQU32       (AX), OFFSETS
 	VMOVDQU32       (DX), LEFT
-	VBROADCASTI32X4 ·bigEndian(SB), SWAP
+	VBROADCASTI32X4 tables_bigEndian(R9), SWAP
 	VPTESTMD        LEFT, LEFT, BUSY
 	KMOVW           BUSY, K3
 	EACH_VARIABLE(START)
@@ -60,7 +61,7 @@ block:
 	WORD_IN(4, Z4); WORD_IN(5, Z5); WORD_IN(6, Z6); WORD_IN(7, Z7)
 	WORD_IN(8, Z8); WORD_IN(9, Z9); WORD_IN(10, Z10); WORD_IN(11, Z11)
 	WORD_IN(12, Z12); WORD_IN(13, Z13); WORD_IN(14, Z14); WORD_IN(15, Z15)
-	LEAQ ·roundConstants(SB), R8
+	LEAQ tables_roundConstants(R9), R8
 	MOVQ $4, CX
 
 sixteenRounds:
@@ -110,7 +111,7 @@ chain:
 	KORTESTW   BUSY, BUSY
 	JNZ        block
 
-	VMOVDQU32 ·outputOffsets(SB), OFFSETS
+	VMOVDQU32 tables_outputOffsets(R9), OFFSETS
 	EACH_VARIABLE(WORD_OUT)
 	VZEROUPPER
 	RET
