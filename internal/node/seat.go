@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
@@ -34,7 +35,17 @@ type whisper struct {
 // loadSecrets resumes the node's part in handovers. Damaged secrets are as good
 // as lost: the node goes on without, and gets new ones by a refresh.
 func (n *node) loadSecrets() (*handover.Participant, error) {
-	saved, err := disk.Load(n.FS, n.FS.PathJoin(n.Dir, SecretsFile))
+	path, votes := n.FS.PathJoin(n.Dir, SecretsFile), n.FS.PathJoin(n.Dir, EngineDir)
+	if order.Damaged(n.FS, votes) {
+		n.Log.Error("the record of this dealer's votes is damaged, so it gives up its keys until a refresh")
+		if err := disk.Shred(n.FS, path); err != nil {
+			return nil, err
+		}
+		if err := n.FS.RemoveAll(votes); err != nil {
+			return nil, err
+		}
+	}
+	saved, err := disk.Load(n.FS, path)
 	if errors.Is(err, disk.ErrCorrupt) {
 		n.Log.Error("the secrets file is damaged, so this node has no keys until a refresh", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,201 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/gateway"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A cluster runs nodes and gateways inside the test, on real sockets and files,
+// so that the race detector sees them.
+type cluster struct {
+	*devnet.Cluster
+	t                 *testing.T
+	ctx               context.Context
+	author, recipient *client.Member
+	stops             map[string]func() error
+	saved             []savedTrade
+
+	// Tests may set these before they start a node.
+	fs      func(devnet.Process) disk.FS
+	network func(devnet.Process, peer.Network) peer.Network
+}
+
+type savedTrade struct {
+	*client.Receipt
+	body []byte
+}
+
+func newCluster(t *testing.T, dealers, nodes int) *cluster {
+	t.Parallel()
+	layout, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: dealers, Nodes: nodes, Gateways: 1})
+	ok(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	c := &cluster{
+		Cluster: layout, t: t, ctx: ctx, stops: make(map[string]func() error),
+		fs:      func(devnet.Process) disk.FS { return disk.OS },
+		network: func(_ devnet.Process, n peer.Network) peer.Network { return n },
+	}
+	t.Cleanup(func() {
+		cancel()
+		c.stop(c.Processes...)
+		c.Close()
+	})
+	return c
+}
+
+func ok(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *cluster) up() *cluster {
+	c.start(c.Processes...)
+	for _, p := range c.Nodes() {
+		c.until(p, "saw the founding", func(s *remote.StatusReply) bool { return s.TipEpoch > 0 && s.Vault == s.Dealer })
+	}
+	for i, m := range []**client.Member{&c.author, &c.recipient} {
+		var err error
+		*m, err = client.Open(c.ProfileDir(devnet.MemberName(i)))
+		ok(c.t, err)
+		c.t.Cleanup((*m).Close)
+	}
+	return c
+}
+
+func (c *cluster) key(p devnet.Process) *sign.PrivateKey {
+	key, err := config.LoadKey(filepath.Join(c.Dir, "processes", p.Name, "key"))
+	ok(c.t, err)
+	return key
+}
+
+func (c *cluster) start(processes ...devnet.Process) {
+	for _, p := range processes {
+		log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("at", p.Name)
+		options, key := peer.Options{Listen: p.Address}, c.key(p)
+		if p.IsGateway() {
+			options.Listen = ""
+		}
+		links, err := peer.New(key, options)
+		ok(c.t, err)
+		ctx, cancel := context.WithCancel(c.ctx)
+		done := make(chan error, 1)
+		network, fs := c.network(p, links), c.fs(p)
+		go func() {
+			defer close(done)
+			defer links.Close()
+			if p.IsGateway() {
+				done <- gateway.Run(ctx, gateway.Config{Genesis: c.Genesis, Key: key, Listen: p.Address, Roster: c.RosterPath(), Network: network, Log: log})
+			} else {
+				done <- node.Run(ctx, node.Config{Genesis: c.Genesis, Key: key, Dir: c.DataDir(p), FS: fs, Network: network, Log: log})
+			}
+		}()
+		c.stops[p.Name] = sync.OnceValue(func() error {
+			cancel()
+			defer func() { <-done }()
+			return <-done
+		})
+	}
+}
+
+func (c *cluster) stop(processes ...devnet.Process) {
+	for _, p := range processes {
+		if stop := c.stops[p.Name]; stop != nil {
+			if err := stop(); err != nil {
+				c.t.Errorf("%s: %v", p.Name, err)
+			}
+		}
+	}
+}
+
+func (c *cluster) wipe(p devnet.Process) { ok(c.t, os.RemoveAll(c.DataDir(p))) }
+
+func (c *cluster) with(role devnet.Role, sitting *committee.Committee) []devnet.Process {
+	return c.Where(func(p devnet.Process) bool { return p.Role(sitting) == role })
+}
+
+func (c *cluster) dealers() []devnet.Process { return c.with(devnet.Dealer, c.Committee(c.ctx)) }
+
+// save saves some trades at once.
+func (c *cluster) save(count int) {
+	c.t.Helper()
+	trades, errs := make([]savedTrade, count), make([]error, count)
+	var saving sync.WaitGroup
+	for i := range trades {
+		trades[i].body = bytes.Repeat([]byte(rand.Text()), 1+i*20)
+		saving.Go(func() { trades[i].Receipt, errs[i] = c.author.Submit(c.ctx, c.recipient.Address(), trades[i].body) })
+	}
+	saving.Wait()
+	for _, err := range errs {
+		ok(c.t, err)
+	}
+	c.saved = append(c.saved, trades...)
+}
+
+// readAll has the counterparty rebuild every trade saved so far.
+func (c *cluster) readAll(road client.Road) {
+	c.t.Helper()
+	for _, want := range c.saved {
+		got, err := c.recipient.By(road).Read(c.ctx, want.ID)
+		if ok(c.t, err); got.Position != want.Position || !bytes.Equal(got.Body, want.body) {
+			c.t.Fatalf("the trade at position %d came back changed", want.Position)
+		}
+	}
+}
+
+// until waits for a node's status to pass a test.
+func (c *cluster) until(p devnet.Process, what string, test func(*remote.StatusReply) bool) {
+	c.t.Helper()
+	for {
+		s, err := c.Remote(p).Status(c.ctx, remote.StatusRequest{})
+		if err == nil && test(s) {
+			return
+		}
+		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
+			c.t.Fatalf("%s never %s: %+v, %v", p.Name, what, s, err)
+		}
+	}
+}
+
+// whole waits until the nodes hold every trade and column, and checks their order.
+func (c *cluster) whole(nodes ...devnet.Process) {
+	c.t.Helper()
+	var want []string
+	for _, trade := range c.saved {
+		want = append(want, fmt.Sprintf("%6d %v", trade.Position, trade.ID))
+	}
+	slices.Sort(want)
+	for _, p := range nodes {
+		c.until(p, "held everything", func(s *remote.StatusReply) bool { return s.Trades == uint64(len(want)) && s.Missing == 0 })
+		var got []string
+		ok(c.t, follow.Order(c.ctx, c.Remote(p), c.Genesis, func(position uint64, id share.ID) error {
+			got = append(got, fmt.Sprintf("%6d %v", position, id))
+			return nil
+		}))
+		if !slices.Equal(got, want) {
+			c.t.Fatalf("%s has the order %v, want %v", p.Name, got, want)
+		}
+	}
+}
