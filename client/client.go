@@ -77,7 +77,7 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 	for _, entry := range listed {
 		if !slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.Key == entry.Key }) {
 			audience := api.Audience{Ledger: l.verifier.Ledger(), Gateway: entry.Key}
-			l.gateways = append(l.gateways, &gateway{Gateway: entry, api: api.NewClient(audience, entry.Address)})
+			l.gateways = append(l.gateways, &gateway{Gateway: entry, api: api.NewClient(audience, entry.Address), rereads: make(chan struct{}, maxRereads)})
 		}
 	}
 	if len(l.gateways) == 0 {

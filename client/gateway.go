@@ -22,6 +22,7 @@ type gateway struct {
 	api       *api.Client
 	following singleflight.Group
 	health    [duties]health
+	rereads   chan struct{} // a semaphore
 }
 
 // A duty is a kind of call. A gateway is judged on each apart, so that serving

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -64,7 +65,10 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	if !ok {
 		key, _ = m.keys.GrantKey()
 	}
-	results, err := m.rebuild(ctx, read.ForReceipt(r.verified), &key)
+	job := read.ForReceipt(r.verified)
+	results, err := anyGateway(ctx, m, policy{duty: reading}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
+		return m.rebuild(ctx, g, job, &key)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -74,18 +78,37 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	return newTrade(&results[0], blockTime(&r.verified.Header)), nil
 }
 
-func (m *Member) rebuild(ctx context.Context, job *read.Job, key *group.Scalar) ([]read.Result, error) {
+// rebuild is one attempt at a job.
+func (m *Member) rebuild(ctx context.Context, g *gateway, job *read.Job, key *group.Scalar) ([]read.Result, error) {
 	l := m.ledger
+	if err := l.meet(ctx, g); err != nil {
+		return nil, err
+	}
+	epoch := l.verifier.Latest().Epoch
+	results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
+	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
+		err = l.moveOn(ctx, g, epoch, err)
+	}
+	return results, err
+}
+
+// maxRereads bounds the entries that are being tried again through one gateway.
+// If a stream's whole window timed out, sending it all again would only do the same.
+const maxRereads = 4
+
+// rebuildEntry sees a job of many trades through.
+func (m *Member) rebuildEntry(ctx context.Context, job *read.Job, key *group.Scalar) ([]read.Result, error) {
+	var tried atomic.Bool
 	return anyGateway(ctx, m, policy{duty: reading}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
-		if err := l.meet(ctx, g); err != nil {
-			return nil, err
+		if tried.Swap(true) {
+			select {
+			case g.rereads <- struct{}{}:
+				defer func() { <-g.rereads }()
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
 		}
-		epoch := l.verifier.Latest().Epoch
-		results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
-		if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
-			err = l.moveOn(ctx, g, epoch, err)
-		}
-		return results, err
+		return m.rebuild(ctx, g, job, key)
 	})
 }
 

@@ -25,7 +25,7 @@ func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2
 	return func(yield func(*Trade, error) bool) {
 		key, _ := m.keys.GrantKey()
 		work := func(ctx context.Context, b *block, entry int) ([]*Trade, error) {
-			results, err := m.rebuild(ctx, read.ForEntry(b.Block, entry, &b.manifests[entry], from), &key)
+			results, err := m.rebuildEntry(ctx, read.ForEntry(b.Block, entry, &b.manifests[entry], from), &key)
 			trades := make([]*Trade, len(results))
 			for i := range results {
 				if !errors.Is(results[i].Err, code.NotAuthorized) {

@@ -6,7 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
@@ -120,6 +122,48 @@ func TestSettleThroughALyingGateway(t *testing.T) {
 			s.bad.set(v)
 			settles(t, s.connect(t, client.Options{}).Member(readtest.Settlement).Via("bad"), 1, drafts, 1)
 		})
+	}
+}
+
+func TestEntriesThatFailedComeBackFewAtATime(t *testing.T) {
+	s := newSite(t, 4)
+	var drafts []*client.Draft
+	for range 30 {
+		more, _ := s.Trade(1, 100)
+		drafts = append(drafts, more...)
+	}
+
+	// Both gateways hold every read until each entry has been tried, and then fail them all.
+	var first, again, most atomic.Int32
+	tried := make(chan struct{})
+	swamped := vice{gate: func(_ context.Context, procedure string) error {
+		if procedure != api.GatewayServiceReadProcedure {
+			return nil
+		}
+		if n := first.Add(1); n <= 30 {
+			if n == 30 {
+				close(tried)
+			}
+			<-tried
+			return code.Unavailable.Errorf("swamped")
+		}
+		defer again.Add(-1)
+		if n := again.Add(1); n > 8 {
+			most.Store(n)
+		}
+		time.Sleep(10 * time.Millisecond)
+		return nil
+	}}
+	s.bad.set(swamped)
+	s.good.set(swamped)
+	l, err := client.Connect(s.Genesis, client.Options{Gateways: s.ledger.Gateways(), Patience: ample})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	settles(t, l.Member(readtest.Settlement), 1, drafts, 1)
+	if most.Load() > 0 {
+		t.Errorf("%d entries were tried again at once", most.Load())
 	}
 }
 

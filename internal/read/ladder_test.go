@@ -188,6 +188,19 @@ func TestTooFewDealers(t *testing.T) {
 	}
 }
 
+func TestSilenceDoesNotLeadToDearerRungs(t *testing.T) {
+	w := readtest.New(t, 7)
+	_, b := w.Trade(2, 100)
+	w.Break(readtest.Faults{Down: seats(0, 5)})
+	key, _ := readtest.Settlement.GrantKey()
+	for road, asked := range map[read.Road]string{read.AnyRoad: "keys+columns", read.VaultRoad: "vault+columns"} {
+		if _, err := newReader(w).Read(t.Context(), w, read.ForEntry(b.Block, 0, b.Manifest, 0), &key, road); !errors.Is(err, code.Unavailable) {
+			t.Fatal(err)
+		}
+		wantAsked(t, w, asked)
+	}
+}
+
 func TestAcrossHandovers(t *testing.T) {
 	w := readtest.New(t, 7)
 	drafts, b := w.Trade(2, 100)

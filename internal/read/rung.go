@@ -60,7 +60,7 @@ func (c *climb) newRung(dealers *committee.Committee, secret Secret, text Text) 
 // gather asks dealers until nothing is lacking or nobody is left to ask. Doubts
 // about a dealer only ever put it last.
 func (r *rung) gather(ctx context.Context) error {
-	var asked quorum.Seats
+	var asked, heard quorum.Seats
 	for seat := range r.dealers.Seats {
 		if r.dealers.Seats[seat].Delivery == (group.Encoded{}) {
 			asked.Add(seat) // it has nothing to seal with
@@ -75,6 +75,10 @@ func (r *rung) gather(ctx context.Context) error {
 	for spare := 0; ; spare = min(2*spare+1, int(r.n)) {
 		q, slots, lacking := r.query()
 		open := r.n.All() &^ asked
+		if lacking > 0 && open == 0 && heard.Len() < r.n.Threshold() && r.dealers == r.c.sitting.Committee {
+			// Higher rungs cure lies, not silence, and would add to the load that may have caused it.
+			return code.Unavailable.Errorf("%d dealers answered, and it takes %d", heard.Len(), r.n.Threshold())
+		}
 		if lacking == 0 || open == 0 {
 			return nil
 		}
@@ -102,7 +106,7 @@ func (r *rung) gather(ctx context.Context) error {
 		if answered.Len() < want {
 			doubted |= open // rather than wait for the same seats a second time
 		}
-		asked |= answered
+		asked, heard = asked|answered, heard|answered
 		r.open(q, slots, answered, answers)
 	}
 }
