@@ -79,7 +79,7 @@ func Create(dir string, o Options) (*Cluster, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, code.BadConfig.Errorf("%s is not empty; choose a new folder, or restart a cluster in it with `sealed dev start`", dir)
 	}
-	ports, guards, err := reservePorts(2 * (o.Nodes + o.Gateways))
+	ports, guards, err := choosePorts(2*(o.Nodes+o.Gateways), o.Hosts)
 	if err != nil {
 		return nil, err
 	}

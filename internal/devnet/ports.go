@@ -15,6 +15,18 @@ const (
 	blockPorts         = 32
 )
 
+// choosePorts returns n ports. What is free here says nothing about other
+// machines, whose firewalls are better served by one known range.
+func choosePorts(n int, hosts []string) (ports []int, guards []io.Closer, err error) {
+	if hosts[0] == "localhost" || net.ParseIP(hosts[0]).IsLoopback() {
+		return reservePorts(n)
+	}
+	for i := range n {
+		ports = append(ports, firstPort+i)
+	}
+	return ports, nil, nil
+}
+
 // reservePorts finds n free ports, in blocks. It listens on the first port of
 // each block as a guard, which keeps every other caller out of that block, in
 // any process, until the guards are closed.
