@@ -6,6 +6,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/read"
 )
 
 const (
@@ -22,7 +23,7 @@ var (
 	Deliver = peer.Method{ID: 1, Name: "deliver", Lane: peer.Bulk, MaxRequest: batch.MaxBytes + ReplyBudget, MaxReply: small}
 	Certify = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxCertificate}
 	Lookup  = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
-	Read    = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: 4 * small, MaxReply: maxBatchReply}
+	Read    = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply}
 )
 
 // What nodes tell each other. Gateways may Post too.

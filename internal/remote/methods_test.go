@@ -1,0 +1,39 @@
+package remote_test
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A limit that is a few bytes short shows only under the heaviest load. One
+// once kept settlement from ever getting past a full batch.
+func TestMethodsCarryTheirLargestMessages(t *testing.T) {
+	const wrapping = 64 // a version, an epoch, lengths
+	fullQuery := len(wire.Marshal(&read.Query{Trades: make([]int, batch.MaxTrades)}))
+	for _, c := range []struct {
+		peer.Method
+		request, reply int
+	}{
+		{remote.Read, fullQuery, read.MaxAnswer + wrapping},
+		{remote.Deliver, batch.MaxDelivery, len(wire.Marshal(&batch.Ack{Refused: batch.Full(batch.MaxTrades)}))},
+		{remote.Certify, batch.MaxCertificate, 0},
+		{remote.Vote, order.MaxMessage + wrapping, 0},
+		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},
+		{remote.Whisper, handover.MaxMessage + wrapping, 0},
+		{remote.Manifest, 0, batch.MaxManifest},
+		{remote.Columns, 0, read.MaxAnswer},
+		{remote.Blocks, 0, remote.ReplyBudget + order.MaxMessage + batch.MaxManifest + read.MaxAnswer},
+	} {
+		if c.MaxRequest < c.request || c.MaxReply < c.reply {
+			t.Errorf("%s carries %d and %d bytes, but needs %d and %d", c.Name, c.MaxRequest, c.MaxReply, c.request, c.reply)
+		}
+	}
+}
