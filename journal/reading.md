@@ -1,0 +1,87 @@
+# Reading: trust nothing, but check cheaply
+
+Figures are for 64 dealers and 2 KB trades, on one core of a 32-core Xeon that was shared with other work (load average 25
+to 50, so they are on the high side). To take them again:
+
+```
+go test ./internal/read -run xxx -bench Read -cpu 1
+```
+
+## The problem
+
+The peak workload reads one trade in ten by ID, and settlement rebuilds all 20,000 a second. Any third of the dealers may
+lie, and the author may be in league with them. Proving every share and piece would be safe and simple, but a proof is
+the dearest thing that a dealer can be asked for.
+
+## A ladder, not one careful protocol
+
+Three runs at fa9fa63, in µs a trade. "Dealers" is all 22 together.
+
+| | Reader | Dealers |
+|---|---|---|
+| One trade, by key shares | 497–595 | 1,017–1,148 |
+| One trade, by bare vault shares | 822–972 | 1,964–2,191 |
+| One trade, meeting a new liar: the first rung, proofs, and naming it | 4,103–4,505 | 5,114–5,589 |
+| 256 trades, by key shares | **64–71** | **11–12** |
+| 256 trades, by bare vault shares | 135–140 | 165–170 |
+| 256 trades, meeting a new liar | 392–409 | 311–319 |
+
+So an honest read costs a sixth of one that needs proofs, and settlement keeps up with 20,000 a second on 1.4 cores. After a
+handover, a backlog by the vault takes 2.8 cores at the reader and 3.4 over all dealers to go as fast.
+
+The first rung needs no proofs because the split is deterministic: the reader redoes it and compares the commitment. A
+ciphertext that decrypts and is signed looks like proof enough, and is not. An author can save junk and have one liar hand out
+the pieces of a second ciphertext, or encrypt under a point of its own and have one liar steer the bare vault shares there.
+Either way two readers would disagree. `TestCheatingAuthors` mounts both.
+
+**The cheap rung needs blame after the fact.** A dealer that lies only when it gives no proof passes every check of the second
+rung, and would make every read climb for ever. Once the truth is known, the reader goes back over the bare answers. Without
+that step `TestLiarsAreAvoidedAndThenPardoned` fails; with it, 21 such liars are all named by one read.
+
+## Refusals are sealed too
+
+The first sketch had a dealer return a plain `not_authorized`. But settlement must pass over the positions that its grant does
+not cover, and a gateway could then make it skip any trade in silence. A denial is now an answer like any other, which costs a
+dealer one multiplication. The same seal is why a gateway cannot frame a dealer, and why queries need no signature.
+
+## Where settlement's time goes
+
+| Commit | Reader, µs a trade | Change |
+|---|---|---|
+| 556ac74 | 98, 103, 101 | one signature check for each trade, two fifths of the time |
+| bac76b3 | 83, 74, 84 | the signatures of an entry in one batch (timed alternately with the row above) |
+| fa9fa63 | 71, 64, 69 | with the eight-lane arithmetic of 77177c3 |
+
+Eight lanes took the vault road from 370 to 137 µs at the reader, and from 942 to 167 at the dealers. They did little for the key
+road, against our guess: r·G and r·X fill two lanes of eight, and are over a third of the profile. Eight scalars on one base
+would fix that. On the vault road two fifths go to interpolation, which dealers could do for free if the query named the 22
+seats. Neither was built.
+
+One bad signature makes the library check that entry's signatures one by one, so cheaters can undo the second row.
+
+## Silence is not a lie
+
+At first any rung that came up short led to the next. Then a run with the cluster starved of CPU left settlement stuck, even after
+the load had ended. Reading the code gave two ways for it to feed the overload. Timeouts on the key road sent whole entries to
+the vault, at 14 times the dealers' cost and then 26 times; and all 64 entries in flight were retried at once. Since fa9fa63 a
+reader climbs only if 22 dealers did answer, and retries four entries at a time through a gateway.
+
+With 42 of 64 dealers paused, one read took 7.4 s. Seats that had just let the gateway's 3 s run out were asked again before the
+rest; since ce65ee4 they go last.
+
+## When to try a second gateway
+
+A fixed delay is wrong either way. Short, it doubles the dealers' work just when trades wait longest, as in a burst or under
+overload. Long, a hung gateway costs every trade that much. A running mean of the wait lags behind a burst. None of these was
+built. What tells the cases apart is whether the gateway is answering *anyone*: a call moves after 1 s if its gateway is silent
+and another is not, and otherwise after 5 s. With one of two gateways paused, `sealed read` took 1.05 s in place of 0.05 s.
+
+The price of not believing one gateway's refusal is that, with another down, reading an unknown ID lasts until the deadline.
+`Lookup` gives up on the absent gateway after 5 s, and `Read` never does: a slow error is better than a wrong one.
+
+## Do the tests notice?
+
+We planted 17 bugs one at a time, such as no redone split, no check of r·X, bare shares trusted, proofs or columns unchecked,
+suspects excluded outright, a receipt for another ID accepted, gaps between blocks allowed and the first refusal final. Each
+failed a test. The test that tampers with every field of a receipt found a real one: without `successions`, a receipt passed at
+a verifier that already knew the committees (66ca209).
