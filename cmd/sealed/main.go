@@ -17,11 +17,14 @@ type commands struct {
 
 	Verify verifyCommand `cmd:"" group:"Anyone" help:"Check a receipt, with no network."`
 	Log    logCommand    `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
+	Share  shareCommands `cmd:"" group:"Anyone" help:"Split a trade, or check a share."`
+	Risk   riskCommand   `cmd:"" group:"Anyone" help:"Print the chance of drawing a bad committee."`
 
 	Node    nodeCommand    `cmd:"" group:"Operators" help:"Run a ledger node."`
 	Gateway gatewayCommand `cmd:"" group:"Operators" help:"Run a gateway."`
 
-	Dev devCommands `cmd:"" group:"A cluster on this machine" help:"Run a whole cluster on this machine."`
+	Demo demoCommand `cmd:"" group:"A cluster on this machine" help:"Start a cluster, put it through its paces, and clean up."`
+	Dev  devCommands `cmd:"" group:"A cluster on this machine" help:"Run a whole cluster on this machine."`
 }
 
 const description = `A ledger whose nodes order and keep trades without reading them.

@@ -27,25 +27,33 @@ func (f profileFlag) with(do func(*client.Member) error) error {
 	return do(member)
 }
 
-type submitCommand struct {
+type tradeFlags struct {
 	profileFlag
 	To      string        `required:"" placeholder:"MEMBER" help:"The counterparty, by its name on the roster."`
 	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
 	File    string        `arg:"" help:"The trade, or - for standard input."`
 }
 
-func (c *submitCommand) Run(ctx context.Context) error {
-	body, err := readInput(c.File, share.MaxBody)
+func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, m *client.Member, to client.Address, body []byte) error) error {
+	body, err := readInput(f.File, share.MaxBody)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	return c.with(func(member *client.Member) error {
-		to, err := member.Ledger().Resolve(c.To)
+	return f.with(func(member *client.Member) error {
+		to, err := member.Ledger().Resolve(f.To)
 		if err != nil {
 			return err
 		}
+		return do(ctx, member, to, body)
+	})
+}
+
+type submitCommand struct{ tradeFlags }
+
+func (c *submitCommand) Run(ctx context.Context) error {
+	return c.withTrade(ctx, func(ctx context.Context, member *client.Member, to client.Address, body []byte) error {
 		receipt, err := member.Submit(ctx, to, body)
 		if err != nil {
 			return err

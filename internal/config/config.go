@@ -58,7 +58,7 @@ func Write[T Node | Gateway](path string, settings T) error {
 	if err != nil {
 		return err
 	}
-	return create(path, data, 0o644)
+	return Create(path, data, 0o644)
 }
 
 // Level returns the least level that is logged.

@@ -21,7 +21,7 @@ const keyPrefix = "SEALED-SECRET-KEY-1-"
 func NewKey(path string) (*sign.PrivateKey, error) {
 	key := sign.NewKey()
 	text := fmt.Appendf(nil, "# public key: %v\n%s%x\n", key.Public(), keyPrefix, key.Seed())
-	if err := create(path, text, 0o600); err != nil {
+	if err := Create(path, text, 0o600); err != nil {
 		return nil, err
 	}
 	return key, nil
@@ -44,7 +44,8 @@ func LoadKey(path string) (*sign.PrivateKey, error) {
 	return sign.KeyFromSeed(seed), nil
 }
 
-func create(path string, data []byte, mode fs.FileMode) error {
+// Create writes a new file durably, and never replaces one.
+func Create(path string, data []byte, mode fs.FileMode) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if errors.Is(err, fs.ErrExist) {
 		return code.BadConfig.Errorf("%s exists and is never overwritten; choose another name, or move it away", path)

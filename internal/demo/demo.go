@@ -1,0 +1,93 @@
+// Package demo shows the ledger's promises on a real cluster, which it starts on
+// this machine and takes away again. All that it reports, it has checked.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/devnet"
+)
+
+// stepTimeout turns a hang into an error. No step should come near it.
+const stepTimeout = 90 * time.Second
+
+// A demo is what one step leaves for the next.
+type demo struct {
+	narrator
+	size    Size
+	cluster *devnet.Cluster
+
+	seller, buyer, stranger, office *client.Member
+
+	first  *client.Draft
+	saved  map[client.ID][]byte
+	served []devnet.Process // the dealers of the first round
+}
+
+// Run tells the story on out. However it ends, it leaves no process or file.
+func Run(ctx context.Context, size Size, out io.Writer) (err error) {
+	// Holding these signals keeps a second Ctrl-C, a closed terminal or a closed
+	// pipe from ending this process before it has ended the others.
+	ctx, release := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	defer release()
+
+	dir, err := os.MkdirTemp("", "sealed-demo-")
+	if err != nil {
+		return err
+	}
+	d := &demo{narrator: newNarrator(out), size: size, saved: make(map[client.ID][]byte)}
+	defer func() {
+		if ctx.Err() != nil {
+			err = errors.New("interrupted")
+		}
+		if left := errors.Join(d.stop(), os.RemoveAll(dir)); left != nil {
+			err = errors.Join(err, fmt.Errorf("cleaning up %s: %w", dir, left))
+			return
+		}
+		d.close("Every process is stopped and every file removed.")
+	}()
+	if d.cluster, err = devnet.Create(dir, size.options()); err != nil {
+		return err
+	}
+
+	for _, step := range []struct {
+		title string
+		run   func(context.Context) error
+	}{
+		{"A ledger starts", d.start},
+		{"A private trade", d.trade},
+		{"The market opens", d.market},
+		{"What the nodes know", d.search},
+		{"A third of the dealers die", d.kill},
+		{"A new committee takes over", d.handOver},
+		{"The first trade, from the new committee alone", d.rebuild},
+	} {
+		d.heading(step.title)
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		err := step.run(ctx)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *demo) stop() error {
+	for _, m := range []*client.Member{d.seller, d.buyer, d.stranger, d.office} {
+		if m != nil {
+			m.Close()
+		}
+	}
+	if d.cluster == nil {
+		return nil
+	}
+	return errors.Join(d.cluster.Kill(d.cluster.Processes...), d.cluster.Close())
+}
