@@ -64,10 +64,12 @@ One bad signature makes the library check that entry's signatures one by one, so
 At first any rung that came up short led to the next. Then a run with the cluster starved of CPU left settlement stuck, even after
 the load had ended. Reading the code gave two ways for it to feed the overload. Timeouts on the key road sent whole entries to
 the vault, at 14 times the dealers' cost and then 26 times; and all 64 entries in flight were retried at once. Since fa9fa63 a
-reader climbs only if 22 dealers did answer, and retries four entries at a time through a gateway.
+reader climbs only if 22 dealers did answer, and retries four entries at a time through a gateway. Each has a test; the starved
+run was not repeated for this entry.
 
 With 42 of 64 dealers paused, one read took 7.4 s. Seats that had just let the gateway's 3 s run out were asked again before the
-rest; since ce65ee4 they go last.
+rest; since ce65ee4 they go last. That helped little: the first read after the pause took 6.1 s, the second 2.4 s, and the third
+0.05 s, once the gateways had learned who was slow (single runs).
 
 ## When to try a second gateway
 
