@@ -37,6 +37,7 @@ func (g *gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 	if err := wire.Unmarshal(r.Split, split); err != nil {
 		return nil, code.Malformed.Errorf("the split: %v", err)
 	}
+	r.Split = nil // the request outlives the batch, which is all that needs these bytes
 	receipt, err := g.save(ctx, ctx.Value(visitKey{}).(*visit), split)
 	if err != nil {
 		return nil, err
