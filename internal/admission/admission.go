@@ -26,6 +26,9 @@ const (
 	maxRetry = 10 * time.Second
 )
 
+// minTrickle is how many may return each second to a room that has all but closed.
+const minTrickle = 1000
+
 // Enter takes places for a member. If it cannot, it says when to try again.
 func (r *Room[M]) Enter(member M, places int, now time.Time) (retry time.Duration, ok bool) {
 	if free := r.Places - r.taken; places > free || r.held[member] >= 2*free {
@@ -54,7 +57,7 @@ func (r *Room[M]) Taken() int { return r.taken }
 // moment after the last one's, a roomful a second, so that a crowd returns as a
 // trickle however large it is.
 func (r *Room[M]) Book(now time.Time) time.Duration {
-	retry := max(minRetry, r.booked.Sub(now)+time.Second/time.Duration(r.Places))
+	retry := max(minRetry, r.booked.Sub(now)+time.Second/time.Duration(max(r.Places, minTrickle)))
 	if retry > maxRetry {
 		return maxRetry/2 + rand.N(maxRetry/2)
 	}

@@ -4,7 +4,7 @@ import "time"
 
 // Bounds on a Window, in places. A place is one trade of the usual size.
 const (
-	MinWindow = 1 << 10
+	MinWindow = 1 << 8
 	MaxWindow = 1 << 15
 )
 

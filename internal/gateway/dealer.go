@@ -27,7 +27,9 @@ const (
 )
 
 const (
-	deliveryTimeout = 6 * time.Second
+	// A dead dealer breaks its link long before this. One that is only overworked
+	// must be left to finish: sending the batch again would double its work.
+	deliveryTimeout = time.Minute
 	firstRetry      = 25 * time.Millisecond
 	maxRetry        = time.Second
 	// How long after a quorum a failed delivery is still tried again.

@@ -87,6 +87,9 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 	}
 	defer g.door.leave(v)
 	err = serve(context.WithValue(ctx, visitKey{}, v))
+	if err != nil && ctx.Err() != nil {
+		return code.Unavailable.Errorf("the caller stopped waiting")
+	}
 	if c := code.Of(err); submit && !v.queued && (c == code.Malformed || c == code.TooLarge || c == code.BadShare) {
 		g.door.offend(v.member)
 	}

@@ -135,6 +135,23 @@ func TestTheBetIsFair(t *testing.T) {
 	}
 }
 
+// Otherwise liars could aim at a busy member by refusing the front of a batch.
+func TestAMemberStakesOneTradeAtRandom(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 0))
+	batch := []Trade[int]{{Refused: 1}, {Refused: 2}, {Refused: 3}, {Refused: 4}}
+	picks := map[quorum.Seats]int{}
+	for range 4000 {
+		for _, picked := range groups(batch, r)[0] {
+			picks[picked.Refused]++
+		}
+	}
+	for _, trade := range batch {
+		if n := picks[trade.Refused]; n < 850 || n > 1150 {
+			t.Errorf("the four trades were picked %v times", picks)
+		}
+	}
+}
+
 // tradesUntilCaught returns how many bad trades a cheater gets in, up to limit.
 func tradesUntilCaught(t *testing.T, seed uint64, size, victims, limit int, lie lie) int {
 	r := rand.New(rand.NewPCG(4, seed))
