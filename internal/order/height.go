@@ -127,8 +127,9 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 		h.saw(from, m.round) // the link vouches for that much
 		if h.keeps(m.round) {
 			t := h.tally(m.kind, m.round)
-			t.hold(m.pick(m.seats)[0], h.size)
-			return t.ripe(h.size), h.settle(t)
+			if t.hold(m.pick(m.seats)[0], h.size); t.ripe(h.size) {
+				return true, h.settle(t)
+			}
 		}
 		return h.crowd > crowd, 0
 	}
