@@ -32,9 +32,6 @@ const (
 	giveUpAfter = 6
 )
 
-// waitForAll gives every proposer the same wait, as CometBFT does.
-const waitForAll = true
-
 // patience is how much a proposer is waited for.
 type patience uint8
 
@@ -69,9 +66,6 @@ func (p *pace) fastest() time.Duration {
 func (p *pace) hear(seat int) { p.heard[seat] = p.rounds }
 
 func (p *pace) patience(seat int, up bool) patience {
-	if waitForAll {
-		return fullPatience
-	}
 	switch silence := p.rounds - p.heard[seat]; {
 	case !up || silence >= giveUpAfter:
 		return noPatience
