@@ -25,9 +25,9 @@ type driver struct {
 	callDone chan struct{}
 
 	// Under the engine's lock.
-	round    *round // nil until the machine enters one
-	failures int    // rounds that had their time and decided nothing
-	valid    map[digest.Hash]bool
+	round  *round // nil until the machine enters one
+	waited int    // earlier rounds whose proposers were given time
+	valid  map[digest.Hash]bool
 }
 
 func newDriver(e *Engine, h *height) *driver {

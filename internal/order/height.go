@@ -28,6 +28,7 @@ type height struct {
 	polkas    []*tally // the prevotes in which a quorum agrees, by rising round
 	decisive  *tally   // precommits in which a quorum agrees on a block
 	proposals map[int]*offer
+	offers    int // how many proposals have come, with those since dropped
 	blocks    map[seal.BlockID]*machine.Block
 	verdict   *Decided // from a peer that has finished
 
@@ -160,6 +161,7 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 func (h *height) addProposal(p machine.Proposal, now time.Time) {
 	if h.proposals[p.Round] == nil && h.keeps(p.Round) {
 		h.proposals[p.Round] = &offer{p, now}
+		h.offers++
 		h.blocks[p.Block.ID] = p.Block
 	}
 	h.addBlock(p.Block)

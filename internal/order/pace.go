@@ -85,8 +85,8 @@ func (p *pace) expected(n quorum.Size) (seats quorum.Seats) {
 	return seats
 }
 
-// grown lengthens a wait by half for each round of this height that failed though
-// it was given time. Waits must outgrow any delay for Tendermint to be live.
+// grown lengthens a wait by half for each round of this height that failed.
+// Waits must outgrow any delay for Tendermint to be live.
 func grown(wait time.Duration, failures int) time.Duration {
 	return wait + wait*time.Duration(failures)/2
 }

@@ -38,7 +38,7 @@ type round struct {
 
 func (d *driver) enter(number int, now time.Time) {
 	if last := d.round; last != nil && !last.skipped {
-		d.failures++
+		d.waited++
 	}
 	r := &round{number: number, proposer: d.proposer(d.h.number, number), due: now}
 	if now.Before(d.pace.notBefore) {
@@ -50,6 +50,18 @@ func (d *driver) enter(number int, now time.Time) {
 	d.round = r
 	d.h.enter(number)
 	d.h.askAt = r.due.Add(d.pace.forProgress(0))
+}
+
+// failures counts the rounds that suggest that our waits are too short: those whose
+// proposal did come, if late. The first f without one may be the proposers' fault.
+func (d *driver) failures() int {
+	proposed := d.h.offers
+	for round := range d.h.proposals {
+		if round >= d.round.number {
+			proposed--
+		}
+	}
+	return max(0, min(d.waited, proposed), d.waited-d.size.Faulty())
 }
 
 // finish learns from a decided height, and moves on.
@@ -196,11 +208,11 @@ func (d *driver) awaitProposal(r *round, clock *alarm, out *effects) {
 		how = d.pace.patience(r.proposer, d.cfg.Network.Up(r.proposer))
 	}
 	offer := d.h.proposals[r.number]
-	deadline := r.due.Add(d.pace.forProposal(how, d.failures))
+	deadline := r.due.Add(d.pace.forProposal(how, d.failures()))
 	switch {
 	case r.refused && !r.offered:
 	case offer != nil:
-		if !clock.passed(deadline.Add(d.pace.forCheck(how, d.failures, len(offer.Block.Body)))) {
+		if !clock.passed(deadline.Add(d.pace.forCheck(how, d.failures(), len(offer.Block.Body)))) {
 			return
 		}
 	// If every seat has had a turn in vain, our idea of who is silent is no good.
@@ -222,8 +234,8 @@ func (d *driver) awaitVotes(r *round, clock *alarm, out *effects) {
 		}
 		t := d.h.tally(kinds[i], r.number)
 		// Waiting is cut short only while things go well, for the same reason.
-		hopeless := t.hopeless(d.size.All(), d.size) || d.failures == 0 && t.hopeless(d.pace.expected(d.size), d.size)
-		if hopeless || clock.passed(r.split[i].Add(d.pace.forVotes(d.failures))) {
+		hopeless := t.hopeless(d.size.All(), d.size) || d.failures() == 0 && t.hopeless(d.pace.expected(d.size), d.size)
+		if hopeless || clock.passed(r.split[i].Add(d.pace.forVotes(d.failures()))) {
 			r.split[i] = time.Time{}
 			out.add(func() { d.machine.Expire(r.number, wait) })
 		}
