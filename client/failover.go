@@ -181,11 +181,16 @@ func (r *race) worthHedging(other *lane, now time.Time) bool {
 
 // pause returns how long nothing will change unless an attempt ends.
 func (r *race) pause(now time.Time) time.Duration {
-	pause := r.patience
+	pause := maxRetryWait
+	if !r.refused.IsZero() {
+		pause = r.patience // its grace may end
+	}
 	for i := range r.lanes {
 		l := &r.lanes[i]
 		if l.running {
-			pause = min(pause, max(l.began.Add(r.patience).Sub(now), r.patience/4))
+			// Ever less often: in a busy process, tens of thousands of calls may be overdue.
+			waited := now.Sub(l.began)
+			pause = min(pause, max(r.patience-waited, waited/4))
 		} else if l.resumeAt.After(now) {
 			pause = min(pause, l.resumeAt.Sub(now))
 		}
