@@ -1,24 +1,28 @@
 // Package admission decides how much work a gateway takes on, and whose. It
-// does no I/O and reads no clock, and nothing in it is safe for concurrent use.
+// does no I/O and reads no clock.
 package admission
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
-// A Room has a number of places, which members M hold while they are served.
+// A Room has a number of places, which members hold while they are served.
 //
 // A member may hold twice what is still free (Choudhury and Hahne, IEEE/ACM
 // Trans. Networking 6, 1998). So the busiest member is not hindered while there
 // is slack, and those who hold little get in until the very last place.
-type Room[M comparable] struct {
-	Places int // may be changed at any time
-
-	taken  int
-	held   map[M]int
-	booked time.Time // when the last member turned away was told to return
+//
+// It is safe for concurrent use, and takes no lock: under overload the queue for
+// a lock would be the very backlog that it is there to prevent.
+type Room struct {
+	places, taken atomic.Int64
+	booked        atomic.Int64 // when the last one turned away was told to return, in Unix nanoseconds
 }
+
+// A Share counts the places that one member holds in one Room.
+type Share struct{ held atomic.Int64 }
 
 // Bounds on the time after which to try again.
 const (
@@ -29,38 +33,47 @@ const (
 // minTrickle is how many may return each second to a room that has all but closed.
 const minTrickle = 1000
 
-// Enter takes places for a member. If it cannot, it says when to try again.
-func (r *Room[M]) Enter(member M, places int, now time.Time) (retry time.Duration, ok bool) {
-	if free := r.Places - r.taken; places > free || r.held[member] >= 2*free {
-		return r.Book(now), false
+// Resize turns nobody out.
+func (r *Room) Resize(places int) { r.places.Store(int64(places)) }
+
+// Places returns the room's size.
+func (r *Room) Places() int { return int(r.places.Load()) }
+
+// Taken returns the number of places held.
+func (r *Room) Taken() int { return int(r.taken.Load()) }
+
+// Enter takes places for a member, if it may have them.
+func (r *Room) Enter(s *Share, places int) bool {
+	for n := int64(places); ; {
+		taken := r.taken.Load()
+		if free := r.places.Load() - taken; n > free || s.held.Load() >= 2*free {
+			return false
+		}
+		if r.taken.CompareAndSwap(taken, taken+n) {
+			s.held.Add(n)
+			return true
+		}
 	}
-	if r.held == nil {
-		r.held = make(map[M]int)
-	}
-	r.taken += places
-	r.held[member] += places
-	return 0, true
 }
 
 // Leave gives back what Enter took.
-func (r *Room[M]) Leave(member M, places int) {
-	r.taken -= places
-	if r.held[member] -= places; r.held[member] == 0 {
-		delete(r.held, member)
-	}
+func (r *Room) Leave(s *Share, places int) {
+	s.held.Add(-int64(places))
+	r.taken.Add(-int64(places))
 }
-
-// Taken returns the number of places held.
-func (r *Room[M]) Taken() int { return r.taken }
 
 // Book returns when one who is turned away should come back. Each gets the
 // moment after the last one's, a roomful a second, so that a crowd returns as a
 // trickle however large it is.
-func (r *Room[M]) Book(now time.Time) time.Duration {
-	retry := max(minRetry, r.booked.Sub(now)+time.Second/time.Duration(max(r.Places, minTrickle)))
-	if retry > maxRetry {
-		return maxRetry/2 + rand.N(maxRetry/2)
+func (r *Room) Book(now time.Time) time.Duration {
+	for gap := time.Second / time.Duration(max(r.Places(), minTrickle)); ; {
+		booked := r.booked.Load()
+		retry := max(minRetry, time.Duration(booked-now.UnixNano())+gap)
+		if retry > maxRetry {
+			return maxRetry/2 + rand.N(maxRetry/2)
+		}
+		if r.booked.CompareAndSwap(booked, now.Add(retry).UnixNano()) {
+			return retry
+		}
 	}
-	r.booked = now.Add(retry)
-	return retry
 }

@@ -16,14 +16,15 @@ type model struct {
 	latency  time.Duration
 
 	now     time.Time
-	room    Room[uint64]
+	room    *Room
+	shares  []Share
 	window  *Window
 	zipf    *rand.Zipf
 	unsaved []arrival
 }
 
 type arrival struct {
-	member uint64
+	member *Share
 	at     time.Time
 }
 
@@ -32,9 +33,15 @@ type result struct {
 	worstDelay               time.Duration
 }
 
+func newRoom(places int) *Room {
+	r := new(Room)
+	r.Resize(places)
+	return r
+}
+
 func newModel(capacity int, latency time.Duration) *model {
 	return &model{
-		capacity: capacity, latency: latency, now: start, room: Room[uint64]{Places: MaxWindow},
+		capacity: capacity, latency: latency, now: start, room: newRoom(MaxWindow), shares: make([]Share, 40_001),
 		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
 	}
 }
@@ -43,8 +50,8 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 	const step, steps = 10 * time.Millisecond, 100
 	for end := m.now.Add(span); m.now.Before(end); {
 		for range rate / steps {
-			a := arrival{m.zipf.Uint64(), m.now}
-			if _, ok := m.room.Enter(a.member, 1, m.now); ok {
+			a := arrival{&m.shares[m.zipf.Uint64()], m.now}
+			if m.room.Enter(a.member, 1) {
 				m.unsaved = append(m.unsaved, a)
 			} else {
 				r.shed++
@@ -62,7 +69,7 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 			m.unsaved, r.saved, r.worstDelay = m.unsaved[1:], r.saved+1, max(r.worstDelay, delay)
 		}
 		if m.now.Sub(start)%Tick == 0 {
-			m.room.Places = m.window.Adjust(m.room.Taken())
+			m.room.Resize(m.window.Adjust(m.room.Taken()))
 		}
 	}
 	return r
@@ -100,8 +107,8 @@ func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
 
 func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
 	m := newModel(0, 400*time.Millisecond)
-	if m.run(100, 10*time.Second); m.room.Places != MinWindow {
-		t.Errorf("%d places in a stall", m.room.Places)
+	if m.run(100, 10*time.Second); m.room.Places() != MinWindow {
+		t.Errorf("%d places in a stall", m.room.Places())
 	}
 	m.capacity = 10_000
 	m.run(5000, 3*time.Second)
@@ -111,35 +118,34 @@ func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
 }
 
 func TestHogsLeaveRoom(t *testing.T) {
-	room := Room[int]{Places: 3000}
-	fill := func(member int) (held int) {
-		for ; ; held++ {
-			if _, ok := room.Enter(member, 1, start); !ok {
-				return held
-			}
+	room := newRoom(3000)
+	fill := func() (held int) {
+		for hog := new(Share); room.Enter(hog, 1); {
+			held++
 		}
+		return held
 	}
-	if first, second := fill(-1), fill(-2); first != 2000 || second != 667 {
+	if first, second := fill(), fill(); first != 2000 || second != 667 {
 		t.Errorf("two hogs took %d and %d places", first, second)
 	}
-	for member := 0; room.Taken() < room.Places; member++ {
-		if _, ok := room.Enter(member, 1, start); !ok {
+	for room.Taken() < room.Places() {
+		if !room.Enter(new(Share), 1) {
 			t.Fatalf("a newcomer was turned away with %d places taken", room.Taken())
 		}
 	}
-	if fill(-3) != 0 {
+	if fill() != 0 {
 		t.Error("the room is over full")
 	}
 }
 
 func TestACrowdReturnsAsATrickle(t *testing.T) {
-	room := Room[int]{Places: 1000}
+	room := newRoom(1000)
 	returning := map[time.Duration]int{}
 	for range 9000 {
 		returning[room.Book(start)/time.Second]++
 	}
 	for second, count := range returning {
-		if count > room.Places {
+		if count > room.Places() {
 			t.Errorf("%d return in second %d", count, second)
 		}
 	}

@@ -19,7 +19,8 @@ const (
 // A Window says how many trades may be unsaved at once. It stands wide open
 // while trades are saved promptly, so that a burst is taken whole. Once they are
 // not, it closes to what the ledger saves in the Target time (Little's law):
-// enough to keep the dealers busy, and no backlog beyond that.
+// enough to keep the dealers busy, and no backlog beyond that. It is not safe for
+// concurrent use.
 type Window struct {
 	places float64
 	rate   float64 // places saved a second, smoothed

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -60,6 +61,9 @@ type dealer struct {
 	remote.Node
 	metrics  seatMetrics
 	inFlight *semaphore.Weighted
+	// A running mean of the nanoseconds that it takes to answer a question.
+	// Updates race, and one that is lost does not matter.
+	answerDelay atomic.Int64
 
 	mu        sync.Mutex
 	owed      []*parcel // oldest first
@@ -68,7 +72,7 @@ type dealer struct {
 }
 
 type seen struct {
-	ackDelay, answerDelay     time.Duration // running means
+	ackDelay                  time.Duration // a running mean
 	accepted, refused, missed uint64
 }
 
@@ -164,23 +168,17 @@ const failurePenalty = 500 * time.Millisecond
 
 // answered notes how a question to the dealer went.
 func (d *dealer) answered(ctx context.Context, began time.Time, err error) {
-	took := time.Since(began)
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	took, mean := time.Since(began), time.Duration(d.answerDelay.Load())
 	if ctx.Err() != nil {
-		took = max(took, d.seen.answerDelay) // cut short, so it may have been far longer
+		took = max(took, mean) // cut short, so it may have been far longer
 	} else if err != nil && code.Of(err) != code.UnknownID {
 		took += failurePenalty
 	}
-	d.seen.answerDelay += (took - d.seen.answerDelay) / 4
+	d.answerDelay.Store(int64(mean + (took-mean)/4))
 }
 
 // forgive lets a slow dealer's record fade, so that it gets another chance.
-func (d *dealer) forgive() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.seen.answerDelay -= d.seen.answerDelay / 32
-}
+func (d *dealer) forgive() { d.answerDelay.Store(d.answerDelay.Load() * 31 / 32) }
 
 // ranked returns the dealers to ask, the most responsive first. Those of like
 // speed come in random order, which spreads the load.
@@ -192,8 +190,7 @@ func (e *epoch) ranked(avoid quorum.Seats) []remote.Node {
 	up := quorum.Seats(e.up.Load())
 	ranks := make([]rank, 0, len(e.dealers))
 	for seat := range (e.scope.Size.All() &^ avoid).Each() {
-		s, _ := e.dealers[seat].report()
-		cost := s.answerDelay + 10*time.Millisecond
+		cost := time.Duration(e.dealers[seat].answerDelay.Load()) + 10*time.Millisecond
 		if !up.Has(seat) {
 			cost += time.Minute
 		}

@@ -34,17 +34,25 @@ var questionWeights = map[string]int{
 }
 
 // A door lets calls in, or says when to come back.
+//
+// An honest call takes no exclusive lock, here or anywhere up to its wait for
+// a receipt. When a gateway is short of CPU, tens of thousands of calls would
+// queue for one, and with them whatever follows blocks and frees their places.
 type door struct {
-	mu                sync.Mutex
-	trades, questions admission.Room[sign.PublicKey]
-	window            *admission.Window
-	book              throttle.Book[sign.PublicKey]
-	random            *rand.Rand
+	members           *members
+	trades, questions admission.Room
+	anonymous         account // shared by the calls that need no token
+
+	mu     sync.Mutex
+	window *admission.Window
+	book   throttle.Book[sign.PublicKey]
+	random *rand.Rand
 }
 
-func newDoor() *door {
-	d := &door{window: admission.NewWindow(), random: secretRandom()}
-	d.trades.Places, d.questions.Places = admission.MaxWindow, questionPlaces
+func newDoor(m *members) *door {
+	d := &door{members: m, window: admission.NewWindow(), random: secretRandom()}
+	d.trades.Resize(admission.MaxWindow)
+	d.questions.Resize(questionPlaces)
 	return d
 }
 
@@ -57,8 +65,9 @@ func secretRandom() *rand.Rand {
 // A visit is a call that was let in. Its places are held until the call has
 // returned and its trade has ended: hanging up buys no larger share.
 type visit struct {
-	member  sign.PublicKey // zero for a call that needs no token
-	room    *admission.Room[sign.PublicKey]
+	member  *account
+	room    *admission.Room
+	share   *admission.Share
 	places  int
 	arrived time.Time
 	holders atomic.Int32
@@ -69,23 +78,13 @@ type visitKey struct{}
 
 // gate implements api.Gate.
 func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Context) error) (err error) {
-	v := &visit{arrived: time.Now(), room: &g.door.questions, places: questionWeights[call.Procedure] + call.Size/placeBytes}
-	defer func() { g.metrics.call(call.Procedure, err, v.arrived) }()
-	submit := call.Procedure == api.GatewayServiceSubmitProcedure
-	if submit {
-		v.room, v.places = &g.door.trades, 1+call.Size/placeBytes
-	}
-	switch call.Procedure {
-	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
-	default:
-		if v.member, err = g.members.authenticate(call.Token, v.arrived); err != nil {
-			return err
-		}
-	}
-	if err := g.door.enter(v); err != nil {
+	arrived, submit := time.Now(), call.Procedure == api.GatewayServiceSubmitProcedure
+	defer func() { g.metrics.call(call.Procedure, err) }()
+	v, err := g.door.enter(call, arrived)
+	if err != nil {
 		return err
 	}
-	defer g.door.leave(v)
+	defer v.leave()
 	err = serve(context.WithValue(ctx, visitKey{}, v))
 	if err != nil && ctx.Err() != nil {
 		return code.Unavailable.Errorf("the caller stopped waiting")
@@ -96,19 +95,33 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 	return err
 }
 
-func (d *door) enter(v *visit) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if v.room == &d.trades {
-		if wait := d.book.Wait(v.member, v.arrived); wait > 0 {
-			return &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
+func (d *door) enter(call api.Call, now time.Time) (_ *visit, err error) {
+	member := &d.anonymous
+	switch call.Procedure {
+	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
+	default:
+		if member, err = d.members.authenticate(call.Token, now); err != nil {
+			return nil, err
 		}
 	}
-	if retry, ok := v.room.Enter(v.member, v.places, v.arrived); !ok {
-		return overloaded(retry)
+	v := &visit{member: member, room: &d.questions, share: &member.questions, places: questionWeights[call.Procedure], arrived: now}
+	if call.Procedure == api.GatewayServiceSubmitProcedure {
+		if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
+			return nil, &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
+		}
+		v.room, v.share, v.places = &d.trades, &member.trades, 1
+	}
+	if v.places += call.Size / placeBytes; !v.room.Enter(v.share, v.places) {
+		return nil, overloaded(v.room.Book(now))
 	}
 	v.holders.Store(1)
-	return nil
+	return v, nil
+}
+
+func (v *visit) leave() {
+	if v.holders.Add(-1) == 0 {
+		v.room.Leave(v.share, v.places)
+	}
 }
 
 func overloaded(retry time.Duration) error {
@@ -116,50 +129,44 @@ func overloaded(retry time.Duration) error {
 }
 
 // shed turns away a trade that was let in.
-func (d *door) shed() error {
+func (d *door) shed() error { return overloaded(d.trades.Book(time.Now())) }
+
+func (d *door) saved(places int, delay time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return overloaded(d.trades.Book(time.Now()))
+	d.window.Saved(places, delay)
 }
 
-func (d *door) leave(v *visit) {
-	if v.holders.Add(-1) == 0 {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		v.room.Leave(v.member, v.places)
+func (d *door) adjust() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.trades.Resize(d.window.Adjust(d.trades.Taken()))
+}
+
+func (d *door) offend(member *account) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	d.book.Offend(member.key, now)
+	d.sentence(member, now)
+}
+
+func (d *door) compare(trades []throttle.Trade[sign.PublicKey]) (convictions int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	convicted := d.book.Compare(trades, d.random, now)
+	for _, key := range convicted {
+		d.sentence(d.members.account(key), now)
 	}
+	return len(convicted)
 }
 
-func (d *door) saved(v *visit) {
-	delay := time.Since(v.arrived)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.window.Saved(v.places, delay)
-}
-
-func (d *door) adjust() (unsaved, window int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.trades.Places = d.window.Adjust(d.trades.Taken())
-	return d.trades.Taken(), d.trades.Places
-}
-
-func (d *door) load() (unsaved, window int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.trades.Taken(), d.trades.Places
-}
-
-func (d *door) offend(member sign.PublicKey) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.book.Offend(member, time.Now())
-}
-
-func (d *door) compare(trades []throttle.Trade[sign.PublicKey]) (convicted int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.book.Compare(trades, d.random, time.Now())
+// sentence copies the book's verdict to where enter can read it without the lock.
+func (d *door) sentence(member *account, now time.Time) {
+	if wait := d.book.Wait(member.key, now); wait > 0 {
+		member.throttled.Store(now.Add(wait).UnixNano())
+	}
 }
 
 func (d *door) sweep(now time.Time) (throttled int) {

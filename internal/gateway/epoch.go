@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -27,6 +28,7 @@ type epoch struct {
 	ctx   context.Context // its cause is what unsaved trades fail with
 	close context.CancelCauseFunc
 	wake  chan struct{}
+	inbox chan *ticket // keeps the crowd of calls away from mu; it has room for all that can be let in
 
 	mu        sync.Mutex
 	pipeline  *pipeline.Pipeline[*ticket]
@@ -37,7 +39,8 @@ type epoch struct {
 // open makes c the sitting committee, and starts dialling it.
 func (g *gateway) open(ctx context.Context, c *committee.Committee) *epoch {
 	e := &epoch{
-		g: g, committee: c, scope: g.verifier.Scope(c.Epoch), wake: make(chan struct{}, 1),
+		g: g, committee: c, scope: g.verifier.Scope(c.Epoch),
+		wake: make(chan struct{}, 1), inbox: make(chan *ticket, admission.MaxWindow),
 		claims: make(map[claim]*ticket), shipments: make(map[batch.ID]*shipment),
 	}
 	e.pipeline = pipeline.New[*ticket](e.scope, c, secretRandom())
@@ -61,15 +64,22 @@ func (e *epoch) run() {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for e.ctx.Err() == nil {
+		select {
+		case t := <-e.inbox:
+			e.mu.Lock()
+			due := e.take(t)
+			due = e.takeAll() || due
+			if e.mu.Unlock(); !due {
+				continue
+			}
+		case <-e.wake:
+		case <-timer.C:
+		case <-e.ctx.Done():
+		}
 		if next := e.step(); next.IsZero() {
 			timer.Stop()
 		} else {
 			timer.Reset(time.Until(next))
-		}
-		select {
-		case <-e.wake:
-		case <-timer.C:
-		case <-e.ctx.Done():
 		}
 	}
 	e.update(func() {})
@@ -80,12 +90,9 @@ func (e *epoch) update(change func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if change(); e.ctx.Err() != nil {
+		e.takeAll()
 		e.fail(e.pipeline.Close(context.Cause(e.ctx)))
 	}
-	e.nudge()
-}
-
-func (e *epoch) nudge() {
 	select {
 	case e.wake <- struct{}{}:
 	default:
@@ -124,37 +131,52 @@ func (e *epoch) step() (next time.Time) {
 	return out.Wake
 }
 
-// enqueue returns the trade's own ticket, or else that of the same claim in flight.
-func (e *epoch) enqueue(trade pipeline.Trade[*ticket]) (*ticket, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	t := trade.Ticket
-	if e.ctx.Err() != nil {
-		return nil, context.Cause(e.ctx)
-	}
-	if earlier := e.claims[t.claim]; earlier != nil {
-		return earlier, nil
-	}
-	e.claims[t.claim] = t
+// enqueue sees to it that the ticket gets an outcome.
+func (e *epoch) enqueue(t *ticket) {
 	t.visit.holders.Add(1)
-	if e.pipeline.Add(trade, time.Now()) {
-		e.nudge()
+	if e.inbox <- t; e.ctx.Err() != nil {
+		e.update(func() {}) // run may have returned
 	}
-	return t, nil
+}
+
+// take moves a ticket into the pipeline, and reports whether a step is due. The caller holds e.mu.
+func (e *epoch) take(t *ticket) (due bool) {
+	if t.earlier = e.claims[t.claim]; t.earlier != nil {
+		t.visit.leave()
+		close(t.done)
+		return false
+	}
+	trade := pipeline.Trade[*ticket]{Prepared: t.prepared, Member: t.member.key, Gone: t.gone, Ticket: t}
+	e.claims[t.claim], t.prepared = t, nil
+	return e.pipeline.Add(trade, time.Now())
+}
+
+func (e *epoch) takeAll() (due bool) {
+	for range len(e.inbox) {
+		select {
+		case t := <-e.inbox:
+			due = e.take(t) || due
+		default:
+			return due
+		}
+	}
+	return due
 }
 
 // finish hands out an outcome. The caller holds e.mu.
 func (e *epoch) finish(t *ticket, p place, err error) {
 	switch {
 	case err == nil:
-		e.g.door.saved(t.visit)
+		delay := time.Since(t.visit.arrived)
+		e.g.door.saved(t.visit.places, delay)
+		e.g.metrics.ordered(delay)
 	case errors.Is(err, code.BadShare):
 		e.g.door.offend(t.member)
 	case errors.Is(err, code.Overloaded):
 		err = e.g.door.shed()
 	}
 	delete(e.claims, t.claim)
-	e.g.door.leave(t.visit)
+	t.visit.leave()
 	t.place, t.err = p, err
 	close(t.done)
 }

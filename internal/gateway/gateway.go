@@ -74,9 +74,10 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	}
 	g := &gateway{
 		Config: c, verifier: ledger.NewVerifier(c.Genesis),
-		door: newDoor(), posts: rate.NewLimiter(10, 20), recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
+		posts: rate.NewLimiter(10, 20), recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
 	}
 	g.members = &members{genesis: c.Genesis, path: c.Roster, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
+	g.door = newDoor(g.members)
 	if _, err := g.members.reload(); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (g *gateway) onBlock(ctx context.Context, b *ledger.Block) {
 	}
 	k := g.recent.add(ctx, e.scope, b)
 	e.ordered(k)
-	g.metrics.block(b, time.Now())
+	g.metrics.block(b)
 	g.running.Go(func() { g.complete(k) })
 	if next := b.Body.Next; next != nil {
 		// The new epoch comes first, so that whoever is told to split again can do so.
@@ -150,13 +151,14 @@ func (g *gateway) keepHouse(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks.C:
-			unsaved, window := g.door.adjust()
-			g.metrics.unsaved.Set(float64(unsaved))
-			g.metrics.window.Set(float64(window))
+			g.door.adjust()
+			g.metrics.unsaved.Set(float64(g.door.trades.Taken()))
+			g.metrics.window.Set(float64(g.door.trades.Places()))
 			if e := g.sitting.Load(); e != nil {
 				g.ready.Store(e.survey())
 			}
 		case now := <-seconds.C:
+			g.metrics.minute.turn(now)
 			g.metrics.throttled.Set(float64(g.door.sweep(now)))
 			if changed, err := g.members.reload(); err != nil {
 				g.Log.Error("keeping the last good roster", "error", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
@@ -21,8 +22,21 @@ type members struct {
 	file     os.FileInfo // as reload last saw it, or nil if it was missing
 	roster   atomic.Pointer[member.Roster]
 
-	mu       sync.RWMutex
-	verified map[sign.PublicKey]api.Token // each member's latest
+	accounts sync.Map // sign.PublicKey to *account, for those who have called
+}
+
+// An account is what the gateway remembers of a member.
+type account struct {
+	key               sign.PublicKey
+	verified          atomic.Pointer[api.Token] // its latest token
+	throttled         atomic.Int64              // until when, in Unix nanoseconds
+	trades, questions admission.Share
+}
+
+func (m *members) account(key sign.PublicKey) *account {
+	a, _ := m.accounts.Load(key)
+	found, _ := a.(*account)
+	return found
 }
 
 // reload takes the roster from its file, if that has changed. It reports each
@@ -54,34 +68,31 @@ func sameVersion(a, b os.FileInfo) bool {
 }
 
 // authenticate returns the member that a token speaks for.
-func (m *members) authenticate(text string, now time.Time) (sign.PublicKey, error) {
+func (m *members) authenticate(text string, now time.Time) (*account, error) {
 	token, err := api.ParseToken(text)
 	if err == nil {
 		err = token.CheckTime(now)
 	}
 	if err != nil {
-		return sign.PublicKey{}, err
+		return nil, err
 	}
-	m.mu.RLock()
-	last := m.verified[token.Member]
-	m.mu.RUnlock()
 	// The signature comes first, or anyone could find out who is on the roster.
-	known := last.Equal(&token)
+	a := m.account(token.Member)
+	known := a != nil && a.verified.Load().Equal(&token)
 	if !known {
 		if err := token.CheckSignature(m.audience); err != nil {
-			return sign.PublicKey{}, err
+			return nil, err
 		}
 	}
 	if _, ok := m.roster.Load().ByKey(token.Member); !ok {
-		return sign.PublicKey{}, code.UnknownMember.Errorf("this key is not on the gateway's roster")
+		return nil, code.UnknownMember.Errorf("this key is not on the gateway's roster")
 	}
 	if !known {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if m.verified == nil {
-			m.verified = make(map[sign.PublicKey]api.Token)
-		}
-		m.verified[token.Member] = token
+		verified, fresh := token, &account{key: token.Member}
+		fresh.verified.Store(&verified)
+		stored, _ := m.accounts.LoadOrStore(token.Member, fresh)
+		a = stored.(*account)
+		a.verified.Store(&verified)
 	}
-	return token.Member, nil
+	return a, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -70,71 +71,60 @@ func (m *metrics) seat(seat int) seatMetrics {
 	return seatMetrics{m.refusedShares.WithLabelValues(label), m.missedBatches.WithLabelValues(label), m.forgedAcks.WithLabelValues(label)}
 }
 
-func (m *metrics) call(procedure string, err error, arrived time.Time) {
+func (m *metrics) call(procedure string, err error) {
 	outcome := code.Of(err)
 	if err == nil {
 		outcome = "ok"
 	}
 	m.calls.WithLabelValues(path.Base(procedure), string(outcome)).Inc()
-	if procedure != api.GatewayServiceSubmitProcedure {
-		return
+	switch {
+	case procedure != api.GatewayServiceSubmitProcedure:
+	case err == nil:
+		m.minute.saved.Add(1)
+	case outcome == code.Overloaded:
+		m.minute.shed.Add(1)
+	default:
+		m.minute.refused.Add(1)
 	}
-	now := time.Now()
-	if err == nil {
-		m.saveSeconds.Observe(now.Sub(arrived).Seconds())
-	}
-	m.minute.write(now, func(s *api.Second) {
-		switch {
-		case err == nil:
-			s.Saved++
-			m.minute.delays.RecordValue(now.Sub(arrived).Milliseconds())
-		case outcome == code.Overloaded:
-			s.Shed++
-		default:
-			s.Refused++
-		}
-	})
 }
 
-func (m *metrics) block(b *ledger.Block, now time.Time) {
+// ordered takes the time from a trade's arrival to its block.
+func (m *metrics) ordered(delay time.Duration) {
+	m.saveSeconds.Observe(delay.Seconds())
+	m.minute.mu.Lock()
+	defer m.minute.mu.Unlock()
+	m.minute.delays.RecordValue(delay.Milliseconds())
+}
+
+func (m *metrics) block(b *ledger.Block) {
 	m.height.Set(float64(b.Header.Height))
 	m.epoch.Set(float64(b.Header.Epoch))
 	m.blockTime.Set(float64(b.Header.TimeMs) / 1000)
-	m.minute.write(now, func(s *api.Second) { s.Ordered += uint32(b.Header.Trades) })
+	m.minute.ordered.Add(uint32(b.Header.Trades))
 }
 
 // A minute sums up the last sixty seconds, one by one.
 type minute struct {
+	ordered, saved, shed, refused atomic.Uint32 // in this second
+
 	mu     sync.Mutex
-	past   []*api.Second // no longer changed
-	second *api.Second
-	delays *hdrhistogram.Histogram // of second
+	delays *hdrhistogram.Histogram // in this second
+	past   []*api.Second
 }
 
-func (m *minute) write(now time.Time, change func(*api.Second)) {
+// turn ends a second.
+func (m *minute) turn(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.turn(uint64(now.Unix()))
-	change(m.second)
+	m.past = append(m.past[max(0, len(m.past)-59):], &api.Second{
+		Unix: uint64(now.Unix()), Ordered: m.ordered.Swap(0), Saved: m.saved.Swap(0), Shed: m.shed.Swap(0), Refused: m.refused.Swap(0),
+		P50Ms: uint32(m.delays.ValueAtQuantile(50)), P99Ms: uint32(m.delays.ValueAtQuantile(99)),
+	})
+	m.delays.Reset()
 }
 
-func (m *minute) read(now time.Time) []*api.Second {
+func (m *minute) read() []*api.Second {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.turn(uint64(now.Unix()))
 	return slices.Clone(m.past)
-}
-
-func (m *minute) turn(unix uint64) {
-	if m.second == nil || unix+60 < m.second.Unix { // or the clock was set back
-		m.past, m.second = nil, &api.Second{Unix: unix}
-	}
-	for m.second.Unix < unix {
-		if m.second.Saved > 0 {
-			m.second.P50Ms, m.second.P99Ms = uint32(m.delays.ValueAtQuantile(50)), uint32(m.delays.ValueAtQuantile(99))
-			m.delays.Reset()
-		}
-		m.past = append(m.past[max(0, len(m.past)-59):], m.second)
-		m.second = &api.Second{Unix: max(m.second.Unix+1, unix-60)}
-	}
 }

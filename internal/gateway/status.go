@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/quorum"
@@ -11,10 +10,9 @@ import (
 // Status implements api.GatewayServiceHandler.
 func (g *gateway) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
 	id := g.verifier.Ledger()
-	unsaved, window := g.door.load()
 	status := &api.StatusResponse{
 		Ledger: id[:], Ready: g.ready.Load(), Roster: g.members.roster.Load().Number,
-		Unsaved: uint32(unsaved), Window: uint32(window), Seconds: g.metrics.minute.read(time.Now()),
+		Unsaved: uint32(g.door.trades.Taken()), Window: uint32(g.door.trades.Places()), Seconds: g.metrics.minute.read(),
 	}
 	e, tip := g.sitting.Load(), g.recent.tip()
 	if e == nil || tip == nil {

@@ -8,26 +8,27 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/pipeline"
 	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// A ticket is a trade in the pipeline, and in the end its outcome.
+// A ticket is a trade on its way through the pipeline, and in the end its outcome.
 type ticket struct {
 	claim
-	visit *visit
+	visit    *visit
+	gone     <-chan struct{}
+	prepared *batch.Prepared // until the pipeline has taken it
 
-	done  chan struct{} // closed once the rest is set
-	err   error
-	place place // zero if the trade turned out to have been saved before
+	done    chan struct{} // closed once the rest is set
+	earlier *ticket       // if the same claim was in flight, and this one was not taken
+	err     error
+	place   place // zero if the trade turned out to have been saved before
 }
 
 // A claim is one member's attempt at an ID. Members do not share attempts, so
 // that a spoilt copy of someone's split can neither delay nor discredit it.
 type claim struct {
-	member sign.PublicKey
+	member *account
 	id     share.ID
 }
 
@@ -46,8 +47,8 @@ func (g *gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 }
 
 func (g *gateway) save(ctx context.Context, v *visit, split *share.Split) ([]byte, error) {
-	mine := &ticket{claim: claim{v.member, split.Commitment.ID()}, visit: v, done: make(chan struct{})}
-	if p, ok := g.recent.find(mine.id); ok {
+	id := split.Commitment.ID()
+	if p, ok := g.recent.find(id); ok {
 		return p.receipt(), nil
 	}
 	e, err := g.epochFor(ctx, max(split.Epoch, 1)) // the founders take no trades
@@ -58,28 +59,35 @@ func (g *gateway) save(ctx context.Context, v *visit, split *share.Split) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	for {
-		t, err := e.enqueue(pipeline.Trade[*ticket]{Prepared: prepared, Member: v.member, Gone: ctx.Done(), Ticket: mine})
-		if err != nil {
+	for v.queued = true; ; {
+		mine := &ticket{claim: claim{v.member, id}, visit: v, gone: ctx.Done(), prepared: prepared, done: make(chan struct{})}
+		e.enqueue(mine)
+		t, err := mine.await(ctx)
+		switch {
+		case err != nil:
 			return nil, err
+		case t.err == nil && t.place.entry != nil:
+			return t.place.receipt(), nil
+		case t.err == nil:
+			return g.duplicate(ctx, id)
+		case t == mine:
+			return nil, t.err
 		}
-		if t == mine {
-			v.queued, prepared = true, nil // it is large, and not needed for the wait
-		}
+		prepared = mine.prepared // an earlier split failed, which says nothing about this one
+	}
+}
+
+// await returns t once it has its outcome, or the earlier ticket that stood in for it.
+func (t *ticket) await(ctx context.Context) (*ticket, error) {
+	for ; ; t = t.earlier {
 		select {
 		case <-t.done:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		switch {
-		case t.err == nil && t.place.entry != nil:
-			return t.place.receipt(), nil
-		case t.err == nil:
-			return g.duplicate(ctx, t.id)
-		case t == mine:
-			return nil, t.err
+		if t.earlier == nil {
+			return t, nil
 		}
-		// An earlier split with this ID failed, which says nothing about this one.
 	}
 }
 

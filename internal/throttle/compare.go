@@ -18,8 +18,8 @@ type Trade[M comparable] struct {
 	Refused quorum.Seats
 }
 
-// Compare weighs the trades of one batch against each other, and returns how
-// many members that convicts. The batch must have been shuffled, and dealers
+// Compare weighs the trades of one batch against each other, and returns the
+// members that this convicts. The batch must have been shuffled, and dealers
 // must not be able to predict random.
 //
 // It is a test by betting (Shafer, JRSS A 184, 2021). Each member stakes one
@@ -29,7 +29,7 @@ type Trade[M comparable] struct {
 // inequality its odds reach x with a chance of at most 1/x. That still holds if
 // up to half of the members compared point out their own trades to the liars.
 // It does not hold for a trade that its own counterparty points out.
-func (b *Book[M]) Compare(trades []Trade[M], random *rand.Rand, now time.Time) (convicted int) {
+func (b *Book[M]) Compare(trades []Trade[M], random *rand.Rand, now time.Time) (convicted []M) {
 	for _, group := range groups(trades, random) {
 		for i, factor := range factors(group) {
 			member := group[i].Member
@@ -39,7 +39,7 @@ func (b *Book[M]) Compare(trades []Trade[M], random *rand.Rand, now time.Time) (
 			a.suspicion = max(0, a.suspicion+math.Log(factor))
 			if a.suspicion > threshold {
 				a.suspicion, a.debt = threshold, max(a.debt+1, 2*tolerated)
-				convicted++
+				convicted = append(convicted, member)
 			}
 			b.put(member, a)
 		}

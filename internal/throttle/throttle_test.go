@@ -82,7 +82,7 @@ func TestLiarsFrameNobody(t *testing.T) {
 				for n := range 200_000 / max(size, 10) {
 					batch := honestBatch(size, zipf)
 					lie(batch, r)
-					if book.Compare(batch, r, start) > 0 {
+					if book.Compare(batch, r, start) != nil {
 						t.Fatalf("batch %d convicted an honest member", n)
 					}
 					for _, trade := range batch {
@@ -106,7 +106,7 @@ func TestAccomplicesFrameNobody(t *testing.T) {
 		}
 		shuffle(batch, r)
 		refuseWhere(func(_ int, t Trade[int], r *rand.Rand) bool { return t.Member < 8 && r.IntN(8) <= n%8 })(batch, r)
-		if book.Compare(batch, r, start) > 0 {
+		if book.Compare(batch, r, start) != nil {
 			t.Fatalf("batch %d convicted an honest member", n)
 		}
 	}
