@@ -126,6 +126,7 @@ type Member struct {
 	credential *api.Credential
 	first      *gateway // or nil for any
 	road       Road
+	setback    func(gateway string, err error)
 }
 
 // Member returns the member with these keys.
@@ -171,6 +172,14 @@ func (m *Member) Via(name string) *Member {
 		via.first = m.ledger.gateways[i]
 	}
 	return &via
+}
+
+// OnSetback returns a copy of m that calls report for each attempt to save that
+// fails, which Save otherwise hides by trying again. Report must not block.
+func (m *Member) OnSetback(report func(gateway string, err error)) *Member {
+	told := *m
+	told.setback = report
+	return &told
 }
 
 // By returns a copy of m that reads by one road only.

@@ -115,6 +115,9 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 			}
 			if ctx.Err() == nil {
 				r.failed(o.lane, o.err, time.Now())
+				if p.duty == saving && m.setback != nil {
+					m.setback(o.lane.Name, o.err)
+				}
 			}
 		case <-timer.C:
 		case <-ctx.Done():

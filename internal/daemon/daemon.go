@@ -28,10 +28,13 @@ import (
 type Options struct {
 	Log io.Writer
 
-	// FS and Network, if set, stand between the process and its disk and
-	// peers. They let a test make it fail or lie with no such code in the product.
+	// These, if set, stand between the process and its disk, its peers and a
+	// gateway's members. They let a test make it fail or lie with no such code
+	// in the product.
 	FS      disk.FS
+	Sockets peer.Sockets
 	Network func(peer.Network) peer.Network
+	Service func(api.GatewayServiceHandler) api.GatewayServiceHandler
 }
 
 // RunNode runs the node of a config file until ctx ends, which is no error, or
@@ -70,6 +73,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
 			Genesis: p.genesis, Key: p.key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
+			Sockets: o.Sockets, Service: o.Service,
 		})
 	})
 }
@@ -98,7 +102,7 @@ func open(c *config.Process, listen string, o Options) (p *process, err error) {
 	if p.key, err = config.LoadKey(c.Key); err != nil {
 		return nil, err
 	}
-	if p.links, err = peer.New(p.key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics}); err != nil {
+	if p.links, err = peer.New(p.key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets}); err != nil {
 		return nil, code.BadConfig.Errorf("listen: %v; stop whatever uses that port, or choose another", err)
 	}
 	if p.network = p.links; o.Network != nil {

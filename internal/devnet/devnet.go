@@ -161,6 +161,9 @@ func (c *Cluster) KeepDataIn(dir string) error {
 // LogPath returns the file that takes all of a process's output.
 func (c *Cluster) LogPath(p Process) string { return c.file(p, "log") }
 
+// ConfigPath returns a process's config file.
+func (c *Cluster) ConfigPath(p Process) string { return c.file(p, "config.toml") }
+
 func (c *Cluster) file(p Process, name string) string { return c.path("processes", p.Name, name) }
 
 func (c *Cluster) path(parts ...string) string {

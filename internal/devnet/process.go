@@ -74,7 +74,7 @@ func (c *Cluster) start(p Process) error {
 	if p.IsGateway() {
 		role = "gateway"
 	}
-	cmd := exec.Command(c.Command[0], slices.Concat(c.Command[1:], []string{role, "--config", c.file(p, "config.toml")})...)
+	cmd := exec.Command(c.Command[0], slices.Concat(c.Command[1:], []string{role, "--config", c.ConfigPath(p)})...)
 	cmd.Env = append(c.tuning(p), os.Environ()...) // the caller's own settings win
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pid}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

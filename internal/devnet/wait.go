@@ -107,19 +107,14 @@ func (c *Cluster) Handover(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	decree := ledger.Decree{Number: before.Decrees + 1, Act: ledger.CallRound}
-	var err error
-	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
-		return err
-	}
 	return c.poll(ctx, nil, func() error {
 		node, s := c.furthest(ctx)
 		switch {
 		case s == nil:
 			return errors.New("no node answers")
-		case s.Decrees < decree.Number:
-			if !c.post(ctx, &ledger.Note{Decree: &decree}) {
-				return errors.New("no gateway takes the authority's call")
+		case s.Decrees <= before.Decrees:
+			if err := c.CallRound(ctx, before.Decrees+1); err != nil {
+				return err
 			}
 			return errors.New("the authority's call is not on the ledger")
 		case s.Round <= before.Round || s.TipEpoch < s.Epoch:
@@ -128,6 +123,19 @@ func (c *Cluster) Handover(ctx context.Context) error {
 		c.committeeFrom(ctx, []Process{node})
 		return nil
 	})
+}
+
+// CallRound offers the dealers the authority's call for the next round, once, as
+// the decree with this number.
+func (c *Cluster) CallRound(ctx context.Context, number uint64) (err error) {
+	decree := ledger.Decree{Number: number, Act: ledger.CallRound}
+	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
+		return err
+	}
+	if !c.post(ctx, &ledger.Note{Decree: &decree}) {
+		return errors.New("no gateway takes the authority's call")
+	}
+	return nil
 }
 
 // post offers a note through every gateway, and reports whether any took it.

@@ -41,6 +41,8 @@ type Config struct {
 	// Optional.
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	Sockets peer.Sockets                                              // to listen with
+	Service func(api.GatewayServiceHandler) api.GatewayServiceHandler // stands between members and the gateway
 }
 
 type gateway struct {
@@ -60,7 +62,10 @@ type gateway struct {
 
 // Run serves members until ctx ends, and then returns nil.
 func Run(ctx context.Context, c Config) error {
-	listener, err := net.Listen("tcp", c.Listen)
+	if c.Sockets == nil {
+		c.Sockets = peer.TCP{}
+	}
+	listener, err := c.Sockets.Listen(c.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for members: %w", err)
 	}
@@ -89,7 +94,11 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	g.running.Go(func() {
 		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, func(b *ledger.Block) { g.onBlock(ctx, b) })
 	})
-	server := api.NewServer(c.Key, g, g.gate, c.Log)
+	var service api.GatewayServiceHandler = g
+	if c.Service != nil {
+		service = c.Service(g)
+	}
+	server := api.NewServer(c.Key, service, g.gate, c.Log)
 	context.AfterFunc(ctx, func() { server.Close() })
 	g.Log.Info("serving members", "address", listener.Addr())
 	if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {

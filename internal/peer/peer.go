@@ -82,7 +82,23 @@ type Options struct {
 	Trusts  func(sign.PublicKey) bool // judges the peer at an Addr with no Key
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	Sockets Sockets // the default is TCP
 }
+
+// Sockets make connections. A test can put a bad network here.
+type Sockets interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	Listen(address string) (net.Listener, error)
+}
+
+// TCP is the real [Sockets].
+type TCP struct{}
+
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (TCP) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 // Patience is counted in ticks, not on the clock, so that a process that was
 // itself paused or starved does not blame its peers.
@@ -102,6 +118,7 @@ type Links struct {
 	trusts      func(sign.PublicKey) bool
 	log         *slog.Logger
 	metrics     *metrics
+	sockets     Sockets
 	listener    net.Listener
 
 	ctx     context.Context
@@ -121,6 +138,9 @@ func New(key *sign.PrivateKey, o Options) (*Links, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	if o.Sockets == nil {
+		o.Sockets = TCP{}
+	}
 	server := pin.Server(key)
 	server.ClientAuth = tls.RequireAnyClientCert
 	server.NextProtos = []string{protocol}
@@ -128,11 +148,12 @@ func New(key *sign.PrivateKey, o Options) (*Links, error) {
 		certificate: server.Certificates[0],
 		trusts:      o.Trusts,
 		log:         o.Log,
+		sockets:     o.Sockets,
 		routes:      make(map[routeKey]*route),
 	}
 	var err error
 	if o.Listen != "" {
-		if l.listener, err = net.Listen("tcp", o.Listen); err != nil {
+		if l.listener, err = o.Sockets.Listen(o.Listen); err != nil {
 			return nil, fmt.Errorf("listening for peers: %w", err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -213,8 +212,9 @@ func (l *Links) retire(r *route) bool {
 }
 
 func (l *Links) dial(k *link, to Addr) error {
-	dialer := net.Dialer{Timeout: 2 * time.Second}
-	conn, err := dialer.DialContext(k.ctx, "tcp", to.Address)
+	ctx, cancel := context.WithTimeout(k.ctx, 2*time.Second)
+	defer cancel()
+	conn, err := l.sockets.Dial(ctx, to.Address)
 	if err != nil {
 		return err
 	}

@@ -89,8 +89,14 @@ func NewDraft(keys *Keys, ledger digest.Hash, to Address, body []byte, now time.
 	for slot, p := range [...]group.Scalar{author: keys.authorKey(&d.R), counterparty: counterpartyKey(shared, &d.R)} {
 		d.Readers[slot] = newTag(&d.R, byte(slot), public(&p))
 	}
-	d.Signature = keys.signer.Sign(d.signed(ledger, d.ID(), &d.Readers))
+	d.Sign(keys, ledger)
 	return d, nil
+}
+
+// Sign signs the draft as it stands. NewDraft has done so, and a draft that is
+// changed afterwards encrypts a second plaintext under the first one's key.
+func (d *Draft) Sign(keys *Keys, ledger digest.Hash) {
+	d.Signature = keys.signer.Sign(d.signed(ledger, d.ID(), &d.Readers))
 }
 
 // ID returns the ID that the trade has in every split.
