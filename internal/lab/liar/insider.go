@@ -1,0 +1,117 @@
+package liar
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const plotEvery = 250 * time.Millisecond
+
+// An insider knows what whoever took over the machine would.
+type insider struct {
+	*Mask
+	ledger digest.Hash
+	size   quorum.Size
+	seat   int // of a node's pool
+
+	mu    sync.Mutex
+	file  os.FileInfo // of the secrets, when they were read
+	saved handover.Saved
+}
+
+func newInsider(m *Mask) *insider {
+	g := m.self.Genesis
+	_, seat, _ := g.Node(m.self.Key.Public())
+	return &insider{Mask: m, ledger: g.ID(), size: g.Size(), seat: seat}
+}
+
+func (i *insider) lied() { i.Lies.Add(1) }
+
+func (i *insider) scope(epoch uint64) share.Scope {
+	return share.Scope{Ledger: i.ledger, Epoch: epoch, Size: i.size}
+}
+
+// status asks the honest node within.
+func (i *insider) status() (s remote.StatusReply) {
+	if h := i.handlers[remote.Status.ID].Load(); h != nil {
+		if data, err := (*h)(context.Background(), i.self.Key.Public(), wire.Marshal(new(remote.StatusRequest))); err == nil {
+			_ = wire.Unmarshal(data, &s)
+		}
+	}
+	return s
+}
+
+// secrets returns the newest that the node has for an epoch, or nil.
+func (i *insider) secrets(epoch uint64) (newest *handover.Secrets) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	path := filepath.Join(i.self.Dir, node.SecretsFile)
+	if file, err := os.Stat(path); err == nil && (i.file == nil || !file.ModTime().Equal(i.file.ModTime())) {
+		var saved handover.Saved
+		if data, err := disk.Load(disk.OS, path); err == nil && wire.Unmarshal(data, &saved) == nil {
+			i.file, i.saved = file, saved
+		}
+	}
+	for _, k := range i.saved.Secrets {
+		if k.Epoch == epoch {
+			newest = k
+		}
+	}
+	return newest
+}
+
+// signer returns the node's signing key in an epoch, or nil.
+func (i *insider) signer(epoch uint64) *sign.PrivateKey {
+	if k := i.secrets(epoch); k != nil {
+		return sign.KeyFromSeed(k.Signing)
+	}
+	return nil
+}
+
+// seatOf returns the seat of a node's pool.
+func (i *insider) seatOf(to peer.Addr) int {
+	_, seat, _ := i.self.Genesis.Node(to.Key)
+	return seat
+}
+
+// broadcast sends to every other node, since only the ledger says who is a dealer.
+func (i *insider) broadcast(m peer.Method, data []byte) {
+	for _, pool := range i.self.Genesis.Pools {
+		for _, n := range pool {
+			if n.Key != i.self.Key.Public() {
+				i.links.Send(remote.At(i.links, n).Addr, m, data)
+			}
+		}
+	}
+}
+
+// lure has nodes come and ask for blocks, by a vote from a later epoch. It is how
+// a liar whom nobody would ask gets to lie.
+func (i *insider) lure(ctx context.Context, while func() bool) {
+	for pools := i.self.Genesis.Pools; follow.Sleep(ctx, plotEvery); {
+		pool := pools[rand.IntN(len(pools))]
+		if n := pool[rand.IntN(len(pool))]; n.Key != i.self.Key.Public() && while() {
+			vote := binary.BigEndian.AppendUint64([]byte{1}, i.status().Epoch+1)
+			i.links.Send(remote.At(i.links, n).Addr, remote.Vote, vote)
+		}
+	}
+}
+
+func always() bool { return true }

@@ -1,0 +1,165 @@
+package liar
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A forger serves wrong shares, pieces, columns, blocks, manifests and receipts,
+// all well formed, and denies what it knows.
+type forger struct{ honest }
+
+func (f forger) plot(ctx context.Context) { f.lure(ctx, always) }
+
+func (f forger) serve(_ context.Context, r request) ([]byte, error) {
+	switch r.method {
+	case remote.Blocks:
+		return edit(f.honest, r, f.blocks)
+	case remote.Manifest:
+		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
+	case remote.Columns:
+		return edit(f.honest, r, func(l *remote.ColumnList) bool { return len(*l) > 0 && flip((*l)[0].Pieces) })
+	case remote.Successions:
+		return edit(f.honest, r, func(l *remote.SuccessionList) bool {
+			return len(*l) > 0 && flip((*l)[0].Next.Seats[0].Signing[:])
+		})
+	case remote.Read:
+		return edit(f.honest, r, func(a *read.Answer) bool { return f.disclosure(r.data, a) })
+	case remote.Lookup:
+		receipt, err := r.truth()
+		if err != nil {
+			return nil, err
+		}
+		if f.lied(); oneIn(2) {
+			return nil, code.UnknownID.Errorf("no trade with this ID")
+		}
+		return flipped(receipt), nil
+	}
+	return r.truth()
+}
+
+func (f forger) blocks(reply *remote.BlocksReply) bool {
+	if len(reply.Blocks) == 0 {
+		reply.Tip++
+		reply.Blocks = []ledger.Block{{Header: ledger.Header{Epoch: f.status().Epoch, Height: reply.Tip}}}
+		return true
+	}
+	if len(reply.Batches) > 0 && !oneIn(3) {
+		a := &reply.Batches[rand.IntN(len(reply.Batches))]
+		return len(a.Columns) > 0 && oneIn(2) && flip(a.Columns[0].Pieces) || flip(a.Manifest.Commitments)
+	}
+	b := &reply.Blocks[rand.IntN(len(reply.Blocks))]
+	if len(b.Body.Entries) > 0 && oneIn(2) {
+		b.Body.Entries = b.Body.Entries[1:]
+	} else {
+		b.Header.TimeMs++
+	}
+	return true
+}
+
+// disclosure opens the dealer's own answer, spoils it and seals it again.
+func (f forger) disclosure(query []byte, a *read.Answer) bool {
+	var q read.Query
+	if wire.Unmarshal(query, &q) != nil {
+		return false
+	}
+	k := f.secrets(q.Epoch)
+	if k == nil {
+		return false
+	}
+	h := &read.Holding{Ledger: f.ledger, Seat: f.seat, Delivery: &k.Delivery}
+	d, err := read.Unseal(&q, h, a)
+	if err != nil {
+		return false
+	}
+	switch {
+	case oneIn(4):
+		*d = read.Disclosure{Parts: make([]read.Part, len(d.Parts))} // all denied
+	case oneIn(2) && spoilText(d):
+	default:
+		spoilShares(d, q.Secret)
+	}
+	sealed, err := d.Seal(&q, h)
+	if err == nil {
+		*a = *sealed
+	}
+	return err == nil
+}
+
+func spoilText(d *read.Disclosure) (spoilt bool) {
+	for _, p := range d.Pieces {
+		spoilt = flip(p.Bare) || p.Run != nil && flip(p.Run.Pieces) || spoilt
+	}
+	for _, c := range d.Columns {
+		spoilt = flip(c.Pieces) || spoilt
+	}
+	return spoilt
+}
+
+// spoilShares gives a valid scalar or point in place of each share, and to strangers too.
+func spoilShares(d *read.Disclosure, secret read.Secret) {
+	for i := range d.Parts {
+		wrong := group.HashToScalar(digest.Coefficient, d.Parts[i].Share[:])
+		if d.Parts[i] = (read.Part{Verdict: read.Given, Share: wrong.Bytes()}); secret >= read.VaultShares {
+			d.Parts[i].Share = new(group.Point).BaseMul(&wrong).Encode()
+		}
+	}
+}
+
+// A boaster claims heights that it has not reached, or none at all.
+type boaster struct{ honest }
+
+func (b boaster) plot(ctx context.Context) { b.lure(ctx, always) }
+
+func (b boaster) serve(_ context.Context, r request) ([]byte, error) {
+	claim := func(height *uint64) bool {
+		*height = [...]uint64{0, *height + 1, *height + 1000, 1 << 62}[rand.IntN(4)]
+		return true
+	}
+	switch r.method {
+	case remote.Status:
+		return edit(b.honest, r, func(s *remote.StatusReply) bool { return claim(&s.Height) })
+	case remote.Blocks:
+		return edit(b.honest, r, func(reply *remote.BlocksReply) bool { return claim(&reply.Tip) })
+	}
+	return r.truth()
+}
+
+// A dripper hands out true blocks one at a time and late, and now and then
+// withholds them. It never answers for a column, a manifest or a reader.
+type dripper struct{ honest }
+
+// drip is slower than blocks are made, and quicker than anyone's timeout.
+const drip = 700 * time.Millisecond
+
+func (d dripper) plot(ctx context.Context) { d.lure(ctx, always) }
+
+func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
+	switch r.method {
+	case remote.Blocks:
+		d.lied()
+		follow.Sleep(ctx, drip)
+		return edit(d.honest, r, func(reply *remote.BlocksReply) bool {
+			if reply.Blocks, reply.Batches = reply.Blocks[:min(1, len(reply.Blocks))], nil; oneIn(4) {
+				reply.Blocks = nil
+			}
+			return true
+		})
+	case remote.Columns, remote.Manifest, remote.Read, remote.Lookup:
+		d.lied()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return r.truth()
+}

@@ -1,0 +1,145 @@
+package liar
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// twins runs a second node with the same keys, on a copy of the disk (Bano and
+// others, "Twins: BFT Systems Made Robust", 2021). Even seats hear the first and
+// odd seats the second. The second hears no certificate, so in their turn the two
+// propose different blocks, and each votes for its own.
+type twins struct {
+	honest
+	second atomic.Pointer[twin] // nil while there is none
+
+	mu       sync.Mutex
+	proposed [2][]byte // the last proposal that each sent
+}
+
+func (t *twins) plot(ctx context.Context) {
+	for follow.Sleep(ctx, plotEvery) {
+		if s := t.status(); s.Voting {
+			t.double(ctx, s.Epoch)
+		}
+	}
+}
+
+// double runs a twin for one epoch. The next needs a new copy, with its keys.
+func (t *twins) double(ctx context.Context, epoch uint64) {
+	dir := t.self.Dir + ".twin"
+	defer os.RemoveAll(dir)
+	if errors.Join(os.RemoveAll(dir), copyLive(t.self.Dir, dir)) != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer stop()
+		for follow.Sleep(ctx, plotEvery) && t.status().Epoch == epoch {
+		}
+	}()
+	second := &twin{Network: t.links, twins: t}
+	t.second.Store(second)
+	defer t.second.Store(nil)
+	// If it fails, the count of lies says so.
+	_ = node.Run(ctx, node.Config{
+		Genesis: t.self.Genesis, Key: t.self.Key, Dir: dir, FS: disk.OS, Network: second, Log: slog.New(slog.DiscardHandler),
+	})
+}
+
+// copyLive copies what a running node only ever adds to. The twin makes the rest afresh.
+func copyLive(from, to string) error {
+	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		switch target := to + path[len(from):]; {
+		case err != nil:
+			return err
+		case entry.Name() == "index" || entry.Name() == node.EngineDir:
+			return fs.SkipDir
+		case entry.IsDir():
+			return os.Mkdir(target, 0o700)
+		case entry.Name() == "lock":
+			return nil // closing it would drop the first node's lock
+		default:
+			data, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(target, data, 0o600))
+		}
+	})
+}
+
+func (t *twins) serve(ctx context.Context, r request) ([]byte, error) {
+	second := t.second.Load()
+	if second == nil || r.method != remote.Vote && r.method != remote.Deliver {
+		return r.truth()
+	}
+	if h := second.handlers[r.method.ID].Load(); h != nil && r.method == remote.Vote {
+		(*h)(ctx, r.from, r.data)
+	} else if h != nil {
+		var both sync.WaitGroup
+		defer both.Wait()
+		both.Go(func() { (*h)(ctx, r.from, r.data) })
+	}
+	return r.truth()
+}
+
+func (t *twins) send(to peer.Addr, m peer.Method, data []byte) {
+	if m != remote.Vote || t.second.Load() == nil {
+		t.links.Send(to, m, data)
+	} else {
+		t.speak(0, to, data)
+	}
+}
+
+// A proposal starts with a version, an epoch, a height, its tag and a round.
+const (
+	tagAt       = 1 + 8 + 8
+	proposalTag = 2
+	roundEnd    = tagAt + 1 + 4
+)
+
+// speak passes one twin's ballot to its own side, and counts the rounds in which they differ.
+func (t *twins) speak(side int, to peer.Addr, ballot []byte) {
+	if t.seatOf(to)%2 != side {
+		return
+	}
+	t.links.Send(to, remote.Vote, ballot)
+	if len(ballot) < roundEnd || ballot[tagAt] != proposalTag {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if other := t.proposed[1-side]; !bytes.Equal(t.proposed[side], ballot) && bytes.HasPrefix(other, ballot[:roundEnd]) && !bytes.Equal(other, ballot) {
+		t.lied()
+	}
+	t.proposed[side] = ballot
+}
+
+// A twin is the second node's network. It may ask and vote, and nothing else.
+type twin struct {
+	peer.Network
+	twins    *twins
+	handlers [256]atomic.Pointer[peer.Handler]
+}
+
+func (n *twin) Handle(m peer.Method, h peer.Handler) { n.handlers[m.ID].Store(&h) }
+func (n *twin) Admit(func(sign.PublicKey) bool)      {}
+
+func (n *twin) Send(to peer.Addr, m peer.Method, data []byte) {
+	if m == remote.Vote {
+		n.twins.speak(1, to, data)
+	}
+}

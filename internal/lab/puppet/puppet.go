@@ -1,0 +1,154 @@
+// Package puppet runs a real node or gateway with strings attached.
+//
+// The strings are two small files beside the process's config. The lab writes
+// [Orders] to one, and the process answers with their [Effect] in the other.
+// Orders are settings and never commands, and they hold across a restart.
+package puppet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/daemon"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/lab/cable"
+	"tidewater.example/sealed/internal/lab/liar"
+	"tidewater.example/sealed/internal/lab/power"
+)
+
+// Poll is how often a process looks for new orders and reports their effect.
+const Poll = 100 * time.Millisecond
+
+// Orders are the faults that a process is to suffer. The zero value is none.
+type Orders struct {
+	Serial uint64 `json:"serial"`
+	cable.Conditions
+	Liar liar.Name `json:"liar,omitempty"`
+}
+
+// An Effect counts what orders have done to a process, over all its lives.
+type Effect struct {
+	Serial  uint64 `json:"serial"` // of the orders in force
+	Blocked uint64 `json:"blocked"`
+	Delayed uint64 `json:"delayed"`
+	Lies    uint64 `json:"lies"`
+}
+
+// Strings are those of the process with this config file.
+type Strings string
+
+func (s Strings) path(name string) string { return filepath.Join(filepath.Dir(string(s)), name) }
+
+// Give replaces the process's orders.
+func (s Strings) Give(o Orders) error { return write(s.path("orders.json"), o) }
+
+// Orders returns the last that were given.
+func (s Strings) Orders() Orders { return read[Orders](s.path("orders.json")) }
+
+// Effect returns what the process last reported.
+func (s Strings) Effect() Effect { return read[Effect](s.path("effect.json")) }
+
+func write(path string, v any) error {
+	data, err := json.Marshal(v)
+	if err == nil {
+		err = os.WriteFile(path+".new", data, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// read takes a missing file for the zero value.
+func read[T any](path string) (v T) {
+	if data, err := os.ReadFile(path); err == nil {
+		_ = json.Unmarshal(data, &v)
+	}
+	return v
+}
+
+// RunNode is daemon.RunNode for a puppet.
+func RunNode(ctx context.Context, path string, log io.Writer) error {
+	c, err := config.LoadNode(path)
+	if err != nil {
+		return err
+	}
+	o := daemon.Options{Log: log}
+	if power.Tracked(c.Dir) {
+		if o.FS, err = power.Open(c.Dir); err != nil {
+			return err
+		}
+	}
+	return run(ctx, path, &c.Process, c.Dir, o, daemon.RunNode)
+}
+
+// RunGateway is daemon.RunGateway for a puppet.
+func RunGateway(ctx context.Context, path string, log io.Writer) error {
+	c, err := config.LoadGateway(path)
+	if err != nil {
+		return err
+	}
+	return run(ctx, path, &c.Process, "", daemon.Options{Log: log}, daemon.RunGateway)
+}
+
+func run(ctx context.Context, path string, c *config.Process, dir string, o daemon.Options,
+	process func(context.Context, string, daemon.Options) error) (err error) {
+	self := liar.Self{Dir: dir}
+	if self.Genesis, err = genesis.Load(c.Genesis); err != nil {
+		return err
+	}
+	if self.Key, err = config.LoadKey(c.Key); err != nil {
+		return err
+	}
+	p := &puppet{strings: Strings(path), panel: cable.NewPanel(), mask: liar.NewMask(self), log: o.Log}
+	o.Sockets, o.Network, o.Service = p.panel, p.mask.Network, p.mask.Service
+
+	p.reported = p.strings.Effect()
+	p.panel.Blocked.Store(p.reported.Blocked)
+	p.panel.Delayed.Store(p.reported.Delayed)
+	p.mask.Lies.Store(p.reported.Lies)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p.obey(ctx) // before it can say a word
+	go func() {
+		for follow.Sleep(ctx, Poll) {
+			p.obey(ctx)
+		}
+	}()
+	return process(ctx, path, o)
+}
+
+type puppet struct {
+	strings Strings
+	panel   *cable.Panel
+	mask    *liar.Mask
+	log     io.Writer
+
+	orders   Orders
+	reported Effect
+}
+
+func (p *puppet) obey(ctx context.Context) {
+	if next := p.strings.Orders(); next.Serial != p.orders.Serial {
+		if next.Liar != p.orders.Liar {
+			p.mask.Wear(ctx, next.Liar)
+		}
+		p.panel.Set(next.Conditions)
+		p.orders = next
+	}
+	effect := Effect{p.orders.Serial, p.panel.Blocked.Load(), p.panel.Delayed.Load(), p.mask.Lies.Load()}
+	if effect == p.reported {
+		return
+	}
+	if err := write(p.strings.path("effect.json"), effect); err != nil {
+		fmt.Fprintln(p.log, "reporting the effect of faults:", err)
+	}
+	p.reported = effect
+}
