@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/sealed/internal/daemon"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/lab/puppet"
 )
 
 type nodeCommand struct {
@@ -14,7 +14,7 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, root *commands) error {
-	return daemon.RunNode(tether(ctx, root.Parent), c.Config, daemon.Options{Log: os.Stderr})
+	return puppet.RunNode(tether(ctx, root.Parent), c.Config, os.Stderr)
 }
 
 type gatewayCommand struct {
@@ -22,7 +22,7 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context, root *commands) error {
-	return daemon.RunGateway(tether(ctx, root.Parent), c.Config, daemon.Options{Log: os.Stderr})
+	return puppet.RunGateway(tether(ctx, root.Parent), c.Config, os.Stderr)
 }
 
 // tether returns a context that ends with the parent process, if one is given,

@@ -28,6 +28,7 @@ type commands struct {
 	Wait   waitCommand   `cmd:"" group:"On many machines" help:"Return once trades can be saved."`
 	Load   loadCommand   `cmd:"" group:"On many machines" help:"Apply one part of the load, and print its record."`
 	Meter  meterCommand  `cmd:"" group:"On many machines" help:"Measure one machine's processes during the load, and print the record."`
+	Fault  faultCommand  `cmd:"" group:"On many machines" help:"Apply the faults to one machine's processes during the load, and print the record."`
 	Check  checkCommand  `cmd:"" group:"On many machines" help:"Hold all records against the running cluster, and report."`
 	Stop   stopCommand   `cmd:"" group:"On many machines" help:"Stop this machine's processes."`
 
@@ -62,7 +63,7 @@ func (f *workloadFlags) experiment() (*lab.Experiment, error) {
 	if w, err = w.Scaled(f.Scale); err != nil {
 		return nil, err
 	}
-	return &lab.Experiment{Workload: w, Scale: f.Scale, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}, lab.Supports(w)
+	return &lab.Experiment{Workload: w, Scale: f.Scale, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}, nil
 }
 
 type shapeFlags struct {
@@ -95,7 +96,7 @@ func (f reportFlag) print(r *report.Report) error {
 		return err
 	}
 	if !r.Passed() {
-		return errors.New("the run broke a promise or missed an expectation; see the report")
+		return errors.New("the run broke a promise, missed an expectation or failed to apply a fault; see the report")
 	}
 	return nil
 }

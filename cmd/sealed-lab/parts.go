@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab"
+	"tidewater.example/sealed/internal/lab/fault"
 )
 
 type clusterFlag struct {
@@ -62,6 +63,8 @@ type startCommand struct {
 	clusterFlag
 	Host string `required:"" help:"This machine, as it was named to layout."`
 	Data string `placeholder:"DIR" help:"Keep the nodes' data here, not in the cluster's folder."`
+
+	PowerLoss bool `help:"Track the nodes' unsynced writes, as a workload with power_loss needs."`
 }
 
 func (c *startCommand) Run() error {
@@ -69,6 +72,9 @@ func (c *startCommand) Run() error {
 		processes, err := cluster.On(c.Host)
 		if err == nil && c.Data != "" {
 			err = cluster.KeepDataIn(c.Data)
+		}
+		if err == nil {
+			err = fault.Prepare(cluster, processes, c.PowerLoss)
 		}
 		if err != nil {
 			return err
@@ -139,6 +145,22 @@ func (c *meterCommand) Run(ctx context.Context) error {
 	})
 }
 
+type faultCommand struct {
+	experimentFlags
+	Start int64  `required:"" placeholder:"UNIX" help:"When the load begins, in seconds since 1970."`
+	Host  string `required:"" help:"This machine, as it was named to layout."`
+}
+
+func (c *faultCommand) Run(ctx context.Context) error {
+	return c.with(func(e *lab.Experiment) error {
+		processes, err := e.Cluster.On(c.Host)
+		if err != nil {
+			return err
+		}
+		return printRecord(e.Strike(ctx, time.Unix(c.Start, 0), processes))
+	})
+}
+
 func printRecord(r *lab.Record, err error) error {
 	if err != nil {
 		return err
@@ -149,7 +171,7 @@ func printRecord(r *lab.Record, err error) error {
 type checkCommand struct {
 	experimentFlags
 	reportFlag
-	Records []string `arg:"" name:"record" help:"What each load and meter printed."`
+	Records []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {

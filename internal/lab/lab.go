@@ -1,6 +1,6 @@
 // Package lab runs experiments: it starts a cluster, applies a load, checks the
-// record and reports. Run does all of that on one machine. Load, Meter and Check
-// are its steps, for a cluster that is spread over many.
+// record and reports. Run does all of that on one machine. Load, Meter, Strike and
+// Check are its steps, for a cluster that is spread over many.
 package lab
 
 import (
@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/check"
+	"tidewater.example/sealed/internal/lab/fault"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/load"
 	"tidewater.example/sealed/internal/lab/meter"
@@ -42,18 +43,13 @@ type Experiment struct {
 	Profiles string // if set, the folder for CPU profiles of the load's second half
 }
 
-// Supports returns an error if w asks for what the lab cannot do.
-func Supports(w *workload.Workload) error {
-	if len(w.Faults) > 0 || w.BadClients != nil {
-		return code.BadConfig.Errorf("workload %s: faults and bad_clients cannot be applied yet; remove them", w.Name)
-	}
-	return nil
-}
-
 // Run starts the cluster, which must be new and all on this machine, and stops
 // it when the experiment is over.
 func (e *Experiment) Run(ctx context.Context) (_ *report.Report, err error) {
 	c, began := e.Cluster, time.Now()
+	if err := errors.Join(fault.Check(e.Workload, c), fault.Prepare(c, c.Processes, e.Workload.Has(workload.PowerLoss))); err != nil {
+		return nil, err
+	}
 	starting, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	if err := c.Up(starting); err != nil {
@@ -62,7 +58,7 @@ func (e *Experiment) Run(ctx context.Context) (_ *report.Report, err error) {
 	defer func() { err = errors.Join(err, c.Down()) }()
 	e.Log.Info("the cluster is ready", "nodes", len(c.Nodes()), "after", time.Since(began).Round(time.Millisecond))
 
-	record, err := e.Load(ctx, Part{Of: 1, Settles: true, Watches: c.Processes})
+	record, err := e.Load(ctx, Part{Of: 1, Settles: true, Watches: c.Processes, Strikes: c.Processes})
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +66,7 @@ func (e *Experiment) Run(ctx context.Context) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Exited(c.Processes...); err != nil {
+	if err := c.Exited(c.Where(func(p devnet.Process) bool { return record.History.Alive(p.Name) })...); err != nil {
 		r.Violations = append(r.Violations, fmt.Sprint("a process ended by itself: ", err))
 	}
 	return r, nil
@@ -81,6 +77,7 @@ type Part struct {
 	Number, Of int              // it sends every Of-th trade, or none if Number is Of
 	Settles    bool             // it follows settlement, if the workload has that
 	Watches    []devnet.Process // it measures these, which are on its machine
+	Strikes    []devnet.Process // it applies the faults to these, likewise
 	Start      time.Time        // common to all parts; zero for as soon as it is ready
 }
 
@@ -95,13 +92,22 @@ func (e *Experiment) Load(ctx context.Context, p Part) (*Record, error) {
 		return nil, code.BadConfig.Errorf("the workload has %d controllers, but the cluster only %d members; lay it out for this workload",
 			e.Workload.Controllers, e.Cluster.Members)
 	}
+	strike, err := e.direct(ctx, p.Strikes)
+	if err != nil {
+		return nil, err
+	}
+	badLedger, err := client.Connect(e.Cluster.Genesis, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer badLedger.Close()
 	ledger, err := client.Connect(e.Cluster.Genesis, client.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer ledger.Close()
 	c := load.Config{
-		Workload: e.Workload, Ledger: ledger, Members: seed.Members(max(3, e.Workload.Controllers)),
+		Workload: e.Workload, Ledger: ledger, BadLedger: badLedger, Members: seed.Members(max(3, e.Workload.Controllers)),
 		Part: p.Number, Parts: p.Of, Log: e.Log,
 	}
 	if p.Settles && e.Workload.Reads.Settlement {
@@ -119,8 +125,31 @@ func (e *Experiment) Load(ctx context.Context, p Part) (*Record, error) {
 	c.Bodies = seed.Derive(fmt.Sprint("bodies ", c.Start.UnixNano()))
 
 	l, record := load.New(c), new(Record)
-	record.Usage = e.watch(ctx, c.Start, p.Watches, true, func() { record.History = l.Run(ctx) })
+	record.Faults = strike(c.Start, func() {
+		record.Usage = new(e.watch(ctx, c.Start, p.Watches, true, func() { record.History = l.Run(ctx) }))
+	})
 	return record, ctx.Err()
+}
+
+// Strike applies the faults to the processes of this machine while others apply the load.
+func (e *Experiment) Strike(ctx context.Context, start time.Time, processes []devnet.Process) (*Record, error) {
+	strike, err := e.direct(ctx, processes)
+	if err != nil {
+		return nil, err
+	}
+	if start, err = startAt(start); err != nil {
+		return nil, err
+	}
+	return &Record{Faults: strike(start, func() { follow.Sleep(ctx, time.Until(start)+e.Workload.Duration()) })}, ctx.Err()
+}
+
+// direct gets ready to apply the faults to some processes, beneath a load.
+func (e *Experiment) direct(ctx context.Context, processes []devnet.Process) (func(start time.Time, load func()) []history.Fault, error) {
+	if err := fault.Check(e.Workload, e.Cluster); err != nil || len(processes) == 0 || len(e.Workload.Faults) == 0 {
+		return func(_ time.Time, load func()) []history.Fault { load(); return nil }, err
+	}
+	d, err := fault.New(ctx, e.Cluster, e.Workload, processes, e.Log)
+	return func(start time.Time, load func()) []history.Fault { return d.Run(ctx, start, load) }, err
 }
 
 // Meter measures the processes of this machine while others apply the load.
@@ -130,7 +159,7 @@ func (e *Experiment) Meter(ctx context.Context, start time.Time, processes []dev
 		return nil, err
 	}
 	usage := e.watch(ctx, start, processes, false, func() { follow.Sleep(ctx, time.Until(start)+e.Workload.Duration()+warmUp) })
-	return &Record{Usage: usage}, ctx.Err()
+	return &Record{Usage: &usage}, ctx.Err()
 }
 
 // watch measures from start until run returns.
@@ -190,8 +219,11 @@ func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Rep
 		Workload: e.Workload, Scale: e.Scale,
 		Nodes: len(c.Nodes()), Dealers: int(c.Genesis.Size()), Gateways: len(c.Genesis.Gateways),
 	}
+	var faults [][]history.Fault
 	for _, r := range records {
-		run.Usage = append(run.Usage, r.Usage)
+		if faults = append(faults, r.Faults); r.Usage != nil {
+			run.Usage = append(run.Usage, *r.Usage)
+		}
 		if run.History == nil {
 			run.History = r.History
 		} else if r.History != nil {
@@ -204,9 +236,16 @@ func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Rep
 		return nil, code.BadConfig.Errorf("the records do not hold each trade of the workload once; give every part's, and the same workload, scale and seed")
 	}
 
+	run.History.Faults = fault.Merge(e.Workload, faults)
+
 	var nodes []remote.Node
 	for _, p := range c.Nodes() {
-		nodes = append(nodes, c.Remote(p))
+		if run.History.Sound(p.Name) {
+			nodes = append(nodes, c.Remote(p))
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, code.BadConfig.Errorf("the faults leave no honest node running to check against")
 	}
 	var findings check.Findings
 	order := check.Logs(ctx, c.Genesis, nodes, &findings)

@@ -17,7 +17,8 @@ const recordFormat = "sealed-lab record 1"
 // A Record is what one part of an experiment saw.
 type Record struct {
 	History *history.History // nil if it only measured
-	Usage   meter.Usage
+	Usage   *meter.Usage     // nil if it only applied faults
+	Faults  []history.Fault  // as they befell its machine
 }
 
 // Write writes r for ReadRecord.

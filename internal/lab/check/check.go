@@ -31,15 +31,20 @@ type run struct {
 	order   *Order
 	byIndex map[uint64]*history.Trade
 	byID    map[history.ID]*history.Trade
+	cheats  map[history.ID][]*history.BadTrade
 }
 
 // History checks what the clients got. With settlement, one of them must have
 // rebuilt every saved trade.
 func History(h *history.History, order *Order, settlement bool, f *Findings) {
-	r := run{h, f, order, make(map[uint64]*history.Trade, len(h.Trades)), make(map[history.ID]*history.Trade, len(h.Trades))}
+	r := run{h, f, order, make(map[uint64]*history.Trade, len(h.Trades)), make(map[history.ID]*history.Trade, len(h.Trades)),
+		make(map[history.ID][]*history.BadTrade)}
 	for i := range h.Trades {
 		t := &h.Trades[i]
 		r.byIndex[t.Index], r.byID[t.ID] = t, t
+	}
+	for i := range h.Bad {
+		r.cheats[h.Bad[i].ID] = append(r.cheats[h.Bad[i].ID], &h.Bad[i])
 	}
 	r.positions()
 	r.reads()
@@ -65,7 +70,7 @@ func (r run) positions() {
 			r.Add(savedTwice, "%x, at %d and %d", id, first, i+1)
 		}
 		seen[id] = i + 1
-		if r.byID[id] != nil {
+		if r.byID[id] != nil || r.cheats[id] != nil {
 			ours = true
 		} else if ours {
 			r.Add(unsent, "%x, at %d", id, i+1)

@@ -31,6 +31,8 @@ type Order struct {
 	Blocks []history.Block
 	Hashes []digest.Hash // of the blocks
 	IDs    []history.ID  // by position, less one
+
+	ordered map[batch.ID]bool
 }
 
 // Logs reads the order from the nodes, all of which must be honest and running,
@@ -86,6 +88,7 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	for i := range b.Body.Notes {
 		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))
 	}
+	o.weigh(&noted, b)
 	o.Blocks, o.Hashes = append(o.Blocks, noted), append(o.Hashes, h.Hash())
 	for entry, m := range manifests {
 		for index := range b.Body.Entries[entry].Positions(0) {
@@ -93,6 +96,26 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 		}
 	}
 	return nil
+}
+
+// weigh notes what a block spends on certificates.
+func (o *Order) weigh(noted *history.Block, b *ledger.Block) {
+	if o.ordered == nil {
+		o.ordered = make(map[batch.ID]bool)
+	}
+	for i := range b.Body.Entries {
+		c := &b.Body.Entries[i].Certificate
+		size := len(wire.Marshal(c))
+		if noted.CertificateBytes += size; o.ordered[c.Batch] {
+			noted.ComplaintBytes += size
+			continue
+		}
+		o.ordered[c.Batch] = true
+		noted.Batched += c.Count
+		for _, ack := range c.Acks {
+			noted.ComplaintBytes += len(ack.Refused)
+		}
+	}
 }
 
 // hashAt waits for a node to reach a height, for as long as it makes progress.

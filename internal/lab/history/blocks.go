@@ -8,4 +8,8 @@ type Block struct {
 	Time          time.Time // by its proposer's clock
 	First, Trades uint64    // the positions that it fills
 	NoteBytes     int       // of handover messages and decrees
+
+	Batched          int // trades in the batches that it is the first to order, saved or not
+	CertificateBytes int
+	ComplaintBytes   int // of those, the refusals, and whole certificates of batches ordered before
 }

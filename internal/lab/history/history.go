@@ -27,6 +27,10 @@ type History struct {
 	Settled  []Settled // in the order in which they came
 	Receipts []Receipt // a sample
 	Failures []Failure // indexed by Outcome, less one
+
+	Bad      []BadTrade
+	Setbacks map[code.Code]int // attempts at an honest trade that failed, whatever came of it
+	Faults   []Fault           // in the workload's order
 }
 
 // An ID names a trade on the ledger.
@@ -120,8 +124,19 @@ func (h *History) Merge(part *History) error {
 	h.Resends = appendEach(h.Resends, part.Resends, func(t *Trade) { translate(&t.Outcome) })
 	h.Reads = appendEach(h.Reads, part.Reads, func(r *Read) { translate(&r.Outcome) })
 	h.Settled = appendEach(h.Settled, part.Settled, func(s *Settled) { translate(&s.Outcome) })
+	h.Bad = appendEach(h.Bad, part.Bad, func(t *BadTrade) { translate(&t.Outcome) })
+	for c, n := range part.Setbacks {
+		h.setback(c, n)
+	}
 	h.Receipts = append(h.Receipts, part.Receipts...)
 	return nil
+}
+
+func (h *History) setback(c code.Code, n int) {
+	if h.Setbacks == nil {
+		h.Setbacks = make(map[code.Code]int)
+	}
+	h.Setbacks[c] += n
 }
 
 func appendEach[T any](to, from []T, adjust func(*T)) []T {

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ type Recorder struct {
 	h       History
 	trades  list[Trade]
 	resends list[Trade]
+	bad     list[BadTrade]
 	reads   list[Read]
 	settled list[Settled]
 	saved   list[int] // indexes into trades
@@ -44,6 +46,21 @@ func (r *Recorder) Resend(t Trade, err error) {
 	defer r.mu.Unlock()
 	t.Done, t.Outcome = r.stamp(err)
 	r.resends.add(t)
+}
+
+// Bad records the end of a cheat.
+func (r *Recorder) Bad(t BadTrade, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.Done, t.Outcome = r.stamp(err)
+	r.bad.add(t)
+}
+
+// Setback records that an attempt at an honest trade failed.
+func (r *Recorder) Setback(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.h.setback(code.Of(err), 1)
 }
 
 // Read records the end of a read.
@@ -93,6 +110,7 @@ func (r *Recorder) History() *History {
 	defer r.mu.Unlock()
 	h := r.h
 	h.Trades, h.Resends, h.Reads, h.Settled = r.trades.all(), r.resends.all(), r.reads.all(), r.settled.all()
+	h.Bad, h.Setbacks = r.bad.all(), maps.Clone(h.Setbacks)
 	return &h
 }
 

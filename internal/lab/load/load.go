@@ -1,4 +1,4 @@
-// Package load plays a workload's honest members against a cluster, through the
+// Package load plays a workload's members against a cluster, through the
 // SDK, and records what they send and get.
 //
 // The load is open loop: a trade is timed from when it was due, whenever it
@@ -35,11 +35,12 @@ const (
 
 // Config describes one part of a load.
 type Config struct {
-	Workload *workload.Workload
-	Ledger   *client.Ledger
-	Members  []*client.Keys // the controllers; at least three, so that every trade has a stranger
-	Bodies   history.Bodies
-	Start    time.Time
+	Workload  *workload.Workload
+	Ledger    *client.Ledger
+	BadLedger *client.Ledger // for the bad clients
+	Members   []*client.Keys // the controllers; at least three, so that every trade has a stranger
+	Bodies    history.Bodies
+	Start     time.Time
 
 	// The part sends the trades whose index is Part modulo Parts, and reads
 	// those. A Part of Parts or more sends none, and may still follow settlement.
@@ -59,13 +60,16 @@ type Load struct {
 	gateways []client.Gateway
 	record   *history.Recorder
 	highest  atomic.Uint64 // position on any receipt
+
+	overheard [2]atomic.Pointer[overheard]
 }
 
 // New does what would otherwise delay the first trades.
 func New(c Config) *Load {
 	l := &Load{Config: c, index: make(map[sign.PublicKey]int32), gateways: c.Ledger.Gateways(), record: history.NewRecorder(c.Start, c.Bodies)}
+	setback := func(_ string, err error) { l.record.Setback(err) }
 	for i, keys := range c.Members {
-		l.members = append(l.members, c.Ledger.Member(keys))
+		l.members = append(l.members, c.Ledger.Member(keys).OnSetback(setback))
 		l.index[keys.Address().Sign] = int32(i)
 	}
 	return l
@@ -83,7 +87,10 @@ func (l *Load) Run(ctx context.Context) *history.History {
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		defer close(sent)
+		var cheating sync.WaitGroup
+		cheating.Go(func() { l.cheatAll(draining) })
 		l.sendAll(draining)
+		cheating.Wait()
 	})
 	wg.Go(func() { l.readAll(draining) })
 	if l.Settlement != nil {
@@ -119,7 +126,9 @@ func (l *Load) send(ctx context.Context, t workload.Trade) {
 		l.record.Trade(entry, err)
 		return
 	}
-	entry.ID = draft.ID()
+	if entry.ID = draft.ID(); l.Workload.BadClients != nil {
+		l.overhear(draft, entry)
+	}
 	if !t.Resend {
 		l.record.Trade(l.save(ctx, author, draft, entry))
 		return
@@ -149,9 +158,7 @@ func (l *Load) save(ctx context.Context, author *client.Member, draft *client.Dr
 		return entry, err
 	}
 	entry.Position = receipt.Position
-	for seen := l.highest.Load(); seen < entry.Position && !l.highest.CompareAndSwap(seen, entry.Position); {
-		seen = l.highest.Load()
-	}
+	l.sawPosition(entry.Position)
 	if entry.Index%receiptEvery == 0 {
 		text, err := json.Marshal(receipt)
 		if err != nil {
@@ -160,6 +167,12 @@ func (l *Load) save(ctx context.Context, author *client.Member, draft *client.Dr
 		l.record.Receipt(history.Receipt{Trade: entry.Index, JSON: text})
 	}
 	return entry, nil
+}
+
+func (l *Load) sawPosition(position uint64) {
+	for seen := l.highest.Load(); seen < position && !l.highest.CompareAndSwap(seen, position); {
+		seen = l.highest.Load()
+	}
 }
 
 func (l *Load) readAll(ctx context.Context) {

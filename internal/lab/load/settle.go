@@ -54,7 +54,7 @@ func (l *Load) settleAll(ctx context.Context, sent <-chan struct{}) {
 			line := history.Settled{Position: t.Position, ID: t.ID, Got: l.content(t)}
 			if t.Malformed {
 				err = code.MalformedTrade
-			} else if line.Got.From >= 0 {
+			} else if line.Got.From >= 0 && int(line.Got.From) < l.Workload.Honest() {
 				honest.Add(1)
 			}
 			l.record.Settled(line, err)

@@ -71,9 +71,16 @@ type Report struct {
 		Client  Figure `json:"client"`
 	} `json:"peak_rss_mb"`
 
+	// Attempts at honest trades that failed: by code, and those that blamed the trade or its author.
+	Setbacks        map[code.Code]int `json:"setbacks,omitempty"`
+	HonestRefused   int               `json:"honest_refused"`
+	HonestThrottled int               `json:"honest_throttled"`
+	BadClients      *BadClients       `json:"bad_clients,omitempty"`
+
+	Faults     []Fault    `json:"faults"`
 	Handovers  []Handover `json:"handovers"`
 	Violations []string   `json:"violations"`
-	Unmet      []string   `json:"unmet"` // of the workload's expectations
+	Unmet      []string   `json:"unmet"` // of the workload's expectations and faults
 	Seconds    []Second   `json:"seconds"`
 }
 
@@ -128,7 +135,10 @@ func New(run Run) *Report {
 		r.addSettlement(run.History)
 	}
 	r.addUsage(run.Usage)
+	r.addSetbacks(run.History)
+	r.addBadClients(run.History, run.Blocks)
 	r.addUnmet(run.Workload.Expect)
+	r.addFaults(run.History, run.Blocks)
 	return r
 }
 

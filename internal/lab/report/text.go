@@ -27,6 +27,18 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("µs a trade", "dealers %v, standbys %v, gateways %v, clients %v", c.Dealers, c.Standbys, c.Gateways, c.Clients)
 	line("peak MB", "dealer %v, standby %v, gateway %v, client %v", m.Dealer, m.Standby, m.Gateway, m.Client)
 	line("bytes", "%v sent for a share, %v kept for a trade", r.WireBytesPerShare, r.KeptBytesPerTrade)
+	if len(r.Setbacks) > 0 {
+		line("setbacks", "%v", r.Setbacks)
+	}
+	if b := r.BadClients; b != nil {
+		line("bad trades", "%d sent: %d saved, %d refused, %d throttled; %v bytes each, against %v for a good one",
+			b.Sent, b.Saved, b.Refused, b.Throttled, b.BytesPerBadTrade, b.BytesPerGoodTrade)
+	}
+	for _, f := range r.Faults {
+		if f.ResumeMs != nil {
+			line("resumed", "%v ms after the %s that ended at %v ms", *f.ResumeMs, f.Kind, f.EndedMs)
+		}
+	}
 	for _, h := range r.Handovers {
 		line("handover", "pause %v ms, %d bytes", h.PauseMs, h.Bytes)
 	}

@@ -64,6 +64,7 @@ func (w *Workload) check() error {
 	if w.BadClients != nil {
 		c.prefix = "bad_clients."
 		w.BadClients.check(c)
+		c.that(w.Honest() > 0, "fraction", "leaves no honest controller")
 	}
 	for i, f := range w.Faults {
 		c.prefix = fmt.Sprintf("faults[%d].", i)
@@ -118,6 +119,7 @@ func (f Fault) check(c *checker) {
 		oneOf(c, "who", f.Who, Dealers, Proposer, Outgoing, Incoming, Standbys, Gateways, All)
 		c.that(f.Count >= 0, "count", "must not be negative")
 	}
+	c.that(f.Liar == "" || f.Kind == Lie, "liar", "needs kind to be %q", Lie)
 	if f.Kind == Slow {
 		between(c, "delay_ms", f.DelayMs, 0.001, 1000*maxSeconds)
 	} else {

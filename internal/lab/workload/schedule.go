@@ -42,6 +42,8 @@ const (
 	arrivalStream = iota
 	tradeStream
 	readStream
+	cheatArrivalStream
+	cheatStream
 )
 
 // Trades yields the honest trades in order. It holds none in memory, so a load
@@ -52,8 +54,9 @@ func (w *Workload) Trades() iter.Seq[Trade] {
 		senders, recipients := zipf(w.Controllers, w.SenderSkew), zipf(w.Controllers, w.RecipientSkew)
 		sizes := weighted(len(w.Sizes), func(i int) float64 { return w.Sizes[i].Weight })
 		var t Trade
+		honest := w.Honest()
 		for t.Due = range w.arrivals() {
-			t.From, t.To = senders.draw(rng), recipients.draw(rng)
+			t.From, t.To = senders.draw(rng)%honest, recipients.draw(rng)
 			if t.To == t.From {
 				t.To = (t.To + 1) % w.Controllers
 			}
@@ -105,9 +108,11 @@ func (a Age) Choose(pick float64, saved int) int {
 }
 
 // arrivals yields the time at which each trade falls due.
-func (w *Workload) arrivals() iter.Seq[time.Duration] {
+func (w *Workload) arrivals() iter.Seq[time.Duration] { return w.arrivalsFrom(arrivalStream) }
+
+func (w *Workload) arrivalsFrom(stream uint64) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
-		rng := rand.New(rand.NewPCG(w.Seed, arrivalStream))
+		rng := rand.New(rand.NewPCG(w.Seed, stream))
 		var start time.Duration
 		for _, p := range w.Phases {
 			for at := range p.arrivals(rng) {

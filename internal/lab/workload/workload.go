@@ -99,6 +99,7 @@ type Fault struct {
 	Who     Who       `json:"who,omitempty"`
 	Count   int       `json:"count,omitempty"` // zero: all whom Who names
 	DelayMs float64   `json:"delay_ms,omitempty"`
+	Liar    string    `json:"liar,omitempty"` // for Lie; the default is a mix
 }
 
 // A FaultKind is what happens in a Fault.
@@ -115,6 +116,14 @@ const (
 	Lie       FaultKind = "lie"
 	Handover  FaultKind = "handover"
 )
+
+// Stops reports whether the fault ends its victims' processes.
+func (k FaultKind) Stops() bool { return k == Kill || k == PowerLoss || k == WipeDisk || k == OldDisk }
+
+// Has reports whether the workload has a fault of this kind.
+func (w *Workload) Has(kind FaultKind) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == kind })
+}
 
 // Who is the group from which a Fault's victims are drawn.
 type Who string
@@ -182,6 +191,14 @@ func (w *Workload) Scaled(factor float64) (*Workload, error) {
 	if !(factor > 0) {
 		return nil, code.BadConfig.Errorf("the scale is %v; it must be above 0", factor)
 	}
+	scaled := w.times(factor)
+	if err := scaled.check(); err != nil {
+		return nil, code.BadConfig.Errorf("at scale %v: %v", factor, err)
+	}
+	return scaled, nil
+}
+
+func (w *Workload) times(factor float64) *Workload {
 	scaled := *w
 	scaled.Phases = slices.Clone(w.Phases)
 	for i := range scaled.Phases {
@@ -191,8 +208,5 @@ func (w *Workload) Scaled(factor float64) (*Workload, error) {
 			p.RampTo = new(*p.RampTo * factor)
 		}
 	}
-	if err := scaled.check(); err != nil {
-		return nil, code.BadConfig.Errorf("at scale %v: %v", factor, err)
-	}
-	return &scaled, nil
+	return &scaled
 }

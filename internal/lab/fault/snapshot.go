@@ -1,0 +1,146 @@
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+
+	"tidewater.example/sealed/internal/devnet"
+)
+
+// A node overwrites only small files, and only appends to the rest. So a
+// snapshot copies the small ones, and for the others keeps a hard link and a
+// length. It stops the node for about a millisecond, however long its history.
+const smallFile = 64 << 10
+
+const lengthsFile = "lengths.json"
+
+// Snapshot copies a node's disk to a new folder on the same file system, as a
+// crash at one instant would have left it. The node must not be paused.
+func Snapshot(c *devnet.Cluster, p devnet.Process, to string) error {
+	links := to + ".links"
+	defer os.RemoveAll(links)
+	if err := freeze(c, p, links, true); err != nil {
+		return err
+	}
+	return restore(links, to)
+}
+
+func oldDisk(dir string, f *fault) string { return fmt.Sprint(dir, ".old", f.number) }
+
+// rememberDisks takes every node's disk, since the victims are yet to be picked.
+func (d *Director) rememberDisks(f *fault) error {
+	for _, p := range d.local {
+		if p.IsGateway() {
+			continue
+		}
+		d.acting.Lock()
+		err := freeze(d.cluster, p, oldDisk(d.cluster.DataDir(p), f), !d.wanted(p).paused)
+		d.acting.Unlock()
+		if err != nil {
+			return fmt.Errorf("copying the disk of %s: %w", p.Name, err)
+		}
+	}
+	return nil
+}
+
+func (d *Director) forgetDisks(f *fault) {
+	for _, p := range d.local {
+		os.RemoveAll(oldDisk(d.cluster.DataDir(p), f))
+	}
+}
+
+func freeze(c *devnet.Cluster, p devnet.Process, to string, resume bool) (err error) {
+	if resume {
+		defer func() { err = errors.Join(err, c.Signal(syscall.SIGCONT, p)) }()
+	}
+	if err := c.Signal(syscall.SIGSTOP, p); err != nil {
+		return err
+	}
+	if err := until(context.Background(), obeyPatience, "it to stop", func() bool { return !c.Running(p) || stopped(c.PID(p)) }); err != nil {
+		return err
+	}
+	from, lengths := c.DataDir(p), make(map[string]int64)
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700)); err != nil {
+		return err
+	}
+	if err := filepath.Walk(from, func(path string, info fs.FileInfo, err error) error {
+		switch name := path[len(from):]; {
+		case err != nil:
+			return err
+		case info.IsDir():
+			return os.Mkdir(to+name, 0o700)
+		case info.Size() <= smallFile:
+			lengths[name] = info.Size()
+			return copyFile(path, to+name, info.Size())
+		default:
+			lengths[name] = info.Size()
+			return os.Link(path, to+name)
+		}
+	}); err != nil {
+		return err
+	}
+	data, err := json.Marshal(lengths)
+	return errors.Join(err, os.WriteFile(filepath.Join(to, lengthsFile), data, 0o600))
+}
+
+// restore makes a new folder of what freeze kept.
+func restore(from, to string) error {
+	var lengths map[string]int64
+	data, err := os.ReadFile(filepath.Join(from, lengthsFile))
+	if err := errors.Join(err, json.Unmarshal(data, &lengths)); err != nil {
+		return err
+	}
+	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		name := path[len(from):]
+		if length, kept := lengths[name]; err == nil && kept {
+			return copyFile(path, to+name, length)
+		} else if err == nil && entry.IsDir() {
+			return os.Mkdir(to+name, 0o700)
+		}
+		return err
+	})
+}
+
+func copyFile(from, to string, length int64) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(target, source, length)
+	return errors.Join(err, target.Close())
+}
+
+func size(dir string) (bytes int64) {
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
+
+// stopped reports whether every thread of a process has stopped, and so left its last system call.
+func stopped(pid int) bool {
+	threads, err := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil && stat.State != "T" {
+			return false
+		}
+	}
+	return err == nil
+}

@@ -1,0 +1,230 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/liar"
+	"tidewater.example/sealed/internal/lab/power"
+	"tidewater.example/sealed/internal/lab/puppet"
+	"tidewater.example/sealed/internal/lab/workload"
+)
+
+// obeyPatience is how long a process may take to show that it has obeyed.
+const obeyPatience = 10 * time.Second
+
+type orders = puppet.Orders
+
+// A state is what all the active faults together want of a process.
+type state struct {
+	down, paused bool
+	orders
+}
+
+func (d *Director) wanted(p devnet.Process) (s state) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.faults {
+		i := slices.Index(f.victims, p)
+		switch {
+		case !f.active:
+		case f.Kind == workload.Partition:
+			for _, q := range d.cluster.Nodes() {
+				if f.Befell(q.Name) != (i >= 0) {
+					s.Unreachable = append(s.Unreachable, q.Address)
+				}
+			}
+			s.Deaf = s.Deaf || i >= 0 && p.IsGateway()
+		case i < 0:
+		case f.Kind.Stops():
+			s.down = true
+		case f.Kind == workload.Pause:
+			s.paused = true
+		case f.Kind == workload.Slow:
+			s.Delay += time.Duration(f.DelayMs * float64(time.Millisecond))
+		case f.Kind == workload.Lie:
+			s.Liar = liar.Name(f.Victims[i].Liar)
+		}
+	}
+	return s
+}
+
+// faulty reports whether a fault is upon p now.
+func (d *Director) faulty(p devnet.Process) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.faults, func(f *fault) bool { return f.active && f.Befell(p.Name) })
+}
+
+func (d *Director) setActive(f *fault, active bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.active = active
+}
+
+// strike begins a fault. Verify is for when it is about to end.
+func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, err error) {
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	c := d.cluster
+	victims := slices.DeleteFunc(slices.Clone(f.victims), func(p devnet.Process) bool { return !d.isLocal(p) })
+	up := slices.DeleteFunc(slices.Clone(victims), func(p devnet.Process) bool { return d.wanted(p).down })
+	if err := c.Exited(up...); err != nil {
+		return nil, fmt.Errorf("a victim had ended by itself: %w", err)
+	}
+	d.setActive(f, true)
+	each := func(do func(devnet.Process) (effect uint64, err error)) error {
+		var all errgroup.Group
+		for _, p := range victims {
+			all.Go(func() error {
+				effect, err := do(p)
+				if err != nil {
+					return fmt.Errorf("%s: %w", p.Name, err)
+				}
+				d.note(f, p, effect)
+				return nil
+			})
+		}
+		return all.Wait()
+	}
+
+	switch {
+	case f.Kind.Stops():
+		if err := c.Kill(victims...); err != nil {
+			return nil, err
+		}
+		return func() error { return nil }, each(func(p devnet.Process) (uint64, error) { return d.damage(f, p) })
+	case f.Kind == workload.Pause:
+		return func() error {
+			return each(func(p devnet.Process) (uint64, error) {
+				if !stopped(c.PID(p)) {
+					return 0, errors.New("it is not paused")
+				}
+				return 0, nil
+			})
+		}, c.Signal(syscall.SIGSTOP, victims...)
+	}
+	before := make(map[devnet.Process]puppet.Effect)
+	for _, p := range victims {
+		before[p] = puppet.Strings(c.ConfigPath(p)).Effect()
+	}
+	return func() error {
+		if err := d.obeyed(ctx); err != nil {
+			return err
+		}
+		return each(func(p devnet.Process) (uint64, error) {
+			return felt(f.Kind, before[p], puppet.Strings(c.ConfigPath(p)).Effect())
+		})
+	}, d.giveAll()
+}
+
+func (d *Director) note(f *fault, p devnet.Process, effect uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v := &f.Victims[slices.Index(f.victims, p)]
+	*v = history.Victim{Name: v.Name, Liar: v.Liar, Struck: true, Effect: effect}
+}
+
+// felt returns by how much the count of a fault's effects has grown, which it must have.
+func felt(kind workload.FaultKind, before, after puppet.Effect) (uint64, error) {
+	grown, otherwise := after.Lies-before.Lies, "it told no lie"
+	switch kind {
+	case workload.Slow:
+		grown, otherwise = after.Delayed-before.Delayed, "it sent nothing late"
+	case workload.Partition:
+		grown, otherwise = after.Blocked-before.Blocked, "nothing of its traffic was blocked"
+	}
+	if grown == 0 {
+		return 0, errors.New(otherwise)
+	}
+	return grown, nil
+}
+
+// damage does to a dead victim's disk what the fault does, and returns the bytes lost.
+func (d *Director) damage(f *fault, p devnet.Process) (uint64, error) {
+	dir := d.cluster.DataDir(p)
+	if f.Kind == workload.Kill || p.IsGateway() {
+		return 0, nil
+	}
+	if f.Kind == workload.PowerLoss {
+		if !power.Tracked(dir) {
+			return 0, errors.New("its writes were not tracked; start it with --power-loss")
+		}
+		loss, err := power.Cut(dir)
+		return uint64(loss.Bytes), err
+	}
+	before := size(dir)
+	err := os.RemoveAll(dir)
+	if err == nil && f.Kind == workload.OldDisk {
+		err = restore(oldDisk(dir, f), dir)
+	}
+	if err == nil && power.Tracked(dir) {
+		err = power.Track(dir)
+	}
+	if err == nil && size(dir) == before {
+		err = errors.New("its disk is as it was")
+	}
+	return uint64(max(0, before-size(dir))), err
+}
+
+// release ends a fault, for those victims that no other holds.
+func (d *Director) release(f *fault) error {
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	d.setActive(f, false)
+	err := d.giveAll()
+	for _, p := range f.victims {
+		switch s := d.wanted(p); {
+		case !d.isLocal(p) || s.down:
+		case f.Kind.Stops():
+			if err = errors.Join(err, d.cluster.Start(p)); s.paused {
+				err = errors.Join(err, d.cluster.Signal(syscall.SIGSTOP, p))
+			}
+		case !s.paused:
+			err = errors.Join(err, d.cluster.Signal(syscall.SIGCONT, p))
+		}
+	}
+	return err
+}
+
+func (d *Director) giveAll() (err error) {
+	for _, p := range d.local {
+		err = errors.Join(err, give(d.cluster, p, d.wanted(p).orders))
+	}
+	return err
+}
+
+// give leaves orders alone that say the same.
+func give(c *devnet.Cluster, p devnet.Process, o orders) error {
+	strings := puppet.Strings(c.ConfigPath(p))
+	last := strings.Orders()
+	if o.Liar == last.Liar && o.Delay == last.Delay && o.Deaf == last.Deaf && slices.Equal(o.Unreachable, last.Unreachable) {
+		return nil
+	}
+	o.Serial = last.Serial + 1
+	return strings.Give(o)
+}
+
+// obeyed checks that every process that can has taken its orders: a partition
+// needs those on both sides.
+func (d *Director) obeyed(ctx context.Context) error {
+	for _, p := range d.local {
+		strings := puppet.Strings(d.cluster.ConfigPath(p))
+		if err := until(ctx, obeyPatience, p.Name+" to take its orders", func() bool {
+			s := d.wanted(p)
+			return s.down || s.paused || strings.Effect().Serial == strings.Orders().Serial
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// cheaters are the workload's bad clients. They have connections and a view of
+// the gateways of their own, so that honest members share only the cluster with them.
+type cheaters struct {
+	*Load
+	ledger *client.Ledger
+	raw    []*api.Client // for what the SDK cannot send
+}
+
+// An overheard trade is an honest one that cheaters may replay.
+type overheard struct {
+	draft *client.Draft
+	entry history.Trade
+}
+
+func (l *Load) cheatAll(ctx context.Context) {
+	c := cheaters{Load: l, ledger: l.BadLedger}
+	for _, g := range l.gateways {
+		raw := api.NewClient(api.Audience{Ledger: l.Ledger.Genesis().ID(), Gateway: g.Key}, g.Address)
+		defer raw.Close()
+		c.raw = append(c.raw, raw)
+	}
+	crew := newCrew(maxReads, func(t workload.BadTrade) { c.cheat(ctx, t) })
+	defer crew.finish()
+	pace := newPacer(l.Start)
+	for t := range l.Workload.BadTrades() {
+		if l.mine(t.Index) {
+			pace.wait(ctx, t.Due)
+			crew.assign(t)
+		}
+	}
+}
+
+// A ploy is one bad trade in the making.
+type ploy struct {
+	history.BadTrade
+	member   *client.Member
+	splitter *client.Splitter
+	draft    *client.Draft
+	gateway  int
+}
+
+func (c cheaters) cheat(ctx context.Context, t workload.BadTrade) {
+	p := ploy{member: c.ledger.Member(c.Members[t.From]), gateway: mathrand.IntN(len(c.gateways))}
+	p.Trade = history.Trade{
+		Index: history.BadIndexes + 2*t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes), Due: t.Due, Began: time.Since(c.Start),
+	}
+	p.Cheat, p.Cheater = t.Cheat, p.From
+	for _, seat := range mathrand.Perm(int(c.ledger.Genesis().Size()))[:t.Victims] {
+		p.Seats.Add(seat)
+	}
+	var err error
+	if p.splitter, err = p.member.Splitter(ctx); err == nil {
+		p.draft, err = p.member.Prepare(c.members[t.To].Address(), c.Bodies.Body(p.Index, t.Bytes))
+	}
+	if err != nil {
+		c.record.Bad(p.BadTrade, err)
+		return
+	}
+
+	switch t.Cheat {
+	case workload.CorruptShare:
+		c.submit(ctx, p, corrupted(p.splitter.Split(p.draft), p.Seats))
+	case workload.OffPolynomial:
+		dealing := p.splitter.Deal(p.draft)
+		for seat := range p.Seats.Each() {
+			dealing.KeyShares[seat] = group.RandomScalar(rand.Reader)
+		}
+		c.submit(ctx, p, p.splitter.Seal(dealing))
+	case workload.WithholdShare:
+		split := p.splitter.Split(p.draft)
+		for seat := range p.Seats.Each() {
+			split.Sealed[seat] = share.Sealed{}
+		}
+		c.submit(ctx, p, split)
+	case workload.Equivocate:
+		c.equivocate(ctx, p)
+	case workload.Replay:
+		c.replay(ctx, p)
+	case workload.Garbage:
+		c.garbage(ctx, p)
+	}
+}
+
+func corrupted(split *client.Split, seats quorum.Seats) *client.Split {
+	for seat := range seats.Each() {
+		split.Sealed[seat][mathrand.IntN(32)] ^= 1 << mathrand.IntN(8)
+	}
+	return split
+}
+
+// equivocate sends two signed trades with one ID through two gateways at once.
+// The victims get each one's key share under the other's commitment.
+func (c cheaters) equivocate(ctx context.Context, p ploy) {
+	q, other := p, *p.draft
+	q.Index++
+	q.gateway = (p.gateway + 1) % len(c.gateways)
+	other.Body = c.Bodies.Body(q.Index, int(q.Bytes))
+	other.Sign(c.Members[p.Cheater], p.splitter.Scope().Ledger)
+	first, second := p.splitter.Split(p.draft), p.splitter.Split(&other)
+	for seat := range p.Seats.Each() {
+		first.Sealed[seat], second.Sealed[seat] = second.Sealed[seat], first.Sealed[seat]
+	}
+	var both sync.WaitGroup
+	both.Go(func() { c.submit(ctx, q, second) })
+	c.submit(ctx, p, first)
+	both.Wait()
+}
+
+// replay sends an honest member's split as the cheater's own, as it is or spoilt
+// for the victims. Some originals are still in flight, and some long saved.
+func (c cheaters) replay(ctx context.Context, p ploy) {
+	if o := c.overheard[mathrand.IntN(len(c.overheard))].Load(); o != nil {
+		p.draft, p.Index, p.From, p.To, p.Bytes = o.draft, o.entry.Index, o.entry.From, o.entry.To, o.entry.Bytes
+	}
+	if mathrand.IntN(2) == 0 {
+		p.Seats = 0
+	}
+	c.submit(ctx, p, corrupted(p.splitter.Split(p.draft), p.Seats))
+}
+
+// overhear keeps the latest honest draft, and the last of every thousand.
+func (l *Load) overhear(draft *client.Draft, entry history.Trade) {
+	o := &overheard{draft, entry}
+	if l.overheard[0].Store(o); entry.Index/uint64(l.Parts)%1000 == 0 {
+		l.overheard[1].Store(o)
+	}
+}
+
+// garbage fails at each depth in turn: decoding, the commitment, the proof, and
+// at last the reader, for whom a valid split of junk is saved.
+func (c cheaters) garbage(ctx context.Context, p ploy) {
+	dealing, depth := p.splitter.Deal(p.draft), mathrand.IntN(4)
+	if p.Junk = depth == 3; p.Junk {
+		rand.Read(dealing.Ciphertext)
+		p.Seats = 0
+		c.submit(ctx, p, p.splitter.Seal(dealing))
+		return
+	}
+	split := p.splitter.Seal(dealing)
+	p.Seats = p.splitter.Scope().Size.All()
+	switch depth {
+	case 0:
+		noise := wire.Marshal(split)
+		rand.Read(noise[1:])
+		p.Sent = int32(len(noise))
+		_, err := c.raw[p.gateway].Submit(ctx, api.NewCredential(c.Members[p.Cheater].Signer()), noise)
+		c.record.Bad(p.BadTrade, err)
+		return
+	case 1:
+		rand.Read(split.Ciphertext)
+	case 2:
+		split.Proof[0] = group.RandomScalar(rand.Reader)
+	}
+	c.submit(ctx, p, split)
+}
+
+func (c cheaters) submit(ctx context.Context, p ploy, split *client.Split) {
+	p.ID, p.Epoch, p.Commitment = split.Commitment.ID(), split.Epoch, split.Commitment.Digest(p.splitter.Scope())
+	p.Sent = int32(len(wire.Marshal(split)))
+	receipt, err := p.member.Via(c.gateways[p.gateway].Name).SaveSplit(ctx, split)
+	if err == nil {
+		p.Position = receipt.Position
+		c.sawPosition(p.Position)
+	}
+	c.record.Bad(p.BadTrade, err)
+}
