@@ -9,7 +9,6 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/wire"
@@ -55,40 +54,6 @@ func (p PublicKey) Verify(h digest.Hash, s Signature) bool {
 func (p PublicKey) Sound() bool {
 	var point curve.EdwardsPoint
 	return point.UnmarshalBinary(p[:]) == nil && !point.IsSmallOrder()
-}
-
-// expanded remembers decoded keys: the same few dealers sign nearly everything.
-var expanded = cache.NewVerifier(cache.NewLRUCache(512))
-
-// A Batch checks many signatures at once. The zero value is empty.
-type Batch struct{ v *voi.BatchVerifier }
-
-// NewBatch returns an empty Batch with room for n signatures.
-func NewBatch(n int) *Batch { return &Batch{voi.NewBatchVerifierWithCapacity(n)} }
-
-// Add queues a signature of a labelled digest, or of a vote of the engine.
-func (b *Batch) Add(p PublicKey, message []byte, s Signature) {
-	if b.v == nil {
-		b.v = voi.NewBatchVerifier()
-	}
-	expanded.AddWithOptions(b.v, p[:], message, s[:], zip215)
-}
-
-// AddStranger is Add for a key that will not be seen again soon, and so is not
-// worth a table.
-func (b *Batch) AddStranger(p PublicKey, h digest.Hash, s Signature) {
-	if b.v == nil {
-		b.v = voi.NewBatchVerifier().ForceNoPublicKeyExpansion()
-	}
-	b.v.AddWithOptions(p[:], h[:], s[:], zip215)
-}
-
-// Verify reports whether all signatures hold, and the verdict on each.
-func (b *Batch) Verify() (all bool, each []bool) {
-	if b.v == nil {
-		return true, nil
-	}
-	return b.v.Verify(rand.Reader)
 }
 
 func (p *PublicKey) Code(c *wire.Codec)              { c.Fixed(p[:]) }

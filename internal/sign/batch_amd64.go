@@ -1,0 +1,73 @@
+//go:build !purego
+
+package sign
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"sync"
+
+	"filippo.io/edwards25519"
+
+	"tidewater.example/sealed/internal/group/lanes"
+)
+
+// leastClaims is the smallest batch that the lanes check faster than the library.
+const leastClaims = 3
+
+var generator = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
+
+// terms are those of one batch's equation: every A, every R, and the generator.
+type terms struct {
+	encoded [][32]byte
+	points  []lanes.Point
+	scalars []edwards25519.Scalar
+	random  []byte
+}
+
+var termLists = sync.Pool{New: func() any { return new(terms) }}
+
+// holdInLanes returns true if the vector unit shows that all claims hold. It
+// checks that Σ z·(R + k·A - s·B) has small order, for random weights z of 128 bits.
+func holdInLanes(claims []claim) bool {
+	n := len(claims)
+	if n < leastClaims || !lanes.Supported() {
+		return false
+	}
+	t := termLists.Get().(*terms)
+	defer termLists.Put(t)
+	if len(t.random) < 16*n {
+		*t = terms{make([][32]byte, 2*n+1), make([]lanes.Point, 2*n+1), make([]edwards25519.Scalar, 2*n+1), make([]byte, 16*n)}
+	}
+	rand.Read(t.random[:16*n])
+
+	var total edwards25519.Scalar
+	hashed := make([]byte, 0, 256)
+	for i := range claims {
+		c := &claims[i]
+		var s, k edwards25519.Scalar
+		if _, err := s.SetCanonicalBytes(c.signature[32:]); err != nil {
+			return false
+		}
+		hashed = append(append(append(hashed[:0], c.signature[:32]...), c.key[:]...), c.message...)
+		challenge := sha512.Sum512(hashed)
+		k.SetUniformBytes(challenge[:])
+
+		var weight [32]byte
+		copy(weight[:16], t.random[16*i:])
+		z, _ := t.scalars[n+i].SetCanonicalBytes(weight[:])
+		t.scalars[i].Multiply(z, &k)
+		total.MultiplyAdd(z, &s, &total)
+		t.encoded[i], t.encoded[n+i] = c.key, [32]byte(c.signature[:])
+	}
+	t.encoded[2*n] = generator
+	t.scalars[2*n].Negate(&total)
+
+	if !lanes.DecodeEdwards(t.encoded[:2*n+1], t.points) {
+		return false
+	}
+	sum := lanes.MultiMul(2*n+1,
+		func(i int) *edwards25519.Scalar { return &t.scalars[i] },
+		func(i int) *lanes.Point { return &t.points[i] })
+	return sum.HasSmallOrder()
+}
