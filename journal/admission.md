@@ -1,0 +1,73 @@
+# How much a gateway takes on
+
+**The problem.** Two demands pull apart. When all 40,000 controllers submit at one instant, a gateway should take everything. At five times
+what the dealers can save, it should take a fifth and refuse the rest cheaply. In the first second the two look the same. A fixed bound suits
+one cluster and one of the two cases, and a fixed cap for each member would stop the busiest honest one, which sends 9% of all trades.
+
+Every run below was made once, on a 32-core Xeon shared with other work (load averages from 30 to 300). They show whether things collapse, and not what the ledger can do.
+
+## What was built (0c1c2b6, 822cc7b)
+
+- **A window that follows the delay.** It stands open at 32,768 while trades are saved within 1 s. Past 2 s it closes to two seconds' worth of the
+  rate observed, by Little's law. Between the two it holds, so that it does not swing.
+- **A short pipeline.** At most 6 batches lack a quorum. The excess waits in the gateway, where it makes batches larger and so cheaper, and
+  is refused after 3 s. That bounds the first seconds of an overload, before the window has seen anything.
+- **Shares that bite only when the room is nearly full.** A member may hold twice what is free. One with 9% of the trades is not limited until the room is 96% full, and a lone hog stops at two thirds.
+- **Appointments.** Each refusal names the moment after the last one's, so a refused crowd returns at a roomful a second. The refusal comes before the body is read.
+
+In a model with one queue (`go test ./internal/admission -v`), at five times capacity:
+
+| Capacity a second | Most unsaved at the onset | Then saved | Then unsaved | Then delay |
+|---|---|---|---|---|
+| 500 | 8,183 | 100% | 999 | 2 s |
+| 2,000 | 24,733 | 100% | 3,999 | 2 s |
+| 10,000 | 32,768 | 100% | 19,999 | 2 s |
+
+## When the dealers are the limit
+
+`sealed-lab run --dealers 16 --gateways 1`, trades of 2 KB for 20 s, with the dealers held to two cores by `taskset -apc` (2ea8e2e, before the vector arithmetic).
+
+| Offered a second | Saved a second | Best 10 s | Window | Gateway's peak memory |
+|---|---|---|---|---|
+| 1,500, about all it can hold | 1,357 | 1,643 | | 597 MB |
+| 7,500 | 1,384 | 1,639 | 3,200 to 5,100, from the 12th second | 3,181 MB |
+
+The rate holds. With 64 dealers on four cores, two gateways and 5,000 offered (98c7f2e), 1,254 a second were saved and the best 10 s had 1,674, with no batch missed by any dealer of the gateway watched.
+
+A burst of 40,000 (`"arrivals": "burst"`, 4 dealers, 2 gateways, 1e9b05f) was all saved, with a p99 of 3.3 s, splitting included. It has not been run with 64 dealers.
+
+## When the gateway is the limit: two mistakes
+
+**Locks.** The first version kept its counts under one mutex and its pipeline under another. With the gateway held to one core and 10,000 trades a second
+offered, saving stopped altogether. A goroutine dump showed 31,582 calls queued for the first lock and 16,901 for the second. Behind them stood
+the goroutines that follow blocks and close the window, which was still wide open after 12 s. The backlog had moved in front of the thing that was meant to bound it.
+Now the room is a few atomic counters, and calls reach the pipeline through a channel.
+
+| Same run, 4 dealers | Saved by the 18th second | Most goroutines seen |
+|---|---|---|
+| Mutexes (a5412df) | 3,346 | 66,346 |
+| None (98c7f2e) | 30,937 | 33,061 |
+
+**A timeout on deliveries.** A delivery was sent again after 6 s, to recover from partitions. Under overload that would have a dealer redo its slowest work. Links
+notice a dead peer by themselves within 4 s, so it is now a minute (a5412df). This was found by reading, and no run isolates it.
+
+## The cost of a call
+
+`GOGC=300 go test ./api -bench Submit -cpu 4`: 7 KB each way, 800 calls at once, CPU of both ends, two runs each (707e2e7; the variants are one-line changes and were not committed).
+
+| | µs a call |
+|---|---|
+| HTTP/2, all calls on one connection | 349, 382 |
+| HTTP/2, a connection for every 100 calls (chosen) | 193, 189 |
+| HTTP/1.1, a connection for every call | 178, 165 |
+
+HTTP/1.1 gains a tenth, and would need 40,000 handshakes for a burst. The profile is flat: no function above 11%.
+
+## What is left
+
+- **Memory at the onset.** An unsaved trade holds a goroutine, HTTP state, its split and its prepared pieces. A full window peaked at 2.5 to 3.2 GB with `GOGC=300`. Preparing a
+  trade only when its batch is cut would save perhaps a third.
+- **Refusing is not free.** A gateway on one core with 10,000 a second offered saved 400 to 900 a second while the offer lasted, against about 3,000 afterwards. Only more gateways cure that.
+  With 64 dealers and both gateways all on two busy cores nothing was saved, before the locks went; that run has not been repeated.
+- **Connections are not counted.** The window bounds trades, and nothing but the operating system bounds connections that send none.
+- **One stream for many members' trades** would avoid most of the 190 µs wherever one process speaks for many controllers. It was not tried, because a lone controller would gain nothing.
