@@ -108,6 +108,7 @@ type runCommand struct {
 	reportFlag
 	Dir  string `placeholder:"DIR" help:"A new folder for the cluster. The default is among the system's temporary files."`
 	Keep bool   `help:"Leave the cluster's folder, with its logs and data."`
+	Taps bool   `default:"true" negatable:"" help:"Capture disks, keys and a sample of the traffic, to check durability and secrecy."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -126,7 +127,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	defer e.Cluster.Close()
 	e.Cluster.Command = append(e.Cluster.Command, fmt.Sprint("--parent=", os.Getpid()))
-	e.Profiles = c.Profiles
+	if e.Profiles = c.Profiles; c.Taps {
+		if err := lab.Tap(e.Cluster, e.Cluster.Processes, e.TapEvery()); err != nil {
+			return err
+		}
+	}
 	r, err := e.Run(ctx)
 	if err != nil {
 		return err

@@ -65,6 +65,7 @@ type startCommand struct {
 	Data string `placeholder:"DIR" help:"Keep the nodes' data here, not in the cluster's folder."`
 
 	PowerLoss bool `help:"Track the nodes' unsynced writes, as a workload with power_loss needs."`
+	TapEvery  int  `placeholder:"N" help:"Capture disks, keys and one message in N, to check durability and secrecy."`
 }
 
 func (c *startCommand) Run() error {
@@ -75,6 +76,9 @@ func (c *startCommand) Run() error {
 		}
 		if err == nil {
 			err = fault.Prepare(cluster, processes, c.PowerLoss)
+		}
+		if err == nil && c.TapEvery > 0 {
+			err = lab.Tap(cluster, processes, c.TapEvery)
 		}
 		if err != nil {
 			return err

@@ -24,7 +24,6 @@ import (
 	"tidewater.example/sealed/internal/lab/meter"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/remote"
 )
 
 const (
@@ -238,25 +237,15 @@ func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Rep
 
 	run.History.Faults = fault.Merge(e.Workload, faults)
 
-	var nodes []remote.Node
-	for _, p := range c.Nodes() {
-		if run.History.Sound(p.Name) {
-			nodes = append(nodes, c.Remote(p))
-		}
-	}
-	if len(nodes) == 0 {
-		return nil, code.BadConfig.Errorf("the faults leave no honest node running to check against")
-	}
 	var findings check.Findings
-	order := check.Logs(ctx, c.Genesis, nodes, &findings)
-	check.History(run.History, order, e.Workload.Reads.Settlement, &findings)
-	if err := errors.Join(check.Receipts(run.History, c.Genesis, order, &findings), ctx.Err()); err != nil {
+	order, err := e.judge(ctx, run.History, &findings)
+	if err != nil {
 		return nil, err
 	}
 	for _, f := range run.History.Failures {
 		e.Log.Info("clients got an error", "code", f.Code, "example", f.Example)
 	}
-	run.Blocks, run.Violations = order.Blocks, findings.List()
+	run.Blocks, run.Violations, run.Checked = order.Blocks, findings.List(), findings.Counts()
 	return report.New(run), nil
 }
 

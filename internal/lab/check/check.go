@@ -1,27 +1,31 @@
-// Package check holds the history of a run against the ledger that it left.
+// Package check holds the record of a run against the promises: the clients'
+// history (check.go), the nodes' logs (order.go), the signatures (quorum.go), fresh
+// reads (reread.go) and the dealers' disks (disks.go).
 package check
 
 import (
-	"tidewater.example/sealed/client"
+	"slices"
+
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/workload"
 )
 
-// The kinds of violation.
+// The kinds of violation, each under the tag of its promise in docs/promises.md.
 const (
-	logUnreadable = "a node does not serve its log"
-	logsDiffer    = "the nodes' logs differ"
-	savedTwice    = "a trade has two positions"
-	misplaced     = "a saved trade is not at its receipt's position"
-	unsent        = "the ledger holds a trade that nobody sent"
-	badReceipt    = "a receipt does not verify offline"
-	wrongRead     = "a read gave the wrong trade"
-	refusedRead   = "an authorized read was refused"
-	leakedRead    = "a stranger read a trade"
-	untestedRead  = "a stranger was refused, but not by the dealers"
-	wrongSettled  = "settlement gave the wrong trade"
-	unsettled     = "settlement missed a saved trade"
+	misplaced     = "P3: a saved trade is not at its receipt's position"
+	unsettled     = "P3: settlement missed a saved trade"
+	logUnreadable = "P4: a node does not serve its log"
+	logsDiffer    = "P4: the nodes' logs differ"
+	savedTwice    = "P5: a trade has two positions"
+	denied        = "P6: unknown_id followed a receipt"
+	wrongRead     = "P7: a read gave the wrong trade"
+	refusedRead   = "P7: an authorized read was refused"
+	wrongSettled  = "P7: settlement gave the wrong trade"
+	leakedRead    = "P8: a stranger read a trade"
+	untestedRead  = "P8: a stranger was refused, but not by the dealers"
+	ackedBadShare = "P9: an honest dealer accepted a spoilt share"
+	unsent        = "P15: the ledger holds a trade that nobody sent"
 )
 
 // A run is a history with the indexes that the checks need.
@@ -47,6 +51,8 @@ func History(h *history.History, order *Order, settlement bool, f *Findings) {
 		r.cheats[h.Bad[i].ID] = append(r.cheats[h.Bad[i].ID], &h.Bad[i])
 	}
 	r.positions()
+	r.cheated()
+	r.lookups()
 	r.reads()
 	if settlement {
 		r.settlement()
@@ -83,6 +89,59 @@ func (r run) positions() {
 			}
 		}
 	}
+	for _, t := range r.Bad {
+		if t.Outcome == history.OK && !r.order.holds(t.Position, t.ID) {
+			r.Add(misplaced, "%x, at %d", t.ID, t.Position)
+		}
+	}
+	r.Checked("positions", len(r.order.IDs))
+	r.Checked("resends", len(r.Resends))
+	r.Checked("cheats", len(r.Bad))
+}
+
+// cheat returns the bad trade whose commitment took a position, or nil. A replay
+// has the honest trade's commitment, and so is none.
+func (r run) cheat(position uint64) *history.BadTrade {
+	cheats := r.cheats[r.order.IDs[position-1]]
+	if cheats == nil {
+		return nil
+	}
+	c, commitment, _ := r.order.at(position)
+	saved := commitment.Digest(r.order.Scope(c.Epoch))
+	if i := slices.IndexFunc(cheats, func(t *history.BadTrade) bool { return t.Commitment == saved && t.Cheat != workload.Replay }); i >= 0 {
+		return cheats[i]
+	}
+	return nil
+}
+
+// cheated checks that each saved trade's victims refused it. The lab knows who
+// they are, and needs no test of the shares.
+func (r run) cheated() {
+	for i := range r.order.IDs {
+		t := r.cheat(uint64(i + 1))
+		if t == nil {
+			continue
+		}
+		c, _, index := r.order.at(uint64(i + 1))
+		for _, ack := range c.Acks {
+			if name := r.order.Committees[c.Epoch].Seats[ack.Seat].Name; t.Seats.Has(ack.Seat) && !has(ack.Refused, index) && !r.Lied(name) {
+				r.Add(ackedBadShare, "%s, of %x (%s)", name, t.ID, t.Cheat)
+			}
+		}
+		r.Checked("cheats_saved", 1)
+	}
+}
+
+func (r run) lookups() {
+	for _, l := range r.Lookups {
+		switch failure := r.Failure(l.Outcome); {
+		case l.Outcome == history.OK && !r.order.holds(l.Position, r.byIndex[l.Trade].ID):
+			r.Add(misplaced, "%x, looked up at %d", r.byIndex[l.Trade].ID, l.Position)
+		case failure.Code == code.UnknownID && !r.Lied(l.Gateway):
+			r.Add(denied, "%x, at %s", r.byIndex[l.Trade].ID, l.Gateway)
+		}
+	}
+	r.Checked("lookups_after_a_receipt", len(r.Lookups))
 }
 
 func (r run) reads() {
@@ -93,10 +152,16 @@ func (r run) reads() {
 			r.Add(leakedRead, "%x, by controller %d", t.ID, read.Reader)
 		case read.Outcome == history.OK && read.Got != r.sent(t):
 			r.Add(wrongRead, "%x", t.ID)
+		case failure.Code == code.UnknownID:
+			r.Add(denied, "%x, for a read", t.ID)
 		case authorized && final(failure.Code):
 			r.Add(refusedRead, "%x: %s", t.ID, failure.Example)
 		case final(failure.Code) && failure.Code != code.NotAuthorized:
 			r.Add(untestedRead, "%x: %s", t.ID, failure.Example)
+		case read.Outcome == history.OK:
+			r.Checked("reads", 1)
+		case failure.Code == code.NotAuthorized:
+			r.Checked("strangers_refused", 1)
 		}
 	}
 }
@@ -123,11 +188,14 @@ func (r run) settlement() {
 			r.Add(wrongSettled, "%x is not at %d", s.ID, s.Position)
 		case t != nil && (s.Outcome != history.OK || s.Got != r.sent(t)):
 			r.Add(wrongSettled, "%x is not as it was sent", s.ID)
+		case t == nil && !r.asCheated(&s):
+			r.Add(wrongSettled, "%x is not as its cheater sent it", s.ID)
 		default:
 			rebuilt[s.Position] = true
 		}
 		last = s.Position
 	}
+	r.Checked("settled", len(r.Settled))
 	for _, t := range r.Trades {
 		if t.Outcome == history.OK && r.order.holds(t.Position, t.ID) && !rebuilt[t.Position] {
 			r.Add(unsettled, "%x, at %d", t.ID, t.Position)
@@ -135,20 +203,14 @@ func (r run) settlement() {
 	}
 }
 
-// Receipts checks the receipts that were kept as a third party would, from
-// genesis alone.
-func Receipts(h *history.History, g *genesis.Genesis, order *Order, f *Findings) error {
-	offline, err := client.Connect(g, client.Options{})
-	if err != nil {
-		return err
+// asCheated reports whether a bad trade got the verdict of the commitment that was saved.
+func (r run) asCheated(s *history.Settled) bool {
+	switch t := r.cheat(s.Position); {
+	case t == nil:
+		return true
+	case t.Junk:
+		return r.Failure(s.Outcome).Code == code.MalformedTrade
+	default:
+		return s.Outcome == history.OK && s.Got == r.sent(&t.Trade)
 	}
-	defer offline.Close()
-	for _, kept := range h.Receipts {
-		if receipt, err := offline.VerifyReceipt(kept.JSON); err != nil {
-			f.Add(badReceipt, "trade %d: %v", kept.Trade, err)
-		} else if !order.holds(receipt.Position, receipt.ID) {
-			f.Add(misplaced, "%v, at %d", receipt.ID, receipt.Position)
-		}
-	}
-	return nil
 }

@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	denied history.Outcome = iota + 1
+	refused history.Outcome = iota + 1
 	unanswered
+	unknown
 )
 
 // sound returns a run of four trades in which nothing went wrong.
 func sound() (*history.History, *Order) {
-	h := &history.History{Failures: []history.Failure{{Code: code.NotAuthorized}, {Code: history.Unanswered}}}
+	h := &history.History{Failures: []history.Failure{{Code: code.NotAuthorized}, {Code: history.Unanswered}, {Code: code.UnknownID}}}
 	order := new(Order)
 	for i := range uint64(4) {
 		t := history.Trade{Index: i, From: 1, To: 2, Bytes: 100, ID: history.ID{1, byte(i)}, Position: i + 1}
@@ -24,9 +25,10 @@ func sound() (*history.History, *Order) {
 		h.Trades, h.Resends = append(h.Trades, t), append(h.Resends, t)
 		h.Reads = append(h.Reads, history.Read{Trade: i, Reader: 2, Got: got})
 		h.Settled = append(h.Settled, history.Settled{Position: t.Position, ID: t.ID, Got: got})
+		h.Lookups = append(h.Lookups, history.Lookup{Trade: i, Position: t.Position})
 		order.IDs = append(order.IDs, t.ID)
 	}
-	h.Reads = append(h.Reads, history.Read{Reader: 3, Outcome: denied}, history.Read{Reader: 1, Outcome: unanswered})
+	h.Reads = append(h.Reads, history.Read{Reader: 3, Outcome: refused}, history.Read{Reader: 1, Outcome: unanswered})
 	return h, order
 }
 
@@ -43,9 +45,13 @@ func TestEachCheckCanFail(t *testing.T) {
 		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got = h.Reads[0].Got }},
 		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got.From = 7 }},
 		{leakedRead, func(h *history.History, _ *Order) { h.Reads[1].Reader = 3 }},
-		{refusedRead, func(h *history.History, _ *Order) { h.Reads[1].Outcome = denied }},
-		{refusedRead, func(h *history.History, _ *Order) { h.Settled = append(h.Settled, history.Settled{Outcome: denied}) }},
-		{untestedRead, func(h *history.History, _ *Order) { h.Failures[0].Code = code.UnknownID }},
+		{refusedRead, func(h *history.History, _ *Order) { h.Reads[1].Outcome = refused }},
+		{refusedRead, func(h *history.History, _ *Order) { h.Settled = append(h.Settled, history.Settled{Outcome: refused}) }},
+		{untestedRead, func(h *history.History, _ *Order) { h.Failures[0].Code = code.Malformed }},
+		{denied, func(h *history.History, _ *Order) { h.Failures[0].Code = code.UnknownID }},
+		{denied, func(h *history.History, _ *Order) { h.Lookups[0].Outcome = unknown }},
+		{misplaced, func(h *history.History, _ *Order) { h.Lookups[0].Position++ }},
+		{misplaced, func(h *history.History, _ *Order) { h.Bad = []history.BadTrade{{Trade: history.Trade{Position: 1}}} }},
 		{wrongSettled, func(h *history.History, _ *Order) { h.Settled[1].Got.Body[0]++ }},
 		{wrongSettled, func(h *history.History, _ *Order) { slices.Reverse(h.Settled) }},
 		{unsettled, func(h *history.History, _ *Order) { h.Settled = h.Settled[1:] }},

@@ -2,14 +2,16 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 )
 
 // Findings collects violations from any goroutine. It keeps one example of each
 // kind and a count, since one bug can spoil a million trades.
 type Findings struct {
-	mu    sync.Mutex
-	found []finding
+	mu      sync.Mutex
+	found   []finding
+	checked map[string]int
 }
 
 type finding struct {
@@ -42,4 +44,21 @@ func (f *Findings) List() (lines []string) {
 		lines = append(lines, line)
 	}
 	return lines
+}
+
+// Checked counts the items that a check looked at, so that a pass over none shows.
+func (f *Findings) Checked(what string, count int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.checked == nil {
+		f.checked = make(map[string]int)
+	}
+	f.checked[what] += count
+}
+
+// Counts returns what was checked.
+func (f *Findings) Counts() map[string]int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return maps.Clone(f.checked)
 }

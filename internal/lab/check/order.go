@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
@@ -32,7 +33,13 @@ type Order struct {
 	Hashes []digest.Hash // of the blocks
 	IDs    []history.ID  // by position, less one
 
+	Ledger     digest.Hash
+	Sealed     []*ledger.Block
+	Committees []*committee.Committee // by epoch
+	ReachedAt  time.Time              // by then, every sound node had the last block
+
 	ordered map[batch.ID]bool
+	batches map[batch.ID]*ordering
 }
 
 // Logs reads the order from the nodes, all of which must be honest and running,
@@ -42,6 +49,7 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 	sample := rand.Perm(len(nodes))[:min(wholeLogs, len(nodes))]
 	orders := make([]Order, len(sample))
 	for i, n := range sample {
+		orders[i] = Order{Ledger: g.ID(), Committees: []*committee.Committee{g.Founders()}, batches: make(map[batch.ID]*ordering)}
 		whole.Go(func() error {
 			if err := follow.Walk(ctx, nodes[n], g, orders[i].add); err != nil {
 				f.Add(logUnreadable, "%s: %v", nodes[n].Name, err)
@@ -79,11 +87,17 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 		})
 	}
 	heads.Wait()
+	longest.ReachedAt = time.Now()
+	f.Checked("logs", len(nodes))
 	return longest
 }
 
 func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	h := &b.Header
+	if sitting := o.Committees[len(o.Committees)-1]; h.Epoch != sitting.Epoch {
+		return fmt.Errorf("block %d is of epoch %d, while %d sits", h.Height, h.Epoch, sitting.Epoch)
+	}
+	o.keep(b, manifests)
 	noted := history.Block{Height: h.Height, Epoch: h.Epoch, Time: time.UnixMilli(int64(h.TimeMs)), First: h.First, Trades: uint64(h.Trades)}
 	for i := range b.Body.Notes {
 		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))

@@ -37,6 +37,11 @@ func (h *History) Sound(name string) bool {
 	return !slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.Befell(name) && (f.Kind == workload.Lie || f.Ended == 0) })
 }
 
+// Lied reports whether a process was ever made to lie.
+func (h *History) Lied(name string) bool {
+	return slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.Befell(name) && f.Kind == workload.Lie })
+}
+
 // Alive reports whether a process should be running at the end.
 func (h *History) Alive(name string) bool {
 	return !slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.Befell(name) && f.Kind.Stops() && f.Ended == 0 })

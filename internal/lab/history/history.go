@@ -23,6 +23,7 @@ type History struct {
 	Bodies   Bodies
 	Trades   []Trade
 	Resends  []Trade // second submissions, each through another gateway
+	Lookups  []Lookup
 	Reads    []Read
 	Settled  []Settled // in the order in which they came
 	Receipts []Receipt // a sample
@@ -46,6 +47,14 @@ type Trade struct {
 	ID               ID
 	Outcome          Outcome
 	Position         uint64 // from the verified receipt
+}
+
+// A Lookup asks one gateway for a trade, the moment that its receipt has come.
+type Lookup struct {
+	Trade    uint64 // its Index
+	Gateway  string
+	Outcome  Outcome
+	Position uint64
 }
 
 // A Read is one attempt to rebuild a saved trade.
@@ -122,6 +131,7 @@ func (h *History) Merge(part *History) error {
 	translate := func(o *Outcome) { *o = h.outcome(part.Failure(*o)) }
 	h.Trades = appendEach(h.Trades, part.Trades, func(t *Trade) { translate(&t.Outcome) })
 	h.Resends = appendEach(h.Resends, part.Resends, func(t *Trade) { translate(&t.Outcome) })
+	h.Lookups = appendEach(h.Lookups, part.Lookups, func(l *Lookup) { translate(&l.Outcome) })
 	h.Reads = appendEach(h.Reads, part.Reads, func(r *Read) { translate(&r.Outcome) })
 	h.Settled = appendEach(h.Settled, part.Settled, func(s *Settled) { translate(&s.Outcome) })
 	h.Bad = appendEach(h.Bad, part.Bad, func(t *BadTrade) { translate(&t.Outcome) })

@@ -63,6 +63,14 @@ func (r *Recorder) Setback(err error) {
 	r.h.setback(code.Of(err), 1)
 }
 
+// Lookup records the end of a look-up.
+func (r *Recorder) Lookup(l Lookup, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, l.Outcome = r.stamp(err)
+	r.h.Lookups = append(r.h.Lookups, l)
+}
+
 // Read records the end of a read.
 func (r *Recorder) Read(read Read, err error) {
 	r.mu.Lock()

@@ -29,8 +29,10 @@ const (
 	maxTrades = 1 << 16 // in flight: enough for every controller to send at one instant
 	maxReads  = 1 << 13
 
-	receiptEvery  = 500 // trades for each receipt that is kept whole
-	progressEvery = 5 * time.Second
+	receiptEvery   = 500 // trades for each receipt that is kept whole
+	lookupEvery    = 100 // trades for each that is looked up at once
+	lookupPatience = 2 * time.Second
+	progressEvery  = 5 * time.Second
 )
 
 // Config describes one part of a load.
@@ -130,7 +132,10 @@ func (l *Load) send(ctx context.Context, t workload.Trade) {
 		l.overhear(draft, entry)
 	}
 	if !t.Resend {
-		l.record.Trade(l.save(ctx, author, draft, entry))
+		entry, err := l.save(ctx, author, draft, entry)
+		if l.record.Trade(entry, err); err == nil && t.Index%lookupEvery == 1 {
+			l.lookUp(ctx, author, entry)
+		}
 		return
 	}
 
@@ -167,6 +172,18 @@ func (l *Load) save(ctx context.Context, author *client.Member, draft *client.Dr
 		l.record.Receipt(history.Receipt{Trade: entry.Index, JSON: text})
 	}
 	return entry, nil
+}
+
+// lookUp races the news of a trade to a gateway, which may not be the one that saved it.
+func (l *Load) lookUp(ctx context.Context, author *client.Member, t history.Trade) {
+	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
+	defer cancel()
+	entry := history.Lookup{Trade: t.Index, Gateway: l.gateways[rand.IntN(len(l.gateways))].Name}
+	receipt, err := author.Via(entry.Gateway).Lookup(ctx, t.ID)
+	if err == nil {
+		entry.Position = receipt.Position
+	}
+	l.record.Lookup(entry, err)
 }
 
 func (l *Load) sawPosition(position uint64) {

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/lab/cable"
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/power"
+	"tidewater.example/sealed/internal/lab/tap"
 )
 
 // Poll is how often a process looks for new orders and reports their effect.
@@ -109,6 +110,9 @@ func run(ctx context.Context, path string, c *config.Process, dir string, o daem
 	}
 	p := &puppet{strings: Strings(path), panel: cable.NewPanel(), mask: liar.NewMask(self), log: o.Log}
 	o.Sockets, o.Network, o.Service = p.panel, p.mask.Network, p.mask.Service
+	if ctx, err = tap.Attach(ctx, path, &o); err != nil {
+		return err
+	}
 
 	p.reported = p.strings.Effect()
 	p.panel.Blocked.Store(p.reported.Blocked)

@@ -23,6 +23,7 @@ type Run struct {
 	Blocks                   []history.Block // by height
 	Usage                    []meter.Usage
 	Violations               []string
+	Checked                  map[string]int
 }
 
 // A Report holds the figures of a run, for honest trades. A trade's wait runs
@@ -77,11 +78,12 @@ type Report struct {
 	HonestThrottled int               `json:"honest_throttled"`
 	BadClients      *BadClients       `json:"bad_clients,omitempty"`
 
-	Faults     []Fault    `json:"faults"`
-	Handovers  []Handover `json:"handovers"`
-	Violations []string   `json:"violations"`
-	Unmet      []string   `json:"unmet"` // of the workload's expectations and faults
-	Seconds    []Second   `json:"seconds"`
+	Faults     []Fault        `json:"faults"`
+	Handovers  []Handover     `json:"handovers"`
+	Checked    map[string]int `json:"checked"` // how many items each check looked at; one that did not run is absent
+	Violations []string       `json:"violations"`
+	Unmet      []string       `json:"unmet"` // of the workload's expectations and faults
+	Seconds    []Second       `json:"seconds"`
 }
 
 // A Handover is the end of one epoch and the start of the next.
@@ -126,7 +128,7 @@ func New(run Run) *Report {
 	r := &Report{
 		Workload: run.Workload.Name, Seed: run.Workload.Seed, Scale: run.Scale,
 		Nodes: run.Nodes, Dealers: run.Dealers, Gateways: run.Gateways,
-		Resends: len(run.History.Resends), Violations: append([]string{}, run.Violations...),
+		Resends: len(run.History.Resends), Checked: run.Checked, Violations: append([]string{}, run.Violations...),
 	}
 	r.addTrades(run.History, run.Workload.Duration())
 	r.addBlocks(run.History, run.Blocks)

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -41,6 +44,13 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	for _, h := range r.Handovers {
 		line("handover", "pause %v ms, %d bytes", h.PauseMs, h.Bytes)
+	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(r.Checked)), 4) {
+		var counts []string
+		for _, name := range names {
+			counts = append(counts, fmt.Sprint(name, " ", r.Checked[name]))
+		}
+		line("checked", "%s", strings.Join(counts, ", "))
 	}
 	for _, v := range r.Violations {
 		line("VIOLATION", "%s", v)

@@ -1,0 +1,161 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab/check"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/secrecy"
+	"tidewater.example/sealed/internal/lab/tap"
+	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// tappedTrades is about how many trades of a run have their traffic kept.
+const tappedTrades = 1000
+
+// TapEvery returns how thinly the experiment's traffic is to be sampled.
+func (e *Experiment) TapEvery() int {
+	due := 0
+	for range e.Workload.Trades() {
+		due++
+	}
+	return 1 + due/tappedTrades
+}
+
+// Tap has the processes collect evidence from their next start on.
+func Tap(c *devnet.Cluster, processes []devnet.Process, every int) (err error) {
+	for _, p := range processes {
+		err = errors.Join(err, tap.Arm(c.ConfigPath(p), tap.Config{Dir: tapDir(c, p), Data: dataDir(c, p), Ledger: c.Genesis.ID(), Every: every}))
+	}
+	return err
+}
+
+// tapDir is beside the process's data, where hard links reach.
+func tapDir(c *devnet.Cluster, p devnet.Process) string { return c.DataDir(p) + ".tap" }
+
+func dataDir(c *devnet.Cluster, p devnet.Process) string {
+	if p.IsGateway() {
+		return ""
+	}
+	return c.DataDir(p)
+}
+
+// judge makes every check that there is evidence for, and returns the order that
+// it held the history against.
+func (e *Experiment) judge(ctx context.Context, h *history.History, f *check.Findings) (*check.Order, error) {
+	c, began := e.Cluster, time.Now()
+	var nodes []remote.Node
+	for _, p := range c.Nodes() {
+		if h.Sound(p.Name) {
+			nodes = append(nodes, c.Remote(p))
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, code.BadConfig.Errorf("the faults leave no honest node running to check against")
+	}
+	order := check.Logs(ctx, c.Genesis, nodes, f)
+	if len(order.Sealed) == 0 {
+		return order, ctx.Err()
+	}
+	check.History(h, order, e.Workload.Reads.Settlement, f)
+	check.Quorums(order, f)
+	if err := check.Receipts(h, c.Genesis, order, f); err != nil {
+		return nil, err
+	}
+	e.Log.Info("checked the history", "after", time.Since(began).Round(time.Millisecond))
+
+	seed, err := c.Seed()
+	if err != nil {
+		return nil, err
+	}
+	readers := check.Readers{Members: seed.Members(max(3, e.Workload.Controllers)), Settlement: seed.Keys(devnet.Settlement)}
+	if err := e.readAgain(ctx, readers, h, order, f); err != nil {
+		return nil, err
+	}
+	e.Log.Info("read again", "after", time.Since(began).Round(time.Millisecond))
+
+	suspects, err := e.suspects(h)
+	if err != nil || len(suspects) == 0 {
+		return order, errors.Join(err, ctx.Err())
+	}
+	scratch, err := os.MkdirTemp(filepath.Dir(c.DataDir(c.Processes[0])), "checking-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	if err := check.Disks(order, suspects, scratch, f); err != nil {
+		return nil, err
+	}
+	e.Log.Info("checked the disks", "after", time.Since(began).Round(time.Millisecond))
+
+	spy := secrecy.Run{History: h, Order: order, Members: readers.Members, Suspects: suspects, Findings: f}
+	err = spy.Check(ctx)
+	e.Log.Info("checked secrecy", "after", time.Since(began).Round(time.Millisecond))
+	return order, errors.Join(err, ctx.Err())
+}
+
+// readAgain reads as new clients would, unless the faults have left them too few
+// honest dealers, or no honest gateway.
+func (e *Experiment) readAgain(ctx context.Context, r check.Readers, h *history.History, order *check.Order, f *check.Findings) (err error) {
+	sitting := order.Committees[len(order.Committees)-1].Seats
+	var liars, unsound, forgetful int
+	for _, dealer := range sitting {
+		if h.Lied(dealer.Name) {
+			liars++
+		}
+		if !h.Sound(dealer.Name) {
+			unsound++
+		} else if len(lostDisk(h, dealer.Name)) > 0 {
+			forgetful++
+		}
+	}
+	tolerated := check.Tolerated(len(sitting))
+	if len(sitting)-unsound <= tolerated || !slices.ContainsFunc(e.Cluster.Genesis.Gateways, func(g client.Gateway) bool { return h.Sound(g.Name) }) {
+		return nil
+	}
+	r.KeyRoad = liars == 0 && unsound+forgetful <= tolerated
+	if r.Ledger, err = client.Connect(e.Cluster.Genesis, client.Options{}); err != nil {
+		return err
+	}
+	defer r.Ledger.Close()
+	if r.Reread(ctx, h, order, f); len(h.Faults) > 0 {
+		r.Resettle(ctx, h, order, f)
+	}
+	return nil
+}
+
+func lostDisk(h *history.History, name string) (times []time.Time) {
+	for _, f := range h.Faults {
+		if f.Befell(name) && (f.Kind == workload.WipeDisk || f.Kind == workload.OldDisk) {
+			times = append(times, h.Start.Add(f.Began))
+		}
+	}
+	return times
+}
+
+// suspects returns the processes whose evidence is on this machine.
+func (e *Experiment) suspects(h *history.History) (suspects []*check.Suspect, err error) {
+	c := e.Cluster
+	for _, p := range c.Processes {
+		s := &check.Suspect{
+			Name: p.Name, Data: dataDir(c, p), Log: c.LogPath(p),
+			Lied: h.Lied(p.Name), Running: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name),
+		}
+		if s.Lives, err = tap.Lives(tapDir(c, p)); err == nil {
+			suspects = append(suspects, s)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return suspects, nil
+}

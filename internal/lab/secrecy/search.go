@@ -1,0 +1,193 @@
+package secrecy
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/lab/check"
+	"tidewater.example/sealed/internal/lab/tap"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	maxTexts   = 100_000 // trades whose text is searched for
+	maxSecrets = 250     // trades whose every secret is, from the deliveries and again from the splits
+	diskBudget = 2 << 30 // bytes of all nodes' files; each is searched up to its share
+)
+
+// memberName matches the lab's names in a log. They are too short to be searched
+// for among random bytes.
+var memberName = regexp.MustCompile(`[ "=](m\d+|settlement)[ ":,]`)
+
+// A find is a thing that must not be found.
+type find struct {
+	what    string
+	member  bool           // a gateway may know it
+	owner   *check.Suspect // may have it in its secrets file,
+	retired bool           // until its epoch is over
+}
+
+// search goes through every node's disk, and every process's log and traffic.
+func (r *Run) search(truth *loot) error {
+	n := newNeedles[*find]()
+	r.addMembers(n)
+	r.addDealers(n)
+	if truth.vault != nil {
+		r.addTrades(n, truth.vault)
+	}
+	r.Checked("secrets_searched_for", len(n.labels)/3)
+
+	var suspects errgroup.Group
+	suspects.SetLimit(runtime.GOMAXPROCS(0))
+	for _, s := range r.Suspects {
+		suspects.Go(func() error { return r.searchOne(n, s) })
+	}
+	return suspects.Wait()
+}
+
+func (r *Run) addMembers(n *needles[*find]) {
+	key, text := &find{what: "a member's key", member: true}, &find{what: "a trade's text"}
+	for _, keys := range r.Members {
+		address := keys.Address()
+		n.add(address.Sign[:], key)
+		n.add(address.Read[:], key)
+	}
+	trades := r.History.Trades
+	for i := 0; i < len(trades); i += 1 + len(trades)/maxTexts {
+		n.add(r.History.Bodies.Body(trades[i].Index, min(needleSize, int(trades[i].Bytes))), text)
+	}
+}
+
+func addScalars(n *needles[*find], f *find, scalars ...group.Scalar) {
+	for i := range scalars {
+		b := scalars[i].Bytes()
+		n.add(b[:], f)
+	}
+}
+
+func (r *Run) addDealers(n *needles[*find]) {
+	for _, s := range r.Suspects {
+		for _, life := range s.Lives {
+			for _, k := range life.Secrets {
+				f := &find{what: "a secret of " + s.Name, owner: s, retired: r.retired(k)}
+				n.add(k.Signing[:], f)
+				n.add(k.Storage[:], f)
+				if addScalars(n, f, k.Delivery, k.Resharing); k.Shares != nil {
+					addScalars(n, f, k.Shares.Vault, k.Shares.Draw)
+				}
+			}
+		}
+	}
+}
+
+// addTrades adds what would open a trade, or be one more share of it than the
+// traitors have. None of it may lie in the clear even at the dealer that it is for.
+func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
+	addScalars(n, &find{what: "the vault key"}, *x)
+	opener, err := share.NewOpener(r.Order.Ledger, r.Order.Committees[1].Vault[0])
+	if err != nil {
+		return
+	}
+	key, keyShare, vaultShare := &find{what: "a trade's key"}, &find{what: "a key share"}, &find{what: "a trade's vault share"}
+	text := &find{what: "a trade's text"}
+	var points []group.Point
+	add := func(epoch uint64, c *share.Commitment, ciphertext []byte) {
+		shared := times(x, c.R)
+		trade, secret, err := opener.ByVault(c, shared, ciphertext)
+		if err != nil {
+			return
+		}
+		n.add(shared[:], key)
+		addScalars(n, key, secret)
+		for at := 0; at < len(trade.Body); at += 64 { // within any piece, had it been left plain
+			n.add(trade.Body[at:], text)
+		}
+		keyShares, _, _ := share.Redo(r.Order.Scope(epoch), c, &secret, ciphertext)
+		addScalars(n, keyShare, keyShares...)
+		R, _ := c.R.Decode()
+		points = append(points, R)
+	}
+	for _, t := range r.targets[:min(maxSecrets, len(r.targets))] {
+		add(t.sightings[0].Manifest.Epoch, &t.commitment, t.ciphertext)
+	}
+	r.messages(tap.Submit, func(m *tap.Message) {
+		var s share.Split
+		if len(points) < 2*maxSecrets && wire.Unmarshal(m.Request, &s) == nil && r.honest[s.Commitment.ID()] != nil {
+			add(s.Epoch, &s.Commitment, s.Ciphertext)
+		}
+	})
+	partials := make([]group.Encoded, len(points))
+	for epoch := range uint64(len(r.Order.Committees)) {
+		for _, dealer := range r.dealers(epoch) {
+			group.MulEach(&dealer.Shares.Vault, points, partials)
+			for i := range partials {
+				n.add(partials[i][:], vaultShare)
+			}
+		}
+	}
+}
+
+func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
+	scan := func(place, counter string, data []byte) {
+		r.Checked(counter, len(data))
+		n.find(data, func(f *find) {
+			switch {
+			case f.member && s.Data == "" && (place == "log" || place == tap.Submit):
+			case f.member:
+				r.Add(named, "%s, in the %s of %s", f.what, place, s.Name)
+			case f.owner == s && f.retired && mustErase(s):
+				r.Add(unerased, "one is in the %s of %s", place, s.Name)
+			case f.owner == s && (place == node.SecretsFile || place == node.SecretsFile+".new"):
+			default:
+				r.Add(exposed, "%s, in the %s of %s", f.what, place, s.Name)
+			}
+		})
+	}
+	for _, life := range s.Lives {
+		for _, m := range life.Messages {
+			scan(m.Method, "traffic_bytes_searched", m.Request)
+			scan(m.Method, "traffic_bytes_searched", m.Reply)
+		}
+	}
+	log, err := os.ReadFile(s.Log)
+	if err != nil {
+		return err
+	}
+	scan("log", "log_bytes_searched", log)
+	if s.Data == "" {
+		return nil
+	}
+	if name := memberName.Find(log); name != nil {
+		r.Add(named, "%s is in the log of %s", name, s.Name)
+	}
+	return fs.WalkDir(os.DirFS(s.Data), ".", func(name string, d fs.DirEntry, err error) error {
+		var data []byte
+		if err == nil && !d.IsDir() {
+			data, err = head(filepath.Join(s.Data, name), diskBudget/int64(len(r.Suspects)))
+			scan(name, "disk_bytes_searched", data)
+		}
+		if errors.Is(err, fs.ErrNotExist) { // the node is running
+			return nil
+		}
+		return err
+	})
+}
+
+func head(path string, limit int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, limit))
+}

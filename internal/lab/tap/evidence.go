@@ -1,0 +1,152 @@
+package tap
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	foundDir   = "found"
+	heldDir    = "held"
+	recordFile = "record"
+)
+
+// A Life is the evidence of one run of a process.
+type Life struct {
+	Start       time.Time
+	Found, Held Disk
+	Secrets     []*handover.Secrets // every version, oldest first
+	Acks        []Ack
+	Messages    []Message
+}
+
+// Lives reads what the tap with this folder collected, oldest first.
+func Lives(dir string) ([]Life, error) {
+	folders, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var lives []Life
+	for _, folder := range folders {
+		start, err := strconv.ParseInt(folder.Name(), 10, 64)
+		if err != nil {
+			continue
+		}
+		path := filepath.Join(dir, folder.Name())
+		life := Life{Start: time.Unix(0, start), Found: Disk(filepath.Join(path, foundDir)), Held: Disk(filepath.Join(path, heldDir))}
+		record, err := os.Open(filepath.Join(path, recordFile))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // it was killed as it started
+		} else if err != nil {
+			return nil, err
+		}
+		life.Secrets = life.Found.Secrets()
+		life.read(gob.NewDecoder(bufio.NewReader(record)))
+		record.Close()
+		lives = append(lives, life)
+	}
+	return lives, nil
+}
+
+// read stops at the end, or at the entry that a crash tore.
+func (l *Life) read(record *gob.Decoder) {
+	for {
+		switch e := new(entry); {
+		case record.Decode(e) != nil:
+			return
+		case e.Ack != nil:
+			l.Acks = append(l.Acks, *e.Ack)
+		case e.Message != nil:
+			l.Messages = append(l.Messages, *e.Message)
+		default:
+			l.Secrets = append(l.Secrets, parseSecrets(e.Secrets)...)
+		}
+	}
+}
+
+// A Disk is a captured copy of a node's folder. Opening it writes to it.
+type Disk string
+
+// Capture copies the node's folder in from, but for its index and its engine's
+// files. Segments are never rewritten, so a hard link does for a copy, and a
+// start is not held up.
+func Capture(from, to string) error {
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	if secrets := loadSecrets(from); secrets != nil {
+		if err := os.WriteFile(filepath.Join(to, node.SecretsFile), secrets, 0o600); err != nil {
+			return err
+		}
+	}
+	return errors.Join(link(from, to, node.HistoryDir), link(from, to, node.KeySharesDir))
+}
+
+// link brings a subfolder up to date. Files may vanish meanwhile.
+func link(from, to, sub string) error {
+	return fs.WalkDir(os.DirFS(from), sub, func(name string, d fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case d.IsDir() && d.Name() == "index":
+			return fs.SkipDir
+		case d.IsDir():
+			err = os.MkdirAll(filepath.Join(to, name), 0o700)
+		case d.Name() != "lock":
+			err = os.Link(filepath.Join(from, name), filepath.Join(to, name))
+		}
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// loadSecrets returns nil if there are none. It tries again if it catches the
+// file being replaced, whose old bytes are overwritten.
+func loadSecrets(data string) []byte {
+	for range 3 {
+		if secrets, err := disk.Load(disk.OS, filepath.Join(data, node.SecretsFile)); !errors.Is(err, disk.ErrCorrupt) {
+			return secrets
+		}
+	}
+	return nil
+}
+
+func parseSecrets(data []byte) []*handover.Secrets {
+	var saved handover.Saved
+	if wire.Unmarshal(data, &saved) != nil {
+		return nil
+	}
+	return saved.Secrets
+}
+
+// SecretsIn returns the secrets that a node's own folder holds now.
+func SecretsIn(data string) []*handover.Secrets { return parseSecrets(loadSecrets(data)) }
+
+// Secrets returns the secrets on the disk.
+func (d Disk) Secrets() []*handover.Secrets {
+	data, _ := os.ReadFile(filepath.Join(string(d), node.SecretsFile))
+	return parseSecrets(data)
+}
+
+// History opens the disk's history from its log alone.
+func (d Disk) History() (*store.Store, error) {
+	return store.Open(disk.OS, filepath.Join(string(d), node.HistoryDir))
+}
+
+// KeyShares opens the key shares that are stored under k.
+func (d Disk) KeyShares(k *handover.Secrets) (*store.KeyShares, error) {
+	return store.OpenKeyShares(disk.OS, filepath.Join(string(d), node.KeySharesDir), k.Epoch, k.Storage)
+}
