@@ -52,6 +52,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	if o.FS == nil {
 		o.FS = disk.OS
 	}
+	paceCollector(nodeGarbage)
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, Key: p.key, Dir: c.Dir, FS: o.FS, Network: p.network, Log: p.log, Metrics: p.metrics,
@@ -70,6 +71,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 		return err
 	}
 	defer p.links.Close()
+	paceCollector(gatewayGarbage)
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
 			Genesis: p.genesis, Key: p.key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
