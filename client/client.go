@@ -1,9 +1,8 @@
 // Package client saves private trades on a sealed ledger and reads them back.
 //
 // Most programs call [Open] on a member's profile, then [Member.Submit] and
-// [Member.Read]. A controller that must survive its own crashes calls
-// [Member.Prepare], stores the draft, and calls [Member.Save] until it has a
-// receipt. A grant holder calls [Member.Settle].
+// [Member.Read]. A controller that must survive its own crashes submits through
+// an [Outbox]. A grant holder calls [Member.Settle].
 //
 // Gateways and dealers are not trusted: everything returned has been verified
 // against genesis. Calls fail over and retry until their context ends, so give
@@ -25,7 +24,7 @@ import (
 
 // Options adjust a Ledger. The zero value is fine.
 type Options struct {
-	// Roster gives members' names, and the gateways admitted since genesis.
+	// Roster gives members' names, and the gateways if they have changed since genesis.
 	Roster *Roster
 
 	// Gateways, if set, are the only ones used.
@@ -70,9 +69,7 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 
 	listed := options.Gateways
 	if len(listed) == 0 {
-		if listed = g.Gateways; options.Roster != nil {
-			listed = slices.Concat(options.Roster.Gateways, listed) // the later word on an address wins
-		}
+		listed = options.Roster.GatewaysOf(g)
 	}
 	for _, entry := range listed {
 		if !slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.Key == entry.Key }) {

@@ -11,17 +11,24 @@ import (
 )
 
 type commands struct {
-	Submit submitCommand `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
-	Read   readCommand   `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
-	Settle settleCommand `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
+	Submit submitCommand  `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
+	Read   readCommand    `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
+	Settle settleCommand  `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
+	Member memberCommands `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
 
 	Verify verifyCommand `cmd:"" group:"Anyone" help:"Check a receipt, with no network."`
 	Log    logCommand    `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
+	Audit  auditCommand  `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
+	Status statusCommand `cmd:"" group:"Anyone" help:"Say how the ledger, a node or a gateway stands."`
 	Share  shareCommands `cmd:"" group:"Anyone" help:"Split a trade, or check a share."`
 	Risk   riskCommand   `cmd:"" group:"Anyone" help:"Print the chance of drawing a bad committee."`
 
-	Node    nodeCommand    `cmd:"" group:"Operators" help:"Run a ledger node."`
-	Gateway gatewayCommand `cmd:"" group:"Operators" help:"Run a gateway."`
+	Node     nodeCommand      `cmd:"" group:"Operators" help:"Run a ledger node."`
+	Gateway  gatewayCommand   `cmd:"" group:"Operators" help:"Run a gateway."`
+	Operator operatorCommands `cmd:"" group:"Operators" help:"Make an operator's keys, config files and descriptor."`
+	Genesis  genesisCommands  `cmd:"" group:"Operators" help:"Assemble genesis, or check it."`
+
+	Authority authorityCommands `cmd:"" group:"The authority" help:"Propose, sign and apply the authority's decisions."`
 
 	Demo demoCommand `cmd:"" group:"A cluster on this machine" help:"Start a cluster, put it through its paces, and clean up."`
 	Dev  devCommands `cmd:"" group:"A cluster on this machine" help:"Run a whole cluster on this machine."`

@@ -3,17 +3,18 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/audit"
+	"tidewater.example/sealed/internal/cli"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/status"
 )
 
 // maxReceipt is generous: a receipt proves every committee since genesis.
@@ -21,6 +22,15 @@ const maxReceipt = 1 << 30
 
 type genesisFlag struct {
 	Genesis string `required:"" placeholder:"FILE" help:"The ledger's genesis file."`
+}
+
+func (f genesisFlag) observe(do func(*status.Observer) error) error {
+	o, err := status.Observe(f.Genesis)
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	return do(o)
 }
 
 type verifyCommand struct {
@@ -45,27 +55,75 @@ func (c *verifyCommand) Run() error {
 	return err
 }
 
-type logCommand struct {
+type nodeFlags struct {
 	genesisFlag
 	Node string `required:"" placeholder:"ADDRESS" help:"The node's host:port."`
 }
 
+type logCommand struct{ nodeFlags }
+
 func (c *logCommand) Run(ctx context.Context) error {
-	g, err := genesis.Load(c.Genesis)
-	if err != nil {
-		return err
-	}
-	// Every block is checked against genesis, so it does not matter who serves it.
-	links, err := peer.New(sign.NewKey(), peer.Options{Trusts: func(sign.PublicKey) bool { return true }})
-	if err != nil {
-		return err
-	}
-	defer links.Close()
-	out := bufio.NewWriter(os.Stdout)
-	node := remote.Node{Network: links, Name: c.Node, Addr: peer.Addr{Address: c.Node}}
-	err = follow.Order(ctx, node, g, func(position uint64, id share.ID) error {
-		_, err := fmt.Fprintln(out, position, id)
+	return c.observe(func(o *status.Observer) error {
+		out := bufio.NewWriter(os.Stdout)
+		// Every block is checked against genesis, so it does not matter who serves it.
+		err := follow.Order(ctx, o.At(c.Node), o.Genesis, func(position uint64, id share.ID) error {
+			_, err := fmt.Fprintln(out, position, id)
+			return err
+		})
+		return errors.Join(err, out.Flush())
+	})
+}
+
+type auditCommand struct {
+	nodeFlags
+	Scratch string `placeholder:"DIR" help:"Where to keep the IDs seen so far. The default is the system's temporary folder."`
+	JSON    bool   `help:"Print JSON."`
+}
+
+func (c *auditCommand) Run(ctx context.Context) error {
+	return c.observe(func(o *status.Observer) error {
+		claim, err := o.Node(ctx, c.Node)
+		if err != nil {
+			return err
+		}
+		bar := cli.NewProgress("blocks", func() uint64 { return claim.Height })
+		t, err := audit.Run(ctx, o.At(c.Node), o.Genesis, c.Scratch, func(t audit.Tally) { bar.Set(t.Blocks) })
+		switch bar.Close(); {
+		case err != nil:
+			return fmt.Errorf("after %d valid blocks: %w", t.Blocks, err)
+		case c.JSON:
+			return json.NewEncoder(os.Stdout).Encode(t)
+		}
+		_, err = fmt.Printf("The ledger is valid from genesis to block %d, %v.\ntrades %d, certificates %d, decrees %d, rounds %d, handovers %d\n",
+			t.Blocks, t.Tip, t.Trades, t.Certificates, t.Decrees, t.Rounds, t.Handovers)
 		return err
 	})
-	return errors.Join(err, out.Flush())
+}
+
+type statusCommand struct {
+	genesisFlag
+	Node    string `xor:"whom" placeholder:"ADDRESS" help:"Ask only this node."`
+	Gateway string `xor:"whom" placeholder:"NAME" help:"Ask only this gateway, by its name or address."`
+	JSON    bool   `help:"Print JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	return c.observe(func(o *status.Observer) (err error) {
+		var report status.Report
+		switch {
+		case c.Node != "":
+			report, err = o.Node(ctx, c.Node)
+		case c.Gateway != "":
+			report, err = o.Gateway(ctx, c.Gateway)
+		default:
+			report, err = o.Ledger(ctx)
+		}
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			return json.NewEncoder(os.Stdout).Encode(report)
+		}
+		return status.Print(os.Stdout, report)
+	})
 }

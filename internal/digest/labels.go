@@ -86,6 +86,12 @@ const (
 	Note         Label = "sealed/1/note"
 )
 
+// Operators' descriptors.
+const (
+	Descriptor Label = "sealed/1/descriptor"
+	Enlistment Label = "sealed/1/enlistment"
+)
+
 // Ordering.
 const (
 	ChainID  Label = "sealed/1/chain"
@@ -94,10 +100,12 @@ const (
 
 // Members and reading.
 const (
-	Roster     Label = "sealed/1/roster"
-	Query      Label = "sealed/1/query"
-	AnswerKey  Label = "sealed/1/answer-key"
-	Checkpoint Label = "sealed/1/checkpoint"
+	Roster      Label = "sealed/1/roster"
+	Query       Label = "sealed/1/query"
+	AnswerKey   Label = "sealed/1/answer-key"
+	Checkpoint  Label = "sealed/1/checkpoint"
+	OutboxName  Label = "sealed/1/outbox-name"
+	OutboxTrade Label = "sealed/1/outbox-trade"
 )
 
 // Disks and links.

@@ -42,6 +42,17 @@ type Grant struct {
 	To   uint64        `json:"to"` // the last position covered, or 0 for no end
 }
 
+func (g Gateway) String() string {
+	return fmt.Sprintf("%s at %s, key %v", committee.Printable(g.Name), committee.Printable(g.Address), g.Key)
+}
+
+func (g Grant) String() string {
+	if g.To == 0 {
+		return fmt.Sprintf("key %x reads every trade from position %d on", g.Key[:], g.From)
+	}
+	return fmt.Sprintf("key %x reads every trade from position %d to %d", g.Key[:], g.From, g.To)
+}
+
 // Size returns the number of seats.
 func (r *Registry) Size() quorum.Size { return quorum.Size(len(r.Pools)) }
 

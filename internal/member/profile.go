@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -84,6 +85,9 @@ func LoadProfile(dir string) (*Profile, error) {
 	path = filepath.Join(dir, keyFile)
 	if text, err = os.ReadFile(path); err != nil {
 		return nil, code.BadConfig.Errorf("%v; restore the member's key from its backup", err)
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return nil, code.BadConfig.Errorf("key: other users have access to %s; run chmod 600 on it", path)
 	}
 	var seed [32]byte
 	if wire.FromHex(seed[:], bytes.TrimSpace(text)) != nil { // the error could quote the key

@@ -52,7 +52,7 @@ type Roster struct {
 	Ledger       digest.Hash           `json:"ledger"`
 	Number       uint64                `json:"number"`
 	Cards        []Card                `json:"cards"`
-	Gateways     []genesis.Gateway     `json:"gateways"` // admitted since genesis
+	Gateways     []genesis.Gateway     `json:"gateways"` // if any, they replace those of genesis
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
 	byName map[string]int
@@ -162,6 +162,14 @@ func (r *Roster) Verify(g *genesis.Genesis) error {
 	}
 	r.byName, r.byKey = byName, byKey
 	return nil
+}
+
+// GatewaysOf returns the gateways that members should use. The roster may be nil.
+func (r *Roster) GatewaysOf(g *genesis.Genesis) []genesis.Gateway {
+	if r == nil || len(r.Gateways) == 0 {
+		return g.Gateways
+	}
+	return r.Gateways
 }
 
 // ByName finds a member.

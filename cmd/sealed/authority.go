@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"tidewater.example/sealed/internal/authority"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/status"
+)
+
+type authorityCommands struct {
+	Keygen  authorityKeygen `cmd:"" help:"Make one holder's key, and print its public half."`
+	Propose proposeCommands `cmd:"" help:"Write a proposal for the holders to sign."`
+	Show    authorityShow   `cmd:"" help:"Say what a proposal does, with no network."`
+	Sign    authoritySign   `cmd:"" help:"Add one holder's signature to a proposal, with no network."`
+	Apply   authorityApply  `cmd:"" help:"Put a signed proposal into effect. It takes no key."`
+}
+
+type authorityKeygen struct {
+	Out string `required:"" placeholder:"FILE" help:"The key file to make. Keep it offline."`
+}
+
+func (c *authorityKeygen) Run() error {
+	key, err := config.NewKey(c.Out)
+	if err == nil {
+		fmt.Println(key.Public())
+	}
+	return err
+}
+
+type rosterFlags struct {
+	genesisFlag
+	Roster string `placeholder:"FILE" help:"The roster in force, for a change of members or gateways. Before the first, the file need not exist."`
+}
+
+// roster returns the roster that an act amends: nil if there is none yet.
+func (f rosterFlags) roster(g *genesis.Genesis, act authority.Act) (*member.Roster, error) {
+	switch _, err := os.Stat(f.Roster); {
+	case !act.NeedsRoster():
+		return nil, nil
+	case f.Roster == "":
+		return nil, code.BadConfig.Errorf("--roster: is missing; %s changes the roster, so name its file", act)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	}
+	return member.LoadRoster(f.Roster, g)
+}
+
+func (f rosterFlags) plan(paths ...string) (*authority.Proposal, *authority.Plan, error) {
+	g, err := genesis.Load(f.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	p, err := authority.Load(paths...)
+	if err != nil {
+		return nil, nil, err
+	}
+	roster, err := f.roster(g, p.Act)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := p.Plan(g, roster)
+	return p, plan, err
+}
+
+type authorityShow struct {
+	rosterFlags
+	Proposal string `arg:""`
+}
+
+func (c *authorityShow) Run() error {
+	_, plan, err := c.plan(c.Proposal)
+	if err == nil {
+		fmt.Print(plan)
+	}
+	return err
+}
+
+type authoritySign struct {
+	rosterFlags
+	Key      string `required:"" placeholder:"FILE" help:"The holder's key file."`
+	Proposal string `arg:"" help:"It is signed in place."`
+}
+
+func (c *authoritySign) Run() error {
+	p, plan, err := c.plan(c.Proposal)
+	if err != nil {
+		return err
+	}
+	key, err := config.LoadKey(c.Key)
+	if err != nil {
+		return err
+	}
+	if err := plan.Sign(key); err != nil {
+		return err
+	}
+	fmt.Print(plan)
+	return member.ReplaceFile(c.Proposal, config.JSON(p))
+}
+
+type authorityApply struct {
+	rosterFlags
+	Timeout   time.Duration `default:"1m" help:"How long to wait for a decree to be ordered."`
+	Proposals []string      `arg:"" name:"proposal" help:"The proposal, or copies of it that holders signed apart."`
+}
+
+func (c *authorityApply) Run(ctx context.Context) error {
+	_, plan, err := c.plan(c.Proposals...)
+	if err != nil {
+		return err
+	}
+	if err := plan.Verify(); err != nil {
+		return err
+	}
+	// The decree comes first, so that no roster names a gateway that nodes refuse.
+	if plan.Decree != nil {
+		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+		if err := c.observe(func(o *status.Observer) error {
+			s, err := authority.Post(ctx, o, plan.Decree)
+			if err == nil {
+				fmt.Printf("Decree %d is on the ledger, say %d of %d dealers.\n", plan.Decree.Number, s.Agreed, s.Committee.Size())
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if plan.Roster != nil {
+		if err := plan.Roster.Save(c.Roster); err != nil {
+			return err
+		}
+		fmt.Printf("%s is now roster %d. Copy it to every gateway and member, and to no node.\n", c.Roster, plan.Roster.Number)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/member"
+)
+
+type memberCommands struct {
+	Init     memberInit     `cmd:"" help:"Make a member's key and profile."`
+	Card     memberCard     `cmd:"" help:"Print the card with which the authority admits the member."`
+	GrantKey memberGrantKey `cmd:"" help:"Print the public key that a grant to the member names."`
+}
+
+type memberInit struct {
+	profileFlag
+	Genesis string `type:"path" placeholder:"FILE" help:"Where genesis is, or will be. The default is genesis.json in the profile."`
+	Roster  string `type:"path" placeholder:"FILE" help:"Where the roster is, or will be. The default is roster.json in the profile."`
+}
+
+func (c *memberInit) Run() error {
+	var seed [32]byte
+	rand.Read(seed[:])
+	_, err := member.CreateProfile(c.Profile, seed, cmp.Or(c.Genesis, "genesis.json"), cmp.Or(c.Roster, "roster.json"))
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Wrote %s. Back it up: without it the member cannot read its trades.\n", filepath.Join(c.Profile, "key"))
+	}
+	return err
+}
+
+type memberCard struct {
+	profileFlag
+	Name string `required:"" placeholder:"NAME" help:"The name by which other members will know this one."`
+}
+
+func (c *memberCard) Validate() error {
+	if err := committee.CheckName(c.Name); err != nil && c.Name != "" {
+		return fmt.Errorf("--name: %w", err)
+	}
+	return nil
+}
+
+func (c *memberCard) Run() error {
+	p, err := member.LoadProfile(c.Profile)
+	if err == nil {
+		_, err = os.Stdout.Write(config.JSON(member.Card{Name: c.Name, Address: p.Keys.Address()}))
+	}
+	return err
+}
+
+type memberGrantKey struct{ profileFlag }
+
+func (c *memberGrantKey) Run() error {
+	p, err := member.LoadProfile(c.Profile)
+	if err == nil {
+		_, key := p.Keys.GrantKey()
+		_, err = fmt.Printf("%x\n", key[:])
+	}
+	return err
+}

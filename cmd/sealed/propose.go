@@ -1,0 +1,193 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater.example/sealed/internal/authority"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/setup"
+	"tidewater.example/sealed/internal/status"
+)
+
+type proposeCommands struct {
+	AdmitMember   proposeAdmitMember   `cmd:"" help:"Put members on the roster."`
+	RemoveMember  proposeRemoveMember  `cmd:"" help:"Take members off the roster."`
+	AdmitGateway  proposeAdmitGateway  `cmd:"" help:"Admit a gateway."`
+	RemoveGateway proposeRemoveGateway `cmd:"" help:"Remove a gateway."`
+	ReplaceNode   proposeReplaceNode   `cmd:"" help:"Put a new node in the place of another, for draws not yet known."`
+	IssueGrant    proposeIssueGrant    `cmd:"" help:"Let a key read a range of trades."`
+	RevokeGrant   proposeRevokeGrant   `cmd:"" help:"End every grant to a key."`
+	CallRound     proposeCallRound     `cmd:"" help:"Draw the next committee now."`
+}
+
+type proposeFlags struct {
+	rosterFlags
+	Out string `required:"" placeholder:"FILE" help:"The proposal to make."`
+}
+
+// propose writes a proposal. A decree is numbered and tried against the running
+// ledger, whose registry fill gets, so that nobody signs one that must fail.
+func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(*authority.Proposal, *genesis.Registry) error) error {
+	return f.observe(func(o *status.Observer) error {
+		roster, err := f.roster(o.Genesis, act)
+		if err != nil {
+			return err
+		}
+		p, registry := authority.New(o.Genesis, act), &o.Genesis.Registry
+		if roster != nil {
+			p.Roster = roster.Number + 1
+		} else if act.NeedsRoster() {
+			p.Roster = 1
+		}
+		if act.NeedsDecree() {
+			s, err := o.Survey(ctx)
+			if err != nil {
+				return err
+			}
+			p.Decree, registry = s.Decrees+1, s.Registry
+		}
+		if err := fill(p, registry); err != nil {
+			return err
+		}
+		plan, err := p.Plan(o.Genesis, roster)
+		if err == nil && plan.Decree != nil {
+			_, err = plan.Decree.Amend(registry)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Print(plan)
+		return config.Create(f.Out, config.JSON(p), 0o600)
+	})
+}
+
+type proposeAdmitMember struct {
+	proposeFlags
+	Cards []string `arg:"" name:"card" help:"From sealed member card."`
+}
+
+func (c *proposeAdmitMember) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.AdmitMembers, func(p *authority.Proposal, _ *genesis.Registry) error {
+		p.Cards = make([]member.Card, len(c.Cards))
+		for i, path := range c.Cards {
+			if err := config.LoadJSON(path, "a member's card", &p.Cards[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+type proposeRemoveMember struct {
+	proposeFlags
+	Names []string `arg:"" name:"name"`
+}
+
+func (c *proposeRemoveMember) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.RemoveMembers, func(p *authority.Proposal, _ *genesis.Registry) error {
+		p.Names = c.Names
+		return nil
+	})
+}
+
+type descriptorFlag struct {
+	Descriptor string `required:"" placeholder:"FILE" help:"The descriptor that lists the newcomer."`
+}
+
+type proposeAdmitGateway struct {
+	proposeFlags
+	descriptorFlag
+	Name string `arg:""`
+}
+
+func (c *proposeAdmitGateway) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.AdmitGateway, func(p *authority.Proposal, _ *genesis.Registry) error {
+		d, err := setup.LoadDescriptor(c.Descriptor)
+		if err == nil {
+			p.Gateway, err = d.Gateway(c.Name)
+		}
+		return err
+	})
+}
+
+type proposeRemoveGateway struct {
+	proposeFlags
+	Name string `arg:""`
+}
+
+func (c *proposeRemoveGateway) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.RemoveGateway, func(p *authority.Proposal, r *genesis.Registry) error {
+		i := slices.IndexFunc(r.Gateways, func(g genesis.Gateway) bool { return g.Name == c.Name })
+		if i < 0 {
+			return unlisted("gateway", c.Name)
+		}
+		p.Old = r.Gateways[i].Key
+		return nil
+	})
+}
+
+type proposeReplaceNode struct {
+	proposeFlags
+	descriptorFlag
+	Old string `arg:"" help:"The name of the node that leaves."`
+	New string `arg:"" help:"The name of the node that takes its place."`
+}
+
+func (c *proposeReplaceNode) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.ReplaceNode, func(p *authority.Proposal, r *genesis.Registry) error {
+		nodes := slices.Concat(r.Pools...)
+		i := slices.IndexFunc(nodes, func(n committee.Node) bool { return n.Name == c.Old })
+		if i < 0 {
+			return unlisted("node", c.Old)
+		}
+		p.Old = nodes[i].Key
+		d, err := setup.LoadDescriptor(c.Descriptor)
+		if err == nil {
+			p.Node, err = d.Node(c.New)
+		}
+		return err
+	})
+}
+
+func unlisted(kind, name string) error {
+	return code.BadConfig.Errorf("name: the ledger lists no %s %q; `sealed status` shows those that it does", kind, name)
+}
+
+type proposeIssueGrant struct {
+	proposeFlags
+	From uint64        `required:"" placeholder:"POSITION" help:"The first position covered. It may lie in the past."`
+	To   uint64        `placeholder:"POSITION" help:"The last position covered. The default is no end."`
+	Key  group.Encoded `arg:"" help:"From sealed member grant-key."`
+}
+
+func (c *proposeIssueGrant) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.IssueGrant, func(p *authority.Proposal, _ *genesis.Registry) error {
+		p.Grant = genesis.Grant{Key: c.Key, From: c.From, To: c.To}
+		return nil
+	})
+}
+
+type proposeRevokeGrant struct {
+	proposeFlags
+	Key group.Encoded `arg:"" help:"As sealed status shows it."`
+}
+
+func (c *proposeRevokeGrant) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.RevokeGrant, func(p *authority.Proposal, _ *genesis.Registry) error {
+		p.Grant.Key = c.Key
+		return nil
+	})
+}
+
+type proposeCallRound struct{ proposeFlags }
+
+func (c *proposeCallRound) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.CallRound, func(*authority.Proposal, *genesis.Registry) error { return nil })
+}

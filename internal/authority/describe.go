@@ -1,0 +1,59 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/genesis"
+)
+
+// String says what the plan does, for a holder who is about to sign it.
+func (plan *Plan) String() string {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	p, g := plan.proposal, plan.genesis
+
+	line("On ledger %q (%v):", g.Name, p.Ledger)
+	switch p.Act {
+	case AdmitMembers:
+		for _, c := range p.Cards {
+			line("  Admit member %s, with signing key %v and read key %x.", c.Name, c.Sign, c.Read[:])
+		}
+	case RemoveMembers:
+		for _, name := range p.Names {
+			line("  Remove member %s.", committee.Printable(name))
+		}
+	case AdmitGateway:
+		line("  Admit gateway %v. It will see who submits and who reads.", p.Gateway)
+	case RemoveGateway:
+		gateways := plan.before.GatewaysOf(g)
+		line("  Remove gateway %v.", gateways[slices.IndexFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Old })])
+	case ReplaceNode:
+		if old, _, ok := g.Node(p.Old); ok {
+			line("  Take out %s.", describe(old))
+		} else {
+			line("  Take out the node with key %v, which is not in genesis.", p.Old)
+		}
+		line("  From the next draw on, put in its place %s.", describe(p.Node))
+	case IssueGrant:
+		line("  Issue a grant: %v. What it reads can never be taken back.", p.Grant)
+	case RevokeGrant:
+		line("  Revoke every grant to key %x.", p.Grant.Key[:])
+	case CallRound:
+		line("  Draw the next committee now.")
+	}
+	if d := plan.Decree; d != nil {
+		line("This is decree %d, with %d of the %d signatures that it needs.", d.Number, len(d.Endorsements), g.Authority.Threshold)
+	}
+	if r := plan.Roster; r != nil {
+		line("This makes roster %d, of %d members, with %d of the %d signatures that it needs.", r.Number, len(r.Cards), len(r.Endorsements), g.Authority.Threshold)
+	}
+	return b.String()
+}
+
+func describe(n committee.Node) string {
+	show := committee.Printable
+	return fmt.Sprintf("node %s of %s at %s, key %v", show(n.Name), show(n.Operator), show(n.Address), n.Key)
+}

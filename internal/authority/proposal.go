@@ -1,0 +1,196 @@
+// Package authority carries out what the holders of the authority's keys decide.
+//
+// Anyone writes a Proposal. Each holder reviews and signs it with no network.
+// Anyone then applies it: a change of members gives a new roster, for gateways
+// and members, and anything else is a decree that the committee orders. A change
+// of gateways is both, since nodes and members must each hear of it.
+//
+// A proposal holds no prose. What a holder is shown is worked out from the very
+// fields that are signed, against the holder's own genesis and roster.
+package authority
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const version = 1
+
+// An Act is what a proposal does.
+type Act string
+
+const (
+	AdmitMembers  Act = "admit-members"
+	RemoveMembers Act = "remove-members"
+	AdmitGateway  Act = "admit-gateway"
+	RemoveGateway Act = "remove-gateway"
+	ReplaceNode   Act = "replace-node"
+	IssueGrant    Act = "issue-grant"
+	RevokeGrant   Act = "revoke-grant"
+	CallRound     Act = "call-round"
+)
+
+// A Proposal is one act, and the signatures that it has so far.
+type Proposal struct {
+	Version int         `json:"version"`
+	Ledger  digest.Hash `json:"ledger"`
+	Act     Act         `json:"act"`
+
+	Decree uint64 `json:"decree,omitzero"` // its number, if the act needs one
+	Roster uint64 `json:"roster,omitzero"` // the number of the roster that it makes, if any
+
+	// Each act uses a few of these.
+	Cards   []member.Card   `json:"cards,omitempty"`
+	Names   []string        `json:"names,omitempty"`
+	Old     sign.PublicKey  `json:"old,omitzero"`
+	Node    committee.Node  `json:"node,omitzero"`
+	Gateway genesis.Gateway `json:"gateway,omitzero"`
+	Grant   genesis.Grant   `json:"grant,omitzero"`
+
+	DecreeEndorsements []genesis.Endorsement `json:"decree_endorsements,omitempty"`
+	RosterEndorsements []genesis.Endorsement `json:"roster_endorsements,omitempty"`
+}
+
+// decrees returns the act of a's decree, or zero if it has none.
+func (a Act) decrees() ledger.Act {
+	return map[Act]ledger.Act{
+		AdmitGateway: ledger.AdmitGateway, RemoveGateway: ledger.RemoveGateway, ReplaceNode: ledger.ReplaceNode,
+		IssueGrant: ledger.IssueGrant, RevokeGrant: ledger.RevokeGrant, CallRound: ledger.CallRound,
+	}[a]
+}
+
+// NeedsDecree reports whether nodes must hear of a.
+func (a Act) NeedsDecree() bool { return a.decrees() != 0 }
+
+// NeedsRoster reports whether members and gateways must hear of a.
+func (a Act) NeedsRoster() bool {
+	return a == AdmitMembers || a == RemoveMembers || a == AdmitGateway || a == RemoveGateway
+}
+
+// New returns a proposal whose other fields are yet to be filled in.
+func New(g *genesis.Genesis, act Act) *Proposal {
+	return &Proposal{Version: version, Ledger: g.ID(), Act: act}
+}
+
+// Load reads copies of one proposal, and pools their signatures.
+func Load(paths ...string) (*Proposal, error) {
+	var pooled *Proposal
+	for _, path := range paths {
+		p := new(Proposal)
+		switch err := config.LoadJSON(path, "a proposal", p); {
+		case err != nil:
+			return nil, err
+		case pooled == nil:
+			pooled = p
+		case p.unsigned() != pooled.unsigned():
+			return nil, code.BadConfig.Errorf("%s and %s are different proposals; apply them one at a time", paths[0], path)
+		default:
+			pooled.DecreeEndorsements = pool(pooled.DecreeEndorsements, p.DecreeEndorsements...)
+			pooled.RosterEndorsements = pool(pooled.RosterEndorsements, p.RosterEndorsements...)
+		}
+	}
+	return pooled, nil
+}
+
+func (p Proposal) unsigned() string {
+	p.DecreeEndorsements, p.RosterEndorsements = nil, nil
+	return string(config.JSON(p))
+}
+
+func pool(have []genesis.Endorsement, more ...genesis.Endorsement) []genesis.Endorsement {
+	for _, e := range more {
+		have = append(slices.DeleteFunc(have, func(old genesis.Endorsement) bool { return old.Key == e.Key }), e)
+	}
+	return have
+}
+
+// A Plan is a proposal worked out: the things that are signed.
+type Plan struct {
+	Decree *ledger.Decree // or nil
+	Roster *member.Roster // or nil
+
+	proposal *Proposal
+	genesis  *genesis.Genesis
+	before   *member.Roster
+}
+
+// Plan checks p as far as can be done with no network. The roster is the one in
+// force, or nil before the first.
+func (p *Proposal) Plan(g *genesis.Genesis, roster *member.Roster) (*Plan, error) {
+	plan := &Plan{proposal: p, genesis: g, before: roster}
+	if err := plan.workOut(); err != nil {
+		return nil, code.BadConfig.Errorf("proposal: %v", err)
+	}
+	return plan, nil
+}
+
+func (plan *Plan) workOut() (err error) {
+	p := plan.proposal
+	switch {
+	case p.Version != version:
+		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", p.Version, version)
+	case p.Ledger != plan.genesis.ID():
+		return fmt.Errorf("ledger: is not that of this genesis; check both files")
+	case !p.Act.NeedsDecree() && !p.Act.NeedsRoster():
+		return fmt.Errorf("act: %q is unknown; see `sealed authority propose --help`", p.Act)
+	case p.Act.NeedsDecree() && p.Decree == 0:
+		return fmt.Errorf("decree: has no number; propose again")
+	}
+	for _, text := range []string{p.Node.Name, p.Node.Operator, p.Node.Address, p.Gateway.Name, p.Gateway.Address} {
+		if len(text) > committee.MaxText {
+			return fmt.Errorf("node, gateway: a name or address is over %d bytes; propose again", committee.MaxText)
+		}
+	}
+	if p.Act.NeedsDecree() {
+		plan.Decree = &ledger.Decree{
+			Number: p.Decree, Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant,
+			Endorsements: p.DecreeEndorsements,
+		}
+	}
+	if p.Act.NeedsRoster() {
+		plan.Roster, err = p.amend(plan.genesis, plan.before)
+	}
+	return err
+}
+
+// Sign adds a holder's signatures to the proposal.
+func (plan *Plan) Sign(key *sign.PrivateKey) error {
+	p := plan.proposal
+	if !slices.Contains(plan.genesis.Authority.Keys, key.Public()) {
+		return code.BadConfig.Errorf("key: %v is not one of the authority's; `sealed genesis check` lists them", key.Public())
+	}
+	if d := plan.Decree; d != nil {
+		p.DecreeEndorsements = pool(p.DecreeEndorsements, genesis.Endorse(key, d.Digest(p.Ledger)))
+		d.Endorsements = p.DecreeEndorsements
+	}
+	if r := plan.Roster; r != nil {
+		p.RosterEndorsements = pool(p.RosterEndorsements, genesis.Endorse(key, r.Digest()))
+		r.Endorsements = p.RosterEndorsements
+	}
+	return nil
+}
+
+// Verify checks that enough holders have signed.
+func (plan *Plan) Verify() error {
+	authority := &plan.genesis.Authority
+	var err error
+	if d := plan.Decree; d != nil {
+		err = authority.Verify(d.Digest(plan.proposal.Ledger), d.Endorsements)
+	}
+	if r := plan.Roster; r != nil && err == nil {
+		err = authority.Verify(r.Digest(), r.Endorsements)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; have the holders run `sealed authority sign` on this very proposal", err)
+	}
+	return nil
+}

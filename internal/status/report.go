@@ -1,0 +1,205 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// A Report is for programs as JSON, and for people through Print.
+type Report interface{ print(table io.Writer) }
+
+// Print lays a report out in columns.
+func Print(out io.Writer, r Report) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	r.print(table)
+	return table.Flush()
+}
+
+// A NodeReport is a node's own account of itself.
+type NodeReport struct{ *remote.StatusReply }
+
+// Node asks the node at an address.
+func (o *Observer) Node(ctx context.Context, address string) (NodeReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reply, err := o.At(address).Status(ctx, remote.StatusRequest{})
+	switch {
+	case err != nil:
+		return NodeReport{}, code.Unavailable.Errorf("no node answers at %s (%v); check the address, and the node's log", address, err)
+	case reply.Ledger != o.ledger():
+		return NodeReport{}, code.BadConfig.Errorf("genesis: the node at %s keeps ledger %v, not %v; compare the two files", address, reply.Ledger, o.ledger())
+	}
+	return NodeReport{reply}, nil
+}
+
+func (r NodeReport) print(w io.Writer) {
+	fmt.Fprintf(w, "state\t%s\nround\t%d, epoch %d\nheight\t%d\ntrades\t%d\ndecrees\t%d\nhandover\t%s\n",
+		condition(r.StatusReply), r.Round, r.Epoch, r.Height, r.Trades, r.Decrees, committee.Printable(r.Handover))
+}
+
+// condition says what a node does, and the gravest thing that ails it.
+func condition(s *remote.StatusReply) string {
+	if s == nil {
+		return "silent"
+	}
+	role := "standby"
+	if s.Dealer {
+		role = "dealer"
+	}
+	switch {
+	case !s.CaughtUp:
+		return role + ", catching up"
+	case s.Missing > 0:
+		return fmt.Sprintf("%s, fetching %d columns", role, s.Missing)
+	case s.Dealer && !s.Voting:
+		return role + ", not voting"
+	case s.Dealer && !(s.Dealing && s.Vault):
+		return role + ", waiting for keys"
+	}
+	return role + ", ready"
+}
+
+// A GatewayReport is a gateway's own account of itself.
+type GatewayReport struct{ *api.StatusResponse }
+
+// Gateway asks the gateway with this name or address.
+func (o *Observer) Gateway(ctx context.Context, which string) (GatewayReport, error) {
+	is := func(g genesis.Gateway) bool { return g.Name == which || g.Address == which }
+	listed := o.Genesis.Gateways
+	if s, err := o.Survey(ctx); err == nil { // a gateway is worth asking with every node down
+		listed = s.Registry.Gateways
+	}
+	i := slices.IndexFunc(listed, is)
+	if i < 0 {
+		return GatewayReport{}, code.BadConfig.Errorf("gateway: the ledger lists no %q; `sealed status` shows those that it does", which)
+	}
+	response, err := o.AskGateway(ctx, listed[i])
+	return GatewayReport{response}, err
+}
+
+// AskGateway returns a gateway's status, of which nothing is proven.
+func (o *Observer) AskGateway(ctx context.Context, g genesis.Gateway) (*api.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	gateway := o.Dial(g)
+	defer gateway.Close()
+	response, err := gateway.Status(ctx)
+	if err != nil {
+		return nil, code.Unavailable.Errorf("gateway %v does not answer (%v); check its log", g, err)
+	}
+	return response, nil
+}
+
+// MarshalJSON gives the API's own JSON.
+func (r GatewayReport) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(r.StatusResponse)
+}
+
+func (r GatewayReport) print(w io.Writer) {
+	var away []string
+	for _, seat := range r.Seats {
+		if !seat.GetUp() {
+			away = append(away, committee.Printable(seat.GetName()))
+		}
+	}
+	fmt.Fprintf(w, "state\t%s\nround\t%d, epoch %d\nheight\t%d\ntrades\t%d\nroster\t%d\nin flight\t%d, with room for %d\ndealers\t%d of %d within reach\n",
+		readiness(r.Ready), r.Round, r.Epoch, r.Height, r.Position, r.Roster, r.Unsaved, r.Window, len(r.Seats)-len(away), len(r.Seats))
+	if len(away) > 0 {
+		fmt.Fprintf(w, "out of reach\t%s\n", strings.Join(away, " "))
+	}
+}
+
+func readiness(ready bool) string {
+	if ready {
+		return "ready"
+	}
+	return "not ready"
+}
+
+// A LedgerReport is a Survey, with what each node and gateway says of itself.
+type LedgerReport struct {
+	Round     uint64          `json:"round"`
+	Epoch     uint64          `json:"epoch"`
+	Height    uint64          `json:"height"`
+	Time      time.Time       `json:"time"`
+	Trades    uint64          `json:"trades"`
+	Decrees   uint64          `json:"decrees"`
+	Grants    []genesis.Grant `json:"grants"`
+	Processes []Line          `json:"processes"`
+}
+
+// A Line is one process in a LedgerReport.
+type Line struct {
+	Name     string `json:"name"`
+	Operator string `json:"operator,omitempty"`
+	Seat     *int   `json:"seat,omitempty"`
+	Address  string `json:"address"`
+	Height   uint64 `json:"height"`
+	State    string `json:"state"`
+}
+
+// Ledger asks everyone.
+func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) {
+	s, err := o.Survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &LedgerReport{
+		Round: s.Committee.Round, Epoch: s.Committee.Epoch, Height: s.Tip.Height, Time: time.UnixMilli(int64(s.Tip.TimeMs)).UTC(),
+		Trades: s.Tip.End() - 1, Decrees: s.Decrees, Grants: s.Registry.Grants,
+	}
+	var nodes []remote.Node
+	for seat, pool := range s.Registry.Pools {
+		if dealer := s.Committee.Seats[seat].Node; !slices.Contains(pool, dealer) { // replaced, but still seated
+			pool = append(slices.Clip(pool), dealer)
+		}
+		for _, node := range pool {
+			nodes = append(nodes, remote.At(o.links, node))
+			r.Processes = append(r.Processes, Line{Name: node.Name, Operator: node.Operator, Seat: &seat, Address: node.Address})
+		}
+	}
+	for i, reply := range o.ask(ctx, nodes, remote.StatusRequest{}) {
+		line := &r.Processes[i]
+		if line.State = condition(reply); reply != nil {
+			line.Height = reply.Height
+		} else if _, seated := s.Committee.SeatOf(nodes[i].Addr.Key); seated {
+			line.State = "dealer, silent"
+		}
+	}
+	for _, g := range s.Registry.Gateways {
+		line := Line{Name: g.Name, Address: g.Address, State: "gateway, silent"}
+		if response, err := o.AskGateway(ctx, g); err == nil {
+			line.Height, line.State = response.Height, fmt.Sprintf("gateway, %s, roster %d", readiness(response.Ready), response.Roster)
+		}
+		r.Processes = append(r.Processes, line)
+	}
+	return r, nil
+}
+
+func (r *LedgerReport) print(w io.Writer) {
+	fmt.Fprintf(w, "round\t%d, epoch %d\nheight\t%d, at %s\ntrades\t%d\ndecrees\t%d\n", r.Round, r.Epoch, r.Height, r.Time.Format(time.RFC3339), r.Trades, r.Decrees)
+	for _, grant := range r.Grants {
+		fmt.Fprintf(w, "grant\t%v\n", grant)
+	}
+	fmt.Fprintln(w, "\nNAME\tOPERATOR\tSEAT\tADDRESS\tHEIGHT\tSTATE")
+	for _, p := range r.Processes {
+		operator, seat := "-", "-"
+		if p.Seat != nil {
+			operator, seat = committee.Printable(p.Operator), fmt.Sprint(*p.Seat)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\n", committee.Printable(p.Name), operator, seat, committee.Printable(p.Address), p.Height, p.State)
+	}
+}
