@@ -13,6 +13,8 @@ import (
 type commands struct {
 	Submit submitCommand  `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
 	Read   readCommand    `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
+	Lookup lookupCommand  `cmd:"" group:"Members" help:"Print the receipt of a saved trade."`
+	Find   findCommand    `cmd:"" group:"Members" help:"List the member's own trades: position, ID and time."`
 	Settle settleCommand  `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
 	Member memberCommands `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
 

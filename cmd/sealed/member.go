@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
 )
 
 type profileFlag struct {
@@ -50,66 +50,76 @@ func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, 
 	})
 }
 
-type submitCommand struct{ tradeFlags }
+type submitCommand struct {
+	tradeFlags
+	Ref string `placeholder:"TEXT" help:"Your own name for the trade, such as an order number. With one, running the command again is safe: after any crash or timeout, the trade is saved once."`
+}
 
 func (c *submitCommand) Run(ctx context.Context) error {
 	return c.withTrade(ctx, func(ctx context.Context, member *client.Member, to client.Address, body []byte) error {
-		receipt, err := member.Submit(ctx, to, body)
+		if c.Ref == "" {
+			return printReceipt(member.Submit(ctx, to, body))
+		}
+		outbox, err := member.Outbox(filepath.Join(c.Profile, "outbox"))
 		if err != nil {
 			return err
 		}
-		return json.NewEncoder(os.Stdout).Encode(receipt)
+		return printReceipt(outbox.Submit(ctx, c.Ref, to, body))
 	})
 }
 
-type readCommand struct {
-	profileFlag
-	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
-	ID      string        `arg:"" help:"The trade's ID, from its receipt."`
-}
-
-func (c *readCommand) Run(ctx context.Context) error {
-	id, err := client.ParseID(c.ID)
+func printReceipt(receipt *client.Receipt, err error) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	return json.NewEncoder(os.Stdout).Encode(receipt)
+}
+
+type idFlags struct {
+	profileFlag
+	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
+	ID      string        `arg:"" help:"The trade's ID."`
+}
+
+func (f idFlags) withID(ctx context.Context, do func(context.Context, *client.Member, client.ID) error) error {
+	id, err := client.ParseID(f.ID)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	return c.with(func(member *client.Member) error {
+	return f.with(func(member *client.Member) error { return do(ctx, member, id) })
+}
+
+type readCommand struct{ idFlags }
+
+func (c *readCommand) Run(ctx context.Context) error {
+	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
 		trade, err := member.Read(ctx, id)
-		if err != nil {
-			return err
+		if err == nil {
+			_, err = os.Stdout.Write(trade.Body)
 		}
-		_, err = os.Stdout.Write(trade.Body)
 		return err
 	})
 }
 
-type settleCommand struct {
-	profileFlag
-	From   uint64 `default:"1" placeholder:"POSITION" help:"The first position to print."`
-	Follow bool   `help:"Keep printing trades as they are saved."`
+type lookupCommand struct{ idFlags }
+
+func (c *lookupCommand) Run(ctx context.Context) error {
+	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
+		return printReceipt(member.Lookup(ctx, id))
+	})
 }
 
-// A settled is one line of output.
-type settled struct {
-	Position  uint64         `json:"position"`
-	ID        client.ID      `json:"id"`
-	Time      time.Time      `json:"time"`
-	Author    sign.PublicKey `json:"author,omitzero"`
-	To        sign.PublicKey `json:"to,omitzero"`
-	Data      []byte         `json:"data"`
-	Malformed bool           `json:"malformed,omitempty"` // its author encrypted junk
-}
+type findCommand struct{ streamFlags }
 
-func (c *settleCommand) Run(ctx context.Context) error {
+func (c *findCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
-		out := json.NewEncoder(os.Stdout)
-		for t, err := range member.Settle(ctx, c.From, c.Follow) {
-			if err == nil {
-				err = out.Encode(settled{t.Position, t.ID, t.Time.UTC(), t.Author, t.To.Sign, t.Body, t.Malformed})
+		for e, err := range member.Find(ctx, c.From, c.Follow) {
+			if err != nil {
+				return c.ended(ctx, err)
 			}
-			if err != nil && !(c.Follow && ctx.Err() != nil) { // an interrupt is how following ends
+			if _, err := fmt.Println(e.Position, e.ID, e.Time.Format(time.RFC3339)); err != nil {
 				return err
 			}
 		}

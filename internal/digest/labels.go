@@ -106,6 +106,7 @@ const (
 	Checkpoint  Label = "sealed/1/checkpoint"
 	OutboxName  Label = "sealed/1/outbox-name"
 	OutboxTrade Label = "sealed/1/outbox-trade"
+	OutboxDraft Label = "sealed/1/outbox-draft"
 )
 
 // Disks and links.

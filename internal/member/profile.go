@@ -48,10 +48,10 @@ func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*
 		err = disk.MakeDir(disk.OS, dir)
 	}
 	if err == nil {
-		err = createFile(filepath.Join(dir, keyFile), append(hex.AppendEncode(nil, seed[:]), '\n'))
+		err = CreateFile(filepath.Join(dir, keyFile), append(hex.AppendEncode(nil, seed[:]), '\n'))
 	}
 	if err == nil {
-		err = createFile(filepath.Join(dir, settingsFile), text)
+		err = CreateFile(filepath.Join(dir, settingsFile), text)
 	}
 	if err == nil {
 		err = disk.SyncDir(disk.OS, dir)
@@ -105,18 +105,4 @@ func within(dir, path string) string {
 		return path
 	}
 	return filepath.Join(dir, path)
-}
-
-func createFile(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return fill(f, data)
-}
-
-// fill writes, syncs and closes a new file.
-func fill(f *os.File, data []byte) error {
-	_, err := f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
 }

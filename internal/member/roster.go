@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -109,20 +108,6 @@ func (r *Roster) Save(path string) error {
 		return fmt.Errorf("saving the roster: %w", err)
 	}
 	return nil
-}
-
-// ReplaceFile sets the content of a private file. Other processes, which may be
-// replacing it too, see one whole version or another.
-func ReplaceFile(path string, data []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := fill(f, data); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
 }
 
 // Digest returns what the authority endorses.

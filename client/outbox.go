@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// An Outbox lets a controller crash at any moment and still save each trade once.
+//
+// The caller gives each trade a reference of its own, such as an order number.
+// The trade's draft is on disk under that reference before anything is sent, and
+// every retry saves that same draft. Once it is saved, only its ID is kept.
+// Any number of goroutines and processes of one member may share the folder.
+type Outbox struct {
+	member *Member
+	dir    string
+}
+
+// Outbox opens the member's outbox in a folder, which it makes if need be. The
+// folder holds unsaved trades in the clear.
+func (m *Member) Outbox(dir string) (*Outbox, error) {
+	if err := disk.MakeDir(disk.OS, dir); err != nil {
+		return nil, code.BadConfig.Errorf("outbox: %v; choose a folder that you may write to", err)
+	}
+	return &Outbox{m, dir}, nil
+}
+
+// Submit is Member.Submit, but returns the first receipt again for a reference
+// that it has seen. It refuses a different trade under the same one.
+func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body []byte) (*Receipt, error) {
+	if reference == "" {
+		return nil, code.Malformed.Errorf("the reference is empty")
+	}
+	draft, err := o.member.Prepare(to, body)
+	if err != nil {
+		return nil, err
+	}
+	path := o.path(reference)
+	err = member.CreateFile(path, wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(draft.ID(), to, body), Draft: draft}))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("writing to the outbox: %w", err)
+	}
+	s, err := o.load(path)
+	if err != nil {
+		return nil, err
+	}
+	if s.Trade != o.summary(s.ID, to, body) {
+		return nil, code.Replayed.Errorf("the reference %q belongs to a different trade, %v; give each trade its own", reference, s.ID)
+	}
+	return o.save(ctx, path, s)
+}
+
+// Flush saves every trade that an earlier run left in doubt, and returns their
+// receipts. It stops at the first error.
+func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
+	files, err := os.ReadDir(o.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range files {
+		if !strings.HasSuffix(f.Name(), slipSuffix) {
+			continue
+		}
+		path := filepath.Join(o.dir, f.Name())
+		s, err := o.load(path)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && s.Draft == nil {
+			continue
+		} else if err != nil {
+			return receipts, err
+		}
+		receipt, err := o.save(ctx, path, s)
+		if err != nil {
+			return receipts, err
+		}
+		receipts = append(receipts, receipt)
+	}
+	return receipts, nil
+}
+
+// Forget frees a reference, once the caller will never retry it.
+func (o *Outbox) Forget(reference string) error { return os.RemoveAll(o.path(reference)) }
+
+func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, error) {
+	if s.Draft == nil {
+		return o.member.Lookup(ctx, s.ID)
+	}
+	// Whoever wrote the slip may have crashed before it was durable.
+	if err := disk.SyncDir(disk.OS, o.dir); err != nil {
+		return nil, fmt.Errorf("syncing the outbox: %w", err)
+	}
+	receipt, err := o.member.Save(ctx, s.Draft)
+	if err == nil {
+		// If this fails the draft stays, and saving it again gives the same receipt.
+		_ = member.ReplaceFile(path, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
+	}
+	return receipt, err
+}
+
+const slipSuffix = ".slip"
+
+func (o *Outbox) path(reference string) string {
+	return filepath.Join(o.dir, digest.Sum(digest.OutboxName, []byte(reference)).String()+slipSuffix)
+}
+
+// summary tells trades apart. The member's key is in it, since a short body
+// could otherwise be found by guessing.
+func (o *Outbox) summary(id ID, to Address, body []byte) digest.Hash {
+	secret, ledger := o.member.keys.Signer().Seed(), o.member.ledger.verifier.Ledger()
+	return digest.Sum(digest.OutboxTrade, secret[:], ledger[:], id[:], to.Sign[:], to.Read[:], body)
+}
+
+func (o *Outbox) load(path string) (*slip, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the outbox: %w", err)
+	}
+	s := new(slip)
+	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && s.Trade != o.summary(s.Draft.ID(), s.Draft.To, s.Draft.Body) {
+		return nil, code.Malformed.Errorf("%s is damaged, or another member's; use `sealed find` to see whether its trade was saved, then delete it", path)
+	}
+	return s, nil
+}
+
+// A slip is what the outbox keeps of one trade.
+type slip struct {
+	ID    ID
+	Trade digest.Hash
+	Draft *Draft // nil once saved
+}
+
+// Code ends in a digest of the rest: a draft that rotted would be saved as junk.
+func (s *slip) Code(c *wire.Codec) {
+	c.Version(1)
+	c.Fixed(s.ID[:])
+	s.Trade.Code(c)
+	wire.Optional(c, &s.Draft)
+	if s.Draft != nil && !c.Failed() {
+		want := digest.Of(digest.OutboxDraft, s.Draft)
+		got := want
+		if got.Code(c); got != want {
+			c.Fail("the draft fails its checksum")
+		}
+	}
+}

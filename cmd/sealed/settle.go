@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/cli"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/settle"
+)
+
+type streamFlags struct {
+	profileFlag
+	From   uint64 `default:"1" placeholder:"POSITION" help:"The first position to print."`
+	Follow bool   `help:"Keep printing trades as they are saved."`
+}
+
+// ended drops the error of an interrupt, which is how following ends.
+func (f streamFlags) ended(ctx context.Context, err error) error {
+	if f.Follow && ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+type settleCommand struct {
+	streamFlags
+	Format settle.Format `default:"json" enum:"json,csv" help:"json or csv."`
+	Out    string        `placeholder:"FILE" help:"Add to this file, from after the last trade that it holds."`
+}
+
+func (c *settleCommand) Run(ctx context.Context) error {
+	return c.with(func(member *client.Member) error {
+		if c.Out == "" {
+			w, err := settle.NewWriter(os.Stdout, c.Format, member.Ledger().Roster())
+			if err != nil {
+				return err
+			}
+			return c.write(ctx, member, w, max(c.From, 1))
+		}
+		f, err := settle.Open(c.Out, c.Format, member.Ledger().Roster())
+		if err != nil {
+			return err
+		}
+		if err = c.belongs(ctx, member, f.Last); err == nil {
+			err = c.write(ctx, member, f.Writer, max(c.From, f.Last.Position+1))
+		}
+		return errors.Join(err, f.Close())
+	})
+}
+
+// belongs keeps one ledger's trades from being added to another's file.
+func (c *settleCommand) belongs(ctx context.Context, member *client.Member, last client.Entry) error {
+	if last.Position == 0 {
+		return nil
+	}
+	receipt, err := member.Lookup(ctx, last.ID)
+	if errors.Is(err, client.ErrUnknownID) || err == nil && receipt.Position != last.Position {
+		return code.BadConfig.Errorf("out: the last trade in %s is not this ledger's trade %d; choose a new file", c.Out, last.Position)
+	}
+	return err
+}
+
+func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, from uint64) error {
+	var bar *cli.Progress
+	if c.Out != "" || !cli.IsTerminal(os.Stdout) { // or it would be drawn among the trades
+		bar = cli.NewProgress("trades", func() uint64 { return max(claimedTrades(ctx, member.Ledger())+1, from) - from })
+	}
+	defer bar.Close()
+	for t, err := range member.Settle(ctx, from, c.Follow) {
+		if err != nil {
+			return c.ended(ctx, err)
+		}
+		if err := w.Write(t); err != nil {
+			return err
+		}
+		bar.Set(t.Position + 1 - from)
+	}
+	return nil
+}
+
+// claimedTrades is one gateway's word, which is good enough for a progress bar.
+func claimedTrades(ctx context.Context, l *client.Ledger) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	g := l.Gateways()[0]
+	gateway := api.NewClient(api.Audience{Ledger: l.Genesis().ID(), Gateway: g.Key}, g.Address)
+	defer gateway.Close()
+	status, _ := gateway.Status(ctx)
+	return status.GetPosition()
+}
