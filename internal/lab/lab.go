@@ -30,6 +30,8 @@ const (
 	readyTimeout = 5 * time.Minute
 	// warmUp is left between choosing a start time and that time.
 	warmUp = time.Second
+	// drainPoll is how long the ledger must stand still to count as drained.
+	drainPoll = 2 * time.Second
 )
 
 // An Experiment is a workload on a cluster.
@@ -157,7 +159,18 @@ func (e *Experiment) Meter(ctx context.Context, start time.Time, processes []dev
 	if err != nil {
 		return nil, err
 	}
-	usage := e.watch(ctx, start, processes, false, func() { follow.Sleep(ctx, time.Until(start)+e.Workload.Duration()+warmUp) })
+	usage := e.watch(ctx, start, processes, false, func() {
+		// The drain's work counts too, so go on while trades are still being saved.
+		end := start.Add(e.Workload.Duration())
+		follow.Sleep(ctx, time.Until(end))
+		for seen := uint64(0); time.Since(end) < load.Drain; {
+			next := e.nextPosition(ctx)
+			if next == seen || !follow.Sleep(ctx, drainPoll) {
+				return
+			}
+			seen = next
+		}
+	})
 	return &Record{Usage: &usage}, ctx.Err()
 }
 
@@ -188,7 +201,7 @@ func startAt(t time.Time) (time.Time, error) {
 	return now.Add(t.Sub(now)), nil
 }
 
-// nextPosition lets a second experiment on one cluster skip the first one's trades.
+// nextPosition returns the first position that the ledger has not given out.
 func (e *Experiment) nextPosition(ctx context.Context) uint64 {
 	var trades uint64
 	for _, s := range e.Cluster.Statuses(ctx, e.Cluster.Nodes()[:e.Cluster.Genesis.Size()]) {
