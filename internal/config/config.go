@@ -37,7 +37,8 @@ type Node struct {
 // Gateway is the file of a gateway.
 type Gateway struct {
 	Process
-	Roster string `toml:"roster" comment:"The list of members that the authority signed."`
+	Roster   string    `toml:"roster" comment:"The list of members that the authority signed."`
+	Browsers *Browsers `toml:"browsers,omitempty" comment:"A second listener, for members in a browser. Optional."`
 }
 
 // LoadNode reads and checks a node's file.
@@ -49,7 +50,13 @@ func LoadNode(path string) (*Node, error) {
 // LoadGateway reads and checks a gateway's file.
 func LoadGateway(path string) (*Gateway, error) {
 	g := new(Gateway)
-	return g, load(path, g, &g.Process, pathField{"roster", &g.Roster, "name the roster that the authority signed"})
+	err := load(path, g, &g.Process, pathField{"roster", &g.Roster, "name the roster that the authority signed"})
+	if err == nil && g.Browsers != nil {
+		if err := g.Browsers.load(filepath.Dir(path)); err != nil {
+			return g, code.BadConfig.Errorf("%s: browsers.%v", path, err)
+		}
+	}
+	return g, err
 }
 
 // Write creates the file of a Node or a Gateway, with each field explained.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -47,6 +48,26 @@ func TestErrorsNameTheField(t *testing.T) {
 		}
 		_, err := LoadGateway(path)
 		refused(t, err, want)
+	}
+}
+
+func TestBrowsers(t *testing.T) {
+	const table = "genesis = 'g'\nkey = 'k'\nroster = 'r'\nlisten = ':1'\n[browsers]\n"
+	for text, want := range map[string]string{
+		"listen = '127.0.0.1:2'\norigins = ['http://localhost:8000']": "",
+		"origins = ['*']": `browsers.listen: is ""`,
+		"listen = ':2'":   "browsers.origins: is missing",
+		"listen = ':2'\norigins = ['https://a.example/']":              "browsers.origins: holds",
+		"listen = ':2'\norigins = ['*']":                               "browsers.certificate: is missing",
+		"listen = ':2'\norigins = ['*']\ncertificate = 'c'\nkey = 'k'": "browsers.certificate, key:",
+	} {
+		path := filepath.Join(t.TempDir(), "gateway.toml")
+		if err := os.WriteFile(path, []byte(table+text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadGateway(path); err != nil || want != "" {
+			refused(t, err, cmp.Or(want, "no error"))
+		}
 	}
 }
 

@@ -72,10 +72,14 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	}
 	defer p.links.Close()
 	paceCollector(gatewayGarbage)
+	var browsers *gateway.Browsers
+	if b := c.Browsers; b != nil {
+		browsers = &gateway.Browsers{Listen: b.Listen, Certificate: b.TLS, Origins: b.Origins}
+	}
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
 			Genesis: p.genesis, Key: p.key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
-			Sockets: o.Sockets, Service: o.Service,
+			Sockets: o.Sockets, Service: o.Service, Browsers: browsers,
 		})
 	})
 }

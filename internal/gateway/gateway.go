@@ -39,10 +39,11 @@ type Config struct {
 	Network peer.Network
 
 	// Optional.
-	Log     *slog.Logger
-	Metrics *prometheus.Registry
-	Sockets peer.Sockets                                              // to listen with
-	Service func(api.GatewayServiceHandler) api.GatewayServiceHandler // stands between members and the gateway
+	Browsers *Browsers
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry
+	Sockets  peer.Sockets                                              // to listen with
+	Service  func(api.GatewayServiceHandler) api.GatewayServiceHandler // stands between members and the gateway
 }
 
 type gateway struct {
@@ -98,13 +99,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	if c.Service != nil {
 		service = c.Service(g)
 	}
-	server := api.NewServer(c.Key, service, g.gate, c.Log)
-	context.AfterFunc(ctx, func() { server.Close() })
-	g.Log.Info("serving members", "address", listener.Addr())
-	if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
-		return fmt.Errorf("serving members: %w", err)
-	}
-	return nil
+	return g.listen(ctx, listener, service)
 }
 
 // onBlock takes each verified block, in order.

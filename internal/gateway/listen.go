@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/api"
+)
+
+// Browsers is an optional second listener: see api.OpenToBrowsers.
+type Browsers struct {
+	Listen      string
+	Certificate *tls.Certificate
+	Origins     []string
+}
+
+// listen serves members until ctx ends. Both listeners lead to the one door, so
+// a member gains no share by using two.
+func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.GatewayServiceHandler) error {
+	servers, ctx := errgroup.WithContext(ctx)
+	start := func(whom string, server *http.Server, listener net.Listener) {
+		serve := server.Serve
+		if server.TLSConfig != nil {
+			serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
+		}
+		context.AfterFunc(ctx, func() { server.Close() })
+		g.Log.Info("serving "+whom, "address", listener.Addr())
+		servers.Go(func() error {
+			if err := serve(listener); ctx.Err() == nil {
+				return fmt.Errorf("serving %s: %w", whom, err)
+			}
+			return nil
+		})
+	}
+	if b := g.Browsers; b != nil {
+		listener, err := g.Sockets.Listen(b.Listen)
+		if err != nil {
+			return fmt.Errorf("listening for browsers: %w", err)
+		}
+		defer listener.Close()
+		server := api.NewServer(g.Key, service, g.gate, g.Log)
+		api.OpenToBrowsers(server, b.Certificate, b.Origins)
+		start("browsers", server, listener)
+	}
+	start("members", api.NewServer(g.Key, service, g.gate, g.Log), pinned)
+	return servers.Wait()
+}
