@@ -16,6 +16,13 @@ type Search struct {
 	Sources []remote.Node // in order of preference
 	Width   int           // how many good answers it should take
 	Hedge   time.Duration // how long to wait before bringing in more sources
+
+	// BackOff makes each wait half as long again. Without it, an asker whose own
+	// link is slow brings in every source, and so makes that link slower.
+	BackOff bool
+	// Hasty gives up on stragglers once no source is left to bring in, some have
+	// been of use, and a whole wait has passed in silence.
+	Hasty bool
 }
 
 // Ask calls ask on the sources until take has had enough, and returns
@@ -45,14 +52,23 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 	}
 	hedge := time.NewTicker(s.Hedge)
 	defer hedge.Stop()
-	for start(s.Width); waiting > 0; {
+	start(s.Width)
+	for silent := false; waiting > 0; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-hedge.C:
+			spent := next == len(s.Sources)
+			if s.Hasty && spent && silent && wanted < s.Width {
+				return code.Unavailable.Errorf("%d of %d nodes are silent", waiting, len(s.Sources))
+			}
+			if silent = spent; s.BackOff {
+				s.Hedge += s.Hedge / 2
+				hedge.Reset(s.Hedge)
+			}
 			start(max(1, wanted))
 		case r := <-results:
-			waiting--
+			waiting, silent = waiting-1, false
 			useful, enough := take(r.from, r.answer, r.err)
 			if enough {
 				return nil

@@ -127,7 +127,7 @@ func Newest(ctx context.Context, network peer.Network, g *genesis.Genesis, v *le
 	}
 	var newest *ledger.Block
 	wanted := g.Size().Threshold()
-	err := Ask(ctx, Search{sources, wanted, askTimeout / 10}, func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
+	err := Ask(ctx, Search{Sources: sources, Width: wanted, Hedge: askTimeout / 10}, func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
 		wait, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
 		reply, err := from.Blocks(wait, remote.BlocksRequest{})

@@ -125,10 +125,11 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 		follow.Shuffled(sources)
 	}
 
+	// The reader may have left few seats to choose from. If one is mute, it had better hear so soon.
 	wait, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	response := &api.ReadResponse{}
-	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: readHedge},
+	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: readHedge, Hasty: true},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
 		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
 			if err != nil {
