@@ -36,17 +36,28 @@ const (
 // pull adds the blocks that a node has after the tip, and reports whether it
 // brought any and has more.
 func (n *node) pull(ctx context.Context, from remote.Node, wait time.Duration) (more bool, err error) {
+	return n.pullWith(ctx, from, wait, !n.voting())
+}
+
+func (n *node) pullWith(ctx context.Context, from remote.Node, wait time.Duration, attached bool) (more bool, err error) {
 	v := n.now()
 	_, seat, _ := v.Registry.Node(from.Addr.Key)
 	call, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
 	reply, err := from.Blocks(call, remote.BlocksRequest{
 		Height: v.Tip.Height + 1, WaitMs: int(wait.Milliseconds()),
-		// A dealer that is only a little behind has had the batches delivered.
-		Manifests: !n.voting(), Columns: seat == v.seat,
+		Manifests: attached, Columns: seat == v.seat,
 	})
 	if err != nil {
 		return false, err
+	}
+	// A dealer that is only a little behind has mostly had the batches delivered.
+	// One that has not would spend a round trip on each block, and never catch up.
+	lacking := slices.ContainsFunc(reply.Blocks, func(b ledger.Block) bool {
+		return slices.ContainsFunc(b.Body.Entries, func(e ledger.Entry) bool { held, _ := n.store.Has(e.Certificate.Batch); return !held })
+	})
+	if lacking && !attached && len(reply.Blocks) > 1 {
+		return n.pullWith(ctx, from, 0, true)
 	}
 	var fresh bool
 	defer func() {
@@ -142,7 +153,7 @@ func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate,
 	}
 	v := n.now()
 	var found *batch.Manifest
-	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, c.Holders()), Width: 1, Hedge: deliveryWait},
+	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, c.Holders()), Width: 1, Hedge: deliveryWait, BackOff: true},
 		func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()

@@ -127,6 +127,8 @@ func (n *node) fill(epoch uint64, c *batch.Certificate) error {
 		seats    quorum.Seats
 	)
 	ask := func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
+		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
+		defer time.AfterFunc(fillHedge*4/5, func() { n.mute.add(from.Addr.Key) }).Stop()
 		columns, err := from.Columns(ctx, c.Batch)
 		for i := 0; i < len(columns) && err == nil; i++ {
 			if err = m.CheckColumn(v.Ledger, &columns[i]); err != nil {
@@ -146,7 +148,7 @@ func (n *node) fill(epoch uint64, c *batch.Certificate) error {
 		return useful, enough()
 	}
 
-	pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.shunned.has(mate.Addr.Key) })
+	pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.shunned.has(mate.Addr.Key) || n.mute.has(mate.Addr.Key) })
 	patience := 2 * fillHedge
 	if n.hurried(v) {
 		patience = fillHedge / 2

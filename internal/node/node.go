@@ -69,6 +69,7 @@ type node struct {
 	damaged   chan uint64 // heights at which a record failed its checksum
 	missing   atomic.Int64
 	shunned   shunList
+	mute      shunList // nodes that were slow with a column, and may yet be good for blocks
 
 	terms    atomic.Pointer[[]*term]
 	attended atomic.Uint64 // the first epoch that the terms do not yet reflect

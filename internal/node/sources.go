@@ -33,7 +33,7 @@ func (n *node) sources(v *view, likely quorum.Seats) []remote.Node {
 		seat := (start + i) % size
 		for j, node := range n.pool(v, seat) {
 			switch {
-			case n.shunned.has(node.Addr.Key):
+			case n.shunned.has(node.Addr.Key) || n.mute.has(node.Addr.Key):
 				last = append(last, node)
 			case j > 0 || node.Addr.Key != v.Committee.Seats[seat].Key:
 				third = append(third, node)

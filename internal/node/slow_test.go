@@ -1,0 +1,100 @@
+package node_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A meddler sees each request that its node gets or makes, and may fail it.
+type meddler struct {
+	peer.Network
+	in, out func(context.Context, peer.Method, sign.PublicKey) error
+}
+
+func (n meddler) Handle(m peer.Method, h peer.Handler) {
+	n.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, data []byte) ([]byte, error) {
+		if err := n.in(ctx, m, from); err != nil {
+			return nil, err
+		}
+		return h(ctx, from, data)
+	})
+}
+
+func (n meddler) Call(ctx context.Context, to peer.Addr, m peer.Method, data []byte) ([]byte, error) {
+	if err := n.out(ctx, m, to.Key); err != nil {
+		return nil, err
+	}
+	return n.Network.Call(ctx, to, m, data)
+}
+
+// On a slow link, a round trip for each block's manifests takes longer than the next block.
+func TestAVotingDealerGetsManifestsWithTheBlocksThatItMissed(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var cut atomic.Bool
+	var fetches atomic.Int32
+	cutOff := func(_ context.Context, m peer.Method, _ sign.PublicKey) error {
+		if cut.Load() || m == remote.Deliver || m == remote.Certify {
+			return code.Unavailable
+		}
+		return nil
+	}
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		if p != victim {
+			return n
+		}
+		return meddler{n, cutOff, func(ctx context.Context, m peer.Method, to sign.PublicKey) error {
+			if m == remote.Manifest && !cut.Load() {
+				fetches.Add(1)
+			}
+			return cutOff(ctx, m, to)
+		}}
+	}
+	c.up()
+	cut.Store(true)
+	const blocks = 10
+	for range blocks {
+		c.save(1)
+	}
+	cut.Store(false)
+	if c.whole(victim); fetches.Load() >= blocks/2 {
+		t.Errorf("%d manifests were fetched one by one", fetches.Load())
+	}
+}
+
+func TestAMuteMateIsNotAskedForEveryColumn(t *testing.T) {
+	c := newCluster(t, 4, 8).up()
+	dealer := c.dealers()[0]
+	standby := c.Where(func(p devnet.Process) bool { return p.Seat == dealer.Seat && p != dealer })[0]
+	c.stop(standby)
+	const batches = 16
+	for range batches {
+		c.save(1)
+	}
+	var asked atomic.Int32
+	c.network = func(_ devnet.Process, n peer.Network) peer.Network {
+		return meddler{n, func(context.Context, peer.Method, sign.PublicKey) error { return nil },
+			func(ctx context.Context, m peer.Method, to sign.PublicKey) error {
+				if to != dealer.Key || m == remote.Status {
+					return nil
+				}
+				if m == remote.Columns {
+					asked.Add(1)
+				}
+				<-ctx.Done()
+				return ctx.Err()
+			}}
+	}
+	c.start(standby)
+	c.until(standby, "saw its gaps", func(s *remote.StatusReply) bool { return s.Missing > 0 })
+	if c.whole(standby); asked.Load() > batches/2 {
+		t.Errorf("the mute dealer was asked for %d columns of %d", asked.Load(), batches)
+	}
+}
