@@ -60,7 +60,8 @@ func (r *Recorder) Bad(t BadTrade, err error) {
 func (r *Recorder) Setback(err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.h.setback(code.Of(err), 1)
+	_, outcome := r.stamp(err)
+	r.h.setback(r.h.Failure(outcome).Code, 1)
 }
 
 // Lookup records the end of a look-up.
