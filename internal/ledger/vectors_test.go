@@ -1,0 +1,123 @@
+package ledger_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const vectorsPath = "testdata/receipts.json"
+
+type hexBytes = share.Piece
+
+// The vectors are one ledger, two handovers old. Its keys were random, so the
+// file is only checked, not made again, unless UPDATE_VECTORS=1.
+type vectors struct {
+	Genesis     *genesis.Genesis `json:"genesis"`
+	Ledger      digest.Hash      `json:"ledger"`
+	Successions []hexBytes       `json:"successions"`
+	Receipts    []receiptVector  `json:"receipts"`
+}
+
+type receiptVector struct {
+	Name     string   `json:"name"`
+	Failure  string   `json:"failure"` // the step of the spec's check that fails, if any
+	ID       share.ID `json:"id"`
+	Position uint64   `json:"position"`
+	Receipt  hexBytes `json:"receipt"`
+}
+
+func TestReceiptVectors(t *testing.T) {
+	if os.Getenv("UPDATE_VECTORS") == "1" {
+		data, _ := json.MarshalIndent(makeVectors(t), "", "\t")
+		os.WriteFile(vectorsPath, append(data, '\n'), 0o644)
+	}
+	var want vectors
+	data, _ := os.ReadFile(vectorsPath)
+	if err := json.Unmarshal(data, &want); err != nil || want.Genesis.ID() != want.Ledger {
+		t.Fatalf("genesis does not give the ledger's ID: %v", err)
+	}
+	v := ledger.NewVerifier(want.Genesis)
+	for _, encoded := range want.Successions {
+		s := new(ledger.Succession)
+		if err := wire.Unmarshal(encoded, s); err != nil || v.Extend(s) != nil {
+			t.Fatalf("a succession is refused: %v", err)
+		}
+	}
+	messages := map[string]string{
+		"entry": "not in block", "commitment": "not in the batch", "holders": "hold valid shares", "counted": "no position",
+		"seal": "block ", "batch": "not the one certified", "acks": " ack",
+	}
+	for _, c := range want.Receipts {
+		r, err := v.Receipt(c.Receipt)
+		if c.Failure == "" && (err != nil || r.ID() != c.ID || r.Position() != c.Position) ||
+			c.Failure != "" && (code.Of(err) != code.BadReceipt || !strings.Contains(fmt.Sprint(err), messages[c.Failure])) {
+			t.Errorf("%s: %v", c.Name, err)
+		}
+	}
+}
+
+func makeVectors(t *testing.T) vectors {
+	l := ledgertest.New(t, 7)
+	retired := l.Signers()
+	for i, key := range retired {
+		retired[i] = new(*key)
+	}
+	l.Add(offers(l.Offer(nil, l.Draft())))
+	l.Handover()
+	v := vectors{Genesis: l.Genesis, Ledger: l.State.Ledger}
+	for _, s := range verifier(t, l).Successions(0) {
+		v.Successions = append(v.Successions, wire.Marshal(s))
+	}
+
+	// The trade is the last of three in the second entry, and the first of those does not count.
+	d := l.Draft()
+	proposal := offers(l.Offer(nil, l.Draft()), l.Offer(batch.Bitmap{1}, l.Draft(), l.Draft(), d))
+	// lie is what the signers do before they seal, and tamper what anyone can do afterwards.
+	add := func(name, failure string, signers []*sign.PrivateKey, lie func(*ledger.Entry), tamper func(*ledger.Receipt)) {
+		b, _ := l.Compose(proposal, signers)
+		if e := &b.Body.Entries[1]; lie != nil {
+			e.Certificate.Acks = slices.Clone(e.Certificate.Acks)
+			lie(e)
+			b.Summarize()
+			l.Seal(b, signers)
+		}
+		var r ledger.Receipt
+		if err := wire.Unmarshal(receipt(l, b, 1, 2), &r); err != nil {
+			t.Fatal(err)
+		}
+		if tamper != nil {
+			tamper(&r)
+		}
+		v.Receipts = append(v.Receipts, receiptVector{name, failure, r.ID(), r.Position(), wire.Marshal(&r)})
+	}
+	all, first := l.Signers(), func(n int) []*sign.PrivateKey { return append(l.Signers()[:n], make([]*sign.PrivateKey, 7-n)...) }
+	add("valid", "", first(5), nil, nil)
+	add("another position", "entry", all, nil, func(r *ledger.Receipt) { r.First++ })
+	add("another trade", "commitment", all, nil, func(r *ledger.Receipt) { r.Commitment.Birth++ })
+	add("another batch", "batch", all, nil, func(r *ledger.Receipt) { r.Batch.Nonce[0]++ })
+	add("another time", "seal", all, nil, func(r *ledger.Receipt) { r.Header.TimeMs++ })
+	add("a vote short", "seal", first(4), nil, nil)
+	add("sealed by the retired committee", "seal", retired, nil, nil)
+	add("not counted", "counted", all, func(e *ledger.Entry) { e.Counted = batch.Bitmap{0b10} }, nil)
+	add("an ack short", "acks", all, func(e *ledger.Entry) { e.Certificate.Acks = e.Certificate.Acks[1:] }, nil)
+	add("an ack twice", "acks", all, func(e *ledger.Entry) { e.Certificate.Acks[1] = e.Certificate.Acks[0] }, nil)
+	add("a forged ack", "acks", all, func(e *ledger.Entry) { e.Certificate.Acks[4].Refused = nil }, nil)
+	add("a refused share", "holders", all, func(e *ledger.Entry) {
+		e.Certificate.Acks[0] = batch.NewAck(l.State.Scope(2), e.Certificate.Batch, 0, batch.Bitmap{0b100}, all[0])
+	}, nil)
+	return v
+}
