@@ -1,12 +1,12 @@
-# `make test` runs every check. It needs Go, and a C compiler for the race
-# detector; Go fetches the rest. To add a check, add its target to `test`.
+# `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
+# detector, and fetches the rest. To add a check, add its target to `test`.
 
-.PHONY: build test lint test-go
+.PHONY: build test lint test-go test-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-test: lint test-go
+test: lint test-go test-typescript
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
@@ -19,3 +19,11 @@ test-go:
 	go test -race -timeout 30m $$(go list ./... | grep -v /internal/store$$)
 	go test -race -timeout 30m -short ./internal/store
 	go test ./internal/store
+
+# The TypeScript client: the shared vectors, and then Go driving it. One test
+# needs Chromium, and is skipped without it unless CHROMIUM names a browser.
+test-typescript:
+	@command -v npm >/dev/null || { echo "Install Node 20.19 or later to test the TypeScript client." >&2; exit 1; }
+	cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test
+	go vet -tags typescript ./client
+	go test -tags typescript -count 1 -run TypeScript ./client

@@ -1,0 +1,69 @@
+// A query about one trade, and a dealer's sealed answer to it (docs/spec/reading.md).
+
+import { gcm } from "@noble/ciphers/aes.js";
+import { readRun } from "./batch.js";
+import { G, Hs, IDENTITY, parsePoint, parseScalar, type Point } from "./group.js";
+import type { Proof } from "./verifier.js";
+import { type Bytes, decode, type Decoder, ensure, H, join, list, u32, u64, u8, VERSION } from "./wire.js";
+
+/** What a query asks for toward the trade's key. */
+export enum Secret {
+  None,
+  KeyShares,
+  VaultShares,
+  ProvenVaultShares,
+}
+
+/** What a query asks for toward the trade's ciphertext. */
+export enum Text {
+  None,
+  Pieces,
+  ProvenPieces,
+  Columns,
+}
+
+export enum Verdict {
+  Denied,
+  Allowed,
+  Given,
+}
+
+export const encodeQuery = (epoch: number, { header, entryIndex, index }: Proof, reader: Bytes, nonce: Bytes, secret: Secret, text: Text) =>
+  join(VERSION, u64(epoch), u64(header.height), u32(entryIndex), list([u32(index)]), reader, nonce, u8(secret), u8(text));
+
+/** Takes shared = p·Y. Without a result, the answer is not from this seat to this query. */
+export function unseal(shared: Bytes, queryDigest: Bytes, seat: number, answer: Bytes): Bytes | undefined {
+  try {
+    const sealed = decode(answer, (d) => (d.version(), d.bytes()));
+    return gcm(H("answer-key", shared, queryDigest, u8(seat)), sealed.subarray(0, 12)).decrypt(sealed.subarray(12));
+  } catch {
+    return undefined;
+  }
+}
+
+export type Disclosure = ReturnType<typeof readDisclosure>;
+
+export function readDisclosure(d: Decoder) {
+  ensure(d.u32() === 1, "malformed", "a verdict on other than one trade");
+  const verdict: Verdict = d.u8(Verdict.Given);
+  return {
+    verdict,
+    share: verdict === Verdict.Given ? d.hash() : undefined,
+    proof: d.optional(() => [parseScalar(d.hash()), parseScalar(d.hash())]),
+    pieces: d.list(64, () => ({ seat: d.u32(63), bare: d.bytes(), run: d.optional(readRun) })),
+    columns: d.list(64, () => ({ seat: d.u32(63), pieces: d.bytes() })),
+  };
+}
+
+/** A seat's vault share times G. */
+export const publicShare = (vault: Point[], seat: number): Point =>
+  vault.reduceRight((sum, a) => sum.multiplyUnsafe(BigInt(seat + 1)).add(a), IDENTITY);
+
+/** Whether a disclosure proves that its share is to R what K is to G. */
+export function provesShare(queryDigest: Bytes, K: Point, R: Point, { share, proof: [c, s] = [] }: Disclosure): boolean {
+  const P = share && parsePoint(share);
+  if (!P || c === undefined || s === undefined) return false;
+  const statement = H("proof-partials", queryDigest, K.toBytes(), R.toBytes(), share);
+  const commitment = (base: Point, image: Point) => base.multiplyUnsafe(s).subtract(image.multiplyUnsafe(c)).toBytes();
+  return c === Hs("proof-challenge", statement, commitment(G, K), commitment(R, P));
+}

@@ -1,0 +1,108 @@
+// What a reader checks of a batch: its certificate, manifest, runs and columns (docs/spec/batches.md).
+
+import { encodeRows, fingerprint, FINGERPRINT_SIZE } from "./erasure.js";
+import { quorum, threshold, validSeats, verify } from "./group.js";
+import { commitmentDigest, pieceSize, readCommitment, type Scope } from "./share.js";
+import { type Bytes, decode, type Decoder, ensure, equal, H, join, pathRoot, range, treeRoot, u64, u8 } from "./wire.js";
+
+const MAX_TRADES = 1024;
+const RUN_LENGTH = 8;
+
+export const has = (bitmap: Bytes, j: number) => ((bitmap[j >> 3] >> (j & 7)) & 1) === 1;
+
+export function readBitmap(d: Decoder): Bytes {
+  const bitmap = d.bytes(MAX_TRADES / 8);
+  ensure(bitmap.at(-1) !== 0, "malformed", "a bitmap ends in zero");
+  return bitmap;
+}
+
+export type BatchHeader = ReturnType<typeof readBatchHeader>;
+
+export function readBatchHeader(d: Decoder) {
+  const h = d.keep(() => ({
+    epoch: d.u64(),
+    gateway: d.hash(),
+    nonce: d.fixed(16),
+    count: d.u32(MAX_TRADES),
+    manifestRoot: d.hash(),
+    columnRoots: d.list(64, d.hash),
+    fingerprint: d.bytes(),
+    proofDigest: d.hash(),
+  }));
+  const n = h.columnRoots.length;
+  ensure(
+    validSeats(n) && h.count > 0 && h.fingerprint.length === threshold(n) * FINGERPRINT_SIZE,
+    "malformed",
+    "a batch header of the wrong shape",
+  );
+  return h;
+}
+
+export const readCertificate = (d: Decoder) => ({
+  epoch: d.u64(),
+  batch: d.hash(),
+  count: d.u32(MAX_TRADES),
+  acks: d.list(64, () => ({ seat: d.u8(63), refused: readBitmap(d), signature: d.fixed(64) })),
+});
+
+export type Certificate = ReturnType<typeof readCertificate>;
+
+export function checkCertificate(scope: Scope, signingKeys: Bytes[], header: BatchHeader, { epoch, batch, count, acks }: Certificate) {
+  const step = (holds: boolean, reason: string) => ensure(holds, "bad_batch", reason);
+  step(epoch === scope.epoch && header.epoch === epoch && header.columnRoots.length === scope.seats, "the batch is for another committee");
+  step(count === header.count && equal(batch, H("batch", scope.ledger, header.encoded)), "the batch is not the one certified");
+  step(acks.length >= quorum(scope.seats), "the certificate has too few acks");
+  acks.forEach(({ seat, refused, signature }, k) => {
+    step(seat < scope.seats && (k === 0 || seat > acks[k - 1].seat), `the ack of seat ${seat} is out of place`);
+    step(!range(8 * refused.length).some((j) => j >= count && has(refused, j)), `the ack of seat ${seat} reaches beyond the batch`);
+    const signed = H("ack", scope.ledger, u64(epoch), batch, u8(seat), refused);
+    step(verify(signingKeys[seat], signed, signature), `the ack of seat ${seat} has a wrong signature`);
+  });
+}
+
+/** The seats that say they hold a valid share of the j-th trade. */
+export const holders = (c: Certificate, j: number) => c.acks.filter((ack) => !has(ack.refused, j)).map((ack) => ack.seat);
+
+/** Checks a manifest against a trusted header, and returns each trade's size class. */
+export function checkManifest(scope: Scope, header: BatchHeader, manifest: Bytes): Bytes {
+  const [sent, flat] = decode(manifest, (d) => [readBatchHeader(d).encoded, d.bytes()]);
+  const commitments = decode(flat, (d) => range(header.count).map(() => readCommitment(d)));
+  const root = treeRoot(commitments.map((m) => commitmentDigest(scope, m.encoded)));
+  ensure(equal(sent, header.encoded) && equal(root, header.manifestRoot), "bad_batch", "the manifest is not that of the batch");
+  return Uint8Array.from(commitments, (m) => m.sizeClass);
+}
+
+export const readRun = (d: Decoder) => ({ classes: d.bytes(RUN_LENGTH), pieces: d.bytes(), path: d.path() });
+
+const runLeaf = (classes: Bytes, pieces: Bytes) => H("run", u8(classes.length), classes, pieces);
+const span = (classes: Bytes, n: number) => classes.reduce((size, sizeClass) => size + pieceSize(sizeClass, n), 0);
+
+/** The j-th of some pieces that lie end to end. */
+function pieceAt(classes: Bytes, pieces: Bytes, j: number, n: number): Bytes {
+  const start = span(classes.subarray(0, j), n);
+  return pieces.subarray(start, start + pieceSize(classes[j], n));
+}
+
+/** A seat's piece of the j-th trade, if the run is under the seat's root. That root may itself be forged. */
+export function pieceOfRun(header: BatchHeader, seat: number, j: number, { classes, pieces, path }: ReturnType<typeof readRun>): Bytes {
+  const [n, run] = [header.columnRoots.length, Math.floor(j / RUN_LENGTH)];
+  const root = pathRoot(runLeaf(classes, pieces), path, run, Math.ceil(header.count / RUN_LENGTH));
+  const length = Math.min(RUN_LENGTH, header.count - run * RUN_LENGTH);
+  ensure(seat < n && classes.length === length && equal(root, header.columnRoots[seat]), "bad_batch", "a run does not match its root");
+  return pieceAt(classes, pieces, j % RUN_LENGTH, n);
+}
+
+/** A seat's piece of the j-th trade, if its column passes. All that pass lie on one codeword. */
+export function pieceOfColumn(ledger: Bytes, header: BatchHeader, classes: Bytes, seat: number, j: number, column: Bytes): Bytes {
+  const n = header.columnRoots.length;
+  ensure(seat < n && column.length === span(classes, n), "bad_batch", "a column has the wrong shape");
+  const leaves = decode(column, (d) =>
+    range(Math.ceil(header.count / RUN_LENGTH))
+      .map((run) => classes.subarray(run * RUN_LENGTH, (run + 1) * RUN_LENGTH))
+      .map((run) => runLeaf(run, d.fixed(span(run, n)))),
+  );
+  ensure(equal(treeRoot(leaves), header.columnRoots[seat]), "bad_batch", "a column does not match its root");
+  const seed = H("fingerprint", ledger, header.manifestRoot, join(...header.columnRoots));
+  ensure(equal(fingerprint(seed, column), encodeRows(n, header.fingerprint)[seat]), "bad_batch", "a column does not match the fingerprint");
+  return pieceAt(classes, column, j, n);
+}

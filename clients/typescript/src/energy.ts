@@ -1,0 +1,89 @@
+// The typed trade of power that members put in the body of a sealed trade.
+// The Go package energy gives the bytes.
+
+import type { Roster } from "./genesis.js";
+import type { Trade } from "./share.js";
+import { type Bytes, bytes, checking, decode, ensure, equal, join, u64, utf8, VERSION } from "./wire.js";
+
+/** A sale of energy, to be delivered from start until end. */
+export interface EnergyTrade {
+  /** Signing keys. */
+  seller: Bytes;
+  buyer: Bytes;
+  /** Millionths of the currency for a kWh. Below zero the seller pays. */
+  price: number;
+  amountWh: number;
+  /** In whole seconds. */
+  start: Date;
+  end: Date;
+  note?: string;
+}
+
+const MAGIC = utf8("ENRG");
+const MAX_PRICE = 1e9;
+const MAX_AMOUNT_WH = 1e9;
+const MAX_NOTE_BYTES = 4096;
+const LAST_SECOND = 253402300799; // of the year 9999
+
+const seconds = (time: Date) => time.getTime() / 1000;
+const within = (n: number, least: number, most: number) => Number.isInteger(n) && least <= n && n <= most;
+
+function check(t: EnergyTrade): EnergyTrade {
+  const rule = (holds: boolean, reason: string) => ensure(holds, "malformed", `energy trade: ${reason}`);
+  rule(t.seller.length === 32 && t.buyer.length === 32 && !equal(t.seller, t.buyer), "the seller and the buyer are not two keys");
+  rule(within(t.price, -MAX_PRICE, MAX_PRICE), `the price is not a whole number within ${MAX_PRICE} of zero`);
+  rule(within(t.amountWh, 1, MAX_AMOUNT_WH), `the amount is not a whole number from 1 to ${MAX_AMOUNT_WH} Wh`);
+  rule(
+    within(seconds(t.start), 0, LAST_SECOND) && within(seconds(t.end), seconds(t.start) + 1, LAST_SECOND),
+    "the delivery does not start before it ends, in whole seconds of the years 1970 to 9999",
+  );
+  rule(utf8(t.note ?? "").length <= MAX_NOTE_BYTES, `the note has over ${MAX_NOTE_BYTES} bytes`);
+  return t;
+}
+
+/** What the buyer owes the seller, exactly, in billionths of the currency. */
+export const energyValue = (t: EnergyTrade): bigint => BigInt(t.price) * BigInt(t.amountWh);
+
+/** Returns the body to submit. */
+export function encodeEnergy(t: EnergyTrade): Bytes {
+  const price = new DataView(new ArrayBuffer(8));
+  price.setBigInt64(0, BigInt(check(t).price));
+  const numbers = [t.amountWh, seconds(t.start), seconds(t.end)].map(u64);
+  return join(MAGIC, VERSION, t.seller, t.buyer, new Uint8Array(price.buffer), ...numbers, bytes(utf8(t.note ?? "")));
+}
+
+/** Reverses encodeEnergy. It cannot know who wrote the body: see openEnergy. */
+export function decodeEnergy(body: Bytes): EnergyTrade {
+  const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+  const int64 = (b: Bytes) => Number(new DataView(b.buffer, b.byteOffset).getBigInt64(0));
+  return checking("malformed", () =>
+    decode(body, (d) => {
+      ensure(equal(d.fixed(MAGIC.length), MAGIC), "malformed", "not an energy trade");
+      d.version();
+      const time = () => new Date(1000 * d.u64());
+      return check({
+        seller: d.hash(),
+        buyer: d.hash(),
+        price: int64(d.fixed(8)),
+        amountWh: d.u64(),
+        start: time(),
+        end: time(),
+        note: text.decode(d.bytes()),
+      });
+    }),
+  );
+}
+
+/**
+ * Decodes a rebuilt trade, and checks that its two parties are its author and the member that it
+ * is addressed to. Only the author has signed: the ledger does not show that the other agreed.
+ */
+export function openEnergy({ author, to, body }: Trade, roster: Roster): EnergyTrade {
+  const t = decodeEnergy(body);
+  const sells = (seller: Bytes, buyer: Bytes) => equal(t.seller, seller) && equal(t.buyer, buyer);
+  ensure(sells(author, to.sign) || sells(to.sign, author), "malformed", "its seller and buyer are not its author and counterparty");
+  ensure(roster.nameOf(author), "unknown_member", "its author is not on the roster");
+  const name = roster.nameOf(to.sign);
+  ensure(name && equal(roster.address(name).read, to.read), "unknown_member", "it is not addressed to a member on the roster");
+  return t;
+}

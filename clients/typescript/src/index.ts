@@ -1,0 +1,12 @@
+// Saves private trades on a sealed ledger, and reads them back. Start with Member,
+// or in Node with openProfile of "@tidewater/sealed/node".
+
+export { decodeEnergy, encodeEnergy, energyValue, type EnergyTrade, openEnergy } from "./energy.js";
+export type { CallOptions } from "./failover.js";
+export type { Route } from "./gateway.js";
+export type { Listing, Roster } from "./genesis.js";
+export type { Road } from "./ladder.js";
+export { Member, type Options, PendingError, verifyReceipt } from "./member.js";
+export { type Address, checkShare, type Trade } from "./share.js";
+export type { Receipt } from "./verifier.js";
+export { SealedError } from "./wire.js";

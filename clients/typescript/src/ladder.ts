@@ -1,0 +1,271 @@
+// Rebuilding one trade from dealers who may lie (docs/spec/reading.md).
+//
+// A reader stops at the first rung that proves its result:
+//
+//  1. Bare shares and pieces. They are right if the trade opens and its commitment vouches for them.
+//  2. Vault shares with proofs, and pieces with paths to the batch's column roots.
+//  3. Whole checked columns. Their codeword is what was saved, so if it does not open, its author is to blame.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type Disclosure, encodeQuery, provesShare, publicShare, readDisclosure, Secret, Text, unseal, Verdict } from "./answer.js";
+import { checkManifest, holders, pieceOfColumn, pieceOfRun } from "./batch.js";
+import { decodeRows, encodeRows } from "./erasure.js";
+import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, threshold, times } from "./group.js";
+import { deal, open, pieceSize, type Scope, type Trade } from "./share.js";
+import type { Committee, Proof, Verifier } from "./verifier.js";
+import { type Bytes, checking, decode, ensure, equal, H, hex, isZero, range, SealedError } from "./wire.js";
+
+/** A way to a trade's key. Key shares carry no proof, so one liar can block "keys"; "any" then takes the vault. */
+export type Road = "any" | "keys" | "vault";
+
+/** One way to the dealers. Nothing that it returns is trusted. */
+export interface Source {
+  ask(query: Bytes, want: number, seats: number[]): Promise<Map<number, Bytes>>;
+  manifest(height: number, entry: number): Promise<Bytes>;
+}
+
+// How long a dealer is asked last. Only a dealer can seal a lie, whereas a useless answer may be the gateway's doing.
+const AFTER_USELESS_MS = 5_000;
+const AFTER_LIE_MS = 300_000;
+
+/** What one read teaches the next. It only decides who is asked first. */
+export class Memory {
+  /** The key shares of earlier epochs are gone. */
+  keysFrom = 0;
+  readonly #until = new Map<string, number>();
+
+  suspect(c: Committee, seat: number, forMs: number) {
+    const dealer = hex(c.seats[seat].identity);
+    this.#until.set(dealer, Math.max(this.#until.get(dealer) ?? 0, Date.now() + forMs));
+  }
+
+  /** No more than may be faulty, the worst first, so that a gateway that garbles everything cannot hide real liars. */
+  suspects(c: Committee): number[] {
+    const until = c.seats.map((seat) => this.#until.get(hex(seat.identity)) ?? 0);
+    const seats = range(until.length).filter((seat) => until[seat] > Date.now());
+    return seats.sort((a, b) => until[b] - until[a]).slice(0, threshold(until.length) - 1);
+  }
+}
+
+/** One kind of secret and one kind of text, from one committee. */
+class Rung {
+  readonly shares = new Map<number, Bytes>();
+  readonly pieces = new Map<number, Bytes>();
+  /** Who sent each seat's piece. */
+  readonly givers = new Map<number, number>();
+  denials = 0;
+
+  constructor(
+    readonly dealers: Committee,
+    readonly secret: Secret,
+    readonly text: Text,
+  ) {}
+}
+
+/** One attempt to rebuild a trade whose receipt has been checked. */
+export class Climb {
+  readonly #sitting: Committee;
+  readonly #vault: Point[];
+  readonly #scope: Scope;
+  readonly #t: number;
+  readonly #nonce = randomBytes(16);
+  readonly #rungs: Rung[] = [];
+  /** Sitting dealers that did not answer on an earlier rung. */
+  readonly #silent: number[] = [];
+  #classes: Bytes = new Uint8Array();
+
+  #text = Text.None;
+  #ciphertext?: Bytes;
+  /** r·X, unless opening shows otherwise. */
+  #shared?: Bytes;
+  /** That point is beyond doubt. */
+  #proven = false;
+  /** Bare shares have failed once. */
+  #misled = false;
+  #opened: ReturnType<typeof open>;
+  /** Trade or refusal, this is what every other reader finds too. */
+  #verdict?: Trade | SealedError;
+
+  constructor(
+    private readonly verifier: Verifier,
+    private readonly memory: Memory,
+    private readonly source: Source,
+    private readonly proof: Proof,
+    private readonly key: bigint,
+  ) {
+    this.#sitting = verifier.latest;
+    this.#vault = this.#sitting.vault.map(point);
+    this.#scope = verifier.scope(proof.header.epoch);
+    this.#t = threshold(this.#scope.seats);
+  }
+
+  /** Returns the verdict. What it throws is about this source and this moment. */
+  async run(road: Road): Promise<Trade | SealedError> {
+    const { epoch } = this.#scope;
+    // Ex-dealers keep their key shares for a short grace only.
+    const inGrace = epoch + 1 === this.#sitting.epoch && epoch >= this.memory.keysFrom;
+    if (road === "keys" || (road === "any" && (epoch === this.#sitting.epoch || inGrace))) {
+      await this.#climb(this.verifier.committees[epoch], Secret.KeyShares, Text.Pieces).catch((err) => {
+        if (epoch === this.#sitting.epoch || err.code !== "stale_epoch") throw err;
+      });
+    }
+    const keysGone = inGrace && road === "any" && !this.#verdict && (this.#rungs[0]?.shares.size ?? 0) < this.#t;
+
+    const [bare, proven] = road === "keys" ? [Secret.None, Secret.None] : [Secret.VaultShares, Secret.ProvenVaultShares];
+    await this.#climb(this.#sitting, bare, Text.Pieces);
+    await this.#climb(this.#sitting, proven, Text.ProvenPieces);
+    await this.#climb(this.#sitting, proven, Text.Columns);
+    ensure(this.#verdict, "unavailable", `fewer than ${this.#t} dealers gave what it takes to rebuild the trade`);
+    if (keysGone) this.memory.keysFrom = epoch + 1;
+    if (this.#rungs.length > 1) this.#blame();
+    return this.#verdict;
+  }
+
+  /** Asks only for what is still lacking, so in the usual case every rung but the first asks for nothing. */
+  async #climb(dealers: Committee, secret: Secret, text: Text) {
+    const hasKey = this.#shared && (this.#proven || secret !== Secret.ProvenVaultShares);
+    if (hasKey || (this.#misled && secret !== Secret.ProvenVaultShares)) secret = Secret.None;
+    if (text <= this.#text) text = Text.None;
+    if (this.#verdict || (!secret && !(hasKey && text))) return;
+
+    if (text === Text.Columns) {
+      const manifest = await this.source.manifest(this.proof.header.height, this.proof.entryIndex);
+      this.#classes = checking("bad_batch", () => checkManifest(this.#scope, this.proof.batch, manifest));
+    }
+    const rung = new Rung(dealers, secret, text);
+    await this.#gather(rung);
+    this.#rungs.push(rung);
+    if (rung.pieces.size >= this.#t) [this.#text, this.#ciphertext] = [text, decodeRows(this.#scope.seats, rung.pieces)];
+    if (rung.shares.size >= this.#t) this.#combine(rung);
+    this.#judge(rung);
+  }
+
+  /** Asks until nothing is lacking or nobody is left to ask. Doubts about a dealer only ever put it last. */
+  async #gather(rung: Rung) {
+    const { dealers } = rung;
+    const n = dealers.seats.length;
+    let unasked = range(n).filter((seat) => !isZero(dealers.seats[seat].delivery));
+    const doubted = [...this.memory.suspects(dealers), ...this.#silent];
+    if (rung.secret === Secret.KeyShares) doubted.push(...without(unasked, holders(this.proof.entry.certificate, this.proof.index)));
+
+    // Asking for more and more spares keeps liars from costing a round trip each.
+    for (let spare = 0, heard = 0; rung.denials < quorum(n); spare = Math.min(2 * spare + 1, n)) {
+      const secret = rung.shares.size < this.#t ? rung.secret : Secret.None;
+      const text = rung.pieces.size < this.#t ? rung.text : Text.None;
+      const lacking = Math.max(secret && this.#t - rung.shares.size, text && this.#t - rung.pieces.size);
+      if (lacking === 0) return;
+      if (unasked.length === 0) {
+        // Higher rungs cure lies, not silence, and would add to the load that may have caused it.
+        return ensure(heard >= this.#t || dealers !== this.#sitting, "unavailable", `${heard} dealers answered, and it takes ${this.#t}`);
+      }
+      const trusted = without(unasked, doubted);
+      const seats = trusted.length >= lacking ? trusted : unasked;
+      const want = Math.min(lacking + spare, seats.length);
+      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), this.#nonce, secret, text);
+      const answers = await this.source.ask(query, want, seats);
+
+      const answered = seats.filter((seat) => answers.has(seat));
+      if (answered.length < want) doubted.push(...seats); // rather than wait for the same seats a second time
+      if (answered.length === 0 && dealers === this.#sitting) this.#silent.push(...seats);
+      unasked = without(unasked, answered.length > 0 ? answered : seats);
+      heard += answered.length;
+      const digest = H("query", this.#scope.ledger, query);
+      for (const seat of answered) {
+        const plain = unseal(times(this.key, point(dealers.seats[seat].delivery)), digest, seat, answers.get(seat)!);
+        try {
+          const useful = plain && this.#take(rung, secret, text, digest, seat, decode(plain, readDisclosure));
+          if (!useful) this.memory.suspect(dealers, seat, AFTER_USELESS_MS);
+        } catch (err) {
+          if (!(err instanceof SealedError)) throw err;
+          this.memory.suspect(dealers, seat, AFTER_LIE_MS);
+        }
+      }
+    }
+  }
+
+  /** Keeps what a dealer disclosed, and says whether that was all that was asked for. It throws at a lie. */
+  #take(rung: Rung, secret: Secret, text: Text, digest: Bytes, seat: number, d: Disclosure): boolean {
+    const { batch, index, commitment } = this.proof;
+    if (secret === Secret.ProvenVaultShares && d.share) {
+      ensure(provesShare(digest, publicShare(this.#vault, seat), point(commitment.R), d), "bad_share", "a vault share fails its proof");
+    }
+
+    // A dealer sends its own piece, or a threshold of others' if the batch's root for its own was forged.
+    const keep = (owner: number, checked: () => Bytes | undefined) => {
+      if (rung.pieces.has(owner) || rung.pieces.size >= this.#t) return;
+      const [piece, n] = [checked(), this.#scope.seats];
+      ensure(owner < n && piece?.length === pieceSize(commitment.sizeClass, n), "bad_share", "a piece has the wrong shape");
+      rung.pieces.set(owner, piece);
+      rung.givers.set(owner, seat);
+    };
+    if (text === Text.Columns) {
+      for (const c of d.columns) keep(c.seat, () => pieceOfColumn(this.#scope.ledger, batch, this.#classes, c.seat, index, c.pieces));
+    } else if (text) {
+      for (const p of d.pieces) keep(p.seat, () => (text === Text.Pieces ? p.bare : p.run && pieceOfRun(batch, p.seat, index, p.run)));
+    }
+
+    if (secret && d.share) rung.shares.set(seat, d.share);
+    if (d.verdict === Verdict.Denied) rung.denials++;
+    return d.verdict === Verdict.Denied || ((!secret || !!d.share) && (!text || d.pieces.length + d.columns.length > 0));
+  }
+
+  /** A share that is no scalar or no point counts as zero, and is caught like any other lie. */
+  #combine(rung: Rung) {
+    const chosen = [...rung.shares].slice(0, this.#t);
+    const weights = lagrange(chosen.map(([seat]) => seat));
+    if (rung.secret === Secret.KeyShares) {
+      const r = chosen.reduce((sum, [, share], k) => Fn.create(sum + weights[k] * (parseScalar(share) ?? 0n)), 0n);
+      this.#proven = equal(times(r, G), this.proof.commitment.R);
+      this.#misled = !this.#proven;
+      this.#shared = this.#proven ? times(r, this.#vault[0]) : undefined;
+    } else {
+      this.#shared = chosen.reduce((sum, [, share], k) => sum.add(point(share).multiplyUnsafe(weights[k])), IDENTITY).toBytes();
+      this.#proven = rung.secret === Secret.ProvenVaultShares;
+    }
+  }
+
+  /** Gives a verdict only if every other reader must reach it too. That takes the true key and the true ciphertext. */
+  #judge(rung: Rung) {
+    // A threshold of denials includes an honest one, but that dealer may lag behind
+    // a new grant. So it takes a quorum for as long as another road is left.
+    const denied =
+      rung.secret === Secret.KeyShares
+        ? rung.denials >= quorum(this.#scope.seats)
+        : rung.secret && rung.denials >= this.#t && rung.shares.size < this.#t;
+    if (denied) this.#verdict = new SealedError("not_authorized", "neither a party to the trade, nor covered by a grant");
+    if (denied || !this.#shared || !this.#ciphertext) return;
+
+    const { commitment } = this.proof;
+    const opened = (this.#opened = open(this.#scope.ledger, this.#vault[0], commitment, this.#shared, this.#ciphertext));
+    this.#proven ||= !!opened;
+    if (!this.#proven) {
+      [this.#shared, this.#misled] = [undefined, true];
+    } else if (this.#text === Text.Columns) {
+      this.#verdict = opened?.trade ?? new SealedError("malformed_trade", "the trade is saved, but its author encrypted junk");
+    } else if (opened && equal(deal(this.#scope, commitment, opened.r, this.#ciphertext).binding, commitment.binding)) {
+      this.#verdict = opened.trade;
+    }
+  }
+
+  /** Holds what was said without proof against the truth. Otherwise one who lies only when unchecked would cost every read a rung. */
+  #blame() {
+    if (!this.#opened || !this.#ciphertext) return;
+    const [{ r }, { commitment }] = [this.#opened, this.proof];
+    const pieces = encodeRows(this.#scope.seats, this.#ciphertext);
+    const { binding, keyShares } = deal(this.#scope, commitment, r, this.#ciphertext);
+    for (const rung of this.#rungs) {
+      const lied = (seat: number) => this.memory.suspect(rung.dealers, seat, AFTER_LIE_MS);
+      for (const [seat, share] of this.#misled ? rung.shares : []) {
+        // An author that chose its own polynomial must not get honest dealers blamed.
+        if (rung.secret === Secret.KeyShares && equal(binding, commitment.binding) && !equal(share, keyShares[seat])) lied(seat);
+        if (rung.secret === Secret.VaultShares && !equal(share, times(r, publicShare(this.#vault, seat)))) lied(seat);
+      }
+      for (const [seat, piece] of rung.text === Text.Pieces ? rung.pieces : []) {
+        if (!equal(piece, pieces[seat])) lied(rung.givers.get(seat)!);
+      }
+    }
+  }
+}
+
+const point = (encoded: Bytes) => parsePoint(encoded) ?? IDENTITY;
+const without = (seats: number[], others: number[]) => seats.filter((seat) => !others.includes(seat));

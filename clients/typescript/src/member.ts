@@ -1,0 +1,222 @@
+// What a program calls: a member's keys, on one ledger.
+
+import { AGAIN, type CallOptions, Failover } from "./failover.js";
+import { Gateway, type Route, type Service } from "./gateway.js";
+import { type Listing, parseGenesis, Roster } from "./genesis.js";
+import { parseKey } from "./group.js";
+import { Climb, Memory, type Road, type Source } from "./ladder.js";
+import { type Address, Keys, readDraft, split, type Trade, tradeId } from "./share.js";
+import { parseProof, type Receipt, Verifier } from "./verifier.js";
+import { type Bytes, decode, ensure, hex, SealedError, unhex } from "./wire.js";
+
+export interface Options {
+  /** The member's 32 secret bytes. */
+  seed: Bytes;
+  /** The text of genesis.json, from a source that you trust. */
+  genesis: string;
+  /** The text of roster.json, which gives names and later gateways. */
+  roster?: string;
+  /** How to reach a gateway, or undefined to leave it out. */
+  route: (gateway: Listing) => Route | undefined;
+  /** What onCheckpoint was last given. It spares verifying every committee again, and is trusted like genesis. */
+  checkpoint?: Bytes;
+  onCheckpoint?: (checkpoint: Bytes) => void;
+  /** How long a gateway may be silent before another is tried beside it. The default is 5 s; less adds to a busy ledger's load. */
+  patienceMs?: number;
+}
+
+/** The trade may or may not have been saved, or may yet be. Saving the draft again settles it. */
+export class PendingError extends SealedError {
+  readonly #draft: Bytes;
+
+  constructor(
+    cause: SealedError,
+    readonly id: string,
+    draft: Bytes,
+  ) {
+    super(cause.code, `${cause.reason}; trade ${id} may yet be saved`, cause.retryAfterMs);
+    this.#draft = draft;
+  }
+
+  /** A getter, so that logging the error does not log the trade. */
+  get draft(): Bytes {
+    return this.#draft;
+  }
+}
+
+/** Checks a receipt in JSON against the text of genesis.json alone, with no network. */
+export const verifyReceipt = (genesis: string, json: string): Receipt => new Verifier(parseGenesis(genesis)).receiptFile(json);
+
+const LOOKUP_GRACE_MS = 5_000;
+
+/** Every call verifies what it returns, and goes from gateway to gateway until its time is up. */
+export class Member {
+  readonly address: Address;
+  readonly roster?: Roster;
+  readonly #keys: Keys;
+  readonly #verifier: Verifier;
+  readonly #memory = new Memory();
+  readonly #failover: Record<"saving" | "listing" | "reading", Failover>;
+  readonly #onCheckpoint: Options["onCheckpoint"];
+
+  /** It makes no call yet. */
+  constructor({ seed, genesis: text, roster, route, checkpoint, onCheckpoint, patienceMs = 5_000 }: Options) {
+    const genesis = parseGenesis(text);
+    this.#keys = new Keys(seed);
+    this.#verifier = new Verifier(genesis, checkpoint);
+    this.#onCheckpoint = onCheckpoint;
+    this.address = this.#keys.address;
+    this.roster = roster === undefined ? undefined : new Roster(genesis, roster);
+    const gateways = [...genesis.gateways, ...(this.roster?.gateways ?? [])].flatMap((listing) => {
+      const way = route(listing);
+      return way ? [new Gateway(genesis.id, listing, way)] : [];
+    });
+    ensure(gateways.length > 0, "bad_config", "route: leads to no gateway; give the URL of at least one");
+    const failover = () => new Failover(gateways, patienceMs);
+    this.#failover = { saving: failover(), listing: failover(), reading: failover() };
+  }
+
+  /** Saves a new trade with a counterparty, given by address or by its name on the roster. */
+  async submit(to: Address | string, body: Bytes, options?: CallOptions): Promise<Receipt> {
+    return this.save(this.prepare(to, body), options);
+  }
+
+  /** Signs a trade, with no network. Keep the draft until the receipt comes: it holds the trade in the clear. */
+  prepare(to: Address | string, body: Bytes): Bytes {
+    if (typeof to === "string") {
+      ensure(this.roster, "bad_config", "roster: is missing; give it, or the counterparty's address");
+      to = this.roster.address(to);
+    }
+    return this.#keys.draft(this.#verifier.ledger, to, body);
+  }
+
+  /** Saves a draft, unless it is saved already, and returns its one receipt. If it cannot tell, it throws a PendingError. */
+  async save(encodedDraft: Bytes, options?: CallOptions): Promise<Receipt> {
+    const draft = decode(encodedDraft, readDraft);
+    const id = hex(tradeId(draft));
+    const splits = new Map<number, Bytes>();
+    let inDoubt = 0; // attempts that were not plainly turned away
+
+    // Our splits are sound, so bad_share is a lie or bad luck, and no refusal.
+    const saving = this.#call("saving", { ...options, refusal: "malformed" }, async (service) => {
+      const { epoch, vault, seats } = this.#verifier.latest;
+      if (!splits.has(epoch)) {
+        splits.set(
+          epoch,
+          split(
+            this.#verifier.scope(epoch),
+            parseKey(vault[0])!,
+            seats.map((seat) => seat.delivery),
+            draft,
+          ),
+        );
+      }
+      inDoubt++;
+      const { receipt } = await service.submit({ split: splits.get(epoch) }).catch((err: SealedError) => {
+        if (["unknown_member", "unauthenticated", "malformed"].includes(err.code)) inDoubt--;
+        throw err;
+      });
+      return this.#receipt(service, id, receipt);
+    });
+    return saving.catch((err) => {
+      throw err instanceof SealedError && (inDoubt > 0 || err.code === "unavailable") ? new PendingError(err, id, encodedDraft) : err;
+    });
+  }
+
+  /**
+   * Returns the receipt of a saved trade. Nothing can prove that a trade is not saved:
+   * unknown_id means that every gateway within reach says so.
+   */
+  lookup(id: string, options?: CallOptions): Promise<Receipt> {
+    return this.#lookup(id, { ...options, graceMs: LOOKUP_GRACE_MS });
+  }
+
+  /** Rebuilds a trade of which the member is the author or the counterparty, or which its grant covers. */
+  async read(
+    id: string,
+    { road = "any", timeoutMs = 60_000, signal }: CallOptions & { road?: Road } = {},
+  ): Promise<Trade & { receipt: Receipt }> {
+    const deadline = performance.now() + timeoutMs;
+    // No grace: the gateway that is out of reach may be the only honest one.
+    const receipt = await this.#lookup(id, { timeoutMs, signal });
+    const proof = parseProof(receipt.proof);
+    const key = this.#keys.readerKey(proof.commitment);
+    const verdict = await this.#call("reading", { timeoutMs: deadline - performance.now(), signal }, (service) =>
+      new Climb(this.#verifier, this.#memory, relay(service), proof, key).run(road),
+    );
+    if (verdict instanceof SealedError) throw verdict;
+    return { ...verdict, receipt };
+  }
+
+  /** Like the function of this name, but faster, since it starts from the committees that the member knows. */
+  verifyReceipt(json: string): Receipt {
+    return this.#verifier.receiptFile(json);
+  }
+
+  async #lookup(id: string, options: CallOptions & { graceMs?: number }): Promise<Receipt> {
+    ensure(/^[0-9a-f]{40}$/.test(id), "malformed", "an ID has 40 hexadecimal digits, in lower case");
+    return this.#call("listing", { ...options, refusal: "unknown_id" }, async (service) => {
+      return this.#receipt(service, id, (await service.lookup({ id: unhex(id) })).receipt);
+    });
+  }
+
+  /** Runs an attempt once some committee takes trades, and again at once if that one has left. */
+  #call<T>(
+    duty: "saving" | "listing" | "reading",
+    policy: Parameters<Failover["run"]>[0],
+    attempt: (service: Service) => Promise<T>,
+  ): Promise<T> {
+    return this.#failover[duty].run(policy, async (gateway, signal) => {
+      const service = gateway.as(this.#keys, signal);
+      if (this.#verifier.latest.epoch === 0) await this.#follow(service);
+      const { epoch } = this.#verifier.latest;
+      ensure(epoch > 0, "unavailable", "the founders are still making the vault key");
+      return attempt(service).catch(async (err) => {
+        // Dealers that have left do not answer, which looks to a reader like any other outage.
+        if (err.code === "stale_epoch" || (duty === "reading" && err.code === "unavailable")) {
+          if (this.#verifier.latest.epoch === epoch) await this.#follow(service).catch(() => {}); // err says more
+          if (this.#verifier.latest.epoch > epoch) throw AGAIN;
+        }
+        throw err;
+      });
+    });
+  }
+
+  /** Learns every committee that a gateway knows. */
+  async #follow(service: Service) {
+    const known = this.#verifier.latest.epoch;
+    try {
+      for (let more = true; more;) {
+        const from = this.#verifier.latest.epoch;
+        const { successions, epoch } = await service.successions({ fromEpoch: BigInt(from) });
+        successions.forEach((succession, k) => this.#verifier.extend(from + k, succession));
+        more = successions.length > 0 && this.#verifier.latest.epoch < epoch;
+      }
+    } finally {
+      if (this.#verifier.latest.epoch > known) this.#onCheckpoint?.(this.#verifier.checkpoint());
+    }
+  }
+
+  async #receipt(service: Service, id: string, encoded: Bytes): Promise<Receipt> {
+    const proof = parseProof(encoded);
+    if (proof.header.epoch > this.#verifier.latest.epoch) await this.#follow(service);
+    const receipt = this.#verifier.receipt(proof);
+    ensure(receipt.id === id, "bad_receipt", "the receipt is for another trade");
+    return receipt;
+  }
+}
+
+/** A gateway as a way to the dealers. */
+const relay = (service: Service): Source => ({
+  async ask(query, want, seats) {
+    const avoid = seats.reduce((rest, seat) => rest ^ (1n << BigInt(seat)), 2n ** 64n - 1n);
+    const { answers } = await service.read({ query, want, avoid });
+    return new Map(answers.map(({ seat, answer }) => [seat, answer]));
+  },
+  async manifest(height, entry) {
+    const { blocks } = await service.blocks({ from: { case: "height", value: BigInt(height) }, limit: 1 });
+    const manifest = blocks[0]?.manifests[entry];
+    ensure(manifest, "unavailable", `the gateway did not send block ${height}`);
+    return manifest;
+  },
+});

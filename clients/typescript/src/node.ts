@@ -1,0 +1,96 @@
+// What Node can do and a browser cannot: pin a gateway's key, and open a profile on disk.
+
+import { randomUUID } from "node:crypto";
+import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { Agent, request } from "node:https";
+import { resolve } from "node:path";
+import { type Duplex, Readable } from "node:stream";
+import { connect } from "node:tls";
+import { parse } from "smol-toml";
+import type { Route } from "./gateway.js";
+import type { Listing } from "./genesis.js";
+import { Member, type Options } from "./member.js";
+import { type Bytes, checking, ensure, unhex } from "./wire.js";
+
+const HANDSHAKE_TIMEOUT_MS = 10_000;
+
+/** Opens a member's folder, as the sealed command does. The two share its checkpoint. */
+export function openProfile(dir: string, options?: Partial<Options>): Member {
+  return checking("bad_config", () => {
+    const read = (path: unknown) => readFileSync(resolve(dir, path as string), "utf8");
+    const { version, genesis, roster } = parse(read("profile.toml"));
+    ensure(version === 1, "bad_config", `profile.toml: version: is ${version}, but this build reads 1; use a matching build`);
+    const seed = read("key").trim();
+    ensure(/^[0-9a-f]{64}$/i.test(seed), "bad_config", "key: is not 64 hexadecimal digits; restore it from its backup");
+    const cache = resolve(dir, "checkpoint");
+    return new Member({
+      seed: unhex(seed),
+      genesis: read(genesis),
+      roster: read(roster),
+      route: pinned,
+      checkpoint: existsSync(cache) ? readFileSync(cache) : undefined,
+      onCheckpoint: (checkpoint) => replace(cache, checkpoint),
+      ...options,
+    });
+  });
+}
+
+function replace(path: string, data: Bytes) {
+  try {
+    const temporary = `${path}.${randomUUID()}`;
+    writeFileSync(temporary, data, { mode: 0o600 });
+    renameSync(temporary, path);
+  } catch {
+    // It is only a cache, and no reason to fail a trade.
+  }
+}
+
+/** The route to a gateway's listed address, on which only the holder of its listed key is spoken to. */
+export function pinned(gateway: Listing): Route {
+  const url = new URL(`https://${gateway.address}`);
+  const agent = new Agent({ keepAlive: true });
+
+  // The agent gets the socket only once the key is checked, so no token leaves before.
+  const createConnection = (_: unknown, done: (err: Error | null, socket: Duplex) => void) => {
+    // This skips the chain of certificates alone. The handshake still proves possession of the key.
+    const socket = connect({
+      host: url.hostname.replace(/[[\]]/g, ""),
+      port: Number(url.port || 443),
+      minVersion: "TLSv1.3",
+      rejectUnauthorized: false,
+    });
+    const timer = setTimeout(() => socket.destroy(new Error("the handshake timed out")), HANDSHAKE_TIMEOUT_MS);
+    const fail = (err: Error) => (clearTimeout(timer), done(err, socket));
+    socket.setNoDelay().once("error", fail);
+    socket.once("secureConnect", () => {
+      const key = socket.getPeerX509Certificate()?.publicKey;
+      if (
+        key?.asymmetricKeyType !== "ed25519" ||
+        key.export({ type: "spki", format: "der" }).subarray(-32).toString("hex") !== gateway.key
+      ) {
+        return socket.destroy(new Error("the other end does not hold the gateway's key"));
+      }
+      clearTimeout(timer);
+      done(null, socket.off("error", fail));
+    });
+  };
+  Object.assign(agent, { createConnection });
+
+  const post: typeof fetch = (target, { headers, body, signal } = {}) =>
+    new Promise((succeed, fail) => {
+      const options = { agent, method: "POST", headers: Object.fromEntries(new Headers(headers)), signal: signal ?? undefined };
+      signal?.addEventListener("abort", () => fail(signal.reason)); // a request that has no socket yet would wait for one
+      request(target as string, options, (reply) => {
+        try {
+          const init = { status: reply.statusCode, headers: { "content-type": reply.headers["content-type"] ?? "" } };
+          succeed(new Response(Readable.toWeb(reply) as ReadableStream, init));
+        } catch (err) {
+          reply.destroy(); // a status that no Response can have
+          fail(err);
+        }
+      })
+        .on("error", fail)
+        .end(body);
+    });
+  return { url: url.origin, fetch: post };
+}

@@ -1,0 +1,207 @@
+// Committees, successions and receipts, checked from genesis on (docs/spec/ledger.md).
+
+import { checkCertificate, has, holders, readBatchHeader, readBitmap, readCertificate } from "./batch.js";
+import type { Genesis } from "./genesis.js";
+import { quorum } from "./group.js";
+import { checkSeal, readSeal, type Seal } from "./seal.js";
+import { commitmentDigest, readCommitment, type Scope, tradeId } from "./share.js";
+import { base64, type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, pathRoot, range } from "./wire.js";
+import { u64, unbase64, VERSION } from "./wire.js";
+
+export interface Committee {
+  epoch: number;
+  /** The height of its first block. */
+  first: number;
+  /** A seat that has no keys yet has a delivery key of zeros. */
+  seats: { identity: Bytes; signing: Bytes; delivery: Bytes }[];
+  /** Commitments to the vault key's polynomial, the key first. */
+  vault: Bytes[];
+}
+
+const readCommittee = (d: Decoder) =>
+  d.keep(() => ({
+    epoch: d.u64(),
+    round: d.u64(),
+    first: d.u64(),
+    seed: d.hash(),
+    seats: d.list(64, () => ({
+      name: d.bytes(255),
+      operator: d.bytes(255),
+      address: d.bytes(255),
+      identity: d.hash(),
+      signing: d.hash(),
+      delivery: d.hash(),
+    })),
+    vault: d.list(64, d.hash),
+    draw: d.list(64, d.hash),
+  }));
+
+const readHeader = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.version(),
+    epoch: d.u64(),
+    height: d.u64(),
+    timeMs: d.u64(),
+    previous: d.hash(),
+    first: d.u64(),
+    trades: d.u32(),
+    entries: d.u32(64),
+    entriesRoot: d.hash(),
+    body: d.hash(),
+    next: d.hash(),
+  }));
+
+const readSuccession = (d: Decoder) => d.keep(() => ({ header: readHeader(d), seal: readSeal(d), next: readCommittee(d) }));
+
+const readPlacement = (d: Decoder) => ({
+  header: readHeader(d),
+  seal: readSeal(d),
+  entryIndex: d.u32(),
+  first: d.u64(),
+  entry: d.keep(() => ({ certificate: readCertificate(d), counted: readBitmap(d) })),
+  entryPath: d.path(),
+  batch: readBatchHeader(d),
+});
+
+const readProof = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.version(),
+    ...decode(d.bytes(32 << 10), readPlacement),
+    index: d.u32(),
+    commitment: readCommitment(d),
+    path: d.path(),
+  }));
+
+/** A receipt in the ledger's own encoding. */
+export type Proof = ReturnType<typeof readProof>;
+
+export const parseProof = (data: Bytes): Proof => checking("bad_receipt", () => decode(data, readProof));
+
+/** Proves that a trade is saved: a quorum signed the block that gives it its position, and a quorum hold valid shares of it. */
+export interface Receipt {
+  /** In hexadecimal. */
+  readonly id: string;
+  readonly position: number;
+  readonly epoch: number;
+  readonly height: number;
+  /** Of its block. */
+  readonly time: Date;
+  readonly proof: Bytes;
+  /** What JSON.stringify writes. It verifies against genesis alone. */
+  toJSON(): Record<string, unknown>;
+}
+
+export class Verifier {
+  readonly ledger: Bytes;
+  readonly committees: Committee[];
+  /** By the epoch that they close. */
+  readonly #successions: Bytes[] = [];
+
+  /** The checkpoint is trusted. One that is damaged or of another ledger only costs time. */
+  constructor({ id, founders }: Genesis, checkpoint: Bytes = new Uint8Array()) {
+    this.ledger = id;
+    this.committees = [
+      { epoch: 0, first: 1, seats: founders.map((key) => ({ identity: key, signing: key, delivery: new Uint8Array(32) })), vault: [] },
+    ];
+    const [content, sum] = [checkpoint.subarray(0, -32), checkpoint.subarray(-32)];
+    if (equal(H("checkpoint", content), sum) && equal(content.subarray(0, 33), join(VERSION, id))) {
+      decode(content.subarray(33), (d) => d.list(content.length, readSuccession)).forEach((s) => this.#learn(s));
+    }
+  }
+
+  get latest(): Committee {
+    return this.committees[this.committees.length - 1];
+  }
+
+  scope(epoch: number): Scope {
+    return { ledger: this.ledger, epoch, seats: this.latest.seats.length };
+  }
+
+  checkpoint(): Bytes {
+    const content = join(VERSION, this.ledger, list(this.#successions));
+    return join(content, H("checkpoint", content));
+  }
+
+  #learn(s: ReturnType<typeof readSuccession>) {
+    this.#successions.push(s.encoded);
+    this.committees.push(s.next);
+  }
+
+  /** Returns the keys of the committee that sealed the block. */
+  #checkSeal({ epoch, height, encoded }: Proof["header"], seal: Seal): Bytes[] {
+    const c = this.committees[epoch];
+    ensure(c, "bad_block", `no proof of the committee of epoch ${epoch}`);
+    ensure(height >= c.first, "bad_block", `block ${height} is not of epoch ${epoch}`);
+    const keys = c.seats.map((seat) => seat.signing);
+    checkSeal(this.ledger, epoch, keys, height, encoded, seal);
+    return keys;
+  }
+
+  /** Checks the succession that closes an epoch, and learns the next committee if it is new. */
+  extend(epoch: number, encoded: Bytes) {
+    if (this.#successions[epoch] && equal(this.#successions[epoch], encoded)) return;
+    checking("bad_block", () => {
+      const s = decode(encoded, readSuccession);
+      const follows = s.header.epoch === epoch && s.next.epoch === epoch + 1 && s.next.seats.length === this.latest.seats.length;
+      ensure(follows && equal(s.header.next, H("committee", s.next.encoded)), "bad_block", `a forged successor to epoch ${epoch}`);
+      this.#checkSeal(s.header, s.seal);
+      if (epoch === this.latest.epoch) this.#learn(s);
+    });
+  }
+
+  /** Checks a proof. The caller must still see that it is for the trade that it asked about. */
+  receipt(proof: Proof): Receipt {
+    const { header, entry, batch, index, commitment } = proof;
+    const scope = this.scope(header.epoch);
+    const step = (holds: boolean, reason: string) => ensure(holds, "bad_receipt", reason);
+    checking("bad_receipt", () => {
+      const entryLeaf = H("entry", u64(proof.first), entry.encoded);
+      step(
+        equal(pathRoot(entryLeaf, proof.entryPath, proof.entryIndex, header.entries), header.entriesRoot),
+        "the entry is not in the block",
+      );
+      step(
+        equal(pathRoot(commitmentDigest(scope, commitment.encoded), proof.path, index, batch.count), batch.manifestRoot),
+        "the commitment is not in the batch",
+      );
+      step(has(entry.counted, index), "the block gives the trade no position");
+      checkCertificate(scope, this.#checkSeal(header, proof.seal), batch, entry.certificate);
+      step(holders(entry.certificate, index).length >= quorum(scope.seats), "too few dealers hold valid shares");
+    });
+
+    const position = proof.first + range(index).filter((j) => has(entry.counted, j)).length;
+    const facts = { id: hex(tradeId(commitment)), position, epoch: header.epoch, height: header.height };
+    const toJSON = () => ({
+      version: 1,
+      ledger: hex(this.ledger),
+      ...facts,
+      time: new Date(header.timeMs).toISOString().replace(/\.?0*Z$/, "Z"),
+      proof: base64(proof.encoded),
+      successions: this.#successions.slice(0, header.epoch).map(base64),
+    });
+    return { ...facts, time: new Date(header.timeMs), proof: proof.encoded, toJSON };
+  }
+
+  /** Checks a receipt in JSON, with no network. */
+  receiptFile(json: string): Receipt {
+    return checking("bad_receipt", () => {
+      const file = JSON.parse(json);
+      ensure(file.ledger === hex(this.ledger), "bad_receipt", "the receipt is not of the ledger that this genesis founded");
+      const proof = parseProof(unbase64(file.proof));
+      const successions: Bytes[] = file.successions.map(unbase64);
+      successions.forEach((s, k) => this.extend(proof.header.epoch - successions.length + k, s));
+      const receipt = this.receipt(proof);
+
+      // Nothing that a person could be shown may go beyond the proof.
+      const proven: Record<string, unknown> = { ...receipt.toJSON(), successions: successions.map(base64) };
+      for (const name of Object.keys({ ...proven, ...file })) {
+        ensure(
+          JSON.stringify(file[name]) === JSON.stringify(proven[name]),
+          "bad_receipt",
+          `the field "${name}" does not agree with the proof`,
+        );
+      }
+      return receipt;
+    });
+  }
+}

@@ -1,0 +1,38 @@
+// Does what the Go tests in client/typescript_test.go ask: a line of JSON in, a line out.
+
+import { createInterface } from "node:readline";
+import { type Member, PendingError, SealedError } from "../src/index.js";
+import { openProfile } from "../src/node.js";
+
+const members = new Map<string, Member>();
+const encode = (b: Uint8Array) => Buffer.from(b).toString("base64");
+const decode = (text: string) => Buffer.from(text, "base64");
+
+async function perform({ profile, patienceMs, verb, to, body, draft, id, receipt, ...options }: any): Promise<object> {
+  const member = members.get(profile) ?? openProfile(profile, { patienceMs });
+  members.set(profile, member);
+  switch (verb) {
+    case "prepare":
+      return { draft: encode(member.prepare(to, decode(body))) };
+    case "submit":
+      return { receipt: await member.submit(to, decode(body), options) };
+    case "save":
+      return { receipt: await member.save(decode(draft), options) };
+    case "lookup":
+      return { receipt: await member.lookup(id, options) };
+    case "verify":
+      return { receipt: member.verifyReceipt(JSON.stringify(receipt)) };
+    case "read":
+      const trade = await member.read(id, options);
+      return { receipt: trade.receipt, body: encode(trade.body), author: member.roster?.nameOf(trade.author) };
+  }
+  throw new Error(`no such verb: ${verb}`);
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const reply = await perform(JSON.parse(line)).catch((err) => {
+    if (!(err instanceof SealedError)) throw err;
+    return { code: err.code, message: err.message, draft: err instanceof PendingError ? encode(err.draft) : undefined };
+  });
+  console.log(JSON.stringify(reply));
+}

@@ -1,0 +1,199 @@
+// The vectors that the Go packages keep in their testdata.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import {
+  checkCertificate,
+  checkManifest,
+  has,
+  holders,
+  pieceOfColumn,
+  pieceOfRun,
+  readBatchHeader,
+  readCertificate,
+  readRun,
+} from "../src/batch.js";
+import { decodeEnergy, encodeEnergy, energyValue, openEnergy } from "../src/energy.js";
+import { decodeRows, encodeRows } from "../src/erasure.js";
+import { parseGenesis, type Roster } from "../src/genesis.js";
+import { G, parseKey, parseScalar, scalarBytes, times, verify } from "../src/group.js";
+import { verifyReceipt } from "../src/member.js";
+import { checkSeal, readSeal } from "../src/seal.js";
+import { type Address, checkShare, deal, Keys, open, readDraft, split, tradeId } from "../src/share.js";
+import { parseProof, Verifier } from "../src/verifier.js";
+import { type Bytes, decode, Decoder, hex, join, range, unhex } from "../src/wire.js";
+
+const vectors = (pkg: string, name: string) =>
+  JSON.parse(readFileSync(new URL(`../../../../internal/${pkg}/testdata/${name}.json`, import.meta.url), "utf8"));
+const scopeOf = (s: { ledger: string; epoch: number; seats: number }) => ({ ...s, ledger: unhex(s.ledger) });
+
+/** Requires that changing any one byte is refused, with this code. */
+function everyByteMatters(data: Bytes, code: string | RegExp, check: (changed: Bytes) => unknown) {
+  for (const at of data.keys()) assert.throws(() => check(data.with(at, data[at] ^ 1)), { code }, `byte ${at} of ${data.length}`);
+}
+
+for (const v of vectors("sign", "signatures")) {
+  test(`signature: ${v.name}`, () => assert.equal(verify(unhex(v.key), unhex(v.message), unhex(v.signature)), v.valid));
+}
+
+for (const { name, in: given, out } of vectors("share", "splits")) {
+  test(`split: ${name}`, () => {
+    const [author, counterparty] = [given.author_seed, given.counterparty_seed].map((seed) => new Keys(unhex(seed)));
+    const scope = scopeOf(given.scope);
+    const encoded = author.draft(scope.ledger, counterparty.address, unhex(given.body), given.unix_seconds, unhex(given.nonce));
+    const draft = decode(encoded, readDraft);
+    assert.equal(hex(encoded), out.draft);
+    assert.equal(hex(tradeId(draft)), out.id);
+    assert.equal(hex(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft)), out.split);
+    assert.deepEqual(
+      [author, counterparty].map((keys) => hex(scalarBytes(keys.readerKey(draft)))),
+      out.reader_keys,
+    );
+    assert.equal(hex(times(author.readerKey({ ...draft, tags: draft.tags.toReversed() }), G)), out.author_grant_key);
+
+    const lastFirst = new Map([...(out.pieces as string[]).map(unhex).entries()].reverse());
+    const ciphertext = decodeRows(scope.seats, lastFirst);
+    assert.deepEqual(encodeRows(scope.seats, ciphertext).map(hex), out.pieces);
+    assert.deepEqual(deal(scope, draft, draft.r, ciphertext).keyShares.map(hex), out.key_shares);
+  });
+}
+
+for (const { name, code, failure, share } of vectors("share", "shares")) {
+  test(`share: ${name}`, () => {
+    const check = () => checkShare(JSON.stringify(share));
+    code ? assert.throws(check, { code, message: new RegExp(failure) }) : check();
+  });
+}
+
+for (const v of vectors("share", "openings")) {
+  test(`opening: ${v.name}`, () => {
+    const [X, c] = [parseKey(unhex(v.vault))!, v.commitment];
+    const front = { birth: c.birth, sizeClass: c.class, R: unhex(c.r), tags: c.readers.map(unhex) };
+    for (const shared of [times(parseScalar(unhex(v.secret))!, X), unhex(v.shared)]) {
+      const opened = open(unhex(v.ledger), X, front, shared, unhex(v.ciphertext));
+      assert.equal(opened && hex(opened.trade.body), v.code ? undefined : v.body);
+    }
+  });
+}
+
+test("batch", () => {
+  const [v] = vectors("batch", "batches");
+  const [scope, header, certificate] = [
+    scopeOf(v.scope),
+    decode(unhex(v.header), readBatchHeader),
+    decode(unhex(v.certificate), readCertificate),
+  ];
+  checkCertificate(scope, v.signing_keys.map(unhex), header, certificate);
+  for (const j of range(header.count)) assert.equal(holders(certificate, j).length >= 5, has(unhex(v.accepted), j));
+
+  const delivery = new Decoder(unhex(v.delivery).subarray(1));
+  const manifest = delivery.keep(() => [readBatchHeader(delivery), delivery.bytes()]).encoded;
+  const classes = checkManifest(scope, header, manifest);
+  const columns: Bytes[] = v.columns.map(unhex);
+  const pieces = columns.map((column, seat) =>
+    range(header.count).map((j) => pieceOfColumn(scope.ledger, header, classes, seat, j, column)),
+  );
+  assert.deepEqual(
+    pieces.map((row) => join(...row)),
+    columns,
+  );
+  assert.deepEqual(pieceOfRun(header, 6, 0, decode(unhex(v.first_run), readRun)), pieces[6][0]);
+
+  everyByteMatters(manifest, /bad_batch|malformed/, (changed) => checkManifest(scope, header, changed));
+  everyByteMatters(unhex(v.first_run), /bad_batch|malformed/, (changed) => pieceOfRun(header, 6, 0, decode(changed, readRun)));
+  everyByteMatters(columns[6], "bad_batch", (changed) => pieceOfColumn(scope.ledger, header, classes, 6, 0, changed));
+  everyByteMatters(header.fingerprint, "bad_batch", (fingerprint) =>
+    pieceOfColumn(scope.ledger, { ...header, fingerprint }, classes, 6, 0, columns[6]),
+  );
+});
+
+test("seal", () => {
+  const v = vectors("seal", "seal");
+  checkSeal(unhex(v.ledger), v.epoch, v.keys.map(unhex), v.height, unhex(v.header), decode(unhex(v.seal), readSeal));
+});
+
+const ledger = vectors("ledger", "receipts");
+const genesis = JSON.stringify(ledger.genesis);
+
+function verifierOf(successions: string[]): Verifier {
+  const verifier = new Verifier(parseGenesis(genesis));
+  successions.forEach((s, epoch) => verifier.extend(epoch, unhex(s)));
+  return verifier;
+}
+
+const verifier = verifierOf(ledger.successions);
+const valid = unhex(ledger.receipts[0].receipt);
+const messages: Record<string, RegExp> = {
+  entry: /not in the block/,
+  commitment: /not in the batch/,
+  holders: /hold valid shares/,
+  counted: /no position/,
+  seal: /seal|did not sign/,
+  batch: /not the one certified/,
+  acks: / ack/,
+};
+
+for (const { name, failure, id, position, receipt } of ledger.receipts) {
+  test(`receipt: ${name}`, () => {
+    const check = () => verifier.receipt(parseProof(unhex(receipt)));
+    if (failure) return assert.throws(check, { code: "bad_receipt", message: messages[failure] });
+    assert.deepEqual([check().id, check().position], [id, position]);
+  });
+}
+
+test("every byte of a receipt matters", () => everyByteMatters(valid, "bad_receipt", (changed) => verifier.receipt(parseProof(changed))));
+
+test("every byte of a succession matters", () => {
+  const founded = verifierOf(ledger.successions.slice(0, 1));
+  everyByteMatters(unhex(ledger.successions[1]), "bad_block", (changed) => founded.extend(1, changed));
+  assert.throws(() => founded.extend(1, unhex(ledger.successions[0])), { code: "bad_block" });
+  assert.equal(founded.latest.epoch, 1);
+});
+
+test("a receipt in JSON says only what its proof does", () => {
+  const file = verifier.receipt(parseProof(valid)).toJSON();
+  assert.equal(verifyReceipt(genesis, JSON.stringify(file)).id, ledger.receipts[0].id);
+  assert.equal(verifier.receiptFile(JSON.stringify({ ...file, successions: [] })).id, ledger.receipts[0].id);
+  const changes = [{ position: 1 }, { price: 7 }, { successions: [] }, ...Object.keys(file).map((name) => ({ [name]: undefined }))];
+  for (const change of changes)
+    assert.throws(() => verifyReceipt(genesis, JSON.stringify({ ...file, ...change })), { code: "bad_receipt" });
+});
+
+test("a checkpoint is used unless it is damaged", () => {
+  const checkpoint = verifier.checkpoint();
+  assert.equal(new Verifier(parseGenesis(genesis), checkpoint).latest.epoch, 2);
+  assert.equal(new Verifier(parseGenesis(genesis), checkpoint.with(99, ~checkpoint[99])).latest.epoch, 0);
+});
+
+const energy = vectors("../energy", "trades");
+
+for (const v of energy.valid) {
+  test(`energy: ${v.name}`, () => {
+    const [start, end] = [new Date(1000 * v.start), new Date(1000 * v.end)];
+    const t = { seller: unhex(v.seller), buyer: unhex(v.buyer), price: v.price, amountWh: v.amount_wh, start, end, note: v.note };
+    assert.equal(hex(encodeEnergy(t)), v.hex);
+    assert.deepEqual(decodeEnergy(unhex(v.hex)), t);
+    assert.equal(String(energyValue(t)), v.value);
+  });
+}
+
+for (const v of energy.invalid) test(`energy: ${v.name}`, () => assert.throws(() => decodeEnergy(unhex(v.hex)), { code: "malformed" }));
+
+test("an energy trade is between its author and the member it is addressed to", () => {
+  const [ann, bob, eve] = [1, 2, 3].map((seed) => new Keys(new Uint8Array(32).fill(seed)).address);
+  const cards = new Map([ann, bob].map((address) => [hex(address.sign), address]));
+  const roster = {
+    nameOf: (key: Bytes) => (cards.has(hex(key)) ? hex(key) : undefined),
+    address: (name: string) => cards.get(name),
+  } as Roster;
+  const opening = (author: Address, to: Address, seller: Address, buyer: Address) => () => {
+    const body = encodeEnergy({ ...decodeEnergy(unhex(energy.valid[0].hex)), seller: seller.sign, buyer: buyer.sign });
+    return openEnergy({ author: author.sign, to, body }, roster);
+  };
+  opening(ann, bob, ann, bob)();
+  opening(ann, bob, bob, ann)();
+  assert.throws(opening(ann, ann, ann, bob), { code: "malformed" });
+  assert.throws(opening(eve, bob, eve, bob), { code: "unknown_member" });
+  assert.throws(opening(ann, { ...bob, read: eve.read }, ann, bob), { code: "unknown_member" });
+});
