@@ -106,7 +106,7 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 	case f.Kind == workload.Pause:
 		return func() error {
 			return each(func(p devnet.Process) (uint64, error) {
-				if !stopped(c.PID(p)) {
+				if !d.wanted(p).down && !stopped(c.PID(p)) {
 					return 0, errors.New("it is not paused")
 				}
 				return 0, nil
@@ -122,7 +122,11 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 			return err
 		}
 		return each(func(p devnet.Process) (uint64, error) {
-			return felt(f.Kind, before[p], puppet.Strings(c.ConfigPath(p)).Effect())
+			effect, err := felt(f.Kind, before[p], puppet.Strings(c.ConfigPath(p)).Effect())
+			if !slices.Contains(up, p) {
+				err = nil // it was picked for want of anyone alive
+			}
+			return effect, err
 		})
 	}, d.giveAll()
 }
