@@ -126,7 +126,7 @@ func (r *Readers) reread(ctx context.Context, h *history.History, t *history.Tra
 // Resettle rebuilds every trade of the order again. Settlement that follows the
 // load reads a trade moments after it is saved, before any fault could lose it.
 func (r *Readers) Resettle(ctx context.Context, h *history.History, o *Order, f *Findings) {
-	const part = 4096
+	const part = 1 << 17 // a stream reads far ahead, which each part throws away at its end
 	byID, office := honestByID(h), r.Ledger.Member(r.Settlement)
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.SetLimit(4)
