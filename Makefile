@@ -1,12 +1,12 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. To add a check, add its target to `test`.
 
-.PHONY: build test lint test-go test-typescript
+.PHONY: build test lint test-go test-planted test-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-test: lint test-go test-typescript
+test: lint test-go test-planted test-typescript
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
@@ -27,3 +27,7 @@ test-typescript:
 	cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test
 	go vet -tags typescript ./client
 	go test -tags typescript -count 1 -run TypeScript ./client
+
+# The lab must catch each of the bugs that this plants in the system.
+test-planted:
+	go test -count=1 -parallel 4 -timeout 30m ./internal/lab/planted -planted

@@ -118,10 +118,18 @@ func TestEachWriteFailsBothWays(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			// Background work makes some runs a little longer than others.
-			sweep(t, int(changes+changes/4), func(i int) error {
+			last := changes + changes/4
+			sweep(t, int(last), func(i int) error {
 				_, err := h.failAt(int64(i+1), way)
 				return err
 			})
+			// The sweep is whole only once a run has ended before its victim.
+			for made := last; made >= last; {
+				var err error
+				last++
+				made, err = h.failAt(last, way)
+				must(t, err)
+			}
 		})
 	}
 }

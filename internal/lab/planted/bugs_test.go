@@ -1,0 +1,88 @@
+package planted
+
+// An edit replaces text that occurs exactly once in a file.
+type edit struct{ file, old, new string }
+
+type bug struct {
+	name  string
+	edits []edit
+	want  []string // each begins a violation
+}
+
+var bugs = []bug{
+	{"ack before key shares are synced", []edit{
+		{"internal/store/keyshares.go", "return k.log.Sync()", "return nil"},
+	}, []string{"P2: an ack is not backed"}},
+
+	{"ack before the column is synced", []edit{
+		{"internal/node/deliver.go", "synced <- n.store.Sync()", "synced <- nil"},
+	}, []string{"P2: an ack is not backed"}},
+
+	{"one ack short of a quorum", []edit{
+		{"internal/batch/certificate.go", "len(t.Acks) < n.Quorum()", "len(t.Acks) < n.Quorum()-1"},
+		{"internal/batch/certificate.go", "len(t.Acks) - n.Quorum()", "len(t.Acks) - n.Quorum() + 1"},
+		{"internal/batch/tally.go", "t.acked.Len() >= t.scope.Size.Quorum()", "t.acked.Len() >= t.scope.Size.Quorum()-1"},
+		{"internal/batch/tally.go", "t.refusers[i]).Len() >= t.scope.Size.Quorum()", "t.refusers[i]).Len() >= t.scope.Size.Quorum()-1"},
+	}, []string{"P2: a saved trade has too few acks"}},
+
+	{"one signer short of a quorum", []edit{
+		{"internal/seal/seal.go", "s.Seats.Len() < n.Quorum()", "s.Seats.Len() < n.Quorum()-1"},
+		{"internal/node/vote.go", "b.Seal = d.Seal", `b.Seal = d.Seal
+			for seat := range b.Seal.Seats.Each() {
+				if b.Seal.Seats.Len() >= t.scope.Size.Quorum() {
+					b.Seal.Seats.Remove(seat)
+					b.Seal.Signatures = b.Seal.Signatures[1:]
+				}
+			}`},
+	}, []string{"P1: a block has too few signers"}},
+
+	{"shares are not checked", []edit{
+		{"internal/batch/delivery.go", "bindings[i] != m.At(i).Binding ||", "len(bindings) == 0 ||"},
+	}, []string{"P9: an invalid share is stored", "P9: an honest dealer accepted"}},
+
+	{"old secrets are not erased", []edit{
+		{"internal/handover/participant.go", "in.NowMs >= k.EraseMs", "false"},
+	}, []string{"P12: a retired epoch's secrets"}},
+
+	{"duplicates are not looked for", []edit{
+		{"internal/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},
+		{"internal/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},
+	}, []string{"P5: a trade has two positions"}},
+
+	{"a node serves another log", []edit{
+		{"internal/node/serve.go", "room -= weight(b)", `room -= weight(b)
+			if v.seat == 0 && v.names[from] == "" && !r.Manifests {
+				reply.Blocks[len(reply.Blocks)-1].Header.TimeMs++
+			}`},
+	}, []string{"P4: the nodes' logs differ"}},
+
+	{"anyone may read", []edit{
+		{"internal/read/respond.go", "h.Manifest.At(index).Admits(q.Reader)", "true"},
+	}, []string{"P8: a stranger read a trade"}},
+
+	{"a trade's polynomial is a degree short", []edit{
+		{"internal/share/split.go", "d.F.AtSeats(d.KeyShares)", "d.F[t-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
+	}, []string{"P10: too few dealers opened a trade"}},
+
+	{"a re-sharing is a degree short", []edit{
+		{"internal/handover/reshare.go", "f.AtSeats(values)", "f[len(f)-1] = group.Scalar{}; f.AtSeats(values)"},
+	}, []string{"P10: too few dealers opened a trade"}},
+
+	{"key shares travel unsealed", []edit{
+		{"internal/share/split.go", "return pads", "clear(pads); return pads"},
+	}, []string{"P10: a secret lies in the open: a key share"}},
+
+	{"a dealer logs a key share", []edit{
+		{"internal/node/deliver.go", "defer clear(keyShares)", `defer clear(keyShares); n.Log.Info("opened", "first", keyShares[0])`},
+	}, []string{"P10: a secret lies in the open: a key share, in the log"}},
+
+	{"an author always reads with one key", []edit{
+		{"internal/share/keys.go", "digest.AuthorKey, k.seed[:], r[:]", "digest.AuthorKey, k.seed[:]"},
+	}, []string{"P11: two trades of one member can be linked"}},
+
+	{"a query carries its member's key", []edit{
+		{"client/read.go", "list, err := r.gateway.api.Read(", `key := r.member.Address().Sign
+			copy(q.Nonce[:], key[:])
+			list, err := r.gateway.api.Read(`},
+	}, []string{"P11: a node saw who a member is"}},
+}
