@@ -98,6 +98,10 @@ func (e *Experiment) judge(ctx context.Context, h *history.History, f *check.Fin
 	}
 	e.Log.Info("checked the disks", "after", time.Since(began).Round(time.Millisecond))
 
+	if len(suspects) < len(c.Processes) {
+		e.Log.Warn("secrecy is not checked: some processes' evidence is not on this machine")
+		return order, ctx.Err()
+	}
 	spy := secrecy.Run{History: h, Order: order, Members: readers.Members, Suspects: suspects, Findings: f}
 	err = spy.Check(ctx)
 	e.Log.Info("checked secrecy", "after", time.Since(began).Round(time.Millisecond))

@@ -143,6 +143,11 @@ func (a *diskAudit) disk(s *Suspect, life, next *tap.Life, owed []tap.Ack, who s
 		}
 		err = errors.Join(err, history.Close())
 	}()
+	if tip := history.Tip(); tip != nil && tip.Header.Height <= uint64(len(a.order.Sealed)) {
+		if a.Checked("logs_on_disk", 1); tip.Header != a.order.Sealed[tip.Header.Height-1].Header {
+			a.Add(logsDiffer, "%s, at block %d", who, tip.Header.Height)
+		}
+	}
 	secrets, retired := next.Found.Secrets(), make(map[uint64]bool)
 	for i, ack := range owed {
 		if ack.Epoch >= uint64(len(a.order.Committees)) {
