@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/workload"
@@ -116,6 +118,9 @@ func (c cheaters) equivocate(ctx context.Context, p ploy) {
 	other.Body = c.Bodies.Body(q.Index, int(q.Bytes))
 	other.Sign(c.Members[p.Cheater], p.splitter.Scope().Ledger)
 	first, second := p.splitter.Split(p.draft), p.splitter.Split(&other)
+	if first.Commitment == second.Commitment { // very short bodies can be equal, and then nobody is cheated
+		p.Seats, q.Seats = 0, 0
+	}
 	for seat := range p.Seats.Each() {
 		first.Sealed[seat], second.Sealed[seat] = second.Sealed[seat], first.Sealed[seat]
 	}
@@ -163,7 +168,7 @@ func (c cheaters) garbage(ctx context.Context, p ploy) {
 		rand.Read(noise[1:])
 		p.Sent = int32(len(noise))
 		_, err := c.raw[p.gateway].Submit(ctx, api.NewCredential(c.Members[p.Cheater].Signer()), noise)
-		c.record.Bad(p.BadTrade, err)
+		c.record.Bad(p.BadTrade, cmp.Or[error](err, code.BadReceipt.Errorf("a gateway answered noise with a receipt")))
 		return
 	case 1:
 		rand.Read(split.Ciphertext)
