@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
@@ -82,15 +84,20 @@ func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[E
 	}
 }
 
-// window is how many entries a stream works on at once. It has to cover the
-// round trips to the dealers, and bounds the stream's memory.
-const window = 64
+// How much a stream works on at once. It has to cover the round trips to the
+// dealers, of which an entry with a cheater's trade in it takes several, and
+// bounds the stream's memory.
+const (
+	windowEntries = 256
+	windowBytes   = 192 << 20 // of ciphertext
+)
 
 // A step is the result of one entry, or else word that the stream is at the tip.
 type step[T any] struct {
 	items []T
 	tip   bool
 	err   error
+	bytes int64 // of the window, held until it is yielded
 }
 
 // stream works on many entries at once, and yields their results in order.
@@ -102,7 +109,8 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 
-		steps, stopped := make(chan chan step[T], window), make(chan struct{})
+		steps, stopped := make(chan chan step[T], windowEntries), make(chan struct{})
+		window := semaphore.NewWeighted(windowBytes)
 		defer close(stopped)
 		start := func(do func() step[T]) bool {
 			result := make(chan step[T], 1)
@@ -126,7 +134,13 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 				}
 				for _, b := range blocks {
 					for entry := range b.manifests {
-						if !start(func() (s step[T]) { s.items, s.err = work(ctx, b, entry); return s }) {
+						manifest := &b.manifests[entry]
+						s := step[T]{bytes: int64(manifest.ColumnSize() * manifest.Size().Threshold())}
+						if err := window.Acquire(ctx, s.bytes); err != nil {
+							start(func() step[T] { return step[T]{err: err} })
+							return
+						}
+						if !start(func() step[T] { s.items, s.err = work(ctx, b, entry); return s }) {
 							return
 						}
 					}
@@ -134,7 +148,8 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 			}
 		})
 		for result := range steps {
-			if !yield(<-result) {
+			s := <-result
+			if window.Release(s.bytes); !yield(s) {
 				return
 			}
 		}
