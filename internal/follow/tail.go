@@ -19,6 +19,7 @@ const (
 	tailWidth  = 3 // dealers polled at once, so that one that stalls delays nothing
 	tailWait   = time.Second
 	tailLosses = 8 // replies in a row that brought nothing new, before a dealer is swapped
+	scoutEvery = 200 * time.Millisecond
 	retryPause = 100 * time.Millisecond
 	askTimeout = 3 * time.Second
 )
@@ -38,6 +39,11 @@ func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledg
 	var polls sync.WaitGroup
 	for range tailWidth {
 		polls.Go(func() { t.poll(ctx) })
+	}
+	// A liar that is quick for a while can gather all the polls, and then keep them
+	// with a trickle of old blocks. So a dealer drawn afresh is asked as well.
+	for Sleep(ctx, scoutEvery) {
+		polls.Go(func() { t.scout(ctx) })
 	}
 	polls.Wait()
 }
@@ -86,6 +92,16 @@ func (t *tail) poll(ctx context.Context) {
 				losses = 0
 			}
 		}
+	}
+}
+
+// scout asks any dealer for what it has now. It leaves failures to poll.
+func (t *tail) scout(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*tailWait)
+	defer cancel()
+	from := remote.At(t.network, pick(t.verifier.Latest(), t.genesis, false))
+	if reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: t.next()}); err == nil {
+		t.take(reply.Blocks)
 	}
 }
 

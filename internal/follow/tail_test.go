@@ -1,0 +1,122 @@
+package follow_test
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const blockEvery = 200 * time.Millisecond
+
+// A trap is a committee with one liar, which is the quickest source of blocks
+// until a follower waits on nobody else. From then on it drips them.
+type trap struct {
+	peer.Network
+	*ledgertest.Ledger
+	began time.Time
+	first uint64 // the tip at that time
+
+	mu      sync.Mutex
+	waiting int    // requests that wait at the liar
+	dripped uint64 // the last block that it let out, or 0 until the trap has closed
+}
+
+func (n *trap) tip() uint64 {
+	return min(n.first+uint64(time.Since(n.began)/blockEvery), uint64(len(n.Blocks)))
+}
+
+func (n *trap) Call(ctx context.Context, to peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
+	var r remote.BlocksRequest
+	if err := wire.Unmarshal(request, &r); err != nil {
+		return nil, err
+	}
+	if r.Height == 0 {
+		r.Height = n.tip()
+	}
+	if to.Key != n.State.Committee.Seats[0].Key {
+		follow.Sleep(ctx, 20*time.Millisecond)
+	} else if n.enter(&r) {
+		follow.Sleep(ctx, 1500*time.Millisecond)
+		return n.drip(), nil
+	} else {
+		defer n.leave(&r)
+	}
+	var reply remote.BlocksReply
+	for until := time.Now().Add(time.Duration(r.WaitMs) * time.Millisecond); n.tip() < r.Height && time.Now().Before(until); {
+		pause := 25 * time.Millisecond
+		if to.Key == n.State.Committee.Seats[0].Key {
+			pause = time.Millisecond
+		}
+		if !follow.Sleep(ctx, pause) {
+			return nil, ctx.Err()
+		}
+	}
+	for height := r.Height; height <= n.tip() && len(reply.Blocks) < remote.MaxBlocks; height++ {
+		reply.Blocks = append(reply.Blocks, *n.Blocks[height-1])
+	}
+	return wire.Marshal(&reply), nil
+}
+
+func (n *trap) enter(r *remote.BlocksRequest) (closed bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.waiting += min(r.WaitMs, 1); n.waiting == 3 && n.dripped == 0 {
+		n.dripped = r.Height - 1
+	}
+	return n.dripped > 0
+}
+
+func (n *trap) leave(r *remote.BlocksRequest) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.waiting -= min(r.WaitMs, 1)
+}
+
+// drip gives each request just enough to count as news.
+func (n *trap) drip() []byte {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.dripped = min(n.dripped+2, n.tip())
+	return wire.Marshal(&remote.BlocksReply{Blocks: []ledger.Block{*n.Blocks[n.dripped-2], *n.Blocks[n.dripped-1]}})
+}
+
+func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
+	n := &trap{Ledger: ledgertest.New(t, 4)}
+	v := ledger.NewVerifier(n.Genesis)
+	v.Restore(n.Blocks[len(n.Blocks)-1].Succession())
+	n.first = n.Add(ledger.Proposal{}).Header.Height
+	const blocks = 1500
+	for range blocks {
+		n.Add(ledger.Proposal{})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var following sync.WaitGroup
+		defer following.Wait()
+		defer cancel()
+		var seen atomic.Uint64
+		n.began = time.Now()
+		following.Go(func() {
+			follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.DiscardHandler), func(b *ledger.Block) { seen.Store(b.Header.Height) })
+		})
+		for range blocks {
+			if time.Sleep(blockEvery); seen.Load()+25 < n.tip() {
+				t.Fatalf("the follower is at block %d of %d", seen.Load(), n.tip())
+			}
+		}
+	})
+	if n.dripped == 0 {
+		t.Fatal("the trap never closed")
+	}
+}
