@@ -20,7 +20,8 @@ import (
 type Call struct {
 	Procedure string
 	Token     string
-	Size      int // the most that the body can turn out to be
+	From      string // the caller's address
+	Size      int    // the most that the body can turn out to be
 }
 
 // A Gate stands before every call. It refuses the call, or returns what serve returns.
@@ -67,7 +68,7 @@ func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, l
 func callOf(ctx context.Context, spec connect.Spec) Call {
 	info, _ := connect.CallInfoForServerContext(ctx)
 	header := info.RequestHeader()
-	call := Call{Procedure: spec.Procedure, Token: strings.TrimPrefix(header.Get("Authorization"), bearer), Size: MaxRequest}
+	call := Call{Procedure: spec.Procedure, From: info.PeerAddr, Token: strings.TrimPrefix(header.Get("Authorization"), bearer), Size: MaxRequest}
 	if size, err := strconv.Atoi(header.Get("Content-Length")); err == nil && size > 0 {
 		call.Size = min(size, MaxRequest)
 	}

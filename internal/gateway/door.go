@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"hash/maphash"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,7 @@ const (
 	// Questions have a room of their own, so that members can read, and learn what
 	// became of a trade, however many trades are waiting.
 	questionPlaces = 1 << 14
+	answerBytes    = 64 << 10 // of answers, for each place: a gigabyte in all
 )
 
 // questionWeights is the places that a question takes, by what its answer may hold.
@@ -41,7 +44,10 @@ var questionWeights = map[string]int{
 type door struct {
 	members           *members
 	trades, questions admission.Room
-	anonymous         account // shared by the calls that need no token
+	// Calls that need no token are charged to where they come from. Addresses are
+	// without number, so they share these by a secret hash.
+	strangers [1 << 12]account
+	seed      maphash.Seed
 
 	mu     sync.Mutex
 	window *admission.Window
@@ -50,7 +56,7 @@ type door struct {
 }
 
 func newDoor(m *members) *door {
-	d := &door{members: m, window: admission.NewWindow(), random: secretRandom()}
+	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: secretRandom()}
 	d.trades.Resize(admission.MaxWindow)
 	d.questions.Resize(questionPlaces)
 	return d
@@ -96,9 +102,10 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 }
 
 func (d *door) enter(call api.Call, now time.Time) (_ *visit, err error) {
-	member := &d.anonymous
+	var member *account
 	switch call.Procedure {
 	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
+		member = d.stranger(call.From)
 	default:
 		if member, err = d.members.authenticate(call.Token, now); err != nil {
 			return nil, err
@@ -116,6 +123,14 @@ func (d *door) enter(call api.Call, now time.Time) (_ *visit, err error) {
 	}
 	v.holders.Store(1)
 	return v, nil
+}
+
+// stranger returns the account of an IPv4 address, or of an IPv6 network.
+func (d *door) stranger(address string) *account {
+	from, _ := netip.ParseAddrPort(address) // any other kind of address counts as zero
+	ip := from.Addr().Unmap()
+	network, _ := ip.Prefix(min(ip.BitLen(), 56))
+	return &d.strangers[maphash.Comparable(d.seed, network)%uint64(len(d.strangers))]
 }
 
 func (v *visit) leave() {
@@ -173,4 +188,15 @@ func (d *door) sweep(now time.Time) (throttled int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.book.Sweep(now)
+}
+
+// hold takes more places, for an answer that waits to be sent, if the member may
+// have them.
+func (v *visit) hold(bytes int) bool {
+	more := bytes / answerBytes
+	if more > 0 && !v.room.Enter(v.share, more) {
+		return false
+	}
+	v.places += more
+	return true
 }

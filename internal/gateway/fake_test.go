@@ -36,6 +36,7 @@ const (
 	refusing       // refuses every share, and denies every ID
 	forging        // signs with the wrong key, and makes up receipts and manifests
 	forgetful      // honest, but loses certificates
+	bloated        // answers readers with as much junk as a link carries
 )
 
 // fakeDealers is a peer.Network with a whole committee behind it. The dealers
@@ -220,6 +221,9 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 			}
 		}
 	case remote.Read:
+		if feels == bloated {
+			return make([]byte, m.MaxReply), nil
+		}
 		return []byte{byte(seat)}, nil
 	case remote.Successions:
 		var list remote.SuccessionList

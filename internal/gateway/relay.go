@@ -20,7 +20,9 @@ const (
 	lookupHedge   = 100 * time.Millisecond
 	lookupTimeout = 2 * time.Second
 	readHedge     = 300 * time.Millisecond
-	readTimeout   = 3 * time.Second
+	// Past this many bytes a reader gets the answers so far, and asks again for more.
+	readBudget  = 16 << 20
+	readTimeout = 3 * time.Second
 )
 
 // Lookup implements api.GatewayServiceHandler.
@@ -128,17 +130,24 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 	// The reader may have left few seats to choose from. If one is mute, it had better hear so soon.
 	wait, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	response := &api.ReadResponse{}
+	response, size, crowded := &api.ReadResponse{}, 0, false
 	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: readHedge, Hasty: true},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
 		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
 			if err != nil {
 				return false, false
 			}
+			if crowded = !ctx.Value(visitKey{}).(*visit).hold(len(answer)); crowded {
+				return false, true
+			}
 			seat, _ := asked.SeatOf(from.Addr.Key)
 			response.Answers = append(response.Answers, &api.Answer{Seat: uint32(seat), Answer: answer})
-			return true, len(response.Answers) == int(r.Want)
+			size += len(answer)
+			return true, len(response.Answers) == int(r.Want) || size >= readBudget
 		})
+	if crowded && len(response.Answers) == 0 {
+		return nil, overloaded(g.door.questions.Book(time.Now()))
+	}
 	return response, nil
 }
 

@@ -29,6 +29,7 @@ type rig struct {
 	members  []*share.Keys
 	verifier *ledger.Verifier
 	client   *api.Client
+	address  string // of the last gateway started
 }
 
 const rigMembers = 40
@@ -59,6 +60,7 @@ func (r *rig) writeRoster(number uint64, members []*share.Keys, signer *sign.Pri
 func (r *rig) startGateway() *api.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(err)
+	r.address = listener.Addr().String()
 	key := sign.NewKey()
 	var running sync.WaitGroup
 	running.Go(func() {

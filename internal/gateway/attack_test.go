@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+func TestLiarsCannotFillAGatewayWithAnswers(t *testing.T) {
+	r := newRig(t, 64)
+	r.set(bloated, seats(0, 21)...)
+	request := &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 64}
+	for request.Avoid != 1<<64-1 {
+		answers, err := r.client.Read(r.ctx, r.as(0), request)
+		if r.must(err); len(answers) == 0 {
+			t.Fatalf("no answers, with only the seats %b avoided", request.Avoid)
+		}
+		size := 0
+		for _, a := range answers {
+			size, request.Avoid = size+len(a.Answer), request.Avoid|1<<a.Seat
+		}
+		if size > 3*remote.Read.MaxReply {
+			t.Fatalf("the gateway gathered %d MiB for one call", size>>20)
+		}
+	}
+}
+
+func TestAnswersCountAgainstTheirReader(t *testing.T) {
+	d := newDoor(nil)
+	var hog, other account
+	question := func(a *account) *visit {
+		v := &visit{room: &d.questions, share: &a.questions}
+		v.holders.Store(1)
+		return v
+	}
+	v, held := question(&hog), 0
+	for v.hold(read.MaxAnswer) {
+		if held += read.MaxAnswer; held > 1<<30 {
+			t.Fatal("one member has the gateway hold over a gigabyte")
+		}
+	}
+	if !question(&other).hold(read.MaxAnswer) {
+		t.Error("it left no room for another")
+	}
+	if v.leave(); !question(&hog).hold(held) {
+		t.Error("its places were not given back")
+	}
+}
+
+// Someone with no token starts calls, and never ends their bodies. A member needs
+// the same kind of call to learn of each new committee.
+func TestAStrangerCannotKeepMembersFromNewCommittees(t *testing.T) {
+	r := newRig(t, 4)
+	stranger := &http.Transport{
+		DialContext:       (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).DialContext,
+		TLSClientConfig:   pin.Client(func(sign.PublicKey) bool { return true }),
+		ForceAttemptHTTP2: true,
+	}
+	defer stranger.CloseIdleConnections()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	flood, stop := context.WithCancel(r.ctx)
+	defer stop()
+	full, turnedAway := context.WithCancelCause(flood)
+	defer turnedAway(nil)
+	for range questionPlaces / questionWeights[api.GatewayServicePostProcedure] / 2 {
+		body, rest := io.Pipe()
+		defer rest.Close()
+		request, err := http.NewRequestWithContext(flood, "POST", "https://"+r.address+api.GatewayServicePostProcedure, body)
+		r.must(err)
+		request.Header.Set("Content-Type", "application/proto")
+		calls.Go(func() {
+			response, err := stranger.RoundTrip(request)
+			if turnedAway(err); err == nil {
+				response.Body.Close()
+			}
+		})
+	}
+	if <-full.Done(); context.Cause(full) != context.Canceled {
+		t.Fatal(context.Cause(full))
+	}
+	_, err := r.client.Successions(r.ctx, 0)
+	r.must(err)
+}
