@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/seal/sealtest"
@@ -154,4 +155,24 @@ func FuzzMessage(f *testing.F) {
 			t.Fatal(<-e.Failed())
 		}
 	}, seeds(c)...)
+}
+
+// A proposal that cites a polka which never was is neither checked nor refused.
+// Its size must not buy it time.
+func TestAnEmptyCitationHoldsUpNoRound(t *testing.T) {
+	c := newCluster(t, 4)
+	patience := func(bodySize int) time.Duration {
+		e := &Engine{cfg: c.dealers[0].config(), size: 4}
+		e.cfg.Network = allUp{}
+		d, now := newDriver(e, newHeight(c.chain, firstHeight)), time.Now()
+		d.enter(1, now)
+		d.h.addProposal(machine.Proposal{Round: 1, Polka: 0, Block: &machine.Block{ID: blockA, Body: make([]byte, bodySize)}}, now)
+		clock := &alarm{now, now.Add(time.Hour)}
+		d.giveProposal(d.round, new(effects))
+		d.awaitProposal(d.round, clock, new(effects))
+		return clock.next.Sub(now)
+	}
+	if small, large := patience(1), patience(MaxBody); large > small {
+		t.Errorf("it is waited for %v, and a small one for %v", large, small)
+	}
 }

@@ -212,7 +212,11 @@ func (d *driver) awaitProposal(r *round, clock *alarm, out *effects) {
 	switch {
 	case r.refused && !r.offered:
 	case offer != nil:
-		if !clock.passed(deadline.Add(d.pace.forCheck(how, d.failures(), len(offer.Block.Body)))) {
+		size := 0 // earns time only while it is being checked, or padding would buy a liar seconds
+		if r.checking || r.offered {
+			size = len(offer.Block.Body)
+		}
+		if !clock.passed(deadline.Add(d.pace.forCheck(how, d.failures(), size))) {
 			return
 		}
 	// If every seat has had a turn in vain, our idea of who is silent is no good.
