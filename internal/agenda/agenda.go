@@ -18,6 +18,7 @@ import (
 const (
 	offersPerGateway = 256
 	notesPerSender   = 32
+	notesPerTurn     = 4 // of one sender in one proposal: those that came early are still unchecked
 	noteLife         = 10 * time.Second
 	orderedKept      = 4096 // batches whose ordering is remembered
 )
@@ -109,9 +110,11 @@ func (a *Agenda) Proposal(s *ledger.State, now time.Time) ledger.Proposal {
 // ripe returns the notes whose time it is. A deadline goes last, so that it
 // does not shut out what arrived before it.
 func (a *Agenda) ripe(s *ledger.State, now time.Time) (notes []ledger.Note) {
+	taken := make(map[sign.PublicKey]int)
 	for _, n := range inTurns(a.notes, func(n note) sign.PublicKey { return n.sender }) {
-		if now.Before(n.expires) && s.Screen(&n.Note) == nil {
+		if taken[n.sender] < notesPerTurn && now.Before(n.expires) && s.Screen(&n.Note) == nil {
 			notes = append(notes, n.Note)
+			taken[n.sender]++
 		}
 	}
 	if due, ok := s.Due(uint64(now.UnixMilli())); ok {

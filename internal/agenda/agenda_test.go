@@ -78,3 +78,25 @@ func TestQuota(t *testing.T) {
 		}
 	}
 }
+
+// Early notes cannot be checked when they come. If all fell due in one block, its
+// proposer would spend its turn finding them false.
+func TestNotesThatFallDueTogetherCostAProposerLittle(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	const liars = 60
+	for liar := range byte(liars) {
+		for i := range byte(notesPerSender) {
+			forged := ledger.Decree{Number: 1, Act: ledger.RemoveGateway, Old: sign.PublicKey{liar, i}}
+			a.Post(ledger.Note{Decree: &forged}, sign.PublicKey{liar}, now)
+		}
+	}
+	a.Post(l.Decree(ledger.Decree{Act: ledger.CallRound}), l.Gateway.Public(), now)
+	p := a.Proposal(l.State, now)
+	if len(p.Notes) > ledger.MaxNotes {
+		t.Errorf("the proposer has %d notes to check, and a voter at most %d", len(p.Notes), ledger.MaxNotes)
+	}
+	if l.Add(p); l.State.Decrees != 1 {
+		t.Error("the true note was left out")
+	}
+}
