@@ -165,10 +165,20 @@ func learn(v *ledger.Verifier, epoch uint64, encoded []byte) error {
 	return v.Extend(s)
 }
 
-// fieldsOf takes valid JSON.
-func fieldsOf(data []byte) (fields map[string]any) {
+// fieldsOf takes a valid JSON object. It keeps every value of a repeated name,
+// since parsers and people disagree on which one counts.
+func fieldsOf(data []byte) map[string][]any {
+	fields := make(map[string][]any)
 	d := json.NewDecoder(bytes.NewReader(data))
 	d.UseNumber()
-	d.Decode(&fields)
+	for d.Token(); d.More(); {
+		token, _ := d.Token()
+		name, _ := token.(string)
+		var value any
+		if d.Decode(&value) != nil {
+			break
+		}
+		fields[name] = append(fields[name], value)
+	}
 	return fields
 }

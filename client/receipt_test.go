@@ -84,6 +84,7 @@ func TestAnyTamperingFails(t *testing.T) {
 	refused("a gap in the chain", with("successions", []any{chain[0], chain[2]}))
 	refused("a chain that stops short", with("successions", chain[:2]))
 	refused("a second spelling", append(bytes.TrimSuffix(with("position", 99), []byte("}")), `,"Position":1}`...))
+	refused("a field twice", append([]byte(`{"position":99,`), data[1:]...))
 }
 
 func TestCheckpoint(t *testing.T) {
