@@ -174,44 +174,25 @@ func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate,
 
 // hint says that a node seems to be further along.
 func (n *node) hint(ahead committee.Node) {
-	if n.shunned.has(ahead.Key) {
-		return
-	}
-	select {
-	case n.hints <- remote.At(n.Network, ahead):
-	default:
+	if !n.shunned.has(ahead.Key) {
+		n.hints.add(ahead)
 	}
 }
 
-// followHints pulls from hinted nodes, each for as long as it is the one that
-// moves the tip. A pull that is under way holds back the next only briefly, so a
-// liar that stalls or drips blocks is overtaken.
+// followHints pulls from hinted nodes. A pull that is under way holds back the next
+// only briefly, so a liar that stalls or drips blocks is overtaken.
 func (n *node) followHints() {
-	for {
-		var from remote.Node
-		select {
-		case <-n.ctx.Done():
-			return
-		case from = <-n.hints:
-		}
-		if n.shunned.has(from.Addr.Key) {
+	for n.ctx.Err() == nil {
+		var ahead committee.Node
+		if !await(n.ctx, &n.hints.added, time.Minute, func() bool { return n.hints.draw(&ahead) }) {
 			continue
 		}
-		n.shunned.add(from.Addr.Key)
-		done, height := make(chan struct{}), n.now().Tip.Height
-		n.running.Go(func() {
-			defer close(done)
-			for {
-				if more, err := n.pull(n.ctx, from, 0); err != nil || !more {
-					if err == nil && n.now().Tip.Height > height {
-						n.shunned.remove(from.Addr.Key)
-					}
-					return
-				}
-			}
-		})
+		height := n.now().Tip.Height
 		select {
-		case <-done:
+		case <-n.drain(ahead):
+			if n.now().Tip.Height == height {
+				follow.Sleep(n.ctx, retryPause)
+			}
 		case <-n.ctx.Done():
 		case <-time.After(hintTurn):
 			if n.now().Tip.Height > height {
@@ -219,6 +200,25 @@ func (n *node) followHints() {
 			}
 		}
 	}
+}
+
+// drain pulls from a node, in the background, for as long as it is the one that
+// moves the tip. The node is shunned until it has answered.
+func (n *node) drain(ahead committee.Node) <-chan struct{} {
+	done := make(chan struct{})
+	n.shunned.add(ahead.Key)
+	n.running.Go(func() {
+		defer close(done)
+		for {
+			if more, err := n.pull(n.ctx, remote.At(n.Network, ahead), 0); err != nil {
+				return
+			} else if !more {
+				n.shunned.remove(ahead.Key)
+				return
+			}
+		}
+	})
+	return done
 }
 
 // keepUp has a node that is not voting wait on one source for each next block.
@@ -308,7 +308,7 @@ func (n *node) audit() {
 		v := n.now()
 		if claimed > v.Tip.Height {
 			source := n.source(v)
-			n.hint(witness)
+			n.drain(witness)
 			if !await(n.ctx, &n.changed, auditEvery, func() bool { return n.now().Tip.Height >= claimed }) {
 				claimed = 0
 			} else if !n.voting() {

@@ -48,8 +48,12 @@ type savedTrade struct {
 }
 
 func newCluster(t *testing.T, dealers, nodes int) *cluster {
+	return newClusterOf(t, devnet.Options{Dealers: dealers, Nodes: nodes, Gateways: 1})
+}
+
+func newClusterOf(t *testing.T, o devnet.Options) *cluster {
 	t.Parallel()
-	layout, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: dealers, Nodes: nodes, Gateways: 1})
+	layout, err := devnet.Create(t.TempDir(), o)
 	ok(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	c := &cluster{

@@ -118,8 +118,9 @@ func (n *node) certify(_ context.Context, from sign.PublicKey, c *batch.Certific
 		return nil, n.blame(from, "certificate", err)
 	}
 	offer := func(m *batch.Manifest) {
-		if !c.Matches(v.Ledger, &m.Header) {
-			n.blame(from, "certificate", code.BadBatch.Errorf("it miscounts its batch"))
+		// It takes up the room of the gateway that its batch names.
+		if !c.Matches(v.Ledger, &m.Header) || m.Gateway != from {
+			n.blame(from, "certificate", code.BadBatch.Errorf("it miscounts its batch, or that is another gateway's"))
 			return
 		}
 		t.offer(ledger.Offer{Certificate: c, Manifest: m})

@@ -23,7 +23,6 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 )
@@ -65,7 +64,7 @@ type node struct {
 
 	caughtUp  atomic.Bool // a quorum was seen to be no further along
 	answering atomic.Bool // that, or all that could be reached were
-	hints     chan remote.Node
+	hints     hintSet
 	damaged   chan uint64 // heights at which a record failed its checksum
 	missing   atomic.Int64
 	shunned   shunList
@@ -84,7 +83,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	n := &node{
 		Config:   c,
 		self:     c.Key.Public(),
-		hints:    make(chan remote.Node, 1),
 		damaged:  make(chan uint64, 64),
 		whispers: make(chan whisper, 256),
 		opening:  make(chan struct{}, openingSlots()),

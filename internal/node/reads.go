@@ -33,22 +33,17 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 	if err := n.admitReader(from); err != nil {
 		return nil, err
 	}
-	// A receipt exists as soon as a quorum has voted, which is before most of it
-	// has committed. Those that voted must not deny the trade in between.
-	v := n.now()
-	t := n.term(v.Committee.Epoch)
-	undecided := t != nil && t.deciding.Load() > v.Tip.Height
 	position, saved, err := n.store.Position(*id)
-	if err == nil && !saved && undecided {
-		if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height > v.Tip.Height }) {
-			return nil, code.Unavailable.Errorf("block %d is undecided", v.Tip.Height+1)
+	if err == nil && !saved {
+		if err := n.awaitVoted(ctx); err != nil {
+			return nil, err
 		}
 		position, saved, err = n.store.Position(*id)
 	}
 	if err != nil {
 		return nil, err
 	} else if !saved {
-		return nil, code.UnknownID.Errorf("no trade with this ID up to block %d", v.Tip.Height)
+		return nil, code.UnknownID.Errorf("no trade with this ID up to block %d", n.now().Tip.Height)
 	}
 	height, err := n.store.HeightOf(position)
 	if err != nil {
@@ -63,7 +58,22 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 	if err != nil {
 		return nil, n.lacks(height, err)
 	}
-	return ledger.NewIssuer(v.Scope(b.Header.Epoch), b, entry, m).Receipt(index), nil
+	return ledger.NewIssuer(n.now().Scope(b.Header.Epoch), b, entry, m).Receipt(index), nil
+}
+
+// awaitVoted waits for every block that this dealer has voted to decide. A receipt
+// exists as soon as a quorum has voted, which is before most of it has committed.
+// If none of those denies the trade, not even after a restart, then no quorum can.
+func (n *node) awaitVoted(ctx context.Context) error {
+	e := n.engine()
+	if e == nil {
+		return code.Unavailable.Errorf("only a dealer that votes can say that a trade is not saved")
+	}
+	voted := e.Locked()
+	if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
+		return code.Unavailable.Errorf("block %d is undecided", voted)
+	}
+	return nil
 }
 
 // read gathers what this dealer holds for a query. Who may have it, and how it

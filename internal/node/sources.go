@@ -2,10 +2,13 @@ package node
 
 import (
 	"encoding/binary"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -90,4 +93,37 @@ func (s *shunList) has(key sign.PublicKey) bool {
 	defer s.mu.Unlock()
 	until, ok := s.until[key]
 	return ok && time.Now().Before(until)
+}
+
+// A hintSet holds the nodes that lately claimed to be ahead. Each has the same
+// chance to be asked, however often it claims so: a queue would go to the loudest.
+type hintSet struct {
+	added signal
+	mu    sync.Mutex
+	until map[committee.Node]time.Time
+}
+
+const hintLife = time.Second
+
+func (s *hintSet) add(ahead committee.Node) {
+	defer s.added.raise()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.until == nil {
+		s.until = make(map[committee.Node]time.Time)
+	}
+	s.until[ahead] = time.Now().Add(hintLife)
+}
+
+// draw takes one out, if there are any.
+func (s *hintSet) draw(ahead *committee.Node) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.until, func(_ committee.Node, until time.Time) bool { return time.Now().After(until) })
+	if len(s.until) == 0 {
+		return false
+	}
+	*ahead = slices.Collect(maps.Keys(s.until))[rand.IntN(len(s.until))]
+	delete(s.until, *ahead)
+	return true
 }

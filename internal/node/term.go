@@ -39,8 +39,7 @@ type term struct {
 	running  tasks
 	awaiting chan struct{} // one slot for each certificate that waits for its manifest
 
-	engine   atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
-	deciding atomic.Uint64                // the highest block that it has seen proposed
+	engine atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
 
 	mu       sync.Mutex
 	agenda   *agenda.Agenda

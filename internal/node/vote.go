@@ -25,10 +25,15 @@ const (
 
 var errMovedOn = errors.New("the ledger is not at that height")
 
-func (n *node) voting() bool {
-	t := n.term(n.now().Committee.Epoch)
-	return t != nil && t.engine.Load() != nil
+// engine returns the one that votes in the sitting epoch, or nil.
+func (n *node) engine() *order.Engine {
+	if t := n.term(n.now().Committee.Epoch); t != nil {
+		return t.engine.Load()
+	}
+	return nil
 }
+
+func (n *node) voting() bool { return n.engine() != nil }
 
 func (t *term) startVoting() error {
 	n := t.node
@@ -171,7 +176,6 @@ func (t *term) Check(ctx context.Context, height uint64, header, body []byte) er
 	if !bytes.Equal(header, wantHeader) || !bytes.Equal(body, wantBody) {
 		return code.BadBlock.Errorf("block %d is not what follows from its certificates and notes", height)
 	}
-	t.deciding.Store(height)
 	return nil
 }
 

@@ -175,6 +175,10 @@ func (e *Engine) Wake() {
 	}
 }
 
+// Locked returns the last height at which this dealer precommitted a block, before
+// or since it started. Up to there, a seal may exist that it has not heard of.
+func (e *Engine) Locked() uint64 { return e.signer.remembered().lock.height }
+
 // Advance says that the ledger got this block of the epoch elsewhere, and has
 // verified it. It does nothing unless the block is news.
 func (e *Engine) Advance(d Decided) {

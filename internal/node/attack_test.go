@@ -1,0 +1,174 @@
+package node_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A sieve drops the calls and messages that pass does not let through.
+type sieve struct {
+	peer.Network
+	pass func(to peer.Addr, m peer.Method, request []byte) bool
+}
+
+func (s sieve) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if !s.pass(to, m, request) {
+		return nil, code.Unavailable
+	}
+	return s.Network.Call(ctx, to, m, request)
+}
+
+func (s sieve) Send(to peer.Addr, m peer.Method, message []byte) {
+	if s.pass(to, m, message) {
+		s.Network.Send(to, m, message)
+	}
+}
+
+// impersonate returns links under the key of a process.
+func (c *cluster) impersonate(p devnet.Process, o peer.Options) *peer.Links {
+	links, err := peer.New(c.key(p), o)
+	ok(c.t, err)
+	c.t.Cleanup(func() { links.Close() })
+	return links
+}
+
+func (c *cluster) gateways() []devnet.Process { return c.Where(devnet.Process.IsGateway) }
+
+// Twenty nodes keep claiming to be far ahead, and sit on every request for blocks.
+func TestFalseHintsDoNotKeepADealerBehind(t *testing.T) {
+	c := newCluster(t, 4, 24).up()
+	sitting := c.Committee(c.ctx)
+	victim, liars := c.with(devnet.Dealer, sitting)[0], c.with(devnet.Standby, sitting)
+	c.stop(append(liars, victim)...)
+	for range 3 {
+		c.save(1)
+	}
+
+	var fooled atomic.Int32
+	var lying sync.WaitGroup
+	defer lying.Wait()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	laterEpoch := binary.BigEndian.AppendUint64([]byte{1}, sitting.Epoch+1)
+	for _, liar := range liars {
+		links := c.impersonate(liar, peer.Options{Listen: liar.Address})
+		links.Handle(remote.Blocks, func(ctx context.Context, _ sign.PublicKey, _ []byte) ([]byte, error) {
+			fooled.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		lying.Go(func() {
+			for follow.Sleep(ctx, time.Millisecond) {
+				links.Send(c.Remote(victim).Addr, remote.Vote, laterEpoch)
+			}
+		})
+	}
+	// The liars get their word in first.
+	c.network = func(_ devnet.Process, n peer.Network) peer.Network {
+		return sieve{n, func(_ peer.Addr, m peer.Method, _ []byte) bool { return m != remote.Status || fooled.Load() > 1 }}
+	}
+	c.start(victim)
+	c.until(victim, "voted again", func(s *remote.StatusReply) bool { return s.Voting || int(fooled.Load()) > 2*len(liars) })
+	if int(fooled.Load()) > 2*len(liars) {
+		t.Fatal("the dealer asks the liars over and over, and nobody else")
+	}
+	c.whole(victim)
+}
+
+// One dealer alone sees a block decided, and a receipt goes out. Then that dealer
+// is lost, and the others restart before they have heard.
+func TestVotersDoNotDenyATradeAfterARestart(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	lucky, others := c.Nodes()[0], c.Nodes()[1:]
+	var frozen atomic.Uint64 // the height whose outcome only lucky may learn
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		return sieve{n, func(to peer.Addr, m peer.Method, message []byte) bool {
+			if p.IsGateway() {
+				return true
+			}
+			if m != remote.Vote {
+				return m != remote.Blocks || frozen.Load() == 0
+			}
+			// See "Messages" in docs/spec/ordering.md.
+			const votes, proposal, verdict, precommit, headerAt = 1, 2, 5, 2, 94
+			height, tag := binary.BigEndian.Uint64(message[9:]), message[17]
+			if tag == proposal {
+				var h ledger.Header
+				size := binary.BigEndian.Uint32(message[headerAt-4:])
+				if wire.Unmarshal(message[headerAt:][:size], &h) == nil && h.Trades > 0 {
+					frozen.CompareAndSwap(0, height)
+				}
+			}
+			outcome := tag == verdict || tag == votes && message[18] == precommit
+			return height != frozen.Load() || !outcome || to == c.Remote(lucky).Addr
+		}}
+	}
+	c.up().save(1)
+	c.stop(c.Nodes()...)
+	c.start(others...)
+
+	asker, denials := c.impersonate(c.gateways()[0], peer.Options{}), 0
+	for _, p := range others {
+		c.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp && s.Trades == 0 })
+		if _, err := asker.Call(c.ctx, c.Remote(p).Addr, remote.Lookup, c.saved[0].ID[:]); errors.Is(err, code.UnknownID) {
+			denials++
+		}
+	}
+	// A quorum voted, so at most one of these did not.
+	if denials > 1 {
+		t.Errorf("%d dealers deny a trade that has a receipt", denials)
+	}
+	frozen.Store(1)
+	c.whole(others...)
+}
+
+// Certificates are public once ordered. Replayed ones must not take up the room
+// that their own gateway has at each dealer.
+func TestAGatewayCannotOfferAnothersCertificates(t *testing.T) {
+	c := newClusterOf(t, devnet.Options{Dealers: 4, Nodes: 4, Gateways: 2})
+	liar := c.gateways()[1]
+	c.up().stop(liar)
+	c.save(1)
+	c.whole(c.Nodes()...)
+	ordered := func() (certificates []batch.Certificate) {
+		ok(t, follow.Walk(c.ctx, c.Remote(c.Nodes()[0]), c.Genesis, func(b *ledger.Block, _ []*batch.Manifest) error {
+			for _, e := range b.Body.Entries {
+				certificates = append(certificates, e.Certificate)
+			}
+			return nil
+		}))
+		return certificates
+	}
+	before, links := ordered(), c.impersonate(liar, peer.Options{})
+	// Dealers remember what was ordered for a few minutes, or until they restart.
+	c.stop(c.Nodes()...)
+	c.start(c.Nodes()...)
+	for _, p := range c.Nodes() {
+		c.until(p, "voted again", func(s *remote.StatusReply) bool { return s.Voting })
+		dealer := remote.Node{Network: links, Addr: c.Remote(p).Addr}
+		dealer.Certify(wire.Marshal(&before[0]))
+		_, err := dealer.Lookup(c.ctx, c.saved[0].ID) // follows it on the link
+		ok(t, err)
+	}
+	c.save(1)
+	c.whole(c.Nodes()[0])
+	if slices.ContainsFunc(ordered()[len(before):], func(again batch.Certificate) bool { return again.Batch == before[0].Batch }) {
+		t.Error("the replayed certificate was put on the agenda")
+	}
+}
