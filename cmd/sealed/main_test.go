@@ -2,11 +2,15 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -21,6 +25,14 @@ func TestTranscripts(t *testing.T) {
 		Dir:                 "testdata",
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
+			ports, release, err := devnet.ReservePorts(2)
+			if err != nil {
+				return err
+			}
+			env.Defer(release)
+			for i, port := range ports {
+				env.Setenv(fmt.Sprint("SPARE", i), fmt.Sprint("127.0.0.1:", port))
+			}
 			env.Defer(func() { // whatever became of the script
 				if cluster, err := devnet.Open(env.WorkDir + "/run"); err == nil {
 					cluster.Down()
@@ -29,7 +41,9 @@ func TestTranscripts(t *testing.T) {
 			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "field": field, "crash": crash},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact,
+		},
 	})
 }
 
@@ -72,5 +86,34 @@ func crash(ts *testscript.TestScript, _ bool, args []string) {
 		if wipe {
 			ts.Check(os.RemoveAll(cluster.DataDir(p)))
 		}
+	}
+}
+
+// capture VARIABLE sets a variable to the last command's output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
+}
+
+// await PATTERN waits until the status of the cluster in run matches.
+func await(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		ts.Exec("sealed", "status", "--genesis", "run/genesis.json")
+		if regexp.MustCompile("(?m)" + args[0]).MatchString(ts.ReadFile("stdout")) {
+			return
+		}
+	}
+	ts.Fatalf("it never came to that")
+}
+
+// enact ACT ARG... has the authority of the cluster in run propose, sign and apply.
+func enact(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(os.RemoveAll(ts.MkAbs("enacted.json")))
+	for _, step := range [][]string{
+		slices.Concat([]string{"propose"}, args, []string{"--out", "enacted.json"}),
+		{"sign", "--key", "run/authority/key0", "enacted.json"},
+		{"sign", "--key", "run/authority/key2", "enacted.json"},
+		{"apply", "enacted.json"},
+	} {
+		ts.Check(ts.Exec("sealed", slices.Concat([]string{"authority"}, step, []string{"--genesis", "run/genesis.json", "--roster", "run/roster.json"})...))
 	}
 }

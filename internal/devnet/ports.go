@@ -27,6 +27,13 @@ func choosePorts(n int, hosts []string) (ports []int, guards []io.Closer, err er
 	return ports, nil, nil
 }
 
+// ReservePorts finds n free ports, and keeps new clusters off them until they are
+// released. Up to 31 are consecutive.
+func ReservePorts(n int) (ports []int, release func(), err error) {
+	ports, guards, err := reservePorts(n)
+	return ports, func() { closeAll(guards) }, err
+}
+
 // reservePorts finds n free ports, in blocks. It listens on the first port of
 // each block as a guard, which keeps every other caller out of that block, in
 // any process, until the guards are closed.

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/remote"
+)
+
+func TestExampleConfigsLoad(t *testing.T) {
+	_, err := config.LoadNode("../../deploy/node.toml")
+	check(t, err)
+	_, err = config.LoadGateway("../../deploy/gateway.toml")
+	check(t, err)
+
+	plain, browsers, _ := strings.Cut(readFile(t, "../../deploy/gateway.toml"), "# [browsers]")
+	path := filepath.Join(t.TempDir(), "gateway.toml")
+	check(t, os.WriteFile(path, []byte(plain+"[browsers]"+strings.ReplaceAll(browsers, "# ", "")), 0o600))
+	if _, err = config.LoadGateway(path); err == nil || !strings.Contains(err.Error(), "fullchain.pem: no such file") {
+		t.Errorf("with [browsers], only the certificate should be lacking: %v", err)
+	}
+}
+
+// TestAlertsUseRealMetrics holds the rules and the runbook against what a running
+// node and gateway serve.
+func TestAlertsUseRealMetrics(t *testing.T) {
+	t.Parallel()
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
+	check(t, err)
+	defer cluster.Close()
+	cluster.Command = []string{"sealed"} // the default is this test's own binary, which would run the tests
+	check(t, cluster.Up(t.Context()))
+	defer cluster.Down()
+
+	// Some series exist only once they have counted something.
+	member, err := client.Open(cluster.ProfileDir("m0"))
+	check(t, err)
+	defer member.Close()
+	_, err = member.Submit(t.Context(), member.Address(), []byte("trade"))
+	check(t, err)
+	node := cluster.Remote(cluster.Nodes()[0])
+	node.Network.Call(t.Context(), node.Addr, remote.Status, []byte("junk"))
+
+	served := ""
+	for _, p := range cluster.Processes {
+		response, err := http.Get(p.LocalMonitor() + "/metrics")
+		check(t, err)
+		text, err := io.ReadAll(response.Body)
+		check(t, err)
+		response.Body.Close()
+		served += string(text)
+	}
+	rules, runbook := readFile(t, "../../deploy/alerts.yml"), readFile(t, "../../docs/runbook.md")
+	uses := regexp.MustCompile(`(sealed_\w+)(?:\{(\w+))?`).FindAllStringSubmatch(rules+runbook, -1)
+	if len(uses) == 0 {
+		t.Error("the rules name no metric")
+	}
+	for _, use := range uses {
+		series := `(?m)^` + use[1] + `[ {]`
+		if label := use[2]; label != "" {
+			series += `.*\b` + label + `="`
+		}
+		if !regexp.MustCompile(series).MatchString(served) {
+			t.Errorf("nothing serves %s", use[0])
+		}
+	}
+	for _, section := range regexp.MustCompile(`runbook: ([^}]+)`).FindAllStringSubmatch(rules, -1) {
+		if !strings.Contains(runbook, "\n## "+section[1]+"\n") {
+			t.Errorf("the runbook has no section %q", section[1])
+		}
+	}
+}

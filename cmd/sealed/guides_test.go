@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/setup"
+	"tidewater.example/sealed/internal/sign"
+)
+
+func readFile(t *testing.T, parts ...string) string {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(parts...))
+	check(t, err)
+	return string(data)
+}
+
+func check(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestGuides runs the commands of the two guides as they are written, in one
+// shell. Only the ports are changed.
+func TestGuides(t *testing.T) {
+	t.Parallel()
+	guides := readFile(t, "../../docs/operators.md") + readFile(t, "../../docs/clients.md")
+	script := "set -euxo pipefail\n"
+	for _, block := range regexp.MustCompile("(?s)\n```sh\n(.*?)```").FindAllStringSubmatch(guides, -1) {
+		script += block[1]
+	}
+	ports, release, err := devnet.ReservePorts(30)
+	check(t, err)
+	defer release()
+	script = regexp.MustCompile(`[:=]74\d\d\b`).ReplaceAllStringFunc(script, func(port string) string {
+		offset, _ := strconv.Atoi(port[3:])
+		return fmt.Sprint(port[:1], ports[offset]) // they are consecutive
+	})
+
+	dir, bin := t.TempDir(), t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", bin, "../../examples/...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	out, err := os.Create(filepath.Join(bin, "transcript"))
+	check(t, err)
+	defer out.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "bash", "-c", `trap 'kill $(jobs -p); wait' EXIT`+"\n"+script)
+	shell.Dir, shell.Stdout, shell.Stderr = dir, out, out
+	shell.Env = append(os.Environ(), "GOMAXPROCS=2", "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+	err = shell.Run()
+	t.Log(readFile(t, out.Name()))
+	check(t, err)
+
+	if got := readFile(t, dir, "bakery/trade.txt"); got != "42 kWh at 7.25\n" {
+		t.Errorf("the bakery rebuilt %q", got)
+	}
+	if got := readFile(t, dir, "office/statement.txt"); !strings.Contains(guides, "```\n"+got+"```") {
+		t.Errorf("the guide does not show this statement:\n%s", got)
+	}
+	var rows string
+	for line := range strings.Lines(readFile(t, dir, "office/trades.csv")) {
+		row := strings.Split(line, ",")
+		rows += row[0] + " " + row[5] + ", "
+	}
+	if want := "position kind, 1 other, 2 other, 3 energy, 4 energy, 5 energy, 6 other, "; rows != want {
+		t.Errorf("settled %s", rows)
+	}
+	checkNoSharedSecret(t, dir)
+}
+
+// checkNoSharedSecret finds each secret key in one file only, and in each
+// operator's folder just the keys that its descriptor lists.
+func checkNoSharedSecret(t *testing.T, dir string) {
+	files, secrets := make(map[string]string), make(map[string]string)
+	check(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			text := strings.TrimSpace(readFile(t, dir, path))
+			if files[path] = text; strings.HasSuffix(path, "key") {
+				secrets[path] = text[len(text)-64:]
+			}
+		}
+		return err
+	}))
+	if len(secrets) != 23 { // 5 operators, 9 nodes, 2 gateways, 3 holders and 4 members
+		t.Errorf("found %d keys", len(secrets))
+	}
+	for home, secret := range secrets {
+		for path, text := range files {
+			if path != home && strings.Contains(text, secret) {
+				t.Errorf("%s holds the secret of %s", path, home)
+			}
+		}
+	}
+	for _, operator := range []string{"north", "east", "south", "west"} {
+		d, err := setup.LoadDescriptor(filepath.Join(dir, "public", operator+".json"))
+		check(t, err)
+		listed := map[sign.PublicKey]bool{d.Key: true}
+		for _, p := range d.Processes {
+			listed[p.Key] = true
+		}
+		for home := range secrets {
+			key, err := config.LoadKey(filepath.Join(dir, home))
+			if own := err == nil && listed[key.Public()]; own != strings.HasPrefix(home, operator+"/") {
+				t.Errorf("%s, of %s: %v", home, operator, own)
+			}
+		}
+	}
+}

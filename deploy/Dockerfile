@@ -1,0 +1,21 @@
+# This file has not been built: the project's machines have no container engine.
+# Its go build line has been run by itself.
+#
+#   docker build -f deploy/Dockerfile -t sealed .
+#   docker run --user "$(id -u sealed)" --ulimit core=0 -p 7400:7400 \
+#     -v /etc/sealed/node:/etc/sealed/node:ro -v /var/lib/sealed/node:/var/lib/sealed/node sealed
+
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /sealed ./cmd/sealed
+
+# Links are pinned to keys on the ledger, so the image needs no certificates.
+FROM scratch
+COPY --from=build /sealed /sealed
+USER 65532
+EXPOSE 7400 7420
+ENTRYPOINT ["/sealed"]
+CMD ["node", "--config", "/etc/sealed/node/config.toml"]

@@ -1,0 +1,70 @@
+# Prometheus rules. Scrape each monitor port under the job name "sealed".
+# Each runbook annotation names a section of docs/runbook.md.
+# Two numbers depend on genesis: 48 is for 64 dealers, and 45m for rounds of 15m.
+groups:
+  - name: sealed-node
+    rules:
+      - alert: SealedDown
+        expr: up{job="sealed"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer. Its last log line says why it stopped.", runbook: Full disk}
+      - alert: SealedNodeBehind
+        expr: sealed_node_caught_up == 0 or sealed_node_missing_columns > 0 or sealed_node_height < scalar(max(sealed_node_height)) - 500
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has not caught up.", runbook: Lost disk}
+      - alert: SealedDealerUnfit
+        expr: sealed_node_dealer == 1 and (sealed_node_voting == 0 or sealed_node_vault_share == 0)
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds a seat but cannot serve it.", runbook: Lost disk}
+      - alert: SealedHandoverLapsed
+        expr: delta(sealed_node_handover_lapses[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A handover lapsed, and the old committee sits on.", runbook: Stalled handover}
+      - alert: SealedRoundOverdue
+        expr: sealed_node_round == sealed_node_round offset 45m
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has seen no new committee for three rounds.", runbook: Stalled handover}
+      - alert: SealedPeerMisbehaves
+        # The second half catches a sender's first offence, which begins a new series.
+        expr: increase(sealed_node_refused_total{sender!="stranger"}[10m]) > 0 or (sealed_node_refused_total{sender!="stranger"} unless sealed_node_refused_total offset 10m)
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.sender }} sent an invalid {{ $labels.what }}.", runbook: A peer that misbehaves}
+      - alert: SealedDiskFilling
+        # This one needs node_exporter, and the data's own mount point.
+        expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/sealed"}[1d], 14 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within two weeks.", runbook: Full disk}
+
+  - name: sealed-gateway
+    rules:
+      - alert: SealedQuorumAtRisk
+        expr: sealed_gateway_dealers_up < 48
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} reaches {{ $value }} dealers, and saving stops below 43.", runbook: Lost site}
+      - alert: SealedOrderStalled
+        # An idle ledger makes no blocks, so a still height alone means nothing.
+        expr: max_over_time(sealed_gateway_unsaved[1m]) > 0 and changes(sealed_gateway_height[2m]) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Trades wait at {{ $labels.instance }}, and no block comes.", runbook: Lost site}
+      - alert: SealedSavingSlow
+        expr: histogram_quantile(0.99, rate(sealed_gateway_save_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The slowest 1% of trades wait over a second at {{ $labels.instance }}.", runbook: Slow saving}
+      - alert: SealedShedding
+        expr: rate(sealed_gateway_calls_total{code="overloaded"}[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is turning calls away.", runbook: Slow saving}
+      - alert: SealedSeatSlow
+        expr: rate(sealed_gateway_missed_batches_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Seat {{ $labels.seat }} does not keep up.", runbook: Slow saving}
