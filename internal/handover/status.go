@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // Status is a State as an operator wants to see it.
@@ -35,6 +36,21 @@ func (s *State) Status() Status {
 		status.DueMs = s.dueMs
 	}
 	return status
+}
+
+func (s *Status) Code(c *wire.Codec) {
+	const maxReason = 1 << 10
+	c.U8((*uint8)(&s.Phase))
+	for _, n := range []*uint64{&s.Attempt, &s.Round, &s.DueMs, &s.Lapses} {
+		c.U64(n)
+	}
+	for _, seats := range []*quorum.Seats{&s.Partials, &s.Reshared, &s.Struck, &s.Offered, &s.Accepted, &s.Asked} {
+		seats.Code(c)
+	}
+	c.Bool(&s.Refresh)
+	c.Bool(&s.Called)
+	c.String(&s.Waiting, maxReason)
+	c.String(&s.Lapse, maxReason)
 }
 
 func (s *State) name() string {

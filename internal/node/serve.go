@@ -65,6 +65,12 @@ func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusReque
 	if r.Registry {
 		s.Registry = v.Registry
 	}
+	if r.Progress {
+		s.Progress = &remote.Progress{Status: v.Handover.Status()}
+		for _, winner := range v.Handover.Incoming() {
+			s.Progress.Winners = append(s.Progress.Winners, winner.Name)
+		}
+	}
 	return wire.Marshal(&s), nil
 }
 

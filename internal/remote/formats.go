@@ -2,8 +2,10 @@ package remote
 
 import (
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/wire"
@@ -63,7 +65,7 @@ type SuccessionList []ledger.Succession
 type Epoch uint64
 
 // A StatusRequest asks a node how it is.
-type StatusRequest struct{ Registry bool }
+type StatusRequest struct{ Registry, Progress bool }
 
 // A StatusReply is a node's account of itself.
 type StatusReply struct {
@@ -85,6 +87,13 @@ type StatusReply struct {
 	Handover string `json:"handover"` // its phase, and what it waits for
 
 	Registry *genesis.Registry `json:"registry,omitempty"`
+	Progress *Progress         `json:"-"`
+}
+
+// Progress is how far a handover has come, seat by seat.
+type Progress struct {
+	handover.Status
+	Winners []string // their names by seat, once they are drawn
 }
 
 // Whispered is a handover's message from one node to another.
@@ -126,6 +135,7 @@ func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
 func (r *StatusRequest) Code(c *wire.Codec) {
 	c.Version(1)
 	c.Bool(&r.Registry)
+	c.Bool(&r.Progress)
 }
 
 func (s *StatusReply) Code(c *wire.Codec) {
@@ -141,4 +151,10 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	c.Int(&s.Missing, 1<<20)
 	c.String(&s.Handover, 4<<10)
 	wire.Optional(c, &s.Registry)
+	wire.Optional(c, &s.Progress)
+}
+
+func (p *Progress) Code(c *wire.Codec) {
+	p.Status.Code(c)
+	wire.Each(c, &p.Winners, quorum.MaxSeats, func(name *string) { c.String(name, committee.MaxText) })
 }

@@ -97,6 +97,14 @@ func (s *Survey) tally(replies []*remote.StatusReply) {
 	}
 }
 
+// Successions returns the changes of committee that surveys have proven so far.
+func (o *Observer) Successions() []*ledger.Succession { return o.verifier.Successions(0) }
+
+// Ask returns a node's account, or nil if it gives none of this ledger.
+func (o *Observer) Ask(ctx context.Context, node committee.Node, r remote.StatusRequest) *remote.StatusReply {
+	return o.ask(ctx, []remote.Node{remote.At(o.links, node)}, r)[0]
+}
+
 // ask returns each node's account, or nil if it gives none of this ledger.
 func (o *Observer) ask(ctx context.Context, nodes []remote.Node, r remote.StatusRequest) []*remote.StatusReply {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
