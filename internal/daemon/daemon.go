@@ -101,7 +101,7 @@ func open(c *config.Process, listen string, o Options) (p *process, err error) {
 		log:     slog.New(slog.NewJSONHandler(o.Log, &slog.HandlerOptions{Level: c.Level()})),
 		metrics: prometheus.NewRegistry(),
 	}
-	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
 		return nil, err
 	}

@@ -159,10 +159,11 @@ func (g *gateway) keepHouse(ctx context.Context) {
 			g.metrics.unsaved.Set(float64(g.door.trades.Taken()))
 			g.metrics.window.Set(float64(g.door.trades.Places()))
 			if e := g.sitting.Load(); e != nil {
-				g.ready.Store(e.survey())
+				g.setReady(e.survey())
 			}
 		case now := <-seconds.C:
 			g.metrics.minute.turn(now)
+			g.metrics.roster.Set(float64(g.members.roster.Load().Number))
 			g.metrics.throttled.Set(float64(g.door.sweep(now)))
 			if changed, err := g.members.reload(); err != nil {
 				g.Log.Error("keeping the last good roster", "error", err)
@@ -170,5 +171,16 @@ func (g *gateway) keepHouse(ctx context.Context) {
 				g.Log.Info("took a new roster", "number", g.members.roster.Load().Number)
 			}
 		}
+	}
+}
+
+func (g *gateway) setReady(ready bool) {
+	switch was := g.ready.Swap(ready); {
+	case ready && !was:
+		g.metrics.ready.Set(1)
+		g.Log.Info("a quorum of dealers is within reach")
+	case was && !ready:
+		g.metrics.ready.Set(0)
+		g.Log.Warn("no quorum of dealers is within reach")
 	}
 }

@@ -21,10 +21,10 @@ import (
 type metrics struct {
 	calls, refusedShares, missedBatches, forgedAcks *prometheus.CounterVec
 
-	saveSeconds, batchTrades              prometheus.Histogram
-	certificates, convictions             prometheus.Counter
-	unsaved, window, throttled, dealersUp prometheus.Gauge
-	height, epoch, blockTime              prometheus.Gauge
+	saveSeconds, batchTrades                prometheus.Histogram
+	certificates, convictions               prometheus.Counter
+	unsaved, window, throttled, dealersUp   prometheus.Gauge
+	height, epoch, blockTime, ready, roster prometheus.Gauge
 
 	minute minute
 }
@@ -59,6 +59,8 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		window:        gauge("window", "Places for unsaved trades."),
 		throttled:     gauge("throttled_members", "Members turned away for bad shares."),
 		dealersUp:     gauge("dealers_up", "Dealers within reach."),
+		ready:         gauge("ready", "Whether a quorum of dealers that have keys is within reach."),
+		roster:        gauge("roster", "Number of the roster in force."),
 		height:        gauge("height", "Height of the latest block."),
 		epoch:         gauge("epoch", "Epoch of the latest block."),
 		blockTime:     gauge("block_timestamp_seconds", "Time of the latest block."),

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -33,10 +34,16 @@ func newMetrics(n *node) *metrics {
 		gauge(name, help, func() uint64 { return map[bool]uint64{true: 1}[value()] })
 	}
 	gauge("height", "The last block.", func() uint64 { return n.now().Tip.Height })
+	gauge("block_timestamp_seconds", "Time of the last block.", func() uint64 { return n.now().Tip.TimeMs / 1000 })
 	gauge("trades", "Trades saved since genesis.", func() uint64 { return n.now().Tip.End() - 1 })
 	gauge("epoch", "The sitting committee's epoch.", func() uint64 { return n.now().Committee.Epoch })
 	gauge("round", "The sitting committee's round.", func() uint64 { return n.now().Committee.Round })
 	gauge("handover_lapses", "Handovers that lapsed since genesis.", func() uint64 { return n.now().Handover.Status().Lapses })
+	for _, phase := range []handover.Phase{handover.Drawing, handover.Keying, handover.Dealing, handover.Idle} {
+		o := opts("handover_phase", "1 for the phase that the latest handover is in.")
+		o.ConstLabels = prometheus.Labels{"phase": phase.String()}
+		with.NewGaugeFunc(prometheus.GaugeOpts(o), func() float64 { return map[handover.Phase]float64{phase: 1}[n.now().Handover.Status().Phase] })
+	}
 	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.missing.Load()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })

@@ -75,7 +75,7 @@ func (l *Links) accept(config *tls.Config) {
 		conn, err := l.listener.Accept()
 		if err != nil {
 			if l.ctx.Err() == nil {
-				l.log.Warn("cannot accept a link", "err", err)
+				l.log.Warn("cannot accept a link", "error", err)
 				time.Sleep(100 * time.Millisecond) // most likely out of descriptors
 			}
 			continue
@@ -190,7 +190,7 @@ func (l *Links) serve(g *guest, h header) error {
 	}
 	if h.kind == kindMessage {
 		if _, err := s.handle(g.ctx, g.key, request); err != nil {
-			l.log.Debug("refused a message", "method", s.Name, "from", g.key, "err", err)
+			l.log.Debug("refused a message", "method", s.Name, "from", g.key, "error", err)
 		}
 		return nil
 	}
@@ -210,7 +210,7 @@ func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, requ
 	case abandoned:
 	case err != nil:
 		if code.Of(err) == code.Internal {
-			l.log.Warn("failed to answer a call", "method", s.Name, "from", g.key, "err", err)
+			l.log.Warn("failed to answer a call", "method", s.Name, "from", g.key, "error", err)
 		}
 		g.refuse(h, err, allowed)
 	case len(reply) > s.MaxReply:
