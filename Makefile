@@ -1,12 +1,12 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. To add a check, add its target to `test`.
 
-.PHONY: build test lint test-go test-planted test-typescript
+.PHONY: build test lint test-go test-planted test-typescript test-console
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-test: lint test-go test-planted test-typescript
+test: lint test-go test-planted test-console test-typescript
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
@@ -31,3 +31,9 @@ test-typescript:
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:
 	go test -count=1 -parallel 4 -timeout 30m ./internal/lab/planted -planted
+
+# The console's page, in headless Chromium. Add ARGS=-screenshots=DIR to see it.
+test-console:
+	.ci/chromium
+	go vet -tags browser ./internal/console
+	go test -tags browser -count 1 -run Browser ./internal/console $(ARGS)

@@ -8,10 +8,16 @@ import (
 )
 
 type demoCommand struct {
-	Dealers int `placeholder:"N" help:"Seats on the committee. The default fits this machine."`
-	Nodes   int `placeholder:"N" help:"Ledger nodes. The default is two for each seat."`
+	Dealers   int  `placeholder:"N" help:"Seats on the committee. The default fits this machine."`
+	Nodes     int  `placeholder:"N" help:"Ledger nodes. The default is two for each seat."`
+	Stay      bool `help:"Afterwards keep trading and handing over, for the console to show, until Ctrl-C."`
+	NoBrowser bool `help:"Do not open the console in a browser."`
 }
 
-func (c *demoCommand) Validate() error { return demo.Size(*c).Check() }
+func (c *demoCommand) options() demo.Options {
+	return demo.Options{Size: demo.Size{Dealers: c.Dealers, Nodes: c.Nodes}, Stay: c.Stay, Browser: !c.NoBrowser}
+}
 
-func (c *demoCommand) Run(ctx context.Context) error { return demo.Run(ctx, demo.Size(*c), os.Stdout) }
+func (c *demoCommand) Validate() error { return c.options().Check() }
+
+func (c *demoCommand) Run(ctx context.Context) error { return demo.Run(ctx, c.options(), os.Stdout) }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/console"
 	"tidewater.example/sealed/internal/devnet"
 )
 
@@ -22,8 +23,10 @@ const stepTimeout = 90 * time.Second
 // A demo is what one step leaves for the next.
 type demo struct {
 	narrator
-	size    Size
+	Options
 	cluster *devnet.Cluster
+	console *console.Console
+	staying bool // the story is told, and an interrupt is the expected end
 
 	seller, buyer, stranger, office *client.Member
 
@@ -32,8 +35,15 @@ type demo struct {
 	served []devnet.Process // the dealers of the first round
 }
 
+// Options shape a demo.
+type Options struct {
+	Size
+	Stay    bool // go on trading after the story, until interrupted
+	Browser bool // open the console, if someone is there to see it
+}
+
 // Run tells the story on out. However it ends, it leaves no process or file.
-func Run(ctx context.Context, size Size, out io.Writer) (err error) {
+func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 	// Holding these signals keeps a second Ctrl-C, a closed terminal or a closed
 	// pipe from ending this process before it has ended the others.
 	ctx, release := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
@@ -43,9 +53,11 @@ func Run(ctx context.Context, size Size, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	d := &demo{narrator: newNarrator(out), size: size, saved: make(map[client.ID][]byte)}
+	d := &demo{narrator: newNarrator(out), Options: o, saved: make(map[client.ID][]byte)}
 	defer func() {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && d.staying {
+			err = nil
+		} else if ctx.Err() != nil {
 			err = errors.New("interrupted")
 		}
 		if left := errors.Join(d.stop(), os.RemoveAll(dir)); left != nil {
@@ -54,7 +66,7 @@ func Run(ctx context.Context, size Size, out io.Writer) (err error) {
 		}
 		d.close("Every process is stopped and every file removed.")
 	}()
-	if d.cluster, err = devnet.Create(dir, size.options()); err != nil {
+	if d.cluster, err = devnet.Create(dir, o.options()); err != nil {
 		return err
 	}
 
@@ -77,10 +89,17 @@ func Run(ctx context.Context, size Size, out io.Writer) (err error) {
 			return err
 		}
 	}
+	if d.staying = d.Stay; d.staying {
+		d.heading("Business as usual")
+		return d.stay(ctx)
+	}
 	return nil
 }
 
 func (d *demo) stop() error {
+	if d.console != nil {
+		d.console.Close()
+	}
 	for _, m := range []*client.Member{d.seller, d.buyer, d.stranger, d.office} {
 		if m != nil {
 			m.Close()

@@ -43,7 +43,7 @@ func (d *demo) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return nil
+	return d.watch()
 }
 
 func (d *demo) trade(ctx context.Context) (err error) {

@@ -1,0 +1,250 @@
+package console
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/quorum"
+)
+
+// Where ordinary delay ends.
+const (
+	lagBlocks  = 10
+	lagColumns = 32
+	slowAckMs  = 1000
+)
+
+const keptChanges = 8
+
+// A condition is the gravest thing that ails a process.
+type condition string
+
+const (
+	unheard condition = "unheard" // not asked yet
+	silent  condition = "silent"
+	lagging condition = "lagging"
+	keyless condition = "keyless" // a dealer that cannot vote, take shares or answer readers until a refresh
+	cutOff  condition = "cut-off" // a dealer from most gateways, or a gateway from a quorum
+	slow    condition = "slow"
+	ready   condition = "ready"
+)
+
+// A picture is what the page draws.
+type picture struct {
+	Name      string      `json:"name"`
+	Ledger    digest.Hash `json:"ledger"`
+	NowMs     int64       `json:"now_ms"`
+	CanLookUp bool        `json:"can_look_up"`
+
+	Quorum    int    `json:"quorum"`
+	Threshold int    `json:"threshold"`
+	Round     uint64 `json:"round"`
+	Epoch     uint64 `json:"epoch"`
+	Height    uint64 `json:"height"`
+	Trades    uint64 `json:"trades"`
+
+	Seats    []seat    `json:"seats"`
+	Nodes    int       `json:"nodes"`
+	Ailing   []node    `json:"ailing"` // silent or lagging
+	Gateways []gateway `json:"gateways"`
+	Handover progress  `json:"handover"`
+	Changes  []change  `json:"changes"` // newest first
+	Seconds  []second  `json:"seconds"`
+}
+
+type node struct {
+	Name      string    `json:"name"`
+	Operator  string    `json:"operator"`
+	Seat      int       `json:"seat"`
+	Dealer    bool      `json:"dealer"`
+	Condition condition `json:"condition"`
+	Behind    uint64    `json:"behind"`  // blocks
+	Missing   int       `json:"missing"` // columns
+}
+
+// A seat adds what the gateways have seen of its dealer in this epoch.
+type seat struct {
+	node
+	AckMs    uint32 `json:"ack_ms"`
+	Accepted uint64 `json:"accepted"`
+	Refused  uint64 `json:"refused"`
+}
+
+type gateway struct {
+	Name      string    `json:"name"`
+	Condition condition `json:"condition"`
+	Unsaved   uint32    `json:"unsaved"`
+}
+
+type progress struct {
+	Phase    string   `json:"phase"`
+	Round    uint64   `json:"round"`
+	Refresh  bool     `json:"refresh"`
+	Waiting  string   `json:"waiting"`
+	Lapse    string   `json:"lapse"`
+	DueMs    uint64   `json:"due_ms"`
+	Winners  []string `json:"winners"`
+	Drawn    []int    `json:"drawn"`
+	Offered  []int    `json:"offered"`
+	Reshared []int    `json:"reshared"`
+	Struck   []int    `json:"struck"`
+	Accepted []int    `json:"accepted"`
+}
+
+// A change is a handover that has finished.
+type change struct {
+	TimeMs  uint64 `json:"time_ms"`
+	Round   uint64 `json:"round"`
+	Refresh bool   `json:"refresh"`
+	New     []int  `json:"new"`     // seats that changed hands
+	Keyless []int  `json:"keyless"` // seats whose winner posted no keys
+}
+
+// A second joins the gateways' accounts of it. Percentiles cannot be added up,
+// so its waits are those of the slowest gateway.
+type second struct {
+	Unix    int64  `json:"unix"`
+	Saved   uint32 `json:"saved"`
+	Shed    uint64 `json:"shed"`
+	Refused uint64 `json:"refused"`
+	P50Ms   uint32 `json:"p50_ms"`
+	P99Ms   uint32 `json:"p99_ms"`
+}
+
+func (s *sight) picture(now time.Time) *picture {
+	n, h := s.sitting.Size(), &s.progress
+	p := &picture{
+		Name: s.genesis.Name, Ledger: s.ledger, NowMs: now.UnixMilli(), Quorum: n.Quorum(), Threshold: n.Threshold(),
+		Round: s.sitting.Round, Epoch: s.sitting.Epoch, Height: s.height, Trades: s.trades,
+		Ailing: []node{}, Gateways: []gateway{}, Changes: s.changes(), Seconds: s.series(now),
+		Handover: progress{
+			Phase: h.Phase.String(), Round: h.Round, Refresh: h.Refresh, Waiting: h.Waiting, Lapse: h.Lapse, DueMs: h.DueMs,
+			Winners: append([]string{}, h.Winners...), Drawn: list(h.Partials), Offered: list(h.Offered),
+			Reshared: list(h.Reshared &^ h.Struck), Struck: list(h.Struck), Accepted: list(h.Accepted),
+		},
+	}
+	for _, placed := range s.nodes() {
+		line := s.node(placed)
+		if p.Nodes++; line.Condition == silent || line.Condition == lagging {
+			p.Ailing = append(p.Ailing, line)
+		}
+		if placed.dealer {
+			p.Seats = append(p.Seats, s.seat(line))
+		}
+	}
+	for _, g := range s.registry.Gateways {
+		r, asked := s.gateways[g.Key]
+		line := gateway{Name: committee.Printable(g.Name), Condition: ready, Unsaved: r.GetUnsaved()}
+		switch {
+		case !asked:
+			line.Condition = unheard
+		case r == nil:
+			line.Condition = silent
+		case !r.Ready:
+			line.Condition = cutOff
+		}
+		p.Gateways = append(p.Gateways, line)
+	}
+	return p
+}
+
+func (s *sight) node(n placedNode) node {
+	line := node{Name: committee.Printable(n.Name), Operator: committee.Printable(n.Operator), Seat: n.seat, Dealer: n.dealer, Condition: ready}
+	a, asked := s.accounts[n.Key]
+	if a.StatusReply != nil {
+		line.Behind, line.Missing = a.behind(), a.Missing
+	}
+	switch {
+	case !asked:
+		line.Condition = unheard
+	case a.StatusReply == nil:
+		line.Condition = silent
+	case !a.CaughtUp || line.Behind > lagBlocks || a.Missing > lagColumns:
+		line.Condition = lagging
+	case n.dealer && a.Epoch == s.sitting.Epoch && !(a.Voting && a.Dealing && a.Vault):
+		line.Condition = keyless
+	}
+	return line
+}
+
+func (s *sight) seat(dealer node) seat {
+	line := seat{node: dealer}
+	var acks []uint32
+	var away int
+	for _, g := range s.registry.Gateways {
+		r := s.gateways[g.Key]
+		if r.GetEpoch() != s.sitting.Epoch || len(r.GetSeats()) != len(s.sitting.Seats) {
+			continue
+		}
+		seen := r.Seats[dealer.Seat]
+		acks = append(acks, seen.GetAckMs())
+		line.Accepted += seen.GetAcceptedShares()
+		line.Refused += seen.GetRefusedShares()
+		if !seen.GetUp() {
+			away++
+		}
+	}
+	switch line.AckMs = median(acks); {
+	case line.Condition != ready:
+	case 2*away > len(acks):
+		line.Condition = cutOff
+	case line.AckMs > slowAckMs:
+		line.Condition = slow
+	}
+	return line
+}
+
+// changes leaves out the founding, which hands nothing over.
+func (s *sight) changes() []change {
+	changes := []change{}
+	for i := len(s.successions) - 1; i > 0 && len(changes) < keptChanges; i-- {
+		before, after := &s.successions[i-1].Next, &s.successions[i].Next
+		var changed, without quorum.Seats
+		for seat := range after.Seats {
+			if after.Seats[seat].Key != before.Seats[seat].Key {
+				changed.Add(seat)
+			}
+			if after.Seats[seat].Delivery == (group.Encoded{}) {
+				without.Add(seat)
+			}
+		}
+		changes = append(changes, change{s.successions[i].Header.TimeMs, after.Round, after.Round == before.Round, list(changed), list(without)})
+	}
+	return changes
+}
+
+// series leaves out the last two seconds, which not every gateway has told of.
+func (s *sight) series(now time.Time) []second {
+	series := []second{}
+	for _, unix := range slices.Sorted(maps.Keys(s.seconds)) {
+		if unix > now.Unix()-2 {
+			break
+		}
+		sum := second{Unix: unix}
+		var ordered []uint32 // each gateway counts all trades
+		for _, one := range s.seconds[unix] {
+			ordered = append(ordered, one.GetOrdered())
+			sum.Shed += uint64(one.GetShed())
+			sum.Refused += uint64(one.GetRefused())
+			sum.P50Ms, sum.P99Ms = max(sum.P50Ms, one.GetP50Ms()), max(sum.P99Ms, one.GetP99Ms())
+		}
+		sum.Saved = median(ordered)
+		series = append(series, sum)
+	}
+	return series
+}
+
+// median sorts values. It is zero if there are none.
+func median[T cmp.Ordered](values []T) (middle T) {
+	if slices.Sort(values); len(values) > 0 {
+		middle = values[len(values)/2]
+	}
+	return middle
+}
+
+func list(seats quorum.Seats) []int { return slices.AppendSeq([]int{}, seats.Each()) }

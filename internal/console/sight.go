@@ -1,0 +1,157 @@
+package console
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	keptSeconds = 300
+	maxSkew     = 5 // seconds by which a gateway's clock may differ from ours
+)
+
+// A sight is all that the console has heard. It does no I/O.
+type sight struct {
+	genesis *genesis.Genesis
+	ledger  digest.Hash
+
+	// Proven.
+	successions []*ledger.Succession
+	sitting     *committee.Committee
+
+	// Agreed by more dealers than may be faulty.
+	decrees        uint64
+	registry       *genesis.Registry
+	height, trades uint64
+	progress       remote.Progress
+
+	// Claimed. A process that is absent has not been asked yet.
+	accounts map[sign.PublicKey]account
+	gateways map[sign.PublicKey]*api.StatusResponse   // nil if silent
+	seconds  map[int64]map[sign.PublicKey]*api.Second // by our clock
+}
+
+// An account is a node's latest answer.
+type account struct {
+	*remote.StatusReply        // nil if it gave none
+	due                 uint64 // the ledger's height before it was asked
+}
+
+func (a account) behind() uint64 { return a.due - min(a.due, a.Height) }
+
+func newSight(g *genesis.Genesis) *sight {
+	return &sight{
+		genesis: g, ledger: g.ID(), sitting: g.Founders(), registry: &g.Registry,
+		accounts: make(map[sign.PublicKey]account),
+		gateways: make(map[sign.PublicKey]*api.StatusResponse),
+		seconds:  make(map[int64]map[sign.PublicKey]*api.Second),
+	}
+}
+
+type placedNode struct {
+	committee.Node
+	seat   int
+	dealer bool
+}
+
+// nodes returns everyone, seat by seat. A replaced dealer is in no pool, but
+// sits until the round ends.
+func (s *sight) nodes() (nodes []placedNode) {
+	for seat, pool := range s.registry.Pools {
+		dealer := s.sitting.Seats[seat].Node
+		nodes = append(nodes, placedNode{dealer, seat, true})
+		for _, node := range pool {
+			if node.Key != dealer.Key {
+				nodes = append(nodes, placedNode{node, seat, false})
+			}
+		}
+	}
+	return nodes
+}
+
+// learn takes every succession since genesis, and reports whether any is new.
+func (s *sight) learn(successions []*ledger.Succession) bool {
+	if len(successions) <= len(s.successions) {
+		return false
+	}
+	s.successions, s.sitting = successions, &successions[len(successions)-1].Next
+	s.progress.Phase, s.progress.Winners = handover.Idle, nil
+	return true
+}
+
+// outdated reports whether enough nodes know of a later committee or decree.
+func (s *sight) outdated() bool {
+	ahead := 0
+	for _, a := range s.accounts {
+		if a.StatusReply != nil && (a.Epoch > s.sitting.Epoch || a.Decrees > s.decrees) {
+			ahead++
+		}
+	}
+	return ahead >= s.sitting.Size().Threshold()
+}
+
+func (s *sight) hearNode(key sign.PublicKey, a account) {
+	s.accounts[key] = a
+	if _, dealer := s.sitting.SeatOf(key); dealer && a.StatusReply != nil {
+		s.agree(a.StatusReply)
+	}
+}
+
+// agree takes from a dealer's reply what enough others bear out.
+func (s *sight) agree(latest *remote.StatusReply) {
+	var heights, trades []uint64
+	var same int
+	for seat := range s.sitting.Seats {
+		if a := s.accounts[s.sitting.Seats[seat].Key]; a.StatusReply != nil {
+			heights, trades = append(heights, a.Height), append(trades, a.Trades)
+			if a.Height >= s.height && a.Epoch == s.sitting.Epoch && sameProgress(a.Progress, latest.Progress) {
+				same++
+			}
+		}
+	}
+	enough := s.sitting.Size().Threshold()
+	if same >= enough {
+		s.progress = *latest.Progress
+	}
+	if len(heights) >= enough {
+		slices.Sort(heights)
+		slices.Sort(trades)
+		s.height, s.trades = max(s.height, heights[len(heights)-enough]), max(s.trades, trades[len(trades)-enough])
+	}
+}
+
+func sameProgress(a, b *remote.Progress) bool {
+	return a != nil && b != nil && a.Status == b.Status && slices.Equal(a.Winners, b.Winners)
+}
+
+func (s *sight) hearGateway(key sign.PublicKey, r *api.StatusResponse, now time.Time) {
+	s.gateways[key] = r
+	oldest := now.Unix() - keptSeconds
+	maps.DeleteFunc(s.seconds, func(unix int64, _ map[sign.PublicKey]*api.Second) bool { return unix < oldest })
+	past := r.GetSeconds()
+	if len(past) == 0 {
+		return
+	}
+	skew := int64(past[len(past)-1].GetUnix()) - now.Unix()
+	if -maxSkew <= skew && skew <= maxSkew {
+		skew = 0
+	}
+	for _, second := range past {
+		if unix := int64(second.GetUnix()) - skew; oldest <= unix && unix <= now.Unix()+maxSkew {
+			if s.seconds[unix] == nil {
+				s.seconds[unix] = make(map[sign.PublicKey]*api.Second)
+			}
+			s.seconds[unix][key] = second
+		}
+	}
+}

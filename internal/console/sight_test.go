@@ -1,0 +1,114 @@
+package console
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/remote"
+)
+
+var noon = time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
+
+// layOut makes a cluster's files: a standby for each of seven dealers, two of whom may be faulty.
+func layOut(t *testing.T) *devnet.Cluster {
+	c, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 7, Nodes: 14, Gateways: 3})
+	ok(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func ok(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func healthy(height uint64, p remote.Progress) *remote.StatusReply {
+	return &remote.StatusReply{Height: height, Trades: 10 * height, CaughtUp: true, Voting: true, Dealing: true, Vault: true, Progress: &p}
+}
+
+func (s *sight) hearSeats(r *remote.StatusReply, seats ...int) {
+	for _, seat := range seats {
+		s.hearNode(s.sitting.Seats[seat].Key, account{r, s.height})
+	}
+}
+
+func TestLiarsDoNotMoveThePicture(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	truth := healthy(100, remote.Progress{Status: handover.Status{Phase: handover.Keying, Offered: 0b101}})
+	lie := healthy(1<<40, remote.Progress{Status: handover.Status{Phase: handover.Idle, Lapse: "all is lost"}})
+	lie.Decrees = 9
+
+	s.hearSeats(truth, 2, 3, 4, 5, 6)
+	s.hearSeats(lie, 0, 1)
+	s.hearSeats(truth, 2, 3, 4, 5, 6)
+	s.hearSeats(lie, 0, 1)
+	p := s.picture(noon)
+	if p.Height != 100 || p.Trades != 1000 || p.Handover.Phase != "keying" || !slices.Equal(p.Handover.Offered, []int{0, 2}) || len(p.Ailing) > 0 || s.outdated() {
+		t.Errorf("two liars of seven led to %+v", p)
+	}
+	if s.hearSeats(lie, 2); s.picture(noon).Handover.Lapse == "" || s.height != 1<<40 || !s.outdated() {
+		t.Error("three dealers of seven were not believed")
+	}
+}
+
+func TestConditions(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	level, late, shareless := healthy(100, remote.Progress{}), healthy(100-lagBlocks-1, remote.Progress{}), healthy(100, remote.Progress{})
+	shareless.Vault = false
+	s.hearSeats(level, 0, 1, 2)
+	s.hearSeats(late, 3)
+	s.hearSeats(shareless, 4)
+	s.hearSeats(nil, 5)
+	for i, g := range s.registry.Gateways {
+		r := &api.StatusResponse{Ready: i > 0}
+		for seat := range 7 {
+			r.Seats = append(r.Seats, &api.Seat{Up: seat != 1, RefusedShares: uint64(seat)})
+		}
+		if r.Seats[2].AckMs = slowAckMs + 1; i == 0 { // one gateway's trouble is its own
+			r.Seats[0] = &api.Seat{AckMs: math.MaxUint32}
+		}
+		s.hearGateway(g.Key, r, noon)
+	}
+
+	p := s.picture(noon)
+	for seat, want := range []condition{ready, cutOff, slow, lagging, keyless, silent, unheard} {
+		if got := p.Seats[seat]; got.Condition != want || got.Refused != 3*uint64(seat) {
+			t.Errorf("seat %d is %+v, want %s", seat, got, want)
+		}
+	}
+	if len(p.Ailing) != 2 || p.Ailing[0].Behind != lagBlocks+1 || p.Nodes != 14 {
+		t.Errorf("of %d nodes, these ail: %+v", p.Nodes, p.Ailing)
+	}
+	if p.Gateways[0].Condition != cutOff || p.Gateways[1].Condition != ready {
+		t.Errorf("gateways: %+v", p.Gateways)
+	}
+}
+
+func TestSecondsJoinAndStayBounded(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	now := noon
+	for range 2 * keptSeconds {
+		now = now.Add(time.Second)
+		unix := uint64(now.Unix())
+		for i, seconds := range [][]*api.Second{
+			{{Unix: unix, Ordered: 100, Shed: 1, P50Ms: 200, P99Ms: 300}},
+			{{Unix: unix + 3600, Ordered: 100, Shed: 2, P50Ms: 100, P99Ms: 900}}, // its clock is wrong
+			{nil, {Unix: math.MaxUint64}, {Unix: unix + 1e6}, {Unix: unix, Ordered: 1e9}},
+		} {
+			s.hearGateway(s.registry.Gateways[i].Key, &api.StatusResponse{Seconds: seconds, Seats: []*api.Seat{nil}}, now)
+		}
+	}
+	series := s.picture(now).Seconds
+	if want := (second{Unix: now.Unix() - 2, Saved: 100, Shed: 3, P50Ms: 200, P99Ms: 900}); series[len(series)-1] != want {
+		t.Errorf("the last second is %+v, want %+v", series[len(series)-1], want)
+	}
+	if len(s.seconds) != keptSeconds+1 {
+		t.Errorf("%d seconds are kept", len(s.seconds))
+	}
+}

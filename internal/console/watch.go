@@ -1,0 +1,137 @@
+package console
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/status"
+)
+
+// At 600 nodes these come to about 240 small questions a second, in all.
+const (
+	dealerPause  = 500 * time.Millisecond
+	standbyPause = 5 * time.Second
+	gatewayPause = time.Second
+	surveyPause  = 250 * time.Millisecond
+
+	gatewayTimeout = 3 * time.Second
+)
+
+// A watch keeps a sight up to date. Each process has a goroutine that asks it,
+// so one that hangs delays no news of the others.
+type watch struct {
+	observer *status.Observer
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+
+	mu    sync.Mutex
+	sight *sight
+}
+
+func startWatch(o *status.Observer) *watch {
+	ctx, cancel := context.WithCancel(context.Background())
+	w := &watch{observer: o, cancel: cancel, sight: newSight(o.Genesis)}
+	w.running.Go(func() { w.run(ctx) })
+	return w
+}
+
+func (w *watch) stop() {
+	w.cancel()
+	w.running.Wait()
+}
+
+func (w *watch) picture() (p *picture) {
+	w.with(func(s *sight) { p = s.picture(time.Now()) })
+	return p
+}
+
+func (w *watch) with(do func(*sight)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do(w.sight)
+}
+
+// run asks everyone, and starts afresh whenever it learns that everyone has changed.
+func (w *watch) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		asking, stop := context.WithCancel(ctx)
+		w.with(func(s *sight) {
+			for _, n := range s.nodes() {
+				w.running.Go(func() { w.askNode(asking, n.Node, n.dealer) })
+			}
+			for _, g := range s.registry.Gateways {
+				w.running.Go(func() { w.askGateway(asking, g) })
+			}
+		})
+		for follow.Sleep(ctx, surveyPause) && !w.survey(ctx) {
+		}
+		stop()
+	}
+}
+
+// survey gets proof of a new committee or decree, if there is word of one, and
+// reports whether it learnt anything.
+func (w *watch) survey(ctx context.Context) (learnt bool) {
+	var outdated bool
+	if w.with(func(s *sight) { outdated = s.outdated() }); !outdated {
+		return false
+	}
+	survey, err := w.observer.Survey(ctx) // even one that fails may prove a committee
+	w.with(func(s *sight) {
+		if learnt = s.learn(w.observer.Successions()); err == nil && survey.Decrees > s.decrees {
+			s.decrees, s.registry, learnt = survey.Decrees, survey.Registry, true
+		}
+	})
+	return learnt
+}
+
+func (w *watch) askNode(ctx context.Context, node committee.Node, dealer bool) {
+	pause := standbyPause
+	if dealer {
+		pause = dealerPause
+	}
+	for {
+		var due uint64
+		w.with(func(s *sight) { due = s.height })
+		reply := w.observer.Ask(ctx, node, remote.StatusRequest{Progress: dealer})
+		if ctx.Err() != nil {
+			return
+		}
+		w.with(func(s *sight) { s.hearNode(node.Key, account{reply, due}) })
+		if dealer {
+			// In step, so that dealers are asked about the same block.
+			follow.Sleep(ctx, time.Until(time.Now().Truncate(pause).Add(pause)))
+		} else {
+			follow.Sleep(ctx, pause/2+rand.N(pause))
+		}
+	}
+}
+
+func (w *watch) askGateway(ctx context.Context, g genesis.Gateway) {
+	gateway := w.observer.Dial(g)
+	defer gateway.Close()
+	for {
+		reply := ask(ctx, gateway)
+		if ctx.Err() != nil {
+			return
+		}
+		w.with(func(s *sight) { s.hearGateway(g.Key, reply, time.Now()) })
+		follow.Sleep(ctx, gatewayPause)
+	}
+}
+
+func ask(ctx context.Context, gateway *api.Client) *api.StatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, gatewayTimeout)
+	defer cancel()
+	if reply, err := gateway.Status(ctx); err == nil {
+		return reply
+	}
+	return nil
+}
