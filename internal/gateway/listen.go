@@ -29,7 +29,7 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 			serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
 		}
 		context.AfterFunc(ctx, func() { server.Close() })
-		g.Log.Info("serving "+whom, "address", listener.Addr())
+		g.Log.Info("serving "+whom, "address", listener.Addr().String())
 		servers.Go(func() error {
 			if err := serve(listener); ctx.Err() == nil {
 				return fmt.Errorf("serving %s: %w", whom, err)

@@ -275,7 +275,7 @@ func (n *node) catchUp() {
 	n.answering.Store(true)
 	n.caughtUp.Store(true)
 	n.changed.raise()
-	n.Log.Info("caught up", "height", n.now().Tip.Height, "took", time.Since(began).Round(time.Millisecond))
+	n.Log.Info("caught up", "height", n.now().Tip.Height, "took_ms", time.Since(began).Milliseconds())
 	n.audit()
 }
 
