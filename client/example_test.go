@@ -39,6 +39,31 @@ func Example() {
 	fmt.Printf("%d: %s\n", trade.Position, trade.Body)
 }
 
+func ExampleOutbox() {
+	seller, err := client.Open("cluster/members/m0")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer seller.Close()
+	buyer, err := seller.Ledger().Resolve("m1")
+	if err != nil {
+		log.Fatal(err)
+	}
+	outbox, err := seller.Outbox("cluster/members/m0/outbox")
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	// However often this program is killed and run again, there is one trade.
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	receipt, err := outbox.Submit(ctx, "order-17", buyer, []byte("40 kWh at 7 cents"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(receipt.Position)
+}
+
 func ExampleMember_Settle() {
 	office, err := client.Open("cluster/members/settlement")
 	if err != nil {

@@ -126,7 +126,7 @@ func (o *Outbox) load(path string) (*slip, error) {
 		return nil, fmt.Errorf("reading the outbox: %w", err)
 	}
 	s := new(slip)
-	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && s.Trade != o.summary(s.Draft.ID(), s.Draft.To, s.Draft.Body) {
+	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && s.Trade != o.summary(s.ID, s.Draft.To, s.Draft.Body) {
 		return nil, code.Malformed.Errorf("%s is damaged, or another member's; use `sealed find` to see whether its trade was saved, then delete it", path)
 	}
 	return s, nil

@@ -62,6 +62,7 @@ const (
 	ErrMalformed       = code.Malformed       // not well formed
 	ErrTooLarge        = code.TooLarge        // the body is over MaxBody
 	ErrUnauthenticated = code.Unauthenticated // the gateways refuse the member's token
+	ErrReplayed        = code.Replayed        // an Outbox knows the reference as that of a different trade
 	ErrUnknownMember   = code.UnknownMember   // not on the roster
 	ErrBadShare        = code.BadShare        // a share fails its commitment
 	ErrBadReceipt      = code.BadReceipt      // a receipt does not prove what it says

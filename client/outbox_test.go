@@ -1,0 +1,111 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/read/readtest"
+)
+
+// restart opens the outbox as a controller that remembers nothing else.
+func (s *site) restart(t *testing.T, dir string) *client.Outbox {
+	o, err := s.connect(t, client.Options{}).Member(readtest.Author).Outbox(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return o
+}
+
+// leaveInDoubt submits a trade through gateways with a vice, and gives up.
+func (s *site) leaveInDoubt(t *testing.T, dir string, v vice) client.ID {
+	s.bad.set(v)
+	s.good.set(v)
+	defer s.bad.set(vice{})
+	defer s.good.set(vice{})
+	_, err := s.restart(t, dir).Submit(within(t, 5*patience), "order", counterparty, body)
+	pending, ok := errors.AsType[*client.PendingError](err)
+	if !ok {
+		t.Fatal(err)
+	}
+	return pending.ID
+}
+
+func onlySlip(t *testing.T, dir string) (path string, content []byte) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	if len(paths) != 1 {
+		t.Fatalf("the outbox holds %v", paths)
+	}
+	content, _ = os.ReadFile(paths[0])
+	return paths[0], content
+}
+
+func TestAnOutboxSavesOnce(t *testing.T) {
+	for name, v := range map[string]vice{
+		"never sent":       refusing(client.ErrUnavailable),
+		"its receipt lost": {receipt: func([]byte) ([]byte, error) { return nil, client.ErrUnavailable }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, dir, ctx := newSite(t, 4), t.TempDir(), within(t, ample)
+			id := s.leaveInDoubt(t, dir, v)
+			flushed, err := s.restart(t, dir).Flush(ctx)
+			if err != nil || len(flushed) != 1 || flushed[0].ID != id || flushed[0].Position != 1 {
+				t.Fatal(flushed, err)
+			}
+			if _, slip := onlySlip(t, dir); bytes.Contains(slip, body) || len(slip) != 54 {
+				t.Errorf("a saved trade left %d bytes", len(slip))
+			}
+
+			o := s.restart(t, dir)
+			if flushed, err := o.Flush(ctx); len(flushed) > 0 || err != nil {
+				t.Error(flushed, err)
+			}
+			if r, err := o.Submit(ctx, "order", counterparty, body); err != nil || r.ID != id {
+				t.Error(r, err)
+			}
+			if _, err := o.Submit(ctx, "order", counterparty, []byte("another")); !errors.Is(err, client.ErrReplayed) {
+				t.Error(err)
+			}
+			if err := o.Forget("order"); err != nil {
+				t.Fatal(err)
+			}
+			if r, err := o.Submit(ctx, "order", counterparty, []byte("another")); err != nil || r.Position != 2 {
+				t.Error(r, err)
+			}
+		})
+	}
+}
+
+func TestRetriesThatOverlapSaveOnce(t *testing.T) {
+	s, dir := newSite(t, 4), t.TempDir()
+	var retries sync.WaitGroup
+	for range 8 {
+		o := s.restart(t, dir)
+		retries.Go(func() {
+			if r, err := o.Submit(within(t, ample), "order", counterparty, body); err != nil || r.Position != 1 {
+				t.Error(r, err)
+			}
+		})
+	}
+	retries.Wait()
+	onlySlip(t, dir)
+}
+
+func TestADamagedDraftIsNeverSent(t *testing.T) {
+	s, dir := newSite(t, 4), t.TempDir()
+	s.leaveInDoubt(t, dir, refusing(client.ErrUnavailable))
+	o := s.restart(t, dir)
+	path, slip := onlySlip(t, dir)
+	for i := range slip {
+		damaged := bytes.Clone(slip)
+		damaged[i] ^= 1
+		os.WriteFile(path, damaged, 0o600)
+		if _, err := o.Flush(within(t, ample)); !errors.Is(err, client.ErrMalformed) {
+			t.Fatalf("byte %d: %v", i, err)
+		}
+	}
+}
