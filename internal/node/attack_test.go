@@ -159,6 +159,12 @@ func TestAGatewayCannotOfferAnothersCertificates(t *testing.T) {
 	// Dealers remember what was ordered for a few minutes, or until they restart.
 	c.stop(c.Nodes()...)
 	c.start(c.Nodes()...)
+	for { // the test's own link for blocks broke too, and is dialled again after a pause
+		_, err := c.Remote(c.Nodes()[0]).Blocks(c.ctx, remote.BlocksRequest{})
+		if err == nil || !follow.Sleep(c.ctx, 50*time.Millisecond) {
+			break
+		}
+	}
 	for _, p := range c.Nodes() {
 		c.until(p, "voted again", func(s *remote.StatusReply) bool { return s.Voting })
 		dealer := remote.Node{Network: links, Addr: c.Remote(p).Addr}
