@@ -33,12 +33,10 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	defer t.running.End()
 	id := m.Header.ID(t.scope.Ledger)
 
-	select {
-	case n.opening <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	release, err := n.opening.take(ctx, from)
+	if err != nil {
+		return nil, err
 	}
-	release := func() { <-n.opening }
 	ackless, err := t.admit(from, id, m)
 	if err != nil || ackless {
 		defer release()

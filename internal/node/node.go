@@ -74,7 +74,7 @@ type node struct {
 	attended atomic.Uint64 // the first epoch that the terms do not yet reflect
 	early    earlyBallots
 	whispers chan whisper
-	opening  chan struct{} // one slot for each batch being unsealed
+	opening  *slots
 }
 
 // Run runs a node until ctx ends, which is no error, or until its state is in
@@ -85,7 +85,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		self:     c.Key.Public(),
 		damaged:  make(chan uint64, 64),
 		whispers: make(chan whisper, 256),
-		opening:  make(chan struct{}, openingSlots()),
+		opening:  newSlots(openingSlots()),
 	}
 	n.terms.Store(new([]*term))
 	n.ctx, n.fail = context.WithCancelCause(ctx)
