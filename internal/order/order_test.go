@@ -220,7 +220,8 @@ func TestLockSurvivesACrash(t *testing.T) {
 				case *verdict:
 					return 0, crashed.Load()
 				case *votes:
-					if p.round > 0 && p.kind == seal.Prevote && crashed.Load() && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
+					bound := p.kind == seal.Prevote || !p.block.IsZero() // a lock allows a precommit for no block
+					if p.round > 0 && bound && crashed.Load() && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
 						t.Errorf("seat %d voted against its lock in round %d", from.seat, p.round)
 					}
 					// Nobody else ever sees a precommit of round 0.
