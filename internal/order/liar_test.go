@@ -176,3 +176,22 @@ func TestAnEmptyCitationHoldsUpNoRound(t *testing.T) {
 		t.Errorf("it is waited for %v, and a small one for %v", large, small)
 	}
 }
+
+// Votes of a far round are not kept, so liars could have them checked without end,
+// under the engine's lock, and never be caught at a forgery.
+func TestVotesOfFarRoundsAreCheckedRarely(t *testing.T) {
+	c := newCluster(t, 7)
+	h := newHeight(c.chain, firstHeight)
+	e := &Engine{cfg: c.dealers[6].config(), size: 7, current: h, next: newHeight(c.chain, firstHeight+1), peers: make([]limits, 7)}
+	now, checked := time.Now(), 0
+	for round := 100; round < 1100; round++ {
+		now = now.Add(time.Millisecond)
+		e.dispatch(0, &message{c.chain.Epoch, firstHeight, c.votesBy(3, seal.Prevote, firstHeight, round, blockA)}, now, new(effects))
+		if h.reached[1] == round {
+			checked++
+		}
+	}
+	if checked == 0 || checked > 20 {
+		t.Errorf("%d of one liar's messages were checked in a second", checked)
+	}
+}

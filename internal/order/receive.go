@@ -14,12 +14,14 @@ type limits struct {
 	answered   limit
 	sentBlock  limit
 	saidBehind limit
+	farVotes   limit // relayed, and of a round too far ahead to keep
 }
 
 const (
 	shunFor     = 5 * time.Second
 	answerEvery = 10 * time.Millisecond
 	blockEvery  = 100 * time.Millisecond
+	farEvery    = 100 * time.Millisecond
 	behindEvery = 250 * time.Millisecond
 )
 
@@ -90,6 +92,9 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 
 	switch p := m.payload.(type) {
 	case *votes:
+		if p.seats != only(from) && !h.keeps(p.round) && !e.peers[from].farVotes.allow(now, farEvery) {
+			return
+		}
 		news, forgers := h.addVotes(from, p)
 		e.shun(forgers, now)
 		if news || !h.active {
