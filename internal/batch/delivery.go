@@ -72,7 +72,8 @@ func (d *Delivery) Open(scope share.Scope, seat int, y *group.Scalar) (keyShares
 		points[i], points[count+i] = m.At(i).R, item(d.Ts, i)
 		challenges[i] = share.Challenge(digests[i])
 	}
-	// Only a point whose logarithm its sender knows is ever multiplied by y.
+	// These show knowledge of r only once the bindings below have tied each T down.
+	// So y may meet another trade's R, but the product goes into a pad alone.
 	claims := newSchnorr(points, challenges, zeros)
 	if !claims.holds() {
 		return nil, nil, code.BadBatch.Errorf("a trade's proof is not for the secret behind its R")

@@ -251,3 +251,22 @@ func FuzzSuccession(f *testing.F) {
 }
 
 func FuzzSnapshot(f *testing.F) { wiretest.Fuzz(f, nil, ledgertest.New(f, 4).State) }
+
+// An author deals two trades from one r, and a quorum accepts both.
+func TestTwoTradesWithOneRGetOneReceipt(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	first := l.Draft()
+	second := *first
+	second.Body = []byte("another price")
+	offer := l.Offer(nil, first, &second)
+	if m := offer.Manifest; m.At(0) == m.At(1) || m.At(0).R != m.At(1).R {
+		t.Fatal("the attack is not mounted properly")
+	}
+	same, later := l.Add(offers(offer, l.Offer(nil, &second))), l.Add(offers(l.Offer(nil, &second)))
+	v := verifier(t, l)
+	for i, proof := range [][]byte{receipt(l, same, 0, 0), receipt(l, same, 0, 1), receipt(l, same, 1, 0), receipt(l, later, 0, 0)} {
+		if _, err := v.Receipt(proof); (err == nil) != (i == 0) {
+			t.Errorf("receipt %d: %v", i, err)
+		}
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -159,4 +161,39 @@ func FuzzDisclosure(f *testing.F) {
 		}
 		w.Queries()
 	}, seeds...)
+}
+
+// A thief names itself as the reader of a victim's R, and picks T after the
+// challenge, so that the Schnorr equation holds without r. A lying gateway puts the
+// copy ahead of the victim's trade, in a batch that a quorum acknowledges.
+func TestACopiedRNamesNoNewReader(t *testing.T) {
+	w := readtest.New(t, 4)
+	scope, victim := w.Splitter().Scope(), w.Splitter().Split(w.Draft(100))
+	p, thief := readtest.Stranger.GrantKey()
+	dealing := w.Splitter().Deal(w.Draft(100))
+	dealing.Commitment = victim.Commitment
+	tag := digest.Sum(digest.ReaderTag, victim.Commitment.R[:], []byte{0}, thief[:])
+	dealing.Commitment.Readers[0] = share.Tag(tag[:])
+	copied, err := batch.Prepare(scope, w.Splitter().Seal(dealing))
+	if err != nil || !copied.Split.Commitment.Admits(sharetest.Public(p)) {
+		t.Fatalf("the attack is not mounted properly: %v", err)
+	}
+	r, _ := victim.Commitment.R.Decode()
+	var simulated group.Point
+	simulated.Sub(simulated.BaseMul(&copied.Split.Proof[0]), r.Mul(new(share.Challenge(copied.Digest)), &r))
+	copied.Split.T = simulated.Encode()
+	genuine, _ := batch.Prepare(scope, victim)
+
+	b := w.Order(0, copied, genuine)
+	if entry := &b.Body.Entries[0]; len(entry.Certificate.Acks) != 4 || !entry.Counted.Equal(batch.Bitmap{0b10}) {
+		t.Fatalf("%d acks, and the trades %b count", len(entry.Certificate.Acks), entry.Counted)
+	}
+	eachKind(func(secret read.Secret, text read.Text) {
+		for index := range 2 {
+			q := &read.Query{Epoch: 1, Height: b.Header.Height, Trades: []int{index}, Reader: thief, Secret: secret, Text: text}
+			if d, err := read.Disclose(q, w.Holding(b, 1, 0)); err == nil && d.Parts[0].Verdict != read.Denied {
+				t.Errorf("the thief may read trade %d", index)
+			}
+		}
+	})
 }

@@ -189,17 +189,22 @@ func (w *World) Trade(count, size int) (drafts []*share.Draft, b *Block) {
 // Save orders one batch. Its gateway forges the columns and roots of some seats,
 // none of which may be among the first threshold.
 func (w *World) Save(forged quorum.Seats, splits ...*share.Split) (*Block, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	scope := w.chain.Scope(w.chain.Committee.Epoch)
 	var prepared []*batch.Prepared
 	for _, s := range splits {
-		p, err := batch.Prepare(scope, s)
+		p, err := batch.Prepare(w.Splitter().Scope(), s)
 		if err != nil {
 			return nil, err
 		}
 		prepared = append(prepared, p)
 	}
+	return w.Order(forged, prepared...), nil
+}
+
+// Order is Save without the gateway's checks.
+func (w *World) Order(forged quorum.Seats, prepared ...*batch.Prepared) *Block {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	scope := w.chain.Scope(w.chain.Committee.Epoch)
 	built := batch.Assemble(scope, sign.PublicKey{}, prepared)
 	for seat := range forged.Each() {
 		crand.Read(built.Columns[seat].Pieces)
@@ -208,7 +213,7 @@ func (w *World) Save(forged quorum.Seats, splits ...*share.Split) (*Block, error
 	built.Seal(scope)
 
 	b, e := &Block{Block: new(ledger.Block), Manifest: built.Manifest}, w.epochs[scope.Epoch]
-	entry := ledger.Entry{Certificate: batch.Certificate{Epoch: scope.Epoch, Batch: built.ID, Count: len(splits)}}
+	entry := ledger.Entry{Certificate: batch.Certificate{Epoch: scope.Epoch, Batch: built.ID, Count: len(prepared)}}
 	for seat := range int(w.Size) {
 		h := read.Holding{
 			Ledger: scope.Ledger, Seat: seat, Block: b.Block, Manifest: b.Manifest,
@@ -238,7 +243,7 @@ func (w *World) Save(forged quorum.Seats, splits ...*share.Split) (*Block, error
 	for seat := range (forged & w.faults.Liars).Each() {
 		b.holdings[seat].Columns = built.Columns[seat : seat+1]
 	}
-	return b, nil
+	return b
 }
 
 // Receipt returns the encoded receipt of a saved trade.
