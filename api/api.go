@@ -10,5 +10,5 @@ package api
 // Limits on one message, in bytes.
 const (
 	MaxRequest  = 128 << 10
-	MaxResponse = 256 << 20
+	MaxResponse = 32 << 20
 )

@@ -8,7 +8,7 @@ import type { Keys } from "./share.js";
 import { base64, type Bytes, ensure, H, join, SealedError, u64, unhex, VERSION } from "./wire.js";
 
 const CALL_TIMEOUT_MS = 15_000;
-const MAX_RESPONSE_BYTES = 256 << 20;
+const MAX_RESPONSE_BYTES = 32 << 20;
 const MAX_RETRY_AFTER_MS = 30_000;
 
 /** How to reach a gateway. */
