@@ -3,7 +3,9 @@ package lab
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,7 +86,7 @@ func (e *Experiment) judge(ctx context.Context, h *history.History, f *check.Fin
 	}
 	e.Log.Info("read again", "after", time.Since(began).Round(time.Millisecond))
 
-	suspects, err := e.suspects(h)
+	suspects, err := e.suspects(ctx, h)
 	if err != nil || len(suspects) == 0 {
 		return order, errors.Join(err, ctx.Err())
 	}
@@ -148,18 +150,35 @@ func lostDisk(h *history.History, name string) (times []time.Time) {
 }
 
 // suspects returns the processes whose evidence is on this machine.
-func (e *Experiment) suspects(h *history.History) (suspects []*check.Suspect, err error) {
+func (e *Experiment) suspects(ctx context.Context, h *history.History) (suspects []*check.Suspect, err error) {
 	c := e.Cluster
 	for _, p := range c.Processes {
 		s := &check.Suspect{
 			Name: p.Name, Data: dataDir(c, p), Log: c.LogPath(p),
-			Lied: h.Lied(p.Name), Running: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name),
+			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name),
 		}
 		if s.Lives, err = tap.Lives(tapDir(c, p)); err == nil {
-			suspects = append(suspects, s)
+			s.Metrics, suspects = metrics(ctx, p), append(suspects, s)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
 	return suspects, nil
+}
+
+// metrics returns nothing for a process that is down or paused.
+func metrics(ctx context.Context, p devnet.Process) []byte {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Monitor+"/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return text
 }

@@ -34,9 +34,10 @@ type Suspect struct {
 	Name      string
 	Data, Log string // paths; a gateway has no data
 	Lives     []tap.Life
+	Metrics   []byte // as it serves them at the end
 
 	Lied     bool
-	Running  bool
+	Sound    bool        // it never lied, and has recovered from every fault
 	LostDisk []time.Time // when it was wiped or rolled back
 }
 

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,14 +64,12 @@ func (r *Readers) Reread(ctx context.Context, h *history.History, o *Order, f *F
 			}
 		}
 	}
-	var reads errgroup.Group
-	reads.SetLimit(rereads / 2)
+	var reads sync.WaitGroup
 	for _, i := range sample {
-		reads.Go(func() error {
+		reads.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			r.reread(ctx, h, byID[o.IDs[i]], uint64(i+1), o, f)
-			return nil
 		})
 	}
 	reads.Wait()

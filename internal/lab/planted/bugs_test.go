@@ -56,6 +56,21 @@ var bugs = []bug{
 			}`},
 	}, []string{"P4: the nodes' logs differ"}},
 
+	{"a gateway denies what it has forgotten", []edit{
+		{"internal/gateway/relay.go", "// A trade that is saved is nearly always", `if e != nil {
+				return nil, code.UnknownID.Errorf("forgotten")
+			}
+			//`},
+	}, []string{"P6: unknown_id followed a receipt"}},
+
+	{"a handover loses the old trades", []edit{
+		{"internal/read/respond.go", "h.Vault != nil", "h.Vault != nil && q.Epoch == h.Manifest.Epoch"},
+	}, []string{"P3: a saved trade cannot be rebuilt"}},
+
+	{"a reader gets the wrong body", []edit{
+		{"client/read.go", "r.Trade.To, r.Trade.Body", "r.Trade.To, r.Trade.Body[1:]"},
+	}, []string{"P7: a read gave the wrong trade", "P7: settlement gave the wrong trade"}},
+
 	{"anyone may read", []edit{
 		{"internal/read/respond.go", "h.Manifest.At(index).Admits(q.Reader)", "true"},
 	}, []string{"P8: a stranger read a trade"}},

@@ -37,7 +37,7 @@ type find struct {
 	retired bool           // until its epoch is over
 }
 
-// search goes through every node's disk, and every process's log and traffic.
+// search goes through every node's disk, and every process's traffic, log and metrics.
 func (r *Run) search(truth *loot) error {
 	n := newNeedles[*find]()
 	r.addMembers(n)
@@ -163,6 +163,7 @@ func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
 	if err != nil {
 		return err
 	}
+	log = append(log, s.Metrics...)
 	scan("log", "log_bytes_searched", log)
 	if s.Data == "" {
 		return nil

@@ -223,7 +223,7 @@ func (r *Run) retired(k *handover.Secrets) bool {
 }
 
 // mustErase reports whether s is honest, and has had the chance to.
-func mustErase(s *check.Suspect) bool { return s.Data != "" && s.Running && !s.Lied }
+func mustErase(s *check.Suspect) bool { return s.Data != "" && s.Sound }
 
 // afterTheGrace pools whatever all honest nodes still have of past epochs.
 func (r *Run) afterTheGrace(ctx context.Context) error {
