@@ -64,6 +64,7 @@ type dealer struct {
 	// A running mean of the nanoseconds that it takes to answer a question.
 	// Updates race, and one that is lost does not matter.
 	answerDelay atomic.Int64
+	luck        atomic.Int64 // in percent; see ranked
 
 	mu        sync.Mutex
 	owed      []*parcel // oldest first
@@ -177,11 +178,16 @@ func (d *dealer) answered(ctx context.Context, began time.Time, err error) {
 	d.answerDelay.Store(int64(mean + (took-mean)/4))
 }
 
-// forgive lets a slow dealer's record fade, so that it gets another chance.
-func (d *dealer) forgive() { d.answerDelay.Store(d.answerDelay.Load() * 31 / 32) }
+// forgive lets a slow dealer's record fade, so that it gets another chance,
+// and draws its luck anew.
+func (d *dealer) forgive() {
+	d.answerDelay.Store(d.answerDelay.Load() * 31 / 32)
+	d.luck.Store(100 + rand.Int64N(200))
+}
 
 // ranked returns the dealers to ask, the most responsive first. Those of like
-// speed come in random order, which spreads the load.
+// speed come in random order, which spreads the load. The order holds until the
+// next survey, so that questions go in company to few dealers, not singly to all.
 func (e *epoch) ranked(avoid quorum.Seats) []remote.Node {
 	type rank struct {
 		seat int
@@ -194,7 +200,7 @@ func (e *epoch) ranked(avoid quorum.Seats) []remote.Node {
 		if !up.Has(seat) {
 			cost += time.Minute
 		}
-		ranks = append(ranks, rank{seat, cost + rand.N(2*cost)})
+		ranks = append(ranks, rank{seat, cost * time.Duration(e.dealers[seat].luck.Load())})
 	}
 	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Compare(a.cost, b.cost) })
 	nodes := make([]remote.Node, len(ranks))

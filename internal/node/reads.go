@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/share"
@@ -96,7 +98,7 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 	v := n.now()
 	h := read.Holding{
 		Ledger: v.Ledger, Seat: t.keys.Seat,
-		Delivery: t.keys.Delivery, Vault: t.vault.Load(), Granted: v.Registry.Granted,
+		Delivery: t.delivery, Vault: t.vault.Load(), Granted: v.Registry.Granted,
 	}
 	if h.Block, err = n.block(q.Height); err != nil {
 		return nil, err
@@ -112,11 +114,18 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 	if q.Text != read.NoText {
 		h.Columns, _ = n.store.Columns(id)
 	}
-	if q.Secret == read.KeyShares && h.Block.Header.Epoch == q.Epoch {
-		h.Refused, h.KeyShares, _ = t.keyShares.Get(id)
-		defer clear(h.KeyShares)
+	var d *read.Disclosure
+	disclose := func(refused batch.Bitmap, keyShares []group.Scalar) {
+		h.Refused, h.KeyShares = refused, keyShares
+		d, err = read.Disclose(q, &h)
 	}
-	answer, err := read.Respond(q, &h)
+	if q.Secret != read.KeyShares || h.Block.Header.Epoch != q.Epoch || t.keyShares.View(id, disclose) != nil {
+		disclose(nil, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	answer, err := d.Seal(q, &h)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/order"
@@ -31,6 +32,7 @@ type term struct {
 	dealers   []remote.Node
 	signers   []sign.PublicKey
 	keys      *handover.Keys
+	delivery  *group.Multiplier           // by keys.Delivery, unless that is nil
 	vault     atomic.Pointer[vault.Share] // may come late, by an opening
 	keyShares *store.KeyShares
 
@@ -60,7 +62,9 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
 		agenda: agenda.New(c.Size()), verified: make(map[digest.Hash]bool),
 	}
-	t.vault.Store(keys.Vault)
+	if t.vault.Store(keys.Vault); keys.Delivery != nil {
+		t.delivery = group.NewMultiplier(keys.Delivery)
+	}
 	t.ctx, t.retire = context.WithCancel(n.ctx)
 	return t, nil
 }

@@ -54,6 +54,7 @@ type frame struct {
 	payload []byte
 	meter   *meter          // nil for the link's own frames
 	unless  <-chan struct{} // closed if the frame is no longer worth sending
+	linger  time.Duration   // how long it may wait for company
 }
 
 // weight is the memory that a queued frame holds.

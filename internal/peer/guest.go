@@ -35,6 +35,9 @@ const (
 	maxLinksOfKey = 2 * int(lanes) // a peer may redial before its old links are seen to be dead
 )
 
+// replyLinger is time enough to answer the other calls that came in one packet.
+const replyLinger = 2 * time.Millisecond
+
 var errEvicted = errors.New("too many links of its kind")
 
 type service struct {
@@ -205,7 +208,10 @@ func (l *Links) serve(g *guest, h header) error {
 func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, request []byte, allowed allowance) {
 	reply, err := s.handle(ctx, g.key, request)
 	abandoned := ctx.Err() != nil
-	g.end(h)
+	f := frame{kind: kindReply, call: h.call, payload: reply, meter: s.meter}
+	if last := g.end(h); !last {
+		f.linger = min(s.Linger, replyLinger)
+	}
 	switch {
 	case abandoned:
 	case err != nil:
@@ -215,7 +221,7 @@ func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, requ
 		g.refuse(h, err, allowed)
 	case len(reply) > s.MaxReply:
 		g.refuse(h, code.TooLarge.Errorf("%s: a reply of %d bytes is over the limit of %d", s.Name, len(reply), s.MaxReply), allowed)
-	case !g.push(frame{kind: kindReply, call: h.call, payload: reply, meter: s.meter}, allowed.replyBytes):
+	case !g.push(f, allowed.replyBytes):
 		g.refuse(h, code.Overloaded.After(100*time.Millisecond, "%s: too many replies are waiting", s.Name), allowed)
 	}
 }
@@ -247,12 +253,13 @@ func (g *guest) begin(h header) (context.Context, bool) {
 	return ctx, true
 }
 
-func (g *guest) end(h header) {
+func (g *guest) end(h header) (last bool) {
 	g.callsMu.Lock()
 	defer g.callsMu.Unlock()
 	g.calls[h.call]()
 	delete(g.calls, h.call)
 	g.held -= int(h.size)
+	return len(g.calls) == 0
 }
 
 // cancel leaves the call counted until its handler returns.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"sync"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
@@ -27,6 +28,9 @@ type link struct {
 	ahead  []frame // small and unordered: they pass the rest
 	rest   []frame
 	queued int // the weight of both, and of what is being written
+
+	alarm     *time.Timer // wakes the writer for frames that linger
+	lingering bool
 }
 
 func newLink(parent context.Context) *link {
@@ -65,12 +69,26 @@ func (k *link) push(f frame, limit int) bool {
 	} else {
 		k.rest = append(k.rest, f)
 	}
-	k.mu.Unlock()
+	if f.linger == 0 {
+		k.mu.Unlock()
+		k.rouse()
+		return true
+	}
+	defer k.mu.Unlock()
+	if k.alarm == nil {
+		k.alarm = time.AfterFunc(f.linger, k.rouse)
+	} else if !k.lingering {
+		k.alarm.Reset(f.linger)
+	}
+	k.lingering = true
+	return true
+}
+
+func (k *link) rouse() {
 	select {
 	case k.wake <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 func (k *link) backlog() int {
@@ -88,6 +106,10 @@ func (k *link) take(written []frame) []frame {
 		k.queued -= written[i].weight()
 	}
 	clear(written)
+	if k.lingering {
+		k.alarm.Stop()
+		k.lingering = false
+	}
 	next := append(written[:0], k.ahead...)
 	clear(k.ahead)
 	k.ahead = k.ahead[:0]

@@ -48,6 +48,10 @@ type Method struct {
 	Lane                 Lane
 	MaxRequest, MaxReply int  // in bytes
 	Public               bool // open to strangers
+
+	// Linger is how long a call may wait to share a packet with later ones. A call
+	// that is alone on its link never waits.
+	Linger time.Duration
 }
 
 // A Handler answers a request, which is its to keep, and must not change the

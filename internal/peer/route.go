@@ -65,11 +65,15 @@ func (l *Links) Call(ctx context.Context, to Addr, m Method, request []byte) ([]
 	}
 	r := l.route(to, m.Lane)
 	c := &call{maxReply: m.MaxReply, meter: l.metrics.of(m), done: make(chan struct{})}
-	k, id, err := r.begin(c)
+	k, id, alone, err := r.begin(c)
 	if err != nil {
 		return nil, unavailable(to, err)
 	}
-	if !k.push(frame{kindCall, m.ID, id, request, c.meter, ctx.Done()}, maxQueued) {
+	f := frame{kindCall, m.ID, id, request, c.meter, ctx.Done(), m.Linger}
+	if alone {
+		f.linger = 0
+	}
+	if !k.push(f, maxQueued) {
 		r.end(id)
 		c.meter.dropped.Inc()
 		return nil, code.Overloaded.After(100*time.Millisecond, "%s: the queue for %s is full", m.Name, to.Address)
@@ -138,15 +142,15 @@ func (l *Links) route(to Addr, lane Lane) *route {
 	return r
 }
 
-func (r *route) begin(c *call) (*link, uint32, error) {
+func (r *route) begin(c *call) (k *link, id uint32, alone bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.down != nil {
-		return nil, 0, r.down
+		return nil, 0, false, r.down
 	}
 	r.lastCall++
 	r.calls[r.lastCall] = c
-	return r.link, r.lastCall, nil
+	return r.link, r.lastCall, len(r.calls) == 1, nil
 }
 
 // end returns the call if it was still open.

@@ -119,7 +119,7 @@ func (h *Holding) cipher(q *Query) (cipher.AEAD, error) {
 	if err != nil || p.IsIdentity() {
 		return nil, code.Malformed.Errorf("the reader's key is not a key")
 	}
-	return newCipher(p.Mul(h.Delivery, &p).Encode(), q.Digest(h.Ledger), h.Seat), nil
+	return newCipher(h.Delivery.Mul(&p), q.Digest(h.Ledger), h.Seat), nil
 }
 
 // newCipher takes shared = y·P, for the dealer's delivery key y and the reader's

@@ -13,8 +13,8 @@ import (
 type Holding struct {
 	Ledger   digest.Hash
 	Seat     int
-	Delivery *group.Scalar // of the query's epoch
-	Vault    *vault.Share  // of the query's epoch, or nil
+	Delivery *group.Multiplier // by the secret of the query's epoch
+	Vault    *vault.Share      // of the query's epoch, or nil
 
 	Block    *ledger.Block   // at the query's height
 	Manifest *batch.Manifest // of the query's entry

@@ -91,7 +91,8 @@ func TestAnswersShowNoSecret(t *testing.T) {
 	w := readtest.New(t, 4)
 	drafts, b := w.Trade(1, 100)
 	h, r := w.Holding(b, 1, 0), drafts[0].R
-	keyShare, partial, padPoint := h.KeyShares[0].Bytes(), sharetest.Times(h.Vault.Secret, r), sharetest.Times(*h.Delivery, r)
+	point, _ := r.Decode()
+	keyShare, partial, padPoint := h.KeyShares[0].Bytes(), sharetest.Times(h.Vault.Secret, r), h.Delivery.Mul(&point)
 	eachKind(func(secret read.Secret, text read.Text) {
 		// Naming the trade's R as the reader makes the dealer compute the point behind its pad.
 		oracle := queryBy(readtest.Author, b, secret, text, 0)

@@ -3,6 +3,8 @@
 package remote
 
 import (
+	"time"
+
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
@@ -16,6 +18,9 @@ const (
 	ReplyBudget = 2 << 20
 	// maxBatchReply fits the whole of a batch's columns that open it.
 	maxBatchReply = 2*batch.MaxBytes + ReplyBudget
+
+	// Queries that reach a dealer together share its wake-up and its multiplication.
+	readLinger = 30 * time.Millisecond
 )
 
 // What gateways ask of dealers.
@@ -23,7 +28,7 @@ var (
 	Deliver = peer.Method{ID: 1, Name: "deliver", Lane: peer.Bulk, MaxRequest: batch.MaxBytes + ReplyBudget, MaxReply: small}
 	Certify = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxCertificate}
 	Lookup  = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
-	Read    = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply}
+	Read    = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
 )
 
 // What nodes tell each other. Gateways may Post too.

@@ -36,6 +36,9 @@ type KeyShares struct {
 	mu      sync.RWMutex
 	aead    cipher.AEAD // nil once closed
 	records hints
+
+	viewing sync.Mutex // taken after mu
+	opened  []opened   // oldest first
 }
 
 // OpenKeyShares opens or creates an epoch's key shares under dir. Those that
@@ -124,6 +127,7 @@ func (k *KeyShares) append(id batch.ID, next *held) error {
 	if !grew && err == nil {
 		return nil
 	}
+	k.forget(func(other batch.ID) bool { return other == id })
 	plain := wire.Append(make([]byte, 0, 256+32*len(merged.shares)), merged)
 	defer clear(plain)
 	record := make([]byte, segment.HeaderSize, segment.HeaderSize+len(id)+len(plain)+k.aead.Overhead())
@@ -192,6 +196,7 @@ func (k *KeyShares) Close() error {
 		return nil
 	}
 	k.aead, k.records = nil, hints{}
+	k.forget(func(batch.ID) bool { return true })
 	return k.log.Close()
 }
 

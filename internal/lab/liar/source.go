@@ -78,7 +78,7 @@ func (f forger) disclosure(query []byte, a *read.Answer) bool {
 	if k == nil {
 		return false
 	}
-	h := &read.Holding{Ledger: f.ledger, Seat: f.seat, Delivery: &k.Delivery}
+	h := &read.Holding{Ledger: f.ledger, Seat: f.seat, Delivery: group.NewMultiplier(&k.Delivery)}
 	d, err := read.Unseal(&q, h, a)
 	if err != nil {
 		return false

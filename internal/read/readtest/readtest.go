@@ -276,7 +276,7 @@ func (w *World) Holding(b *Block, epoch uint64, seat int) *read.Holding {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	h, e := b.holdings[seat], w.epochs[epoch]
-	h.Delivery, h.Vault = &e.delivery[seat], &vault.Share{Seat: seat, Secret: e.shares[seat]}
+	h.Delivery, h.Vault = group.NewMultiplier(&e.delivery[seat]), &vault.Share{Seat: seat, Secret: e.shares[seat]}
 	return &h
 }
 
