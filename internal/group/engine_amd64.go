@@ -11,6 +11,8 @@ import (
 	"tidewater.example/sealed/internal/group/lanes"
 )
 
+var wide = lanes.Wide()
+
 var fastest = func() engine {
 	if lanes.Supported() && sameLayout() {
 		return eightLanes{}
@@ -31,7 +33,7 @@ func sameLayout() bool {
 	return generator[0][0] == 0x62d608f25d51a && generator[1][0] == 0x6666666666658 && generator[2] == [5]uint64{1}
 }
 
-// eightLanes is the engine for processors with AVX-512 IFMA.
+// eightLanes is the engine for processors with AVX-512 IFMA or AVX2.
 type eightLanes struct{}
 
 func (eightLanes) decodeEach(in []Encoded, out []Point, ok []bool) {

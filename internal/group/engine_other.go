@@ -3,3 +3,5 @@
 package group
 
 var fastest engine = library{}
+
+const wide = false

@@ -9,9 +9,10 @@ type engine interface {
 	newBases(points []Point) *Bases
 }
 
-// engineFor returns the library for fewer than least points, where it is faster.
-func engineFor(points, least int) engine {
-	if points < least {
+// engineFor returns the library for so few points that it is faster. The least
+// number for the lanes depends on whether they are wide.
+func engineFor(points, leastWide, leastNarrow int) engine {
+	if points < leastWide || points < leastNarrow && !wide {
 		return library{}
 	}
 	return fastest
@@ -20,23 +21,23 @@ func engineFor(points, least int) engine {
 // DecodeEach decodes in[i] into out[i]. Where that fails, ok[i] is false and
 // out[i] is the identity. Its time depends on the input.
 func DecodeEach(in []Encoded, out []Point, ok []bool) {
-	engineFor(len(in), 2).decodeEach(in, out, ok)
+	engineFor(len(in), 2, 3).decodeEach(in, out, ok)
 }
 
 // MulEach sets out[i] to the encoding of s·points[i].
 func MulEach(s *Scalar, points []Point, out []Encoded) {
-	engineFor(len(points), 2).mulEach(s, points, out[:len(points)])
+	engineFor(len(points), 2, 3).mulEach(s, points, out[:len(points)])
 }
 
 // MultiMul returns the sum of scalars[i]·points[i]. Its time depends on both.
 func MultiMul(scalars []Scalar, points []Point) Point {
-	return engineFor(len(points), 6).multiMul(scalars[:len(points)], points)
+	return engineFor(len(points), 6, 80).multiMul(scalars[:len(points)], points)
 }
 
 // CombineEach sets out[i] to the encoding of the sum of scalars[j]·rows[j][i].
 // Its time depends on the scalars, but not on the points.
 func CombineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
-	engineFor(len(out), 3).combineEach(scalars[:len(rows)], rows, out)
+	engineFor(len(out), 3, 8).combineEach(scalars[:len(rows)], rows, out)
 }
 
 // Bases are points with tables that make multiplying them faster. They are safe
@@ -46,7 +47,7 @@ type Bases struct {
 }
 
 // NewBases builds the tables.
-func NewBases(points []Point) *Bases { return engineFor(len(points), 2).newBases(points) }
+func NewBases(points []Point) *Bases { return engineFor(len(points), 2, 4).newBases(points) }
 
 // MulEach sets out[i] to the encoding of s times the i-th base.
 func (b *Bases) MulEach(s *Scalar, out []Encoded) { b.mulEach(s, out) }

@@ -13,7 +13,7 @@ import (
 )
 
 // leastClaims is the smallest batch that the lanes check faster than the library.
-const leastClaims = 3
+var leastClaims = map[bool]int{true: 3, false: 32}[lanes.Wide()]
 
 var generator = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
 

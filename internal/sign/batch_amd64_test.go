@@ -28,7 +28,7 @@ func honestClaims(seed uint64, n int) (claims []claim) {
 func agree(t *testing.T, claims []claim) (verdict bool) {
 	t.Helper()
 	if !lanes.Supported() {
-		t.Skip("no AVX-512 IFMA")
+		t.Skip("no vector unit")
 	}
 	want := !slices.ContainsFunc(claims, func(c claim) bool { return !c.key.Verify(digest.Hash(c.message), c.signature) })
 	if got := holdInLanes(claims); got != want {
@@ -125,7 +125,7 @@ func TestLanesSeeErrorsThatCancel(t *testing.T) {
 }
 
 func BenchmarkBatch(b *testing.B) {
-	for _, n := range []int{3, 5, 43, 1024} {
+	for _, n := range []int{leastClaims, 43, 1024} {
 		claims := honestClaims(0, n)
 		for i := range claims {
 			claims[i].stranger = n > 64

@@ -2,16 +2,12 @@
 
 package lanes
 
-import (
-	"encoding/binary"
-
-	"golang.org/x/sys/cpu"
-)
+import "encoding/binary"
 
 const width = 8
 
-// An element is eight numbers modulo 2^255 - 19, limb by limb. field_amd64.h
-// says how large a limb may be. The functions below return tight limbs, and only
+// An element is eight numbers modulo 2^255 - 19, limb by limb. ifma_amd64.h
+// says how large a limb may be. Operations return tight limbs, and only
 // mul and square need them.
 type element [5][width]uint64
 
@@ -27,33 +23,6 @@ var (
 	sqrtMinusOne   = splat(0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d)
 	invSqrtAMinusD = splat(0xfdaa805d40ea, 0x2eb482e57d339, 0x7610274bc58, 0x6510b613dc8ff, 0x786c8905cfaff)
 )
-
-// Supported reports whether this processor can run the package.
-func Supported() bool { return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ }
-
-//go:noescape
-func add(out, a, b *element)
-
-//go:noescape
-func sub(out, a, b *element)
-
-//go:noescape
-func mul(out, a, b *element)
-
-// square squares a at least once.
-//
-//go:noescape
-func square(out, a *element, times int)
-
-// reduce gives the least residues. The odd ones are what RFC 9496 calls negative.
-//
-//go:noescape
-func reduce(out, a *element) (zero, odd mask)
-
-// replace copies some lanes of a to out.
-//
-//go:noescape
-func replace(out, a *element, where mask)
 
 func splat(limbs ...uint64) (e element) {
 	for i := range e {

@@ -33,31 +33,6 @@ var (
 	identityOne = Point{1: {1}, 2: {1}}
 )
 
-// double doubles p at least once.
-//
-//go:noescape
-func double(p *point, times int)
-
-//go:noescape
-func addPoint(p *point, q *addend, skip omit)
-
-// pick reads all of eight affines or addends, stride bytes apart, and keeps the
-// one that d names.
-//
-//go:noescape
-func pick(out *addend, table *affine, stride uintptr, d digit)
-
-// spread copies one lane of q to all of out, and negates some.
-//
-//go:noescape
-func spread(out, q *addend, lane int, negative mask)
-
-//go:noescape
-func gather(p *point, from *[8]*Point)
-
-//go:noescape
-func scatter(p *point, to *[8]*Point)
-
 func (q *addend) pickAddend(table *[8]addend, d digit) {
 	pick(q, &table[0].affine, unsafe.Sizeof(table[0]), d)
 }

@@ -1,85 +1,129 @@
 //go:build !purego
 
 #include "textflag.h"
-#include "field_amd64.h"
+#include "ifma_amd64.h"
+#include "point_amd64.h"
 
-// The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards
-// Curves Revisited" (2008), sections 3.1 and 3.3. They have no special cases.
+DATA ·constants+0(SB)/8, $((1<<51) - 1)
+DATA ·constants+8(SB)/8, $19
+DATA ·constants+16(SB)/8, $(((1<<51) - 19) << 11)
+DATA ·constants+24(SB)/8, $(((1<<51) - 1) << 11)
+GLOBL ·constants(SB), RODATA|NOPTR, $32
 
-// The point at DI, the addend at SI, and temporaries at BX.
-#define PX 0(DI)
-#define PY 320(DI)
-#define PZ 640(DI)
-#define PT 960(DI)
+// func addIFMA(out, a, b *element)
+TEXT ·addIFMA(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ b+16(FP), DX
+	CONSTANTS
+	LOAD(0(SI)); ADD(0(DX)); CARRY; STORE(0(DI))
+	VZEROUPPER
+	RET
 
-#define QSUM  0(SI)
-#define QDIFF 320(SI)
-#define QT    640(SI)
-#define QZ    960(SI)
+// func subIFMA(out, a, b *element)
+TEXT ·subIFMA(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ b+16(FP), DX
+	CONSTANTS
+	LOAD(0(SI)); SUB(0(DX)); CARRY; STORE(0(DI))
+	VZEROUPPER
+	RET
 
-#define A 0(BX)
-#define B 320(BX)
-#define C 640(BX)
-#define D 960(BX)
-#define E 1280(BX)
-#define F 1600(BX)
-#define G 1920(BX)
-#define H 2240(BX)
+// func mulIFMA(out, a, b *element)
+TEXT ·mulIFMA(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ b+16(FP), DX
+	CONSTANTS
+	LOAD(0(SI)); MUL(0(DX)); CARRY; STORE(0(DI))
+	VZEROUPPER
+	RET
 
-// Go aligns its stack to 8 bytes, and a register that straddles cache lines is slow.
-#define TEMPORARIES LEAQ 63(SP), BX; ANDQ $-64, BX
+// func squareIFMA(out, a *element, times int)
+TEXT ·squareIFMA(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ times+16(FP), CX
+	CONSTANTS
+	LOAD(0(SI))
 
-#define FINISH_XYZ \
-	LOAD(E); MUL(F); STORE(PX); \
-	LOAD(G); MUL(H); STORE(PY); \
-	LOAD(F); MUL(G); STORE(PZ)
+again:
+	SQUARE; CARRY
+	DECQ CX
+	JG   again
+	STORE(0(DI))
+	VZEROUPPER
+	RET
 
-#define FINISH_T LOAD(E); MUL(H); STORE(PT)
+#define RIPPLE(from, to) VPSRLQ $51, from, Z5; VPANDQ LOW51, from, from; VPADDQ Z5, to, to
+#define PEEK(limb)       VPADDQ limb, Z5, Z5; VPSRLQ $51, Z5, Z5
 
-// func double(p *point, times int)
-TEXT ·double(SB), 0, $2624-16
+// func reduceIFMA(out, a *element) (zero, odd mask)
+TEXT ·reduceIFMA(SB), NOSPLIT, $0-18
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), SI
+	CONSTANTS
+	LOAD(0(SI)); CARRY
+
+	// Now a < 2p, and a >= p exactly if a + 19 carries out of bit 254.
+	VMOVDQA64 NINETEEN, Z5
+	PEEK(Z0); PEEK(Z1); PEEK(Z2); PEEK(Z3); PEEK(Z4)
+	LO        NINETEEN, Z5, Z0
+	RIPPLE(Z0, Z1); RIPPLE(Z1, Z2); RIPPLE(Z2, Z3); RIPPLE(Z3, Z4)
+	VPANDQ    LOW51, Z4, Z4
+	STORE(0(DI))
+
+	VPSLLQ    $63, Z0, Z5
+	VPTESTMQ  Z5, Z5, K1
+	KMOVB     K1, odd+17(FP)
+	VPORQ     Z1, Z0, Z0; VPORQ Z2, Z0, Z0; VPORQ Z3, Z0, Z0; VPORQ Z4, Z0, Z0
+	VPTESTNMQ Z0, Z0, K1
+	KMOVB     K1, zero+16(FP)
+	VZEROUPPER
+	RET
+
+// func replaceIFMA(out, a *element, where mask)
+TEXT ·replaceIFMA(SB), NOSPLIT, $0-17
+	MOVQ  out+0(FP), DI
+	MOVQ  a+8(FP), SI
+	KMOVB where+16(FP), K1
+	LOAD(0(DI))
+	READ(0(SI), Z5, Z6, Z7, Z8, Z9)
+	VMOVDQA64 Z5, K1, Z0; VMOVDQA64 Z6, K1, Z1; VMOVDQA64 Z7, K1, Z2; VMOVDQA64 Z8, K1, Z3; VMOVDQA64 Z9, K1, Z4
+	STORE(0(DI))
+	VZEROUPPER
+	RET
+
+// func doubleIFMA(p *point, times int)
+TEXT ·doubleIFMA(SB), 0, $2624-16
 	MOVQ p+0(FP), DI
 	MOVQ times+8(FP), CX
 	CONSTANTS
 	TEMPORARIES
 
 again:
-	LOAD(PX); CARRY; STORE(C); SQUARE; STORE(A)
-	LOAD(PY); CARRY; STORE(D); SQUARE; STORE(B)
-	LOAD(PZ); CARRY; SQUARE; TWICE; STORE(F)
-	LOAD(B); ADD(A); CARRY; STORE(H)
-	LOAD(B); SUB(A); CARRY; STORE(G)
-	LOAD(C); MUL(D); TWICE; CARRY; STORE(E)
-	LOAD(F); SUB(G); CARRY; STORE(F)
-	LOAD(G); MUL(H); STORE(PY)
-	LOAD(E); MUL(F); STORE(PX)
-	LOAD(F); MUL(G); STORE(PZ)
+	DOUBLE_XYZ
 	DECQ CX
 	JG   again
 	FINISH_T
 	VZEROUPPER
 	RET
 
-// func addPoint(p *point, q *addend, skip omit)
-TEXT ·addPoint(SB), 0, $2624-17
+// func addPointIFMA(p *point, q *addend, skip omit)
+TEXT ·addPointIFMA(SB), 0, $2624-17
 	MOVQ p+0(FP), DI
 	MOVQ q+8(FP), SI
 	CONSTANTS
 	TEMPORARIES
-	LOAD(PY); SUB(PX); CARRY; MUL(QDIFF); STORE(A)
-	LOAD(PY); ADD(PX); CARRY; MUL(QSUM); STORE(B)
-	LOAD(PT); CARRY; MUL(QT); STORE(C)
+	ADD_PRODUCTS
 	LOAD(PZ)
 	TESTB $1, skip+16(FP)
 	JNZ   unitZ
 	CARRY; MUL(QZ)
 
 unitZ:
-	TWICE; STORE(D)
-	LOAD(B); SUB(A); CARRY; STORE(E)
-	LOAD(B); ADD(A); CARRY; STORE(H)
-	LOAD(D); SUB(C); CARRY; STORE(F)
-	LOAD(D); ADD(C); CARRY; STORE(G)
+	ADD_SUMS
 	TESTB $2, skip+16(FP)
 	JNZ   noT
 	FINISH_T
@@ -108,8 +152,8 @@ noT:
 	VPTERNLOGQ $0xf8, 0+m, Z20, a; VPTERNLOGQ $0xf8, 64+m, Z20, b; VPTERNLOGQ $0xf8, 128+m, Z20, c; \
 	VPTERNLOGQ $0xf8, 192+m, Z20, d; VPTERNLOGQ $0xf8, 256+m, Z20, e
 
-// func pick(out *addend, table *affine, stride uintptr, d digit)
-TEXT ·pick(SB), NOSPLIT, $0-26
+// func pickIFMA(out *addend, table *affine, stride uintptr, d digit)
+TEXT ·pickIFMA(SB), NOSPLIT, $0-26
 	MOVQ    out+0(FP), DI
 	MOVQ    table+8(FP), SI
 	MOVQ    stride+16(FP), DX
@@ -143,8 +187,8 @@ next:
 #define BROADCAST(m, a, b, c, d, e) \
 	VPBROADCASTQ 0+m, a; VPBROADCASTQ 64+m, b; VPBROADCASTQ 128+m, c; VPBROADCASTQ 192+m, d; VPBROADCASTQ 256+m, e
 
-// func spread(out, q *addend, lane int, negative mask)
-TEXT ·spread(SB), NOSPLIT, $0-25
+// func spreadIFMA(out, q *addend, lane int, negative mask)
+TEXT ·spreadIFMA(SB), NOSPLIT, $0-25
 	MOVQ  out+0(FP), DI
 	MOVQ  q+8(FP), SI
 	MOVQ  lane+16(FP), AX
@@ -189,8 +233,8 @@ TEXT ·spread(SB), NOSPLIT, $0-25
 	VMOVDQU64 Z8, (8*i)(AX); VMOVDQU64 Z9, (8*i)(BX); VMOVDQU64 Z10, (8*i)(CX); VMOVDQU64 Z11, (8*i)(DX); \
 	VMOVDQU64 Z12, (8*i)(R8); VMOVDQU64 Z13, (8*i)(R9); VMOVDQU64 Z14, (8*i)(R10); VMOVDQU64 Z15, (8*i)(R11)
 
-// func gather(p *point, from *[8]*Point)
-TEXT ·gather(SB), NOSPLIT, $0-16
+// func gatherIFMA(p *point, from *[8]*Point)
+TEXT ·gatherIFMA(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), DI
 	MOVQ from+8(FP), SI
 	POINTERS
@@ -198,8 +242,8 @@ TEXT ·gather(SB), NOSPLIT, $0-16
 	VZEROUPPER
 	RET
 
-// func scatter(p *point, to *[8]*Point)
-TEXT ·scatter(SB), NOSPLIT, $0-16
+// func scatterIFMA(p *point, to *[8]*Point)
+TEXT ·scatterIFMA(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), DI
 	MOVQ to+8(FP), SI
 	POINTERS
