@@ -19,6 +19,7 @@ test-go:
 	go test -race -timeout 30m $$(go list ./... | grep -v /internal/store$$)
 	go test -race -timeout 30m -short ./internal/store
 	go test ./internal/store
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
 
 # The TypeScript client: the shared vectors, and then Go driving it. One test
 # needs Chromium, and is skipped without it unless CHROMIUM names a browser.
