@@ -37,6 +37,7 @@ const (
 	forging        // signs with the wrong key, and makes up receipts and manifests
 	forgetful      // honest, but loses certificates
 	bloated        // answers readers with as much junk as a link carries
+	retired        // tells readers that it has destroyed its keys
 )
 
 // fakeDealers is a peer.Network with a whole committee behind it. The dealers
@@ -221,6 +222,9 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 			}
 		}
 	case remote.Read:
+		if feels == retired {
+			return nil, code.StaleEpoch.Errorf("the epoch is over")
+		}
 		if feels == bloated {
 			return make([]byte, m.MaxReply), nil
 		}

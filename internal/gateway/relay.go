@@ -116,8 +116,11 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 		return nil, code.Malformed.Errorf("want must be from 1 to %d", e.scope.Size)
 	}
 	asked, sources := e.committee, e.ranked(quorum.Seats(r.Avoid))
+	gone := func() error {
+		return code.StaleEpoch.Errorf("the dealers of epoch %d have left; ask those of epoch %d", q.Epoch, e.scope.Epoch)
+	}
 	if q.Epoch+1 < asked.Epoch {
-		return nil, code.StaleEpoch.Errorf("the dealers of epoch %d have left; ask those of epoch %d", q.Epoch, asked.Epoch)
+		return nil, gone()
 	} else if q.Epoch < asked.Epoch {
 		asked, _ = g.verifier.Committee(q.Epoch) // known, like all before the sitting one
 		sources = sources[:0]
@@ -131,9 +134,14 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 	wait, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	response, size, crowded := &api.ReadResponse{}, 0, false
+	left := 0 // ex-dealers that have destroyed their keys: a threshold includes an honest one
 	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: readHedge, Hasty: true},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
 		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
+			if errors.Is(err, code.StaleEpoch) && asked != e.committee {
+				left++
+				return false, left == asked.Size().Threshold()
+			}
 			if err != nil {
 				return false, false
 			}
@@ -147,6 +155,9 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 		})
 	if crowded && len(response.Answers) == 0 {
 		return nil, overloaded(g.door.questions.Book(time.Now()))
+	}
+	if left == asked.Size().Threshold() {
+		return nil, gone()
 	}
 	return response, nil
 }

@@ -96,6 +96,24 @@ func TestRead(t *testing.T) {
 	}
 }
 
+// A reader must hear that the grace is over, and not wait for ex-dealers that keep silent.
+func TestReadAfterTheGrace(t *testing.T) {
+	r := newRig(t, 10)
+	r.handOver()
+	r.until(r.client, "epoch 2 sits", func(s *api.StatusResponse) bool { return s.Epoch == 2 })
+	ask := func() ([]*api.Answer, error) {
+		return r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 7})
+	}
+	r.set(retired, 0, 1, 2) // they may all be lying
+	if answers, err := ask(); len(answers) != 7 {
+		t.Errorf("%d answers: %v", len(answers), err)
+	}
+	r.set(retired, seats(0, 7)...)
+	r.set(paused, 7, 8, 9)
+	_, err := ask()
+	r.want(code.StaleEpoch, err)
+}
+
 func TestBlocks(t *testing.T) {
 	r := newRig(t, 4)
 	r.set(forging, 0)
