@@ -321,8 +321,15 @@ func TestTypeScriptFailsOver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, ts := scripted(t, 4)
 			s.bad.set(v(s))
+			alone := code.Unavailable
+			if name == "denies all" {
+				alone = code.UnknownMember
+			}
+			ts.expect(alone, request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body, TimeoutMs: brief.Milliseconds()})
+
+			before := s.bad.count(successions)
 			s.good.set(vice{gate: func(context.Context, string) error { // so that the bad one has its turn
-				if s.bad.count(successions)+s.bad.count(submits) == 0 {
+				if s.bad.count(successions) == before {
 					return code.Unavailable.Errorf("after you")
 				}
 				return nil

@@ -192,7 +192,9 @@ export class Verifier {
       successions.forEach((s, k) => this.extend(proof.header.epoch - successions.length + k, s));
       const receipt = this.receipt(proof);
 
-      // Nothing that a person could be shown may go beyond the proof.
+      // Nothing that a person could be shown may go beyond the proof, and parsers differ on a field that comes twice.
+      const names = json.match(/"[^"\\]*(?:\\.[^"\\]*)*"\s*:?/g)!.filter((token) => token.endsWith(":"));
+      ensure(names.length === Object.keys(file).length, "bad_receipt", "a field is repeated");
       const proven: Record<string, unknown> = { ...receipt.toJSON(), successions: successions.map(base64) };
       for (const name of Object.keys({ ...proven, ...file })) {
         ensure(

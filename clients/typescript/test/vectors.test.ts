@@ -155,6 +155,7 @@ test("a receipt in JSON says only what its proof does", () => {
   const file = verifier.receipt(parseProof(valid)).toJSON();
   assert.equal(verifyReceipt(genesis, JSON.stringify(file)).id, ledger.receipts[0].id);
   assert.equal(verifier.receiptFile(JSON.stringify({ ...file, successions: [] })).id, ledger.receipts[0].id);
+  assert.throws(() => verifyReceipt(genesis, `{"\\u0070osition" : 99, ${JSON.stringify(file).slice(1)}`), /a field is repeated/);
   const changes = [{ position: 1 }, { price: 7 }, { successions: [] }, ...Object.keys(file).map((name) => ({ [name]: undefined }))];
   for (const change of changes)
     assert.throws(() => verifyReceipt(genesis, JSON.stringify({ ...file, ...change })), { code: "bad_receipt" });
