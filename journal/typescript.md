@@ -1,0 +1,55 @@
+# The TypeScript client
+
+It landed in 6bc8fdd. It is also a test of the specification: a second implementation has to agree with the first on every byte.
+
+## What the specification lacked
+
+Splitting, opening, the erasure code, the fingerprint and the seal were specified, and matched Go's vectors at the first run. (The Go code was at hand as well, so
+this was no clean room.) Nothing described the encoding rules, the ledger's ID, the founders, committees, headers, entries, successions, receipts or decrees.
+They are now in [ledger.md](../docs/spec/ledger.md) (110fdb9). Smaller gaps, also closed there: whether an ack signs its bitmap's length (no), how a run
+is cut into pieces, the shape of a batch header, the form of a vault share's proof in an answer, and the fields of a roster and a profile.
+
+One mismatch remains by design. Genesis may hold any 64-bit number, and `JSON.parse` rounds those from 2⁵³ up, which would give a wrong ledger ID. The client refuses such a file.
+
+## Reaching a gateway
+
+A gateway is known by an Ed25519 key in a self-signed certificate, and a page cannot pin one.
+
+| Option | |
+|---|---|
+| A proxy in front of the gateway | Needs no code, but every operator would have to get pinning and CORS right by itself. Not built. |
+| Put the URL on the ledger | Changes genesis for something that nodes never use. Not built. |
+| **A second listener with the operator's certificate** (28b8880) | One table in the config file. The certificate guards only the token, since nothing a gateway says is trusted. |
+
+In Node the key is pinned. `checkServerIdentity` is no help, as Node calls it only for a chain that verified. So the client makes the TLS connection itself and hands
+it to an HTTP/1.1 agent after checking the key, and no token is ever queued on an unchecked socket. That costs a connection for each call in flight, which suits a
+controller. It also let both platforms share connect-web's transport, with one dependency less. HTTP/2 was not tried.
+
+## Cost
+
+With 64 dealers and 2 KB, on Node 20 and a 32-core Xeon that other work was overloading, so only CPU time is given. Two runs of ten calls each, at ca1c97a:
+`sealed dev up --dir run`, then `node clients/typescript/dist/test/bench.js run/members/m0`.
+
+| Call | CPU, ms |
+|---|---|
+| submit | 316, 322 |
+| lookup | 170, 192 |
+| read by key shares, with its lookup | 222, 241 |
+| read by the vault, likewise | 240, 270 |
+
+A receipt has 86 signatures at 1.5 ms each, and a split 64 seals at 2.1 ms. That is three trades a second for one core, where the grid's average controller sends one in two seconds
+at peak. It will not do for the busiest members or for settlement, which need Go. We kept the plain code. Untried: batch verification, remembering verified placements as Go does,
+and tables for the delivery keys. AES comes from @noble/ciphers and not WebCrypto, so that splitting and checking are ordinary synchronous functions. The bundle has 211 KB, or 68 KB gzipped.
+
+## Can the tests fail?
+
+We removed 13 safeguards from the built client, one at a time, and ran the vectors and then the Go tests that need no cluster.
+
+| Caught by | Removed |
+|---|---|
+| the vectors | the fingerprint; the check of r·X; one of the quorum; ZIP-215; a succession's seal |
+| lying dealers and authors | vouching; the proof of a vault share; the threshold of denials; blame |
+| lying gateways | the receipt's ID; the pinned key; retry-after; splitting again |
+
+The check of the receipt's ID was caught in one run and survived the next. Its test raced a lying gateway against an honest one, and we had assumed that the liar's head start
+would make it answer first, which a busy machine does not ensure. Each lying gateway is now also tried alone, where the call must fail (ca1c97a).
