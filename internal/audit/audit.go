@@ -25,6 +25,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
 )
 
 // A Tally counts what has been found valid.
@@ -58,9 +59,18 @@ func Run(ctx context.Context, from remote.Node, g *genesis.Genesis, scratch stri
 			Decrees:      state.Decrees, Handovers: state.Committee.Epoch, Rounds: state.Committee.Round,
 		}
 		progress(tally)
-		return seen.add(b, manifests)
+		return seen.add(counted(b, manifests))
 	})
 	return tally, err
+}
+
+func counted(b *ledger.Block, manifests []*batch.Manifest) (list []share.ID) {
+	for i, m := range manifests {
+		for index := range b.Body.Entries[i].Counted.Each() {
+			list = append(list, m.ID(index))
+		}
+	}
+	return list
 }
 
 // check takes a block whose seal and link hold, and returns the state after it.

@@ -7,9 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/share"
 )
 
@@ -51,15 +49,12 @@ func (s *ids) Saved(list []share.ID, saved []bool) error {
 	return nil
 }
 
-func (s *ids) add(b *ledger.Block, manifests []*batch.Manifest) error {
+func (s *ids) add(list []share.ID) error {
 	writes := s.db.NewBatch()
 	defer writes.Close()
-	for i, m := range manifests {
-		for index := range b.Body.Entries[i].Counted.Each() {
-			id := m.ID(index)
-			if err := writes.Set(id[:], nil, nil); err != nil {
-				return err
-			}
+	for i := range list {
+		if err := writes.Set(list[i][:], nil, nil); err != nil {
+			return err
 		}
 	}
 	return writes.Commit(pebble.NoSync)
