@@ -36,7 +36,7 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
 	check(t, err)
 	defer cluster.Close()
-	cluster.Command = []string{"sealed"} // the default is this test's own binary, which would run the tests
+	cluster.Command = []string{"sealed"}
 	check(t, cluster.Up(t.Context()))
 	defer cluster.Down()
 

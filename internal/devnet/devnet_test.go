@@ -114,3 +114,14 @@ func TestAReusedPIDIsLeftAlone(t *testing.T) {
 		t.Errorf("the stranger ended with %v", err)
 	}
 }
+
+func TestATestBinaryIsNeverStarted(t *testing.T) {
+	c, err := Create(t.TempDir(), Options{Dealers: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if c.Start() == nil { // of no process, so that failing here is harmless
+		t.Error("it would have run the tests again")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -41,6 +42,10 @@ func tryLock(f *os.File, how int) bool { return syscall.Flock(int(f.Fd()), how|s
 // Start starts those of the processes that are down, on whatever is left of
 // their disks. They outlive the caller.
 func (c *Cluster) Start(processes ...Process) error {
+	// A test binary ignores these arguments and runs its tests, which start more clusters.
+	if len(c.Command) == 1 && strings.HasSuffix(c.Command[0], ".test") {
+		return errors.New("the cluster's Command is a test binary; set it to a program that runs nodes")
+	}
 	for _, p := range processes {
 		if err := c.start(p); err != nil {
 			return fmt.Errorf("starting %s: %w", p.Name, err)
