@@ -72,10 +72,18 @@ func (b Bitmap) Fits(count int) bool { return b.Rank(count) == b.Len() }
 // Equal reports whether two sets are the same.
 func (b Bitmap) Equal(other Bitmap) bool { return bytes.Equal(b.trimmed(), other.trimmed()) }
 
-func (b Bitmap) trimmed() []byte { return bytes.TrimRight(b, "\x00") }
+func (b Bitmap) trimmed() []byte {
+	for len(b) > 0 && b[len(b)-1] == 0 {
+		b = b[:len(b)-1]
+	}
+	return b
+}
 
 func (b *Bitmap) Code(c *wire.Codec) {
-	raw := b.trimmed()
+	var raw []byte
+	if !c.Decoding() {
+		raw = b.trimmed()
+	}
 	if c.Bytes(&raw, MaxTrades/8); !c.Decoding() {
 		return
 	}

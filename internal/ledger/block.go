@@ -23,8 +23,8 @@ import (
 
 // Bounds on a block.
 const (
-	MaxEntries    = 64
-	MaxEntryBytes = 256 << 10 // all certificates together
+	MaxEntries    = 256
+	MaxEntryBytes = 512 << 10 // all certificates together
 	MaxNotes      = 256
 	MaxNoteBytes  = 128 << 10 // all notes together
 )
@@ -122,8 +122,8 @@ func (b *Block) summarize() {
 
 func (b *Block) entryTree() merkle.Tree {
 	leaves := make([]digest.Hash, len(b.Body.Entries))
-	for i := range leaves {
-		leaves[i] = b.Body.Entries[i].leaf(b.FirstOf(i))
+	for i, a := range b.Allotments() {
+		leaves[i] = b.Body.Entries[i].leaf(a.First)
 	}
 	return merkle.New(leaves)
 }
@@ -135,6 +135,38 @@ func (b *Block) FirstOf(entry int) uint64 {
 		first += uint64(b.Body.Entries[i].Counted.Len())
 	}
 	return first
+}
+
+// An Allotment is an entry without its acks, which are nearly all of it: the
+// positions that it gives to a batch's trades.
+type Allotment struct {
+	Height  uint64
+	Entry   int
+	Batch   batch.ID
+	First   uint64
+	Counted batch.Bitmap
+}
+
+// Allotments returns those of the block's entries.
+func (b *Block) Allotments() []Allotment {
+	allotments, first := make([]Allotment, len(b.Body.Entries)), b.Header.First
+	for i := range allotments {
+		e := &b.Body.Entries[i]
+		allotments[i] = Allotment{b.Header.Height, i, e.Certificate.Batch, first, e.Counted}
+		first += uint64(e.Counted.Len())
+	}
+	return allotments
+}
+
+// Position returns that of a counted trade.
+func (a *Allotment) Position(index int) uint64 { return a.First + uint64(a.Counted.Rank(index)) }
+
+func (a *Allotment) Code(c *wire.Codec) {
+	c.U64(&a.Height)
+	c.Int(&a.Entry, MaxEntries)
+	a.Batch.Code(c)
+	c.U64(&a.First)
+	a.Counted.Code(c)
 }
 
 // Place returns the entry, and the index in its batch, of the trade at position.
@@ -174,7 +206,7 @@ func (e *Entry) Positions(first uint64) iter.Seq2[int, uint64] {
 // leaf fixes the position of every counted trade, and through the batch's ID
 // its commitment.
 func (e *Entry) leaf(first uint64) digest.Hash {
-	return digest.Sum(digest.BlockEntry, digest.U64(first), wire.Marshal(e))
+	return digest.Sum(digest.BlockEntry, digest.U64(first), wire.Append(make([]byte, 0, len(e.Certificate.Acks)*(72+len(e.Counted))+256), e))
 }
 
 func (h *Header) Code(c *wire.Codec) {

@@ -100,13 +100,12 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 		Ledger: v.Ledger, Seat: t.keys.Seat,
 		Delivery: t.delivery, Vault: t.vault.Load(), Granted: v.Registry.Granted,
 	}
-	if h.Block, err = n.block(q.Height); err != nil {
+	if h.Allotment, err = n.store.Allotment(q.Height, q.Entry); absent(err) {
+		return nil, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
+	} else if err != nil {
 		return nil, err
 	}
-	if q.Entry >= len(h.Block.Body.Entries) {
-		return nil, code.Malformed.Errorf("block %d has no entry %d", q.Height, q.Entry)
-	}
-	id := h.Block.Body.Entries[q.Entry].Certificate.Batch
+	id := h.Allotment.Batch
 	if h.Manifest, err = n.store.Manifest(id); err != nil {
 		return nil, n.lacks(q.Height, err)
 	}
@@ -119,7 +118,7 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 		h.Refused, h.KeyShares = refused, keyShares
 		d, err = read.Disclose(q, &h)
 	}
-	if q.Secret != read.KeyShares || h.Block.Header.Epoch != q.Epoch || t.keyShares.View(id, disclose) != nil {
+	if q.Secret != read.KeyShares || h.Manifest.Epoch != q.Epoch || t.keyShares.View(id, disclose) != nil {
 		disclose(nil, nil)
 	}
 	if err != nil {

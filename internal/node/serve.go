@@ -114,8 +114,11 @@ func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.Blocks
 		}
 		reply.Blocks = append(reply.Blocks, *b)
 		room -= weight(b)
+		// A pool mate keeps what it is sent, so a batch's later entries need nothing.
 		for i := 0; r.Manifests && i < len(b.Body.Entries) && room > -remote.ReplyBudget; i++ {
-			room -= n.attach(&reply, b.Body.Entries[i].Certificate.Batch, r.Columns && v.names[from] != "")
+			if id := b.Body.Entries[i].Certificate.Batch; !r.Columns || n.store.FirstOrdered(id) == height {
+				room -= n.attach(&reply, id, r.Columns && v.names[from] != "")
+			}
 		}
 	}
 	return wire.Append(make([]byte, 0, remote.ReplyBudget-room+64), &reply), nil

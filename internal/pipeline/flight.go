@@ -16,7 +16,7 @@ const (
 	// While trades are in doubt a certificate waits a little for more acks, since a
 	// second one costs every node as much as the first. Only the first wait can
 	// fall on a trade that no dealer has refused.
-	firstLinger = 20 * time.Millisecond
+	firstLinger = 50 * time.Millisecond
 	laterLinger = 150 * time.Millisecond
 	// How long after a quorum a slow dealer is still served. Later it must repair its column.
 	maxLateness = 10 * time.Second

@@ -16,9 +16,9 @@ type Holding struct {
 	Delivery *group.Multiplier // by the secret of the query's epoch
 	Vault    *vault.Share      // of the query's epoch, or nil
 
-	Block    *ledger.Block   // at the query's height
-	Manifest *batch.Manifest // of the query's entry
-	Columns  []batch.Column  // nil if lacking; needed only if text is asked for
+	Allotment *ledger.Allotment // of the query's entry
+	Manifest  *batch.Manifest   // of its batch
+	Columns   []batch.Column    // nil if lacking; needed only if text is asked for
 
 	// KeyShares are the batch's, but for those in Refused. They are nil if
 	// lacking, and needed only if asked for.
@@ -41,14 +41,13 @@ func Respond(q *Query, h *Holding) (*Answer, error) {
 
 // Disclose decides what the reader of q may be told.
 func Disclose(q *Query, h *Holding) (*Disclosure, error) {
-	entry, err := h.entry(q)
-	if err != nil {
+	if err := h.check(q); err != nil {
 		return nil, err
 	}
 	d := &Disclosure{Parts: make([]Part, len(q.Trades))}
-	first, allowed := h.Block.FirstOf(q.Entry), false
+	allowed := false
 	for k, index := range q.Trades {
-		if h.Granted(q.Reader, first+uint64(entry.Counted.Rank(index))) || h.Manifest.At(index).Admits(q.Reader) {
+		if h.Granted(q.Reader, h.Allotment.Position(index)) || h.Manifest.At(index).Admits(q.Reader) {
 			d.Parts[k].Verdict, allowed = Allowed, true
 		}
 	}
@@ -83,26 +82,25 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	return d, nil
 }
 
-// entry checks that every trade of q counts at its entry. That is what makes it
+// check sees that every trade of q counts at its entry. That is what makes it
 // safe to apply the vault share to R: a quorum checked that whoever named the
 // readers knew r, so R is not another trade's in disguise.
-func (h *Holding) entry(q *Query) (*ledger.Entry, error) {
-	entries := h.Block.Body.Entries
-	switch {
-	case q.Height != h.Block.Header.Height || q.Entry >= len(entries):
-		return nil, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
-	case len(q.Trades) == 0 || len(q.Trades) > 1 && (q.Text == Pieces || q.Text == ProvenPieces):
-		return nil, code.Malformed.Errorf("a query names at least one trade, and only one if it asks for pieces")
+func (h *Holding) check(q *Query) error {
+	if q.Height != h.Allotment.Height || q.Entry != h.Allotment.Entry {
+		return code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
+	}
+	if len(q.Trades) == 0 || len(q.Trades) > 1 && (q.Text == Pieces || q.Text == ProvenPieces) {
+		return code.Malformed.Errorf("a query names at least one trade, and only one if it asks for pieces")
 	}
 	for k, index := range q.Trades {
 		if k > 0 && index <= q.Trades[k-1] {
-			return nil, code.Malformed.Errorf("the trades of a query must rise")
+			return code.Malformed.Errorf("the trades of a query must rise")
 		}
-		if index >= h.Manifest.Len() || !entries[q.Entry].Counted.Has(index) {
-			return nil, code.UnknownID.Errorf("trade %d does not count at entry %d of block %d", index, q.Entry, q.Height)
+		if index >= h.Manifest.Len() || !h.Allotment.Counted.Has(index) {
+			return code.UnknownID.Errorf("trade %d does not count at entry %d of block %d", index, q.Entry, q.Height)
 		}
 	}
-	return &entries[q.Entry], nil
+	return nil
 }
 
 func (d *Disclosure) addVaultShares(q *Query, h *Holding) {

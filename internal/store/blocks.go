@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/segment"
 	"tidewater.example/sealed/internal/share"
@@ -101,8 +102,9 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	if b.Header.Closes() {
 		err = errors.Join(err, s.index.set(closings.at(b.Header.Epoch), number(height)))
 	}
-	for _, entry := range b.Body.Entries {
-		id := entry.Certificate.Batch
+	for entry, a := range b.Allotments() {
+		id := a.Batch
+		err = errors.Join(err, s.index.set(entryKey(height, entry), wire.Marshal(&a)))
 		if !s.index.has(ordered.of(id)) {
 			err = errors.Join(err, s.index.set(ordered.of(id), number(height)))
 		}
@@ -130,6 +132,36 @@ func (s *Store) Block(height uint64) (*ledger.Block, error) {
 		return tip, nil
 	}
 	return read[ledger.Block](s, blocks.at(height))
+}
+
+// Allotment returns that of one entry, without reading its block.
+func (s *Store) Allotment(height uint64, entry int) (*ledger.Allotment, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	if height > s.height() || entry >= ledger.MaxEntries {
+		return nil, ErrNotFound
+	}
+	value, err := s.index.get(entryKey(height, entry))
+	if err != nil {
+		return nil, err
+	}
+	a := new(ledger.Allotment)
+	return a, wire.Unmarshal(value, a)
+}
+
+// FirstOrdered returns the height of the first block that lists a batch, or 0.
+func (s *Store) FirstOrdered(id batch.ID) uint64 {
+	if s.enter() != nil {
+		return 0
+	}
+	defer s.leave()
+	value, err := s.index.get(ordered.of(id))
+	if err != nil {
+		return 0
+	}
+	return numberIn(value)
 }
 
 // Restore puts back a block, at or below the tip, that was lost to damage.

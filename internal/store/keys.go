@@ -23,6 +23,7 @@ const (
 // These follow from the blocks. They may run ahead of the tip after a crash, so
 // readers ignore what is past it.
 const (
+	allotted  table = 'a' // height, entry → allotment
 	closings  table = 'e' // epoch → height of its last block
 	gaps      table = 'g' // height, batch → nothing
 	notes     table = 'n' // height → nothing
@@ -39,6 +40,10 @@ func (t table) end() []byte              { return (t + 1).start() }
 func (t table) at(n uint64) []byte       { return binary.BigEndian.AppendUint64(t.start(), n) }
 func (t table) of(id batch.ID) []byte    { return append(t.start(), id[:]...) }
 func gapKey(h uint64, b batch.ID) []byte { return append(gaps.at(h), b[:]...) }
+
+func entryKey(h uint64, entry int) []byte {
+	return binary.BigEndian.AppendUint16(allotted.at(h), uint16(entry))
+}
 
 func number(n uint64) []byte         { return binary.BigEndian.AppendUint64(nil, n) }
 func numberIn(b []byte) uint64       { return binary.BigEndian.Uint64(b) }

@@ -45,7 +45,7 @@ const readHeader = (d: Decoder) =>
     previous: d.hash(),
     first: d.u64(),
     trades: d.u32(),
-    entries: d.u32(64),
+    entries: d.u32(256),
     entriesRoot: d.hash(),
     body: d.hash(),
     next: d.hash(),

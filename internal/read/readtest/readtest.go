@@ -216,7 +216,7 @@ func (w *World) Order(forged quorum.Seats, prepared ...*batch.Prepared) *Block {
 	entry := ledger.Entry{Certificate: batch.Certificate{Epoch: scope.Epoch, Batch: built.ID, Count: len(prepared)}}
 	for seat := range int(w.Size) {
 		h := read.Holding{
-			Ledger: scope.Ledger, Seat: seat, Block: b.Block, Manifest: b.Manifest,
+			Ledger: scope.Ledger, Seat: seat, Manifest: b.Manifest,
 			Columns: built.Columns[seat : seat+1], Granted: w.Genesis.Granted,
 		}
 		var d batch.Delivery
@@ -276,6 +276,7 @@ func (w *World) Holding(b *Block, epoch uint64, seat int) *read.Holding {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	h, e := b.holdings[seat], w.epochs[epoch]
+	h.Allotment = &b.Allotments()[0]
 	h.Delivery, h.Vault = group.NewMultiplier(&e.delivery[seat]), &vault.Share{Seat: seat, Secret: e.shares[seat]}
 	return &h
 }
