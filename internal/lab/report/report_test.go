@@ -88,7 +88,7 @@ func TestHandovers(t *testing.T) {
 	run.Blocks = slices.Insert(run.Blocks, 0,
 		history.Block{Time: time.Unix(900, 0), First: 1, NoteBytes: 5},
 		history.Block{Epoch: 1, Time: time.Unix(901, 0), First: 1})
-	if got := New(run).Handovers; !slices.Equal(got, []Handover{{10, 700}}) {
+	if got := New(run).Handovers; !slices.Equal(got, []Handover{{30005, 10, 700}}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -148,7 +148,7 @@ func (r *Report) addBlocks(h *history.History, blocks []history.Block) {
 		at := b.Time.Sub(h.Start)
 		if i > 0 && b.Epoch != blocks[i-1].Epoch {
 			if at >= 0 {
-				r.Handovers = append(r.Handovers, Handover{millis(b.Time.Sub(blocks[i-1].Time)), notes})
+				r.Handovers = append(r.Handovers, Handover{millis(at), millis(b.Time.Sub(blocks[i-1].Time)), notes})
 			}
 			notes = 0
 		}
