@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. To add a check, add its target to `test`.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console
+.PHONY: build test lint test-go test-planted test-typescript test-console plots
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -12,6 +12,7 @@ lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
 	go vet ./...
 	go tool -modfile=tools/go.mod staticcheck ./...
+	cd tools && go vet ./... && go tool staticcheck ./...
 
 # Under the race detector Pebble takes a stack trace for every table lookup, so
 # the store's long sweeps run without it, and only their short forms with it.
@@ -19,6 +20,7 @@ test-go:
 	go test -race -timeout 30m $$(go list ./... | grep -v /internal/store$$)
 	go test -race -timeout 30m -short ./internal/store
 	go test ./internal/store
+	go test -C tools ./...
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
 
 # The TypeScript client: the shared vectors, and then Go driving it. One test
@@ -38,3 +40,7 @@ test-console:
 	.ci/chromium
 	go vet -tags browser ./internal/console
 	go test -tags browser -count 1 -run Browser ./internal/console $(ARGS)
+
+# Draws the figures that docs/plots/plots.json lists. tools/plot gives its format.
+plots:
+	go run -C tools ./plot ../docs/plots/plots.json ../docs/reports
