@@ -30,7 +30,7 @@ func TestExampleConfigsLoad(t *testing.T) {
 }
 
 // TestAlertsUseRealMetrics holds the rules and the runbook against what a running
-// node and gateway serve.
+// node and gateway serve, and that against the list of metrics.
 func TestAlertsUseRealMetrics(t *testing.T) {
 	t.Parallel()
 	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
@@ -70,6 +70,12 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 		}
 		if !regexp.MustCompile(series).MatchString(served) {
 			t.Errorf("nothing serves %s", use[0])
+		}
+	}
+	guide := readFile(t, "../../docs/monitoring.md")
+	for _, metric := range regexp.MustCompile(`# HELP sealed_(?:node|gateway|peer)_(\w+)`).FindAllStringSubmatch(served, -1) {
+		if !regexp.MustCompile("`" + metric[1] + "[`{]").MatchString(guide) {
+			t.Fatalf("docs/monitoring.md leaves out %s", metric[0])
 		}
 	}
 	for _, section := range regexp.MustCompile(`runbook: ([^}]+)`).FindAllStringSubmatch(rules, -1) {
