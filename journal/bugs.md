@@ -1,0 +1,17 @@
+# Bugs
+
+One line for each bug that was found in code that had been thought finished. Lines are only ever added.
+
+| What went wrong | Found by | Fix | Test |
+|---|---|---|---|
+| Dealers that restarted between a receipt and their commit denied the trade | [review](attacks.md) | 99d6839 | `TestVotersDoNotDenyATradeAfterARestart` |
+| A receipt verified with a false copy of a field before the true one | review | ca8a15b | `TestAnyTamperingFails` |
+| One lying dealer could keep a gateway ever further behind | review | ebb3285 | `TestOneLiarCannotKeepAFollowerBehind` |
+| Nodes that claimed to be ahead could keep a dealer from catching up | review | 99d6839 | `TestFalseHintsDoNotKeepADealerBehind` |
+| A caller with no token could keep all members from learning a new committee | review | a4b0692 | `TestAStrangerCannotKeepMembersFromNewCommittees` |
+| A gateway gathered 210 MiB of liars' answers for one read | review | a4b0692 | `TestLiarsCannotFillAGatewayWithAnswers` |
+| A gateway could replay another's certificates into that one's room | review | 99d6839 | `TestAGatewayCannotOfferAnothersCertificates` |
+| One gateway's backlog at a dealer held up all the others | review | 7753364 | `TestAGatewaysBacklogDoesNotHoldUpAnother` |
+| A padded proposal that was never checked held a round for 4.9 s | review | 621c5ff | `TestAnEmptyCitationHoldsUpNoRound` |
+| False notes, posted early, all fell due at one proposer | review | caa1c17 | `TestNotesThatFallDueTogetherCostAProposerLittle` |
+| Votes of far rounds were checked without limit, under the engine's lock | review | 8358fcb | `TestVotesOfFarRoundsAreCheckedRarely` |
