@@ -53,6 +53,7 @@ func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, l
 		ReadTimeout:    15 * time.Second,
 		WriteTimeout:   90 * time.Second,
 		IdleTimeout:    10 * time.Minute,
+		ConnState:      (&lobby{most: maxConnections}).note,
 		MaxHeaderBytes: 8 << 10,
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{

@@ -62,6 +62,9 @@ func (r *Room) Leave(s *Share, places int) {
 	r.taken.Add(-int64(places))
 }
 
+// Crowded reports whether some who were turned away have yet to come back.
+func (r *Room) Crowded(now time.Time) bool { return r.booked.Load() > now.UnixNano() }
+
 // Book returns when one who is turned away should come back. Each gets the
 // moment after the last one's, a roomful a second, so that a crowd returns as a
 // trickle however large it is.

@@ -55,6 +55,7 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 				m.unsaved = append(m.unsaved, a)
 			} else {
 				r.shed++
+				m.room.Book(m.now)
 			}
 		}
 		r.mostUnsaved = max(r.mostUnsaved, len(m.unsaved))

@@ -22,8 +22,10 @@ const (
 // enough to keep the dealers busy, and no backlog beyond that. It is not safe for
 // concurrent use.
 type Window struct {
-	places float64
-	rate   float64 // places saved a second, smoothed
+	least, most float64
+	places      float64
+	rate        float64       // places saved a second, smoothed
+	delay       time.Duration // as last seen
 
 	// Since the last tick.
 	saved  int
@@ -32,8 +34,14 @@ type Window struct {
 	stalled time.Duration
 }
 
-// NewWindow returns an open window.
-func NewWindow() *Window { return &Window{places: MaxWindow} }
+// NewWindow returns an open window for trades.
+func NewWindow() *Window { return newWindow(MinWindow, MaxWindow) }
+
+func newWindow(least, most float64) *Window { return &Window{least: least, most: most, places: most} }
+
+// Delay returns how long the latest trades took, or if that is longer, for how
+// long those waiting have seen none saved.
+func (w *Window) Delay() time.Duration { return max(w.delay, w.stalled) }
 
 // Saved notes that a trade of so many places was saved after this delay.
 func (w *Window) Saved(places int, delay time.Duration) {
@@ -51,6 +59,9 @@ func (w *Window) Adjust(taken int) int {
 	if w.saved > 0 {
 		delay = w.waited / time.Duration(w.saved)
 	}
+	if w.saved > 0 || taken == 0 {
+		w.delay = delay
+	}
 	switch {
 	case delay > Target:
 		w.places += (min(enough, w.places) - w.places) / 4
@@ -59,7 +70,7 @@ func (w *Window) Adjust(taken int) int {
 	default:
 		w.places *= 1.25
 	}
-	w.places = min(max(w.places, MinWindow), MaxWindow)
+	w.places = min(max(w.places, w.least), w.most)
 	w.saved, w.waited = 0, 0
 	return int(w.places)
 }

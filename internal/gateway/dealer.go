@@ -185,6 +185,12 @@ func (d *dealer) forgive() {
 	d.luck.Store(100 + rand.Int64N(200))
 }
 
+// hedge returns how long to wait for an answer before asking another dealer too.
+// When all are slow, that would only multiply their work.
+func (e *epoch) hedge(least time.Duration) time.Duration {
+	return max(least, 2*time.Duration(e.usualDelay.Load()))
+}
+
 // ranked returns the dealers to ask, the most responsive first. Those of like
 // speed come in random order, which spreads the load. The order holds until the
 // next survey, so that questions go in company to few dealers, not singly to all.

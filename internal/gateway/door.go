@@ -36,6 +36,18 @@ var questionWeights = map[string]int{
 	api.GatewayServiceStatusProcedure:      1,
 }
 
+// An errand is a question that only dealers can answer. Each kind has a desk of
+// its own, so that a crowd of readers holds up neither settlement nor a member
+// who needs to know what became of a trade.
+type errand int
+
+const (
+	lookingUp errand = iota
+	readingOne
+	readingMany
+	errands
+)
+
 // A door lets calls in, or says when to come back.
 //
 // An honest call takes no exclusive lock, here or anywhere up to its wait for
@@ -44,6 +56,7 @@ var questionWeights = map[string]int{
 type door struct {
 	members           *members
 	trades, questions admission.Room
+	desks             [errands]*admission.Desk
 	// Calls that need no token are charged to where they come from. Addresses are
 	// without number, so they share these by a secret hash.
 	strangers [1 << 12]account
@@ -59,6 +72,9 @@ func newDoor(m *members) *door {
 	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: secretRandom()}
 	d.trades.Resize(admission.MaxWindow)
 	d.questions.Resize(questionPlaces)
+	for i := range d.desks {
+		d.desks[i] = admission.NewDesk()
+	}
 	return d
 }
 
@@ -139,6 +155,18 @@ func (v *visit) leave() {
 	}
 }
 
+// send takes places for an errand of the visit in ctx, until done is called.
+func (d *door) send(ctx context.Context, e errand, places int) (done func(), err error) {
+	desk, share, began := d.desks[e], &ctx.Value(visitKey{}).(*visit).member.errands[e], time.Now()
+	if !desk.Enter(share, places) {
+		return nil, overloaded(desk.Book(began))
+	}
+	return func() {
+		desk.Leave(share, places)
+		desk.Answered(places, time.Since(began))
+	}, nil
+}
+
 func overloaded(retry time.Duration) error {
 	return &code.Error{Code: code.Overloaded, Message: "the gateway has more than it can serve", RetryAfter: retry}
 }
@@ -152,10 +180,18 @@ func (d *door) saved(places int, delay time.Duration) {
 	d.window.Saved(places, delay)
 }
 
-func (d *door) adjust() {
+// adjust ends a tick. Without a quorum, reads are not what keeps trades waiting.
+func (d *door) adjust(quorate bool, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trades.Resize(d.window.Adjust(d.trades.Taken()))
+	ceiling := admission.MaxDesk
+	if quorate {
+		ceiling = admission.Ceiling(&d.trades, d.window, now)
+	}
+	for _, desk := range d.desks {
+		desk.Adjust(ceiling)
+	}
 }
 
 func (d *door) offend(member *account) {

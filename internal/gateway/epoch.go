@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ type epoch struct {
 	scope     share.Scope
 	dealers   []*dealer
 	up        atomic.Uint64 // quorum.Seats, as of the last survey
+	// What the fastest f+1 dealers take to answer, likewise. Liars cannot raise it.
+	usualDelay atomic.Int64
 
 	ctx   context.Context // its cause is what unsaved trades fail with
 	close context.CancelCauseFunc
@@ -248,8 +251,9 @@ func (e *epoch) ordered(k *kept) {
 // survey notes which dealers are within reach, and reports whether they can take trades.
 func (e *epoch) survey() (ready bool) {
 	var up quorum.Seats
-	dealing := 0
+	dealing, delays := 0, make([]int64, len(e.dealers))
 	for seat, d := range e.dealers {
+		delays[seat] = d.answerDelay.Load()
 		if d.forgive(); d.Up() {
 			if up.Add(seat); hasKeys(&e.committee.Seats[seat]) {
 				dealing++
@@ -257,6 +261,8 @@ func (e *epoch) survey() (ready bool) {
 		}
 	}
 	e.up.Store(uint64(up))
+	slices.Sort(delays)
+	e.usualDelay.Store(delays[e.scope.Size.Faulty()])
 	e.g.metrics.dealersUp.Set(float64(up.Len()))
 	return dealing >= e.scope.Size.Quorum()
 }

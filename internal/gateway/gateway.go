@@ -154,8 +154,9 @@ func (g *gateway) keepHouse(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks.C:
-			g.door.adjust()
+		case now := <-ticks.C:
+			g.door.adjust(g.ready.Load(), now)
+			g.metrics.readWindow.Set(float64(g.door.desks[readingOne].Places()))
 			g.metrics.unsaved.Set(float64(g.door.trades.Taken()))
 			g.metrics.window.Set(float64(g.door.trades.Places()))
 			if e := g.sitting.Load(); e != nil {

@@ -31,6 +31,7 @@ type account struct {
 	verified          atomic.Pointer[api.Token] // its latest token
 	throttled         atomic.Int64              // until when, in Unix nanoseconds
 	trades, questions admission.Share
+	errands           [errands]admission.Share
 }
 
 func (m *members) account(key sign.PublicKey) *account {

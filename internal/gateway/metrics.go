@@ -26,6 +26,8 @@ type metrics struct {
 	unsaved, window, throttled, dealersUp   prometheus.Gauge
 	height, epoch, blockTime, ready, roster prometheus.Gauge
 
+	readWindow prometheus.Gauge
+
 	minute minute
 }
 
@@ -57,6 +59,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		batchTrades:   histogram("batch_trades", "Trades in a batch.", prometheus.ExponentialBuckets(1, 2, 11)),
 		unsaved:       gauge("unsaved", "Places taken by unsaved trades."),
 		window:        gauge("window", "Places for unsaved trades."),
+		readWindow:    gauge("read_window", "Places for reads of single trades."),
 		throttled:     gauge("throttled_members", "Members turned away for bad shares."),
 		dealersUp:     gauge("dealers_up", "Dealers within reach."),
 		ready:         gauge("ready", "Whether a quorum of dealers that have keys is within reach."),

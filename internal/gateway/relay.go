@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/admission"
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -23,6 +25,8 @@ const (
 	// Past this many bytes a reader gets the answers so far, and asks again for more.
 	readBudget  = 16 << 20
 	readTimeout = 3 * time.Second
+	// Reading a whole batch must fit the smallest desk.
+	tradesPerPlace = 2 * batch.MaxTrades / admission.MinDesk
 )
 
 // Lookup implements api.GatewayServiceHandler.
@@ -47,9 +51,14 @@ func (g *gateway) lookup(ctx context.Context, id share.ID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	done, err := g.door.send(ctx, lookingUp, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	// A trade that is saved is nearly always known to the first dealer asked.
 	dealers := e.ranked(0)
-	receipt, err := g.search(ctx, e, id, dealers[:2], 1, 3*lookupHedge)
+	receipt, err := g.search(ctx, e, id, dealers[:2], 1, 3*e.hedge(lookupHedge))
 	if err != nil {
 		receipt, err = g.search(ctx, e, id, dealers, len(dealers), lookupTimeout)
 	}
@@ -61,7 +70,7 @@ func (g *gateway) search(ctx context.Context, e *epoch, id share.ID, dealers []r
 	defer cancel()
 	var receipt []byte
 	denials := 0
-	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: width, Hedge: lookupHedge},
+	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: width, Hedge: e.hedge(lookupHedge)},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return g.receiptFrom(ctx, from, id) }),
 		func(_ remote.Node, answer []byte, err error) (useful, enough bool) {
 			if receipt = answer; errors.Is(err, code.UnknownID) {
@@ -130,12 +139,22 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 		follow.Shuffled(sources)
 	}
 
+	kind := readingOne
+	if len(q.Trades) > 1 {
+		kind = readingMany
+	}
+	done, err := g.door.send(ctx, kind, 1+len(q.Trades)/tradesPerPlace)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+
 	// The reader may have left few seats to choose from. If one is mute, it had better hear so soon.
 	wait, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	response, size, crowded := &api.ReadResponse{}, 0, false
 	left := 0 // ex-dealers that have destroyed their keys: a threshold includes an honest one
-	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: readHedge, Hasty: true},
+	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: e.hedge(readHedge), Hasty: true},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
 		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
 			if errors.Is(err, code.StaleEpoch) && asked != e.committee {

@@ -1,0 +1,47 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// beside runs the model, and returns the size of a desk whose own questions are prompt.
+func (m *model) beside(d *Desk, rate int, span time.Duration) int {
+	for range span / Tick {
+		m.run(rate, Tick)
+		d.Answered(1, 10*time.Millisecond)
+		d.Adjust(Ceiling(m.room, m.window, m.now))
+	}
+	return d.Places()
+}
+
+func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		m, d := newModel(2000, latency), NewDesk()
+		if places := m.beside(d, 1500, 20*time.Second); places != MaxDesk {
+			t.Errorf("latency %v: %d places within capacity", latency, places)
+		}
+		m.beside(d, 10_000, 20*time.Second)
+		for range 100 {
+			if places := m.beside(d, 10_000, Tick); places < MinDesk || places > 100 {
+				t.Fatalf("latency %v: %d places under overload", latency, places)
+			}
+		}
+		if places := m.beside(d, 500, 20*time.Second); places != MaxDesk {
+			t.Errorf("latency %v: %d places after it", latency, places)
+		}
+	}
+}
+
+func TestADeskClosesOnItsOwnDelay(t *testing.T) {
+	const capacity = 200 // a second
+	d, crowd := NewDesk(), 0
+	for range 200 {
+		crowd = d.Places()
+		d.Answered(int(capacity*Tick.Seconds()), time.Duration(crowd)*time.Second/capacity)
+		d.Adjust(MaxDesk)
+	}
+	if delay := time.Duration(crowd) * time.Second / capacity; delay < Target/2 || delay > Target*5/4 {
+		t.Errorf("%d questions at once, which take %v", crowd, delay)
+	}
+}
