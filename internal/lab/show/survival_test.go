@@ -53,6 +53,9 @@ func TestDeadDealers(t *testing.T) {
 }
 
 func TestFewNewDealersRebuildAll(t *testing.T) {
+	if *dealers < 7 {
+		t.Skip("it takes 7 dealers for one to lie and another to die")
+	}
 	r := start(t, 2**dealers)
 	f, founders := r.size.Faulty(), r.sitting()
 	cheated := r.saveCheating(f)
@@ -68,6 +71,9 @@ func TestFewNewDealersRebuildAll(t *testing.T) {
 	w := steady(200, 20, faults...)
 	w.Reads = workload.Reads{PerTrade: 0.1, Age: workload.Uniform} // for the liars to lie to
 	h, figures := r.play(w)
+	if t.Failed() {
+		return
+	}
 	handover := figures.Faults[2]
 	t.Logf("with %d outgoing dealers lying and %d dead, the handover took %v ms", faults[0].Count, faults[1].Count, handover.EndedMs-handover.BeganMs)
 
