@@ -98,6 +98,9 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 			h.begin(now)
 			go func() {
 				value, err := attempt(ctx, l.gateway)
+				if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+					err = code.Unavailable.Errorf("no answer in time")
+				}
 				if faulty(err) {
 					h.abandoned()
 				} else {

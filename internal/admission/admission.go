@@ -24,10 +24,12 @@ type Room struct {
 // A Share counts the places that one member holds in one Room.
 type Share struct{ held atomic.Int64 }
 
-// Bounds on the time after which to try again.
+// Bounds on the time after which to try again. Those who find every moment up to
+// the horizon booked are spread over the time beyond it.
 const (
 	minRetry = 50 * time.Millisecond
-	maxRetry = 10 * time.Second
+	horizon  = 10 * time.Second
+	maxRetry = 2 * horizon
 )
 
 // minTrickle is how many may return each second to a room that has all but closed.
@@ -72,8 +74,8 @@ func (r *Room) Book(now time.Time) time.Duration {
 	for gap := time.Second / time.Duration(max(r.Places(), minTrickle)); ; {
 		booked := r.booked.Load()
 		retry := max(minRetry, time.Duration(booked-now.UnixNano())+gap)
-		if retry > maxRetry {
-			return maxRetry/2 + rand.N(maxRetry/2)
+		if retry > horizon {
+			return horizon + rand.N(maxRetry-horizon)
 		}
 		if r.booked.CompareAndSwap(booked, now.Add(retry).UnixNano()) {
 			return retry

@@ -8,7 +8,7 @@ import (
 // Bounds on a Desk, in places. A place is one question about one trade.
 const (
 	MinDesk = 1 << 3
-	MaxDesk = 1 << 12
+	MaxDesk = 1 << 10 // at which no link to a dealer runs out of calls
 
 	// tradesPerQuestion is how many unsaved trades earn a Desk a place under strain.
 	// A read is over in a fraction of a trade's wait, and costs several trades' work.

@@ -4,7 +4,7 @@ import "time"
 
 // Bounds on a Window, in places. A place is one trade of the usual size.
 const (
-	MinWindow = 1 << 8
+	MinWindow = 1 << 10 // a full batch: with less, what a block costs would crowd out the trades
 	MaxWindow = 1 << 15
 )
 

@@ -118,6 +118,10 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 }
 
 func (d *door) enter(call api.Call, now time.Time) (_ *visit, err error) {
+	// When there is no place for anyone, it is not worth finding out who asks.
+	if call.Procedure == api.GatewayServiceSubmitProcedure && d.trades.Taken() >= d.trades.Places() {
+		return nil, overloaded(d.trades.Book(now))
+	}
 	var member *account
 	switch call.Procedure {
 	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
@@ -156,16 +160,23 @@ func (v *visit) leave() {
 }
 
 // send takes places for an errand of the visit in ctx, until done is called.
-func (d *door) send(ctx context.Context, e errand, places int) (done func(), err error) {
+func (d *door) send(ctx context.Context, e errand, places int) (done func(error), err error) {
 	desk, share, began := d.desks[e], &ctx.Value(visitKey{}).(*visit).member.errands[e], time.Now()
 	if !desk.Enter(share, places) {
 		return nil, overloaded(desk.Book(began))
 	}
-	return func() {
+	return func(err error) {
+		delay := time.Since(began)
+		if code.Of(err) == code.Overloaded {
+			delay += 2 * admission.Target // a quick refusal is no sign of health
+		}
 		desk.Leave(share, places)
-		desk.Answered(places, time.Since(began))
+		desk.Answered(places, delay)
 	}, nil
 }
+
+// dealersBusy turns away an errand that was let in.
+func (d *door) dealersBusy(e errand) error { return overloaded(d.desks[e].Book(time.Now())) }
 
 func overloaded(retry time.Duration) error {
 	return &code.Error{Code: code.Overloaded, Message: "the gateway has more than it can serve", RetryAfter: retry}

@@ -36,6 +36,7 @@ const (
 	refusing       // refuses every share, and denies every ID
 	forging        // signs with the wrong key, and makes up receipts and manifests
 	forgetful      // honest, but loses certificates
+	busy           // sheds every question, and counts them
 	bloated        // answers readers with as much junk as a link carries
 	retired        // tells readers that it has destroyed its keys
 )
@@ -57,6 +58,7 @@ type fakeDealers struct {
 	receipts  map[share.ID][]byte
 	delivered []map[batch.ID]bool // by seat
 	posts     int
+	shed      int
 	heard     []byte // every request, end to end
 }
 
@@ -194,6 +196,9 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	switch {
 	case feels == dead:
 		return nil, code.Unavailable
+	case feels == busy && (m == remote.Read || m == remote.Lookup):
+		f.with(func() { f.shed++ })
+		return nil, code.Overloaded
 	case m == remote.Deliver:
 		return f.deliver(seat, feels, request)
 	case m == remote.Blocks:

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -72,4 +73,27 @@ func TestHedgingWaitsLongerOnlyWhenMostDealersAreSlow(t *testing.T) {
 			t.Fatalf("with %d slow dealers, a read hedges after %v", seat+1, e.hedge(readHedge))
 		}
 	}
+}
+
+func TestAQuestionThatBusyDealersShedGoesNoFurther(t *testing.T) {
+	r := newRig(t, 64)
+	request := &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 22}
+	r.set(busy, seats(0, 21)...)
+	if answers, err := r.client.Read(r.ctx, r.as(0), request); err != nil || len(answers) != 22 {
+		t.Fatalf("21 who claim to be busy left %d answers: %v", len(answers), err)
+	}
+	_, err := r.lookup(r.client, share.ID{1})
+	r.want(code.UnknownID, err)
+
+	r.set(busy, seats(0, 64)...)
+	r.with(func() { r.shed = 0 })
+	_, err = r.lookup(r.client, share.ID{1})
+	r.want(code.Overloaded, err)
+	r.with(func() {
+		if r.shed >= 64 {
+			t.Errorf("a look-up was put to dealers %d times", r.shed)
+		}
+	})
+	_, err = r.client.Read(r.ctx, r.as(0), request)
+	r.want(code.Overloaded, err)
 }

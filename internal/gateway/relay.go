@@ -43,7 +43,7 @@ func (g *gateway) Lookup(ctx context.Context, r *api.LookupRequest) (*api.Lookup
 
 // lookup believes one receipt, but a denial only from a quorum: fewer could be
 // the liars and one honest dealer that is a block behind.
-func (g *gateway) lookup(ctx context.Context, id share.ID) ([]byte, error) {
+func (g *gateway) lookup(ctx context.Context, id share.ID) (receipt []byte, err error) {
 	if p, ok := g.recent.find(id); ok {
 		return p.receipt(), nil
 	}
@@ -55,37 +55,56 @@ func (g *gateway) lookup(ctx context.Context, id share.ID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer done()
-	// A trade that is saved is nearly always known to the first dealer asked.
+	defer func() { done(err) }()
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	// A trade that is saved is nearly always known to the first dealer asked. Only
+	// denials are a reason to ask them all: slowness is a reason not to.
 	dealers := e.ranked(0)
-	receipt, err := g.search(ctx, e, id, dealers[:2], 1, 3*e.hedge(lookupHedge))
-	if err != nil {
-		receipt, err = g.search(ctx, e, id, dealers, len(dealers), lookupTimeout)
+	if receipt, err = g.search(ctx, e, id, dealers, 1, 2); errors.Is(err, code.UnknownID) {
+		receipt, err = g.search(ctx, e, id, dealers, len(dealers), e.scope.Size.Quorum())
 	}
 	return receipt, err
 }
 
-func (g *gateway) search(ctx context.Context, e *epoch, id share.ID, dealers []remote.Node, width int, limit time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+// search asks until it has the receipt, or so many denials.
+func (g *gateway) search(ctx context.Context, e *epoch, id share.ID, dealers []remote.Node, width, denials int) ([]byte, error) {
 	var receipt []byte
-	denials := 0
+	denied, busy := 0, busyCount{size: e.scope.Size}
 	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: width, Hedge: e.hedge(lookupHedge)},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return g.receiptFrom(ctx, from, id) }),
 		func(_ remote.Node, answer []byte, err error) (useful, enough bool) {
 			if receipt = answer; errors.Is(err, code.UnknownID) {
-				denials++
+				denied++
 			}
-			return err == nil, err == nil || denials == e.scope.Size.Quorum()
+			return err == nil, err == nil || denied == denials || busy.note(err)
 		})
 	switch {
+	case busy.proven():
+		return nil, g.door.dealersBusy(lookingUp)
 	case err != nil:
 		return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers answered to tell whether the trade is saved")
 	case receipt == nil:
-		return nil, code.UnknownID.Errorf("%d dealers know of no saved trade with this ID", denials)
+		return nil, code.UnknownID.Errorf("%d dealers know of no saved trade with this ID", denied)
 	}
 	return receipt, nil
 }
+
+// A busyCount counts the dealers that shed one question. Once an honest one must
+// be among them, taking the question to the rest would only spread the trouble.
+type busyCount struct {
+	size quorum.Size
+	shed int
+}
+
+func (b *busyCount) note(err error) (proven bool) {
+	if errors.Is(err, code.Overloaded) {
+		b.shed++
+	}
+	return b.proven()
+}
+
+func (b *busyCount) proven() bool { return b.shed > b.size.Faulty() }
 
 // receiptFrom returns a dealer's receipt of a trade, checked.
 func (g *gateway) receiptFrom(ctx context.Context, from remote.Node, id share.ID) ([]byte, error) {
@@ -112,7 +131,7 @@ func (g *gateway) receiptFrom(ctx context.Context, from remote.Node, id share.ID
 
 // Read implements api.GatewayServiceHandler. The answers, denials too, are sealed
 // to the reader, who alone can tell a wrong one and will ask again, avoiding that seat.
-func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (_ *api.ReadResponse, err error) {
 	var q read.Query
 	if err := wire.Unmarshal(r.Query, &q); err != nil {
 		return nil, code.Malformed.Errorf("the query: %v", err)
@@ -147,12 +166,13 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 	if err != nil {
 		return nil, err
 	}
-	defer done()
+	defer func() { done(err) }()
 
 	// The reader may have left few seats to choose from. If one is mute, it had better hear so soon.
 	wait, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	response, size, crowded := &api.ReadResponse{}, 0, false
+	busy := busyCount{size: e.scope.Size}
 	left := 0 // ex-dealers that have destroyed their keys: a threshold includes an honest one
 	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: e.hedge(readHedge), Hasty: true},
 		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
@@ -162,7 +182,7 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 				return false, left == asked.Size().Threshold()
 			}
 			if err != nil {
-				return false, false
+				return false, busy.note(err)
 			}
 			if crowded = !ctx.Value(visitKey{}).(*visit).hold(len(answer)); crowded {
 				return false, true
@@ -172,6 +192,9 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 			size += len(answer)
 			return true, len(response.Answers) == int(r.Want) || size >= readBudget
 		})
+	if busy.proven() && len(response.Answers) == 0 {
+		return nil, g.door.dealersBusy(kind)
+	}
 	if crowded && len(response.Answers) == 0 {
 		return nil, overloaded(g.door.questions.Book(time.Now()))
 	}

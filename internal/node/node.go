@@ -70,22 +70,24 @@ type node struct {
 	shunned   shunList
 	mute      shunList // nodes that were slow with a column, and may yet be good for blocks
 
-	terms    atomic.Pointer[[]*term]
-	attended atomic.Uint64 // the first epoch that the terms do not yet reflect
-	early    earlyBallots
-	whispers chan whisper
-	opening  *slots
+	terms     atomic.Pointer[[]*term]
+	attended  atomic.Uint64 // the first epoch that the terms do not yet reflect
+	early     earlyBallots
+	whispers  chan whisper
+	opening   *slots
+	questions *slots
 }
 
 // Run runs a node until ctx ends, which is no error, or until its state is in
 // doubt, as after a failed write. The caller should then exit.
 func Run(ctx context.Context, c Config) (err error) {
 	n := &node{
-		Config:   c,
-		self:     c.Key.Public(),
-		damaged:  make(chan uint64, 64),
-		whispers: make(chan whisper, 256),
-		opening:  newSlots(openingSlots()),
+		Config:    c,
+		self:      c.Key.Public(),
+		damaged:   make(chan uint64, 64),
+		whispers:  make(chan whisper, 256),
+		opening:   newSlots(openingSlots()),
+		questions: newSlots(questionSlots()),
 	}
 	n.terms.Store(new([]*term))
 	n.ctx, n.fail = context.WithCancelCause(ctx)

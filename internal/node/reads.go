@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -17,6 +18,12 @@ import (
 // blockWait is how long a request waits for a block that its sender has seen.
 const blockWait = 500 * time.Millisecond
 
+// questionWait is how long a question waits for its turn.
+const questionWait = time.Second
+
+// questionSlots is enough for reads to share their arithmetic, and to wait for the disk.
+func questionSlots() int { return 4 * max(2, runtime.GOMAXPROCS(0)) }
+
 var errCatchingUp = code.Unavailable.After(time.Second, "this node is catching up")
 
 // admitReader lets only gateways ask about trades, and only once caught up.
@@ -28,6 +35,17 @@ func (n *node) admitReader(from sign.PublicKey) error {
 		return errCatchingUp
 	}
 	return nil
+}
+
+// takeQuestion waits for a turn to work on a read or a look-up. Few are worked on
+// at once, so that a vote or a batch never stands behind hundreds in the run queue.
+func (n *node) takeQuestion(ctx context.Context, gateway sign.PublicKey) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, questionWait)
+	defer cancel()
+	if release, err = n.questions.take(ctx, gateway); err != nil {
+		return nil, code.Overloaded.After(questionWait, "this dealer has more questions than it can answer")
+	}
+	return release, nil
 }
 
 // lookup returns a trade's receipt.
@@ -47,6 +65,11 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 	} else if !saved {
 		return nil, code.UnknownID.Errorf("no trade with this ID up to block %d", n.now().Tip.Height)
 	}
+	release, err := n.takeQuestion(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	height, err := n.store.HeightOf(position)
 	if err != nil {
 		return nil, err
@@ -95,6 +118,11 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 	if t.keys.Delivery == nil {
 		return nil, code.Unavailable.Errorf("this dealer waits for a refresh")
 	}
+	release, err := n.takeQuestion(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	v := n.now()
 	h := read.Holding{
 		Ledger: v.Ledger, Seat: t.keys.Seat,

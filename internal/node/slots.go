@@ -7,9 +7,10 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
-// slots bounds the batches being unsealed. A gateway can queue hundreds, and send
-// the same one for ever at no charge to its quota. So each has a queue of its own,
-// from which only as many as there are slots go on to wait among the others'.
+// slots bounds the batches being unsealed, or the questions being answered. A
+// gateway can queue hundreds, and send the same one for ever at no charge to its
+// quota. So each has a queue of its own, from which only as many as there are
+// slots go on to wait among the others'.
 type slots struct {
 	shared chan struct{}
 	own    sync.Map // a channel like shared, for each gateway
