@@ -17,7 +17,7 @@ Dealers are asked in step, on the half second, because a handover's progress cou
 **Cost.** Watching 128 nodes with 64 dealers at 1,000 trades a second, with the page open for the last 40 s, `sealed console` used 3 s of CPU in 83 s
 and held 91 MB (`ps -o cputimes,etimes,rss`; a 32-core Xeon, shared with other work). It has not been run against 600 nodes.
 
-**Found by looking at screenshots.** A gateway's status counted `stale_epoch` and `unavailable` as refusals, so each handover drew a spike of refused
-trades though none was refused. They now count with "told to retry".
+**Found by looking at screenshots.** A gateway's status counted `stale_epoch` as a refusal, so each handover drew a spike of refused
+trades though none was refused. It now counts with "told to retry".
 
 **Left.** The ledger's state forgets an attempt's seats when it closes, so a handover that is quicker than half a second shows only its outcome.

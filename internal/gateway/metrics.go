@@ -86,7 +86,7 @@ func (m *metrics) call(procedure string, err error) {
 	case procedure != api.GatewayServiceSubmitProcedure:
 	case err == nil:
 		m.minute.saved.Add(1)
-	case outcome == code.Overloaded || outcome == code.Unavailable || outcome == code.StaleEpoch: // no fault of the trade
+	case outcome == code.Overloaded || outcome == code.StaleEpoch:
 		m.minute.shed.Add(1)
 	default:
 		m.minute.refused.Add(1)
