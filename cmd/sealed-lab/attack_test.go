@@ -16,7 +16,7 @@ import (
 )
 
 // clusters bounds how many run at once, each of up to ten processes.
-var clusters = make(chan struct{}, 6)
+var clusters = make(chan struct{}, 10)
 
 // attack plays ten seconds of trades, reads and settlement against four dealers,
 // with these further fields in the workload. Every trade must be saved, every
