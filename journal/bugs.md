@@ -15,3 +15,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A padded proposal that was never checked held a round for 4.9 s | review | 621c5ff | `TestAnEmptyCitationHoldsUpNoRound` |
 | False notes, posted early, all fell due at one proposer | review | caa1c17 | `TestNotesThatFallDueTogetherCostAProposerLittle` |
 | Votes of far rounds were checked without limit, under the engine's lock | review | 8358fcb | `TestVotesOfFarRoundsAreCheckedRarely` |
+| A voting dealer on a slow link never caught up: it spent a round trip on each block's manifests (block 37 of about 70, 2 s of delay) | [`slow_dealer`](faults.md) | fab74a9 | `TestAVotingDealerGetsManifestsWithTheBlocksThatItMissed` |
+| The same dealer asked one more node for each manifest every 40 ms, until it had asked them all | `slow_dealer` | 2f001fd, fab74a9 | `TestASlowAskerDoesNotAskEveryone` |
+| A standby waited on its slow or mute dealer for every column, and its gaps piled up | `siege` | fab74a9 | `TestAMuteMateIsNotAskedForEveryColumn` |
+| One mute dealer among those that a reader had named cost the read 3 s | `handover` | 2f001fd | `TestHasteSparesTheWaitForAMuteSource` |
+| After the grace, mute ex-dealers cost each read 6 s before it turned to the vault | the `dripper` liar | 5ef0b51 | `TestReadAfterTheGrace` |
