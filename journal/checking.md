@@ -1,0 +1,81 @@
+# Checking the promises
+
+The lab's first checker compared the clients' history with the ledger. It could not see an ack with no disk behind it, a key that outlived its epoch, or
+anything about secrecy. It also asked the product whether a receipt was good, so a wrong quorum would have passed. The list in
+[docs/promises.md](../docs/promises.md) was written from the requirements first (138f9b2), and the checks after it (f769a0f, a8fa462).
+
+Figures are from a 32-core Xeon, shared with other work, at load averages in the hundreds.
+
+## Choices
+
+Only the chosen option was built. The others were set aside on paper.
+
+**Count with other code.** `check/quorum.go` verifies seals and acks with the standard library, from the specification, against `3·count > 2·seats`. It still decodes
+with the product's types. Stored key shares are judged by what makes them valid, one polynomial through log R, and not by running the dealer's check again.
+
+**See the disk before it heals.** A dealer that lost an acknowledged column fetches it again within seconds, so a look at the end proves nothing. Copying the
+disk at each start would delay the recovery that is being timed. Segments are never rewritten, so a tapped node hard-links them before it starts. The tap also
+notes every ack that leaves, since the ledger shows only the first 43 and not which life gave them. With the column's sync removed, a run of 10 s
+reported 106 missing batches.
+
+**Search, and do not only attack.** An attack shows only that its author's idea failed. The control, with 22 dealers, yields the vault key and so every secret of any
+trade. Whatever would let 21 do the same is one of those strings, or follows from them, so all disks, logs and tapped traffic are searched for about 250,000 of them.
+The two are both needed: the attack caught the two planted polynomials that were a degree short, and only the search caught unsealed and logged key shares.
+The attack knows no threshold. It interpolates whatever it has, in each epoch and across two.
+
+**Sample by batch.** A trade is of use to the adversary only with all its seats' deliveries. Every process keeps the batches whose nonce is a multiple of one
+number, so they agree without talking. Each epoch's first batch is kept too, so that a short epoch has targets.
+
+**Settle twice.** Settlement that follows the load has read a trade before any fault can lose it. After a run with faults it starts again from position 1.
+
+**Plant bugs with the compiler.** A build tag or a flag would leave the bugs in the product's source. `go build -overlay` leaves nothing, and the checker in the same binary
+gets the bug too. The price is that an edit must move with its code, which a test of 0.1 s enforces.
+
+## What it costs
+
+Dealers' µs of CPU a trade, alternately, at 491786b: `peak` cut to 15 s at 1,000 a second, with `--dealers 16`.
+
+| | | | |
+|---|---|---|---|
+| taps | 3,306 | 3,455 | 3,322 |
+| `--no-taps` | 3,367 | 3,245 | 2,708 |
+
+The machine's noise is larger than the difference, so this shows only that taps cost no more than about a quarter. Figures of speed are taken without them.
+
+## Runs
+
+`sealed-lab run --workload workloads/NAME.json --nodes 128`, with 64 dealers. None had a violation.
+
+| | `siege` | `blackout` | `handover` |
+|---|---|---|---|
+| Commit, scale, seed | f769a0f, 0.02, 5 | f769a0f, 0.05, 6 | 491786b, 0.05, 7301 |
+| Positions, all settled twice | 47,938 | 45,155 | 115,554 |
+| Acks found on disk; of those, at a restart | 119,248; 3,458 | 184,702; 41,813 | 123,228; 0 |
+| Trades attacked, and opened by 21 an epoch | 683; 0 | 860; 0 | 755; 0 |
+| Controls with 22, each of which opened all | 3 | 2 | 3 |
+| GB searched | 2.6 | 3.5 | 2.5 |
+| Seconds of checking | 20 | 29 | 22 |
+
+`handover` missed its latency limit: 2,103 ms in the worst window, against 2,000.
+
+`make test-planted` caught all 18 bugs at 491786b, in 244 s. Without erasure, the seven ex-dealers' leftovers opened all 822 targets.
+
+Twelve more runs had 7 dealers, 14 nodes and cheaters: nine blackouts around two handovers; a lying gateway with two lying dealers; wiped and old disks; and partitions
+across a handover. Four failed. Two were the lab's own record, below. In the other two a runaway test had taken the machine to a load of 1,400: one could not start a
+process, and one saved only 3,777 of 4,074 trades, with no violation. That seed saved all on a later commit and a calmer machine, which does not prove that load was the cause.
+
+## What was found
+
+- **A denial after a receipt.** Reading `lookup` against P6 showed that a dealer remembered only in memory that it had voted for an undecided block. A test in which one dealer of
+  four commits, and the other three restart without it, had all three say `unknown_id`. [The review](attacks.md) found it at the same time, and its fix (99d6839) passes that test too.
+  No lab run hit it, not even with nine blackouts: the window is a few milliseconds. The lab does not replace such tests.
+- **Two false alarms** (b066451). A cheater's noise, answered by a lying gateway with someone else's receipt, was recorded as saved without being verified. And an honest dealer
+  "accepted a spoilt share" of an equivocation. Two 1-byte bodies are equal once in 256, and swapping the seals of equal splits spoils nothing. That cause was reasoned out, as the
+  run's folder was gone. Both fixes are to the record, and the checks are unchanged.
+
+## Two tests that were changed after failing
+
+- **`TestRuns`, "moved borders", is as strict as meant.** It swaps the classes of a 100-byte and a 600-byte trade, which keeps the run's length. With the classes taken out of the
+  run's hash, that case fails and no other does.
+- **The store's sweeps (e6b42ea) were slightly weaker.** `TestEachWriteFailsBothWays` used to go on until a run ended before its failing write. It then stopped at 1.25 times the length of one
+  run, and nothing checked that this was the end. d27375f goes on from there as before. Sampling under `-short` loses nothing as long as `make test` also runs the whole sweeps, which it does.
