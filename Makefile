@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. To add a check, add its target to `test`.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console plots
+.PHONY: build test lint test-go test-planted test-typescript test-console plots show
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -11,6 +11,7 @@ test: lint test-go test-planted test-console test-typescript
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
 	go vet ./...
+	go vet -tags show ./internal/lab/show
 	go tool -modfile=tools/go.mod staticcheck ./...
 	cd tools && go vet ./... && go tool staticcheck ./...
 
@@ -44,3 +45,8 @@ test-console:
 # Draws the figures that docs/plots/plots.json lists. tools/plot gives its format.
 plots:
 	go run -C tools ./plot ../docs/plots/plots.json ../docs/reports
+
+# What docs/reports/shown.md reports. It wants 32 cores to itself for 20 minutes.
+# For less: make show ARGS='-run Dead -dealers 7'
+show:
+	go test -tags show -count 1 -timeout 1h -v ./internal/lab/show $(ARGS)
