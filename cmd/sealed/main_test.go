@@ -17,7 +17,11 @@ import (
 	"tidewater.example/sealed/internal/devnet"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"sealed": main}) }
+func TestMain(m *testing.M) {
+	// Under the race detector, each of hundreds of commands would idle for a second at its exit.
+	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	testscript.Main(m, map[string]func(){"sealed": main})
+}
 
 // TestTranscripts runs the scripts in testdata against real processes.
 func TestTranscripts(t *testing.T) {
