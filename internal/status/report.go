@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/remote"
 )
@@ -152,7 +153,10 @@ type Line struct {
 }
 
 // Ledger asks everyone.
-func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) {
+func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) { return o.report(ctx, 3) }
+
+// report starts again, so many times at most, if a handover ends while it asks.
+func (o *Observer) report(ctx context.Context, retries int) (*LedgerReport, error) {
 	s, err := o.Survey(ctx)
 	if err != nil {
 		return nil, err
@@ -172,6 +176,12 @@ func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) {
 		}
 	}
 	for i, reply := range o.ask(ctx, nodes, remote.StatusRequest{}) {
+		if retries > 0 && reply != nil && reply.Epoch > s.Committee.Epoch {
+			_ = follow.Learn(ctx, nodes[i], o.verifier, s.Committee.Epoch+1) // a claim without proof changes nothing
+			if o.verifier.Latest().Epoch > s.Committee.Epoch {
+				return o.report(ctx, retries-1)
+			}
+		}
 		line := &r.Processes[i]
 		if line.State = condition(reply); reply != nil {
 			line.Height = reply.Height
