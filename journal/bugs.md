@@ -20,3 +20,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A standby waited on its slow or mute dealer for every column, and its gaps piled up | `siege` | fab74a9 | `TestAMuteMateIsNotAskedForEveryColumn` |
 | One mute dealer among those that a reader had named cost the read 3 s | `handover` | 2f001fd | `TestHasteSparesTheWaitForAMuteSource` |
 | After the grace, mute ex-dealers cost each read 6 s before it turned to the vault | the `dripper` liar | 5ef0b51 | `TestReadAfterTheGrace` |
+| At a handover, `sealed status` showed two dealers in one seat | the transcripts, on 2 cores under the race detector | 2eb3ebe | `cmd/sealed/testdata/newcomers.txt`, when the timing falls so |
