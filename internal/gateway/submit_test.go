@@ -148,7 +148,7 @@ func TestHangingUpFreesNoPlaceUntilTheTradeEnds(t *testing.T) {
 	hangUp()
 	r.until(r.client, "the call has ended and its place is held", func(s *api.StatusResponse) bool {
 		for _, second := range s.Seconds {
-			if second.Shed == 1 {
+			if second.Refused == 1 {
 				return s.Unsaved == 1
 			}
 		}
