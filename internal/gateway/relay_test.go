@@ -62,15 +62,12 @@ func TestRead(t *testing.T) {
 		return answered, err
 	}
 	var used quorum.Seats
-	for range 200 {
+	// The choice of dealers changes only at a survey, so this takes a few of those.
+	for reads := 0; reads < 200 || used != 0b11_1111_1110; reads++ {
 		answered, err := ask(1, 4, 0b1)
-		if r.must(err); answered.Len() != 4 {
-			t.Fatalf("%d answers", answered.Len())
+		if used |= answered; err != nil || answered.Len() != 4 || used.Has(0) {
+			t.Fatalf("%d answers, and the seats asked so far were %010b: %v", answered.Len(), used, err)
 		}
-		used |= answered
-	}
-	if used != 0b11_1111_1110 {
-		t.Errorf("the seats asked were %010b", used)
 	}
 
 	r.set(dead, 0, 1, 2)
