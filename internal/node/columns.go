@@ -12,22 +12,18 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
 )
 
 const (
-	// A repair moves f+1 times the bytes that it gains. So a node first gives a
-	// late delivery time to land, and the nodes of a pool go one after another,
-	// that all but the first may copy.
+	// A repair moves f+1 times the bytes that it gains, so a node first gives a
+	// late delivery time to land.
 	lateDelivery = 2 * time.Second
-	poolStagger  = 400 * time.Millisecond
 
-	fillPage   = 256
-	fillWidth  = 4 // batches in hand at once: catching up must not starve live trades
-	hurryWidth = 16
-	fillHedge  = 250 * time.Millisecond
+	fillPage  = 256
+	fillWidth = 16 // gaps in hand at once; few of them are being repaired here
+	fillHedge = 250 * time.Millisecond
 )
 
 // fillColumns fetches the node's column of every ordered batch that lacks one,
@@ -42,16 +38,12 @@ func (n *node) fillColumns() {
 	for n.ctx.Err() == nil {
 		v := n.now()
 		marks = append(marks, mark{time.Now(), v.Tip.Height})
-		delay := lateDelivery
-		if !v.dealer {
-			delay += time.Duration(1+v.rank) * poolStagger
-		}
-		for len(marks) > 1 && time.Since(marks[1].at) > delay {
+		for len(marks) > 1 && time.Since(marks[1].at) > lateDelivery {
 			marks = marks[1:]
 		}
-		ripe, width := marks[0].height, fillWidth
-		if n.hurried(v) {
-			ripe, width = v.Tip.Height, hurryWidth
+		ripe, hurried := marks[0].height, n.hurried(v)
+		if hurried {
+			ripe = v.Tip.Height
 		}
 		gaps := n.store.Missing(fillPage)
 		n.missing.Store(int64(len(gaps)))
@@ -60,7 +52,7 @@ func (n *node) fillColumns() {
 			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)
 			reported = time.Now()
 		}
-		if n.fillAll(gaps, width) {
+		if n.fillAll(gaps, hurried) {
 			continue
 		}
 		select {
@@ -82,23 +74,14 @@ func (n *node) hurried(v *view) bool {
 }
 
 // fillAll reports whether it closed any gap.
-func (n *node) fillAll(gaps []store.Gap, width int) bool {
+func (n *node) fillAll(gaps []store.Gap, hurried bool) bool {
 	var filling errgroup.Group
-	filling.SetLimit(width)
+	filling.SetLimit(fillWidth)
 	filled := make([]bool, len(gaps))
 	for i, gap := range gaps {
 		filling.Go(func() error {
-			b, err := n.store.Block(gap.Height)
-			if err != nil {
-				return n.lacks(gap.Height, err)
-			}
-			for e := range b.Body.Entries {
-				if c := &b.Body.Entries[e].Certificate; c.Batch == gap.Batch {
-					err = n.fill(b.Header.Epoch, c)
-					filled[i] = err == nil
-					break
-				}
-			}
+			err := n.fill(gap, hurried)
+			filled[i] = err == nil
 			return err
 		})
 	}
@@ -112,68 +95,35 @@ func (n *node) fillAll(gaps []store.Gap, width int) bool {
 	return true
 }
 
-// fill gets this seat's column of a batch: a copy from its pool, or else a
-// repair from f+1 other columns. Pieces are ciphertext, so neither leaks.
-func (n *node) fill(epoch uint64, c *batch.Certificate) error {
-	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
-	defer cancel()
-	m, err := n.manifest(ctx, epoch, c, 0)
-	if _, held := n.store.Has(c.Batch); held || err != nil {
+// fill closes one gap.
+func (n *node) fill(gap store.Gap, hurried bool) error {
+	m, err := n.store.Manifest(gap.Batch)
+	if absent(err) {
+		m, err = n.refetchManifest(gap)
+	}
+	if _, held := n.store.Has(gap.Batch); held || err != nil {
 		return err
 	}
-	v := n.now()
-	var (
-		verified []batch.Column
-		seats    quorum.Seats
-	)
-	ask := func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
-		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
-		defer time.AfterFunc(fillHedge*4/5, func() { n.mute.add(from.Addr.Key) }).Stop()
-		columns, err := from.Columns(ctx, c.Batch)
-		for i := 0; i < len(columns) && err == nil; i++ {
-			if err = m.CheckColumn(v.Ledger, &columns[i]); err != nil {
-				n.blame(from.Addr.Key, "column", err)
-			}
-		}
-		return columns, err
-	}
-	enough := func() bool { return seats.Has(v.seat) || seats.Len() >= m.Size().Threshold() }
-	take := func(_ remote.Node, columns []batch.Column, err error) (useful, done bool) {
-		for _, column := range columns {
-			if err == nil && !seats.Has(column.Seat) {
-				seats.Add(column.Seat)
-				verified, useful = append(verified, column), true
-			}
-		}
-		return useful, enough()
-	}
-
-	pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.shunned.has(mate.Addr.Key) || n.mute.has(mate.Addr.Key) })
-	patience := 2 * fillHedge
-	if n.hurried(v) {
-		patience = fillHedge / 2
-	}
-	brief, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if follow.Ask(brief, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}, ask, take); !enough() {
-		search := follow.Search{Sources: n.sources(v, c.Holders()), Width: m.Size().Threshold(), Hedge: fillHedge}
-		if err := follow.Ask(ctx, search, ask, take); err != nil {
+	if !hurried {
+		if done, err := n.delegate(gap.Batch, m); done {
 			return err
 		}
 	}
-	if own := slices.IndexFunc(verified, func(column batch.Column) bool { return column.Seat == v.seat }); own >= 0 {
-		n.metrics.fetched.WithLabelValues("column").Inc()
-		return n.keepColumns(c.Batch, verified[own:own+1])
-	}
-	keep, err := batch.Repair(v.Ledger, m, v.seat, verified)
+	return n.repair(gap.Batch, m, hurried)
+}
+
+func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {
+	b, err := n.block(gap.Height)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(keep) > 1 {
-		n.blame(m.Gateway, "column root", code.BadBatch.Errorf("batch %v has a forged root for seat %d", c.Batch, v.seat))
+	entry := slices.IndexFunc(b.Body.Entries, func(e ledger.Entry) bool { return e.Certificate.Batch == gap.Batch })
+	if entry < 0 {
+		return nil, code.Internal.Errorf("block %d does not list batch %v", gap.Height, gap.Batch)
 	}
-	n.metrics.fetched.WithLabelValues("repair").Inc()
-	return n.keepColumns(c.Batch, keep)
+	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
+	defer cancel()
+	return n.manifest(ctx, b.Header.Epoch, &b.Body.Entries[entry].Certificate, 0)
 }
 
 // mend fetches a block again if the disk has damaged it. Its damaged batches are

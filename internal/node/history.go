@@ -27,7 +27,6 @@ type directory struct {
 	names    map[sign.PublicKey]string // of every node and gateway
 	gateways map[sign.PublicKey]bool
 	seat     int // of this node's pool, or -1 until the ledger lists it
-	rank     int // its place in the pool
 	dealer   bool
 }
 
@@ -39,9 +38,9 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	}
 	d := &directory{names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool), seat: -1}
 	for seat, pool := range s.Registry.Pools {
-		for rank, member := range pool {
+		for _, member := range pool {
 			if d.names[member.Key] = member.Name; member.Key == n.self {
-				d.seat, d.rank = seat, rank
+				d.seat = seat
 			}
 		}
 	}

@@ -1,8 +1,8 @@
 // Package node runs one ledger node. It is the driver that connects the pure
 // protocol packages to a disk, a network and a clock.
 //
-// Every node keeps the one order (history.go), fetches what it lacks (catchup.go
-// and columns.go) and serves it to others (serve.go). It takes its part in
+// Every node keeps the one order (history.go), fetches what it lacks (catchup.go,
+// columns.go and repair.go) and serves it to others (serve.go). It takes its part in
 // handovers (seat.go), and while it sits as a dealer it has a term (term.go), in
 // which it acknowledges batches (deliver.go), votes (vote.go) and answers
 // readers (reads.go).
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
@@ -65,7 +66,9 @@ type node struct {
 	caughtUp  atomic.Bool // a quorum was seen to be no further along
 	answering atomic.Bool // that, or all that could be reached were
 	hints     hintSet
-	damaged   chan uint64 // heights at which a record failed its checksum
+	damaged   chan uint64        // heights at which a record failed its checksum
+	repairs   singleflight.Group // by batch
+	repairing chan struct{}      // one slot for each
 	missing   atomic.Int64
 	shunned   shunList
 	mute      shunList // nodes that were slow with a column, and may yet be good for blocks
@@ -84,6 +87,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n := &node{
 		Config:    c,
 		self:      c.Key.Public(),
+		repairing: make(chan struct{}, repairSlots),
 		damaged:   make(chan uint64, 64),
 		whispers:  make(chan whisper, 256),
 		opening:   newSlots(openingSlots()),

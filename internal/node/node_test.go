@@ -154,7 +154,7 @@ func TestEachMethodRefusesJunkAndTheWrongSender(t *testing.T) {
 	ok(t, err)
 	defer links.Close()
 	to := c.Remote(dealer).Addr
-	for _, m := range []peer.Method{remote.Deliver, remote.Lookup, remote.Read, remote.Columns, remote.Status, remote.Blocks, remote.Manifest, remote.Successions} {
+	for _, m := range []peer.Method{remote.Deliver, remote.Lookup, remote.Read, remote.Columns, remote.Repair, remote.Status, remote.Blocks, remote.Manifest, remote.Successions} {
 		if _, err := links.Call(c.ctx, to, m, []byte("junk")); !errors.Is(err, code.Malformed) {
 			t.Errorf("%s: %v", m.Name, err)
 		}
@@ -178,5 +178,42 @@ func TestANodeRefusesAnothersDirectory(t *testing.T) {
 	err := node.Run(c.ctx, node.Config{Genesis: c.Genesis, Key: c.key(c.Nodes()[1]), Dir: c.DataDir(c.Nodes()[0]), FS: disk.OS})
 	if !errors.Is(err, code.BadConfig) {
 		t.Fatal(err)
+	}
+}
+
+// tally is a network that counts the columns which its node is sent.
+type tally struct {
+	peer.Network
+	columns *atomic.Int64
+}
+
+func (n tally) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	reply, err := n.Network.Call(ctx, to, m, request)
+	if m == remote.Columns && err == nil {
+		n.columns.Add(1)
+	}
+	return reply, err
+}
+
+func TestAPoolWithoutItsDealerRebuildsEachColumnOnce(t *testing.T) {
+	const standbys, batches = 6, 8
+	c := newCluster(t, 7, 7*(1+standbys))
+	var columns atomic.Int64
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		if p.Seat == 0 {
+			return tally{n, &columns}
+		}
+		return n
+	}
+	dealers := c.up().dealers()
+	dead := dealers[slices.IndexFunc(dealers, func(p devnet.Process) bool { return p.Seat == 0 })]
+	c.stop(dead)
+	for range batches {
+		c.save(1)
+	}
+	c.whole(c.Where(func(p devnet.Process) bool { return p.Seat == 0 && p != dead })...)
+	// Once is 3 columns a batch. A hedge on a busy machine may double that.
+	if once := int64(batches * c.Genesis.Size().Threshold()); columns.Load() < once || columns.Load() >= once*standbys/2 {
+		t.Fatalf("the pool fetched %d columns, where rebuilding each once takes %d", columns.Load(), once)
 	}
 }

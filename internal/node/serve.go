@@ -23,6 +23,7 @@ func (n *node) serve() {
 	handle(n, remote.Successions, n.successions)
 	handle(n, remote.Manifest, n.serveManifest)
 	handle(n, remote.Columns, n.serveColumns)
+	handle(n, remote.Repair, n.serveRepair)
 
 	handle(n, remote.Deliver, n.deliver)
 	handle(n, remote.Certify, n.certify)

@@ -36,7 +36,7 @@ func (n *node) sources(v *view, likely quorum.Seats) []remote.Node {
 		seat := (start + i) % size
 		for j, node := range n.pool(v, seat) {
 			switch {
-			case n.shunned.has(node.Addr.Key) || n.mute.has(node.Addr.Key):
+			case n.avoided(node.Addr.Key):
 				last = append(last, node)
 			case j > 0 || node.Addr.Key != v.Committee.Seats[seat].Key:
 				third = append(third, node)
@@ -49,6 +49,9 @@ func (n *node) sources(v *view, likely quorum.Seats) []remote.Node {
 	}
 	return slices.Concat(first, second, third, last)
 }
+
+// avoided reports whether a node lately failed this one, or kept it waiting.
+func (n *node) avoided(key sign.PublicKey) bool { return n.shunned.has(key) || n.mute.has(key) }
 
 // pool returns the other nodes of a seat, its dealer first.
 func (n *node) pool(v *view, seat int) (nodes []remote.Node) {

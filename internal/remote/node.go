@@ -102,7 +102,16 @@ func CheckManifest(scope share.Scope, id batch.ID, m *batch.Manifest) error {
 
 // Columns returns the unchecked columns that the node holds of a batch.
 func (n Node) Columns(ctx context.Context, id batch.ID) ([]batch.Column, error) {
-	list, err := call[ColumnList](ctx, n, Columns, id[:])
+	return n.columns(ctx, Columns, id)
+}
+
+// Repair is Columns for a pool mate, which rebuilds what it lacks.
+func (n Node) Repair(ctx context.Context, id batch.ID) ([]batch.Column, error) {
+	return n.columns(ctx, Repair, id)
+}
+
+func (n Node) columns(ctx context.Context, m peer.Method, id batch.ID) ([]batch.Column, error) {
+	list, err := call[ColumnList](ctx, n, m, id[:])
 	if err != nil {
 		return nil, err
 	}

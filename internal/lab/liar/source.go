@@ -28,7 +28,7 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(f.honest, r, f.blocks)
 	case remote.Manifest:
 		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
-	case remote.Columns:
+	case remote.Columns, remote.Repair:
 		return edit(f.honest, r, func(l *remote.ColumnList) bool { return len(*l) > 0 && flip((*l)[0].Pieces) })
 	case remote.Successions:
 		return edit(f.honest, r, func(l *remote.SuccessionList) bool {
@@ -156,7 +156,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Manifest, remote.Read, remote.Lookup:
+	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.Lookup:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()
