@@ -1,12 +1,20 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
-# detector, and fetches the rest. To add a check, add its target to `test`.
+# detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console plots show
+.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads fuzz plots show
+
+# Many tests run a whole cluster, so each of those that run at once gets several cores.
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+each = $(shell expr \( $(CORES) + $(1) - 1 \) / $(1))
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-test: lint test-go test-planted test-console test-typescript
+# Go's own summary comes last. To add a check, add its target to a line.
+test: lint
+	$(MAKE) -j $(call each,8) test-planted test-seeds test-console test-typescript
+	$(MAKE) test-workloads
+	$(MAKE) test-go
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
@@ -17,12 +25,23 @@ lint:
 
 # Under the race detector Pebble takes a stack trace for every table lookup, so
 # the store's long sweeps run without it, and only their short forms with it.
+# Building first lets the compiler have every core.
 test-go:
-	go test -race -timeout 30m $$(go list ./... | grep -v /internal/store$$)
-	go test -race -timeout 30m -short ./internal/store
-	go test ./internal/store
 	go test -C tools ./...
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
+	go test ./internal/store
+	go build -race ./...
+	go test -race -timeout 30m -short ./internal/store & store=$$!; \
+	go test -race -timeout 30m -p $(call each,6) $$(go list ./... | grep -v /internal/store$$); rest=$$?; \
+	wait $$store && exit $$rest
+
+# Handovers in simulation, with more seeds on more cores. It takes the CPU that others leave.
+test-seeds:
+	nice -n 19 go test -timeout 30m ./internal/handover -run 'Storms$$' -seeds $$((64 * $(CORES)))
+
+# The five fault workloads on 128 nodes, for their safety checks. A small machine skips them, and says so.
+test-workloads:
+	go test -count 1 -timeout 40m -v ./cmd/sealed-lab -run 'Workloads$$' -workloads
 
 # The TypeScript client: the shared vectors, and then Go driving it. One test
 # needs Chromium, and is skipped without it unless CHROMIUM names a browser.
@@ -34,13 +53,21 @@ test-typescript:
 
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:
-	go test -count=1 -parallel 4 -timeout 30m ./internal/lab/planted -planted
+	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -planted
 
 # The console's page, in headless Chromium. Add ARGS=-screenshots=DIR to see it.
 test-console:
 	.ci/chromium
 	go vet -tags browser ./internal/console
 	go test -tags browser -count 1 -run Browser ./internal/console $(ARGS)
+
+# `go test` gives each fuzz target only its corpus. This searches beyond that, at
+# random, and so is no part of `make test`.
+FUZZTIME = 10s
+fuzz:
+	@set -e; git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
+		echo $$target; go test ./$$(dirname $$file) -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME); \
+	done
 
 # Draws the figures that docs/plots/plots.json lists. tools/plot gives its format.
 plots:

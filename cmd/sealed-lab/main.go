@@ -49,6 +49,8 @@ type workloadFlags struct {
 	Workload string  `required:"" placeholder:"FILE" help:"The workload."`
 	Scale    float64 `default:"1" help:"Multiplies the workload's rates."`
 	Seed     *uint64 `placeholder:"N" help:"Replaces the workload's seed."`
+
+	SafetyOnly bool `help:"Waive the limit on waits, and let some of a fault's liars find no occasion to lie."`
 }
 
 // experiment returns one that lacks only its cluster.
@@ -60,6 +62,7 @@ func (f *workloadFlags) experiment() (*lab.Experiment, error) {
 	if f.Seed != nil {
 		w.Seed = *f.Seed
 	}
+	w.Expect.SafetyOnly = f.SafetyOnly
 	if w, err = w.Scaled(f.Scale); err != nil {
 		return nil, err
 	}

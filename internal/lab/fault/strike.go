@@ -121,10 +121,15 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 		if err := d.obeyed(ctx); err != nil {
 			return err
 		}
+		feels := func(p devnet.Process) (uint64, error) {
+			return felt(f.Kind, before[p], puppet.Strings(c.ConfigPath(p)).Effect())
+		}
+		enough := f.Kind == workload.Lie && d.workload.Expect.SafetyOnly &&
+			slices.ContainsFunc(victims, func(p devnet.Process) bool { _, err := feels(p); return err == nil })
 		return each(func(p devnet.Process) (uint64, error) {
-			effect, err := felt(f.Kind, before[p], puppet.Strings(c.ConfigPath(p)).Effect())
-			if !slices.Contains(up, p) {
-				err = nil // it was picked for want of anyone alive
+			effect, err := feels(p)
+			if enough || !slices.Contains(up, p) { // one that was down was picked for want of anyone alive
+				err = nil
 			}
 			return effect, err
 		})

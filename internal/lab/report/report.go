@@ -179,7 +179,7 @@ func (r *Report) addUsage(machines []meter.Usage) {
 
 func (r *Report) addUnmet(e workload.Expect) {
 	r.Unmet = []string{}
-	if e.P99Ms != nil && r.WorstWindowP99Ms > Figure(*e.P99Ms) {
+	if e.P99Ms != nil && !e.SafetyOnly && r.WorstWindowP99Ms > Figure(*e.P99Ms) {
 		r.Unmet = append(r.Unmet, fmt.Sprintf("p99_ms: %v in the worst window, against at most %v", r.WorstWindowP99Ms, *e.P99Ms))
 	}
 	if e.SavedFraction != nil && float64(r.Saved) < *e.SavedFraction*float64(r.Due) {

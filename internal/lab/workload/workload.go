@@ -142,6 +142,10 @@ const (
 type Expect struct {
 	P99Ms         *float64 `json:"p99_ms,omitempty"`         // a ceiling, for every window
 	SavedFraction *float64 `json:"saved_fraction,omitempty"` // a floor
+
+	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, and that
+	// every liar finds occasion to lie. One among each fault's victims still must.
+	SafetyOnly bool `json:"-"`
 }
 
 // Seconds is a time as workloads write it.

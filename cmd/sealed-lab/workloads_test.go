@@ -1,0 +1,51 @@
+package main
+
+import (
+	"bytes"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"tidewater.example/sealed/internal/lab/meter"
+)
+
+var fullSize = flag.Bool("workloads", false, "play the fault workloads against 64 dealers and 64 standbys, which takes minutes")
+
+// What each cluster of 128 nodes is given, so that it has slack.
+const (
+	clusterCores  = 16
+	clusterMemory = 30 << 30
+)
+
+// TestWorkloads holds the fault workloads, as they are written, against every
+// promise. Their limits on waits are for a benchmark to check.
+func TestWorkloads(t *testing.T) {
+	if !*fullSize {
+		t.Skip("run `make test-workloads`")
+	}
+	fit := min(runtime.NumCPU()/clusterCores, int(meter.Memory()/clusterMemory))
+	if fit == 0 {
+		t.Skipf("128 nodes want %d cores and %d GiB, and this machine has %d and %d. TestFaults and TestLiars play every fault against 4 dealers.",
+			clusterCores, clusterMemory>>30, runtime.NumCPU(), meter.Memory()>>30)
+	}
+	running := make(chan struct{}, fit)
+	for name, scale := range map[string]string{ // each to 200 trades a second
+		"slow_dealer": "0.01", "complaint_storm": "0.01", "handover": "0.01", "siege": "0.01", "blackout": "0.04",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			running <- struct{}{}
+			defer func() { <-running }()
+			var log bytes.Buffer
+			run := exec.Command("sealed-lab", "run", "--workload", "../../workloads/"+name+".json", "--scale", scale,
+				"--dealers=64", "--nodes=128", "--safety-only", "--dir", filepath.Join(t.TempDir(), "run"))
+			run.Stderr = &log
+			report, err := run.Output()
+			if t.Logf("\n%s", report); err != nil {
+				t.Errorf("%v\n%s", err, &log)
+			}
+		})
+	}
+}
