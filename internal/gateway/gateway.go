@@ -82,7 +82,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 		Config: c, verifier: ledger.NewVerifier(c.Genesis),
 		posts: rate.NewLimiter(10, 20), recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
 	}
-	g.members = &members{genesis: c.Genesis, path: c.Roster, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
+	g.members = &members{genesis: c.Genesis, path: c.Roster, log: c.Log, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
 	g.door = newDoor(g.members)
 	if _, err := g.members.reload(); err != nil {
 		return err
@@ -166,11 +166,7 @@ func (g *gateway) keepHouse(ctx context.Context) {
 			g.metrics.minute.turn(now)
 			g.metrics.roster.Set(float64(g.members.roster.Load().Number))
 			g.metrics.throttled.Set(float64(g.door.sweep(now)))
-			if changed, err := g.members.reload(); err != nil {
-				g.Log.Error("keeping the last good roster", "error", err)
-			} else if changed {
-				g.Log.Info("took a new roster", "number", g.members.roster.Load().Number)
-			}
+			g.members.refresh()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -19,8 +20,11 @@ type members struct {
 	genesis  *genesis.Genesis
 	audience api.Audience
 	path     string
-	file     os.FileInfo // as reload last saw it, or nil if it was missing
+	log      *slog.Logger
 	roster   atomic.Pointer[member.Roster]
+
+	reloading sync.Mutex
+	file      os.FileInfo // as reload last saw it, or nil if it was missing
 
 	accounts sync.Map // sign.PublicKey to *account, for those who have called
 }
@@ -43,6 +47,8 @@ func (m *members) account(key sign.PublicKey) *account {
 // reload takes the roster from its file, if that has changed. It reports each
 // version of a bad file once.
 func (m *members) reload() (changed bool, err error) {
+	m.reloading.Lock()
+	defer m.reloading.Unlock()
 	last, current := m.file, m.roster.Load()
 	m.file, _ = os.Stat(m.path) // if it fails, so will loading
 	if current != nil && sameVersion(last, m.file) {
@@ -59,6 +65,26 @@ func (m *members) reload() (changed bool, err error) {
 		return false, code.Replayed.Errorf("%s holds roster %d, which does not come after roster %d", m.path, next.Number, current.Number)
 	}
 	return false, nil
+}
+
+// refresh reloads, and logs what came of it.
+func (m *members) refresh() {
+	if changed, err := m.reload(); err != nil {
+		m.log.Error("keeping the last good roster", "error", err)
+	} else if changed {
+		m.log.Info("took a new roster", "number", m.roster.Load().Number)
+	}
+}
+
+// listed looks at the file before it says no, since a newcomer may call the
+// moment that it is admitted.
+func (m *members) listed(key sign.PublicKey) bool {
+	_, ok := m.roster.Load().ByKey(key)
+	if !ok {
+		m.refresh()
+		_, ok = m.roster.Load().ByKey(key)
+	}
+	return ok
 }
 
 func sameVersion(a, b os.FileInfo) bool {
@@ -85,7 +111,7 @@ func (m *members) authenticate(text string, now time.Time) (*account, error) {
 			return nil, err
 		}
 	}
-	if _, ok := m.roster.Load().ByKey(token.Member); !ok {
+	if !m.listed(token.Member) {
 		return nil, code.UnknownMember.Errorf("this key is not on the gateway's roster")
 	}
 	if !known {

@@ -194,6 +194,12 @@ func TestTheRosterOnlyMovesForward(t *testing.T) {
 	}
 }
 
+func TestANewcomerNeedNotWaitForTheRoster(t *testing.T) {
+	r := newRig(t, 4)
+	r.writeRoster(2, r.members, r.authority)
+	r.trade(rigMembers)
+}
+
 func TestAForgedTokenIsRefusedAfterARealOne(t *testing.T) {
 	r := newRig(t, 4)
 	m, now := &members{genesis: r.genesis, path: r.roster}, time.Now()
