@@ -89,9 +89,15 @@ func (r run) positions() {
 			}
 		}
 	}
+	gatewayLied := slices.ContainsFunc(r.Faults, func(f history.Fault) bool {
+		return f.Kind == workload.Lie && (f.Who == workload.Gateways || f.Who == workload.All)
+	})
 	for _, t := range r.Bad {
 		if t.Outcome == history.OK && !r.order.holds(t.Position, t.ID) {
 			r.Add(misplaced, "%x, at %d", t.ID, t.Position)
+		}
+		if t.ID == (history.ID{}) && r.Failure(t.Outcome).Code == code.BadReceipt && !gatewayLied {
+			r.Add(misplaced, "an honest gateway gave a receipt for noise")
 		}
 	}
 	r.Checked("positions", len(r.order.IDs))

@@ -52,6 +52,9 @@ func TestEachCheckCanFail(t *testing.T) {
 		{denied, func(h *history.History, _ *Order) { h.Lookups[0].Outcome = unknown }},
 		{misplaced, func(h *history.History, _ *Order) { h.Lookups[0].Position++ }},
 		{misplaced, func(h *history.History, _ *Order) { h.Bad = []history.BadTrade{{Trade: history.Trade{Position: 1}}} }},
+		{misplaced, func(h *history.History, _ *Order) {
+			h.Failures[unknown-1].Code, h.Bad = code.BadReceipt, []history.BadTrade{{Trade: history.Trade{Outcome: unknown}}}
+		}},
 		{wrongSettled, func(h *history.History, _ *Order) { h.Settled[1].Got.Body[0]++ }},
 		{wrongSettled, func(h *history.History, _ *Order) { slices.Reverse(h.Settled) }},
 		{unsettled, func(h *history.History, _ *Order) { h.Settled = h.Settled[1:] }},
