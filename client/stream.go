@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -25,35 +26,64 @@ import (
 // is ErrNotAuthorized if there were trades but the grant covered none.
 func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*Trade, error] {
 	return func(yield func(*Trade, error) bool) {
-		key, _ := m.keys.GrantKey()
-		work := func(ctx context.Context, b *block, entry int) ([]*Trade, error) {
-			results, err := m.rebuildEntry(ctx, read.ForEntry(b.Block, entry, &b.manifests[entry], from), &key)
-			trades := make([]*Trade, len(results))
-			for i := range results {
-				if !errors.Is(results[i].Err, code.NotAuthorized) {
-					trades[i] = newTrade(&results[i], blockTime(&b.Header))
-				}
-			}
-			return trades, err
+		for next, again := from, true; again; {
+			next, again = m.settle(ctx, next, follow, yield)
 		}
-		covered, denied := false, false
-		for step := range stream(ctx, m, from, follow, work) {
-			if step.tip && denied && !covered {
-				step.err = code.NotAuthorized.Errorf("no grant of this member covers a trade from position %d on", max(from, 1))
+	}
+}
+
+// A verdict is a trade, or else the way to ask for one that was denied.
+type verdict struct {
+	trade    *Trade
+	position uint64
+	block    *block
+	entry    int
+}
+
+// settle streams until it is done, or finds that it must go back: a grant that is
+// issued meanwhile may cover positions which it has already passed over.
+func (m *Member) settle(ctx context.Context, from uint64, follow bool, yield func(*Trade, error) bool) (back uint64, again bool) {
+	key, _ := m.keys.GrantKey()
+	rebuild := func(ctx context.Context, b *block, entry int, from uint64) ([]verdict, error) {
+		results, err := m.rebuildEntry(ctx, read.ForEntry(b.Block, entry, &b.manifests[entry], from), &key)
+		verdicts := make([]verdict, len(results))
+		for i := range results {
+			if verdicts[i] = (verdict{nil, results[i].Position, b, entry}); !errors.Is(results[i].Err, code.NotAuthorized) {
+				verdicts[i].trade = newTrade(&results[i], blockTime(&b.Header))
 			}
-			if step.err != nil {
-				yield(nil, step.err)
-				return
+		}
+		return verdicts, err
+	}
+	var covered bool
+	var denied verdict // the last of a run of denials, which began at back
+	for step := range stream(ctx, m, from, follow, func(ctx context.Context, b *block, entry int) ([]verdict, error) { return rebuild(ctx, b, entry, from) }) {
+		if step.tip && back > 0 && !covered {
+			step.err = code.NotAuthorized.Errorf("no grant of this member covers a trade from position %d on", max(from, 1))
+		}
+		if step.err != nil {
+			yield(nil, step.err)
+			return 0, false
+		}
+		for _, v := range step.items {
+			if v.trade == nil {
+				denied, back = v, cmp.Or(back, v.position)
+				continue
 			}
-			for _, t := range step.items {
-				if t == nil {
-					denied = true
-				} else if covered = true; !yield(t, nil) {
-					return
+			if back > 0 {
+				now, err := rebuild(ctx, denied.block, denied.entry, denied.position)
+				if err != nil {
+					yield(nil, err)
+					return 0, false
+				} else if now[0].trade != nil {
+					return back, true
 				}
+			}
+			if covered, back = true, 0; !yield(v.trade, nil) {
+				return 0, false
 			}
 		}
 	}
+	return 0, false
 }
 
 // Find yields the trades of which the member is the author or the counterparty,

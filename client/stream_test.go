@@ -195,6 +195,26 @@ func TestFollowing(t *testing.T) {
 	}
 }
 
+func TestANewGrantLeavesNoGapInARunningStream(t *testing.T) {
+	s := newSite(t, 4)
+	s.Trade(8, 300) // the regulator's first grant covers 3 to 5
+	var got []uint64
+	for trade, err := range s.as(readtest.Regulator).Settle(within(t, ample), 3, true) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got = append(got, trade.Position); trade.Position == 5 { // 6 to 8 were denied along with it
+			s.Grant(readtest.Regulator, 7)
+			s.Trade(1, 300)
+		} else if trade.Position == 9 {
+			break
+		}
+	}
+	if !slices.Equal(got, []uint64{3, 4, 5, 7, 8, 9}) {
+		t.Fatalf("settled %v", got)
+	}
+}
+
 func TestFind(t *testing.T) {
 	s := newSite(t, 4)
 	var positions []uint64

@@ -21,3 +21,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One mute dealer among those that a reader had named cost the read 3 s | `handover` | 2f001fd | `TestHasteSparesTheWaitForAMuteSource` |
 | After the grace, mute ex-dealers cost each read 6 s before it turned to the vault | the `dripper` liar | 5ef0b51 | `TestReadAfterTheGrace` |
 | At a handover, `sealed status` showed two dealers in one seat | the transcripts, on 2 cores under the race detector | 2eb3ebe | `cmd/sealed/testdata/newcomers.txt`, when the timing falls so |
+| Each read of an old trade decoded its whole block, which cheaters had swollen; dealers fell behind for good | [`siege` at 20,000 a second](many-machines.md) | 1433b24 | the workload itself; no test of speed |
+| Every standby of a failed dealer repaired every column for itself | `siege` at 20,000 a second | 51c027f | `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` |
+| A running settlement passed over positions that a new grant covered | review | "Go back for what a new grant covers" | `TestANewGrantLeavesNoGapInARunningStream` |

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,6 +57,8 @@ type World struct {
 	blocks []*Block
 	saved  map[share.ID]place
 	faults Faults
+
+	decreed atomic.Pointer[genesis.Registry]
 
 	askMu   sync.Mutex
 	rand    *rand.Rand
@@ -217,7 +220,7 @@ func (w *World) Order(forged quorum.Seats, prepared ...*batch.Prepared) *Block {
 	for seat := range int(w.Size) {
 		h := read.Holding{
 			Ledger: scope.Ledger, Seat: seat, Manifest: b.Manifest,
-			Columns: built.Columns[seat : seat+1], Granted: w.Genesis.Granted,
+			Columns: built.Columns[seat : seat+1], Granted: w.granted,
 		}
 		var d batch.Delivery
 		w.must(wire.Unmarshal(built.Delivery(seat), &d))
@@ -262,6 +265,17 @@ func (w *World) Blocks() []*Block {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return w.blocks
+}
+
+// Grant lets a member read from a position on, from now on.
+func (w *World) Grant(who *share.Keys, from uint64) {
+	_, key := who.GrantKey()
+	w.decreed.Store(&genesis.Registry{Grants: []genesis.Grant{{Key: key, From: from}}})
+}
+
+func (w *World) granted(key group.Encoded, position uint64) bool {
+	decreed := w.decreed.Load()
+	return w.Genesis.Granted(key, position) || decreed != nil && decreed.Granted(key, position)
 }
 
 // Break sets the faults.
