@@ -175,11 +175,13 @@ func printRecord(r *lab.Record, err error) error {
 type checkCommand struct {
 	experimentFlags
 	reportFlag
-	Records []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
+	SettleOnce bool     `help:"Do not rebuild every trade a second time after the faults."`
+	Records    []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
 	return c.with(func(e *lab.Experiment) (err error) {
+		e.SettleOnce = c.SettleOnce
 		records := make([]*lab.Record, len(c.Records))
 		for i, path := range c.Records {
 			if records[i], err = lab.ReadRecord(path); err != nil {

@@ -41,6 +41,10 @@ type Experiment struct {
 	Cluster  *devnet.Cluster
 	Log      *slog.Logger
 
+	// SettleOnce skips rebuilding every trade again after the faults, which at the
+	// grid's peak takes longer than the run. The report then counts none.
+	SettleOnce bool
+
 	Profiles string // if set, the folder for CPU profiles of the load's second half
 }
 
