@@ -69,7 +69,7 @@ func (n *node) blame(sender sign.PublicKey, what string, err error) error {
 	if name == "" {
 		name = "stranger"
 	} else {
-		n.shunned.add(sender)
+		n.shun(sender)
 	}
 	n.metrics.refused.WithLabelValues(what, name).Inc()
 	if n.metrics.blames.Allow() {

@@ -1,7 +1,7 @@
 // Package node runs one ledger node. It is the driver that connects the pure
 // protocol packages to a disk, a network and a clock.
 //
-// Every node keeps the one order (history.go), fetches what it lacks (catchup.go,
+// Every node keeps the one order (history.go), fetches what it lacks (catchup.go, pull.go,
 // columns.go and repair.go) and serves it to others (serve.go). It takes its part in
 // handovers (seat.go), and while it sits as a dealer it has a term (term.go), in
 // which it acknowledges batches (deliver.go), votes (vote.go) and answers
@@ -65,13 +65,11 @@ type node struct {
 
 	caughtUp  atomic.Bool // a quorum was seen to be no further along
 	answering atomic.Bool // that, or all that could be reached were
-	hints     hintSet
+	plan      *plan
 	damaged   chan uint64        // heights at which a record failed its checksum
 	repairs   singleflight.Group // by batch
 	repairing chan struct{}      // one slot for each
 	missing   atomic.Int64
-	shunned   shunList
-	mute      shunList // nodes that were slow with a column, and may yet be good for blocks
 
 	terms     atomic.Pointer[[]*term]
 	attended  atomic.Uint64 // the first epoch that the terms do not yet reflect
@@ -87,6 +85,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n := &node{
 		Config:    c,
 		self:      c.Key.Public(),
+		plan:      newPlan(c.Key.Public()),
 		repairing: make(chan struct{}, repairSlots),
 		damaged:   make(chan uint64, 64),
 		whispers:  make(chan whisper, 256),
@@ -112,8 +111,6 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	n.serve()
 	n.running.Go(n.catchUp)
-	n.running.Go(n.keepUp)
-	n.running.Go(n.followHints)
 	n.running.Go(n.fillColumns)
 	n.running.Go(func() { n.attend(participant) })
 

@@ -59,7 +59,7 @@ func (n *node) delegate(id batch.ID, m *batch.Manifest) (done bool, err error) {
 				return true, g.keep(id)
 			}
 		}
-		n.mute.add(mate.Key)
+		n.mute(mate.Key)
 	}
 	return false, nil
 }
@@ -126,7 +126,7 @@ func (g *gathering) gather(id batch.ID, limit time.Duration, search follow.Searc
 	defer cancel()
 	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
 		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
-		defer time.AfterFunc(fillHedge*4/5, func() { g.node.mute.add(from.Addr.Key) }).Stop()
+		defer time.AfterFunc(fillHedge*4/5, func() { g.node.mute(from.Addr.Key) }).Stop()
 		columns, err := from.Columns(ctx, id)
 		return columns, errors.Join(err, g.check(from.Addr.Key, columns))
 	}, func(_ remote.Node, columns []batch.Column, err error) (useful, enough bool) {

@@ -1,0 +1,78 @@
+package catchup
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// grudges holds until when each node is asked last. That is all that they
+// decide, so a grudge held wrongly costs a little time.
+type grudges map[sign.PublicKey]time.Time
+
+func (g grudges) has(now time.Time, key sign.PublicKey) bool { return now.Before(g[key]) }
+
+// Shun notes that a node of the ledger failed this one, or lied to it.
+func (p *Planner) Shun(now time.Time, key sign.PublicKey) { p.shunned[key] = now.Add(shunFor) }
+
+// Mute notes that a node was slow with a column. It may yet be good for blocks.
+func (p *Planner) Mute(now time.Time, key sign.PublicKey) { p.mute[key] = now.Add(shunFor) }
+
+// Avoids reports whether a node was lately shunned or mute.
+func (p *Planner) Avoids(now time.Time, key sign.PublicKey) bool {
+	return p.shunned.has(now, key) || p.mute.has(now, key)
+}
+
+// source returns the node to wait on for blocks. It prefers the seat's dealer,
+// which sends the seat's column too.
+func (p *Planner) source(now time.Time, v View) committee.Node {
+	if v.Seat >= 0 && !v.Dealer {
+		if dealer := v.Committee.Seats[v.Seat].Node; !p.shunned.has(now, dealer.Key) {
+			return dealer
+		}
+	}
+	return p.Sources(now, v, 0)[0]
+}
+
+// Sources returns every other node: the dealers of the likely seats, the other
+// dealers, the standbys, and last those that it avoids. Each node starts at a seat
+// of its own, which spreads the load and keeps it on the same few links.
+func (p *Planner) Sources(now time.Time, v View, likely quorum.Seats) []committee.Node {
+	size := len(v.Committee.Seats)
+	start := int(binary.BigEndian.Uint16(p.self[:]))
+	var first, second, third, last []committee.Node
+	for i := range size {
+		seat := (start + i) % size
+		for _, node := range p.Pool(v, seat) {
+			switch {
+			case p.Avoids(now, node.Key):
+				last = append(last, node)
+			case node.Key != v.Committee.Seats[seat].Key:
+				third = append(third, node)
+			case likely.Has(seat):
+				first = append(first, node)
+			default:
+				second = append(second, node)
+			}
+		}
+	}
+	return slices.Concat(first, second, third, last)
+}
+
+// Pool returns the other nodes of a seat, its dealer first.
+func (p *Planner) Pool(v View, seat int) (nodes []committee.Node) {
+	dealer := v.Committee.Seats[seat].Node
+	if dealer.Key != p.self {
+		nodes = append(nodes, dealer)
+	}
+	for _, node := range v.Pools[seat] {
+		if node.Key != p.self && node.Key != dealer.Key {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
+)
+
+// There is one way to get a block that this node did not vote for: pull, which
+// asks some node for what follows the tip. Package catchup says when, and whom.
+
+const (
+	callTimeout  = 5 * time.Second
+	retryPause   = 100 * time.Millisecond
+	deliveryWait = 40 * time.Millisecond // for a batch that is likely on its way
+)
+
+// pull adds the blocks that a node has after the tip, and reports whether it
+// brought any and has more.
+func (n *node) pull(ctx context.Context, from remote.Node, wait time.Duration) (more bool, err error) {
+	return n.pullWith(ctx, from, wait, !n.voting())
+}
+
+func (n *node) pullWith(ctx context.Context, from remote.Node, wait time.Duration, attached bool) (more bool, err error) {
+	v := n.now()
+	_, seat, _ := v.Registry.Node(from.Addr.Key)
+	call, cancel := context.WithTimeout(ctx, wait+callTimeout)
+	defer cancel()
+	reply, err := from.Blocks(call, remote.BlocksRequest{
+		Height: v.Tip.Height + 1, WaitMs: int(wait.Milliseconds()),
+		Manifests: attached, Columns: seat == v.seat,
+	})
+	if err != nil {
+		return false, err
+	}
+	// A dealer that is only a little behind has mostly had the batches delivered.
+	// One that has not would spend a round trip on each block, and never catch up.
+	lacking := slices.ContainsFunc(reply.Blocks, func(b ledger.Block) bool {
+		return slices.ContainsFunc(b.Body.Entries, func(e ledger.Entry) bool { held, _ := n.store.Has(e.Certificate.Batch); return !held })
+	})
+	if lacking && !attached && len(reply.Blocks) > 1 {
+		return n.pullWith(ctx, from, 0, true)
+	}
+	var fresh bool
+	defer func() {
+		if t := n.term(n.now().Tip.Epoch); t != nil && fresh {
+			t.advance()
+		}
+	}()
+	for i := range reply.Blocks {
+		if b := &reply.Blocks[i]; b.Header.Height > n.now().Tip.Height {
+			if err := n.accept(ctx, from, b, reply); err != nil {
+				return false, err
+			}
+			fresh = true
+		}
+	}
+	return fresh && reply.Tip > n.now().Tip.Height, nil
+}
+
+func (n *node) accept(ctx context.Context, from remote.Node, b *ledger.Block, reply *remote.BlocksReply) error {
+	v := n.now()
+	if b.Header.Height <= v.Tip.Height {
+		return nil
+	}
+	if err := v.Check(b); err != nil {
+		return n.blame(from.Addr.Key, "block", err)
+	}
+	for i := range b.Body.Entries {
+		if a := reply.Attached(b.Body.Entries[i].Certificate.Batch); a != nil {
+			if err := n.keepAttachment(from, v.Scope(b.Header.Epoch), a); err != nil {
+				return err
+			}
+		}
+	}
+	if _, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0); err != nil {
+		return err
+	}
+	n.metrics.fetched.WithLabelValues("block").Inc()
+	return n.extend(b, nil)
+}
+
+func (n *node) keepAttachment(from remote.Node, scope share.Scope, a *remote.Attachment) error {
+	manifest, columns := n.store.Has(a.Batch)
+	if !manifest || !columns && len(a.Columns) > 0 {
+		if err := remote.CheckManifest(scope, a.Batch, &a.Manifest); err != nil {
+			return n.blame(from.Addr.Key, "manifest", err)
+		}
+		if err := n.keepManifest(a.Batch, &a.Manifest); err != nil {
+			return err
+		}
+	}
+	if columns || len(a.Columns) != 1 || a.Columns[0].Seat != n.now().seat {
+		return nil
+	}
+	if err := a.Manifest.CheckColumn(scope.Ledger, &a.Columns[0]); err != nil {
+		return n.blame(from.Addr.Key, "column", err)
+	}
+	return n.keepColumns(a.Batch, a.Columns)
+}
+
+func (n *node) keepManifest(id batch.ID, m *batch.Manifest) error {
+	if held, _ := n.store.Has(id); held {
+		return nil
+	}
+	defer n.arrived.raise()
+	return n.must(n.store.PutManifest(id, m), "storing a manifest")
+}
+
+func (n *node) keepColumns(id batch.ID, columns []batch.Column) error {
+	if _, held := n.store.Has(id); held {
+		return nil
+	}
+	return n.must(n.store.PutColumns(id, columns), "storing a column")
+}
+
+// manifests returns the manifest of each entry, fetching those that it must.
+func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Entry, patience time.Duration) ([]*batch.Manifest, error) {
+	manifests, errs := make([]*batch.Manifest, len(entries)), make([]error, len(entries))
+	var fetching sync.WaitGroup
+	for i := range entries {
+		fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, epoch, &entries[i].Certificate, patience) })
+	}
+	fetching.Wait()
+	return manifests, errors.Join(errs...)
+}
+
+// manifest returns a certified batch's manifest. If that is not delivered in
+// time it is fetched: f+1 honest dealers hold it.
+func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate, patience time.Duration) (*batch.Manifest, error) {
+	if await(ctx, &n.arrived, patience, func() bool { held, _ := n.store.Has(c.Batch); return held }) {
+		if m, err := n.store.Manifest(c.Batch); !absent(err) {
+			return m, err
+		}
+	}
+	v := n.now()
+	var found *batch.Manifest
+	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, c.Holders()), Width: 1, Hedge: deliveryWait, BackOff: true},
+		func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			return from.Manifest(ctx, v.Scope(epoch), c.Batch)
+		}, func(from remote.Node, m *batch.Manifest, err error) (useful, enough bool) {
+			if errors.Is(err, code.BadBatch) {
+				n.blame(from.Addr.Key, "manifest", err)
+			}
+			found = m
+			return err == nil, err == nil
+		})
+	if err != nil {
+		return nil, err
+	}
+	n.metrics.fetched.WithLabelValues("manifest").Inc()
+	return found, n.keepManifest(c.Batch, found)
+}
