@@ -35,9 +35,10 @@ test-go:
 	go test -race -timeout 30m -p $(call each,6) $$(go list ./... | grep -v /internal/store$$); rest=$$?; \
 	wait $$store && exit $$rest
 
-# Handovers in simulation, with more seeds on more cores. It takes the CPU that others leave.
+# Handovers and catch-up in simulation, with more seeds. It takes the CPU that others leave.
 test-seeds:
 	nice -n 19 go test -timeout 30m ./internal/handover -run 'Storms$$' -seeds $$((64 * $(CORES)))
+	nice -n 19 go test -timeout 30m ./internal/catchup -run 'Storms$$' -seeds 2000
 
 # The five fault workloads on 128 nodes, for their safety checks. A small machine skips them, and says so.
 test-workloads:

@@ -10,7 +10,7 @@ import (
 	"tidewater.example/sealed/internal/quorum"
 )
 
-var seeds = flag.Uint64("seeds", 1000, "storms to simulate among 4 seats; as many among 7, and one in 100 among 64")
+var seeds = flag.Uint64("seeds", 200, "storms to simulate among 4 seats; as many among 7, and one in 100 among 64")
 
 // storm runs a world through random faults, of which the liars and the lost disks
 // together touch at most f dealers. Then it heals all but the liars, who stop
@@ -171,6 +171,21 @@ func TestAnEmptyDiskIsFilledAtTheSpeedOfTheHonest(t *testing.T) {
 			// Its 313 replies take about 6 s.
 			if !w.until(15*time.Second, func() bool { return empty.life.votes }) {
 				w.failf("beside a %T, an empty disk got to %d of %d", liar, empty.tip, w.sealed)
+			}
+		}
+	}
+}
+
+func TestAStandbyLeavesAFailedSourceBeforeAnyAudit(t *testing.T) {
+	for _, liar := range []liar{boaster{}, laggard{}} {
+		w := newWorld(t, 7, 1, 0)
+		standby := w.nodes[7]
+		w.restart(w.nodes)
+		w.run(10 * time.Second)
+		w.nodes[standby.seat].liar = liar
+		for range 25 {
+			if w.run(blockEvery); standby.tip+2 < w.sealed {
+				w.failf("behind a %T, the standby is at %d of %d", liar, standby.tip, w.sealed)
 			}
 		}
 	}
