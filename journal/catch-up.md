@@ -24,6 +24,29 @@ A few rules took some thought.
 
 Start-up replays only the blocks with notes since the epoch's snapshot. That works because time alone never changes the state: a deadline is a note that a proposer adds.
 
+## The decisions, apart from the I/O
+
+The rules first lived in four goroutines with their own timers, and could be tried only on real clusters of four to eight nodes. They are now a state machine,
+`catchup.Planner`, with the same rules and periods, and the node has one loop that drives it. The tests of the node and the lab did not change.
+
+`go test ./internal/catchup -run 'Storms$' -seeds 5000` runs 5,000 storms among 4 seats, as many among 7 and 50 among 64. A storm has loss, delay, cut links, crashes, old and empty
+disks, everyone restarting together, only f+1 alive, and five kinds of liar. All passed, in 83 CPU-seconds on a 32-core Xeon shared with other work.
+The simulator's engine is a stand-in, a history is only its height, and the committee never changes. Columns and handovers are left to the tests on real nodes.
+
+The storms found no bug, so we planted eleven, one at a time.
+
+| Planted | Caught by |
+|---|---|
+| Vote one dealer short of a quorum; count a dealer as level whatever it claimed | Safety, within 27 seeds |
+| Wait for the highest claim; a turn that never ends (two ways); no pull from a witness that is ahead | Progress, within 9 seeds |
+| Answer only with f+2; stop after one reply from a source that has more | Only f+1 alive, within 89 seeds |
+| Draw a hint by the real clock | `TestASeedRepeatsItself` |
+| Stay with a source that holds blocks back | `TestAStandbyLeavesASourceThatHoldsBlocksBack` |
+| Stay with a source that fails | Nothing, for the audit moves the node on two seconds later. `TestAStandbyLeavesAFailedSourceBeforeAnyAudit` was written for it. |
+
+Writing the safety check made the promise exact. A node votes at or after every block that its committee sealed before it started. It need not *hold* the last of them, since those who
+voted for a block may not have committed it yet.
+
 ## Wrong guesses
 
 - We first treated a damaged record of votes like any failed read, and stopped. That node could then never start again. It now destroys its keys, so that it cannot

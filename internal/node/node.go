@@ -1,11 +1,11 @@
 // Package node runs one ledger node. It is the driver that connects the pure
 // protocol packages to a disk, a network and a clock.
 //
-// Every node keeps the one order (history.go), fetches what it lacks (catchup.go, pull.go,
-// columns.go and repair.go) and serves it to others (serve.go). It takes its part in
-// handovers (seat.go), and while it sits as a dealer it has a term (term.go), in
-// which it acknowledges batches (deliver.go), votes (vote.go) and answers
-// readers (reads.go).
+// Every node keeps the one order (history.go), fetches the blocks (catchup.go,
+// pull.go) and columns (columns.go, repair.go) that it lacks, and serves them to
+// others (serve.go). It takes its part in handovers (seat.go), and while it sits
+// as a dealer it has a term (term.go), in which it acknowledges batches
+// (deliver.go), votes (vote.go) and answers readers (reads.go).
 package node
 
 import (
