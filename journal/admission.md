@@ -15,7 +15,7 @@ Every run below was made once, on a 32-core Xeon shared with other work (load av
 - **Shares that bite only when the room is nearly full.** A member may hold twice what is free. One with 9% of the trades is not limited until the room is 96% full, and a lone hog stops at two thirds.
 - **Appointments.** Each refusal names the moment after the last one's, so a refused crowd returns at a roomful a second. The refusal comes before the body is read.
 
-In a model with one queue (`go test ./internal/admission -v`), at five times capacity:
+In a model with one queue (`go test ./internal/gateway/admission -v`), at five times capacity:
 
 | Capacity a second | Most unsaved at the onset | Then saved | Then unsaved | Then delay |
 |---|---|---|---|---|

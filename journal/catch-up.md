@@ -29,7 +29,7 @@ Start-up replays only the blocks with notes since the epoch's snapshot. That wor
 The rules first lived in four goroutines with their own timers, and could be tried only on real clusters of four to eight nodes. They are now a state machine,
 `catchup.Planner`, with the same rules and periods, and the node has one loop that drives it. The tests of the node and the lab did not change.
 
-`go test ./internal/catchup -run 'Storms$' -seeds 5000` runs 5,000 storms among 4 seats, as many among 7 and 50 among 64. A storm has loss, delay, cut links, crashes, old and empty
+`go test ./internal/node/catchup -run 'Storms$' -seeds 5000` runs 5,000 storms among 4 seats, as many among 7 and 50 among 64. A storm has loss, delay, cut links, crashes, old and empty
 disks, everyone restarting together, only f+1 alive, and five kinds of liar. All passed, in 83 CPU-seconds on a 32-core Xeon shared with other work.
 The simulator's engine is a stand-in, a history is only its height, and the committee never changes. Columns and handovers are left to the tests on real nodes.
 

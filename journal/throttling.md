@@ -5,13 +5,13 @@ prove nothing: a cheater who spoils exactly 21 shares and an honest member whom 
 the count either lets the first go or lets the liars throttle whom they like.
 
 **What separates them.** Batches are shuffled and trades carry no name, so liars cannot aim. Whatever they refuse is spread over the members
-of a batch alike, and only a cheater stands out again and again. `internal/throttle` (0c1c2b6) makes that a test by betting. In each batch
+of a batch alike, and only a cheater stands out again and again. `internal/gateway/throttle` (0c1c2b6) makes that a test by betting. In each batch
 every member stakes one trade. Its odds are multiplied by a factor that depends only on how that trade ranks among the others, and that
 averages at most 1 whatever was refused. The odds of an honest member then reach 10^12, the threshold, about once in 10^12 batches. This needs no model
 of the liars, who may adapt as they please.
 
 All figures are from a seeded simulation with 64 seats, 21 liars and Zipf senders, so they do not depend on the machine:
-`go test ./internal/throttle -v`.
+`go test ./internal/gateway/throttle -v`.
 
 ## Bad trades until the cheater is throttled
 

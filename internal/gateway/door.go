@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/admission"
+	"tidewater.example/sealed/internal/gateway/throttle"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/throttle"
 )
 
 const (

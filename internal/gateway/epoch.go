@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/pipeline"
+	"tidewater.example/sealed/internal/gateway/admission"
+	"tidewater.example/sealed/internal/gateway/pipeline"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"

@@ -21,9 +21,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/sign"

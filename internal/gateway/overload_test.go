@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/admission"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"

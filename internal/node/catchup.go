@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/catchup"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/agenda"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -14,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"

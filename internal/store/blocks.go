@@ -6,8 +6,8 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/segment"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"sync"
 
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 // A cache keeps the records that were written or read last. Records never

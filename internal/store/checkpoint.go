@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 

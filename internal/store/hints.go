@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 // hints says where a batch's records may be, in eight bytes a record. A hint is

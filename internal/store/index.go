@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 // errBadIndex means that the index must be rebuilt from the log. It does not

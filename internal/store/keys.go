@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 // A table is the first byte of an index key. Numbers in keys are big-endian, so

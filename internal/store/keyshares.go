@@ -16,7 +16,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 

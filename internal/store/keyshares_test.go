@@ -12,7 +12,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire/wiretest"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 

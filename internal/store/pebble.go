@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 // On a failing disk Pebble exits, panics or tries again for ever, depending on

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 

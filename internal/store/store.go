@@ -20,7 +20,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/segment"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 var (

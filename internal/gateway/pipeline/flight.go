@@ -6,9 +6,9 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/throttle"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/throttle"
 	"tidewater.example/sealed/internal/wire"
 )
 

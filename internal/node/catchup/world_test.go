@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/catchup"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/quorum"
 )
 

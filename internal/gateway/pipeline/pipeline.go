@@ -15,11 +15,11 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/gateway/throttle"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/throttle"
 )
 
 const (
