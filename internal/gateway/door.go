@@ -191,8 +191,9 @@ func (d *door) saved(places int, delay time.Duration) {
 	d.window.Saved(places, delay)
 }
 
-// adjust ends a tick. Without a quorum, reads are not what keeps trades waiting.
-func (d *door) adjust(quorate bool, now time.Time) {
+// adjust ends a tick, and reports whether trades are being turned away or soon
+// will be. Without a quorum, reads are not what keeps trades waiting.
+func (d *door) adjust(quorate bool, now time.Time) (crowded bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trades.Resize(d.window.Adjust(d.trades.Taken()))
@@ -203,6 +204,7 @@ func (d *door) adjust(quorate bool, now time.Time) {
 	for _, desk := range d.desks {
 		desk.Adjust(ceiling)
 	}
+	return d.trades.Crowded(now) || d.window.Delay() > admission.Target
 }
 
 func (d *door) offend(member *account) {

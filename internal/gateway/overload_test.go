@@ -20,21 +20,21 @@ func TestReadersAreToldToReturnWhileTradesWait(t *testing.T) {
 	r := newRig(t, 4)
 	r.set(paused, seats(0, 4)...)
 	r.submit(r.client, 0, r.split(r.draft(0)))
-	ask := func(member int, trades ...int) error {
-		_, err := r.client.Read(r.ctx, r.as(member), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1, Trades: trades}), Want: 2})
+	ask := func(member int, text read.Text) error {
+		_, err := r.client.Read(r.ctx, r.as(member), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1, Trades: []int{0}, Text: text}), Want: 2})
 		return err
 	}
 	for refused := 0; refused == 0; {
 		outcomes := make(chan error)
 		for member := range rigMembers {
-			go func() { outcomes <- ask(member, 0) }()
+			go func() { outcomes <- ask(member, read.Pieces) }()
 		}
 		for range rigMembers {
 			err := <-outcomes
 			if e, ok := errors.AsType[*code.Error](err); !ok || e.Code != code.Overloaded || e.RetryAfter <= 0 {
 				r.must(err)
 			} else if refused++; refused == 1 {
-				r.must(ask(0, 0, 1)) // settlement does not stand in that crowd
+				r.must(ask(0, read.Columns)) // settlement does not stand in that crowd, even for one trade
 			}
 		}
 	}

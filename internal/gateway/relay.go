@@ -158,8 +158,9 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (_ *api.ReadResp
 		follow.Shuffled(sources)
 	}
 
+	// Settlement asks for columns even of a batch of one, and cannot go past it.
 	kind := readingOne
-	if len(q.Trades) > 1 {
+	if len(q.Trades) > 1 || q.Text == read.Columns {
 		kind = readingMany
 	}
 	done, err := g.door.send(ctx, kind, 1+len(q.Trades)/tradesPerPlace)

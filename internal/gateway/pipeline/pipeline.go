@@ -31,6 +31,11 @@ const (
 	maxUnacked   = 6
 	maxUnordered = 48
 	maxQueueWait = 3 * time.Second
+
+	// A crowded gateway needs throughput, not promptness. While it has this many
+	// batches on their way, one that is not full waits up to crowdedGap to grow.
+	crowdedFlights = 2
+	crowdedGap     = time.Second
 )
 
 // A Trade is one submission. T is the driver's way back to whoever waits for it.
@@ -79,6 +84,7 @@ type Pipeline[T any] struct {
 	queue    []Trade[T]
 	lastCut  time.Time
 	building int
+	crowded  bool
 	flights  []*flight[T] // oldest first
 	out      Output[T]
 }
@@ -100,6 +106,9 @@ func (p *Pipeline[T]) Add(t Trade[T], now time.Time) (step bool) {
 	p.queue = append(p.queue, t)
 	return len(p.queue) == 1 || len(p.queue)%(batch.MaxTrades/4) == 0
 }
+
+// SetCrowded says whether members are being turned away for want of capacity.
+func (p *Pipeline[T]) SetCrowded(crowded bool) { p.crowded = crowded }
 
 // Built takes what batch.Build made of some trades from Output.Build. The driver
 // then delivers the batch, if there is one.
@@ -190,6 +199,9 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 		n := p.batchful()
 		full := n < len(p.queue) || n == batch.MaxTrades
 		if !full && !p.due(p.lastCut.Add(gapPerSeat*time.Duration(p.scope.Size)), now) {
+			break
+		}
+		if !full && p.crowded && unacked+unordered >= crowdedFlights && !p.due(p.lastCut.Add(crowdedGap), now) {
 			break
 		}
 		p.cut(n, now)
