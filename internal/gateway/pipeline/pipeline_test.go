@@ -244,3 +244,24 @@ func TestUnderFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedGatewayCutsFewerBatches(t *testing.T) {
+	w := sharetest.New(t, 64)
+	for _, c := range []struct {
+		ordering    time.Duration
+		rate        int
+		least, most int
+	}{
+		{800 * time.Millisecond, 500, 8, 14}, // two at a time
+		{20 * time.Second, 500, 5, 7},        // and one a second, even behind batches that are stuck
+		{20 * time.Second, 5120, 20, 23},     // and every full one at once
+	} {
+		s := newSim(t, w, 1)
+		s.orders = func() (time.Duration, bool) { return c.ordering, true }
+		s.p.SetCrowded(true)
+		s.load(c.rate, 4*time.Second)
+		if s.run(); len(s.batches) < c.least || len(s.batches) > c.most {
+			t.Errorf("%+v: %d batches", c, len(s.batches))
+		}
+	}
+}
