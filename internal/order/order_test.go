@@ -212,6 +212,7 @@ func TestLockSurvivesACrash(t *testing.T) {
 			c.turns = []int{0, 1, 2, 3}
 			var (
 				crashed  atomic.Bool
+				decisive int // the round in which seat 0 commits: 0, unless a proposal was late
 				locked   seal.BlockID
 				lockedBy quorum.Seats
 			)
@@ -221,11 +222,12 @@ func TestLockSurvivesACrash(t *testing.T) {
 					return 0, crashed.Load()
 				case *votes:
 					bound := p.kind == seal.Prevote || !p.block.IsZero() // a lock allows a precommit for no block
-					if p.round > 0 && bound && crashed.Load() && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
+					later := crashed.Load() && p.round > decisive
+					if later && bound && p.block != locked && lockedBy.Has(from.seat) && p.seats == only(from.seat) {
 						t.Errorf("seat %d voted against its lock in round %d", from.seat, p.round)
 					}
-					// Nobody else ever sees a precommit of round 0.
-					return 0, to.seat == 0 || p.kind == seal.Prevote || crashed.Load() && p.round > 0
+					// Nobody else ever sees the precommits that decide the block.
+					return 0, to.seat == 0 || p.kind == seal.Prevote || p.block.IsZero() || later
 				}
 				return 0, true
 			})
@@ -234,24 +236,25 @@ func TestLockSurvivesACrash(t *testing.T) {
 			}
 			c.start()
 			c.reach(firstHeight, c.dealers[0])
+			first := c.block(firstHeight)
+			decisive, locked = first.Seal.Round, first.Seal.BlockID(first.Header)
+			precommit := position{firstHeight, decisive, step(seal.Precommit)}
 			for _, d := range c.dealers[1:] {
-				eventually(t, "all have precommitted", func() bool { return d.engine.Load().signer.remembered().votes[1].height != 0 })
+				eventually(t, "all have precommitted", func() bool { return d.engine.Load().signer.remembered().votes[1].position == precommit })
 			}
 			for _, d := range c.dealers {
-				if d.engine.Load().signer.remembered().lock.height == firstHeight {
+				if d.engine.Load().signer.remembered().lock.position == precommit {
 					lockedBy.Add(d.seat)
 				}
 			}
 			c.dealers[0].stop()
 			crash(c)
-			first := c.block(firstHeight)
-			locked = first.Seal.BlockID(first.Header)
 			crashed.Store(true)
 			for _, d := range c.dealers[1:] {
 				d.start()
-				// Seat 0 lies that it is in round 1, and so does one more link.
+				// Seat 0 lies that it is in the next round, and so does one more link.
 				for _, from := range []int{0, 1 + d.seat%3} {
-					d.deliver(from, encode(c.chain.Epoch, firstHeight, &status{active: true, round: 1, polka: -1}))
+					d.deliver(from, encode(c.chain.Epoch, firstHeight, &status{active: true, round: decisive + 1, polka: -1}))
 				}
 			}
 			c.reach(firstHeight, c.dealers...)
