@@ -1,149 +1,66 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
+	"cmp"
+	"crypto/rand"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"time"
 
-	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/member"
 )
 
-type profileFlag struct {
-	Profile string `required:"" placeholder:"DIR" help:"The member's profile."`
+type memberCommands struct {
+	Init     memberInit     `cmd:"" help:"Make a member's key and profile."`
+	Card     memberCard     `cmd:"" help:"Print the card with which the authority admits the member."`
+	GrantKey memberGrantKey `cmd:"" help:"Print the public key that a grant to the member names."`
 }
 
-func (f profileFlag) with(do func(*client.Member) error) error {
-	member, err := client.Open(f.Profile)
-	if err != nil {
-		return err
-	}
-	defer member.Close()
-	return do(member)
-}
-
-type tradeFlags struct {
+type memberInit struct {
 	profileFlag
-	To      string        `required:"" placeholder:"MEMBER" help:"The counterparty, by its name on the roster."`
-	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
-	File    string        `arg:"" help:"The trade, or - for standard input."`
+	Genesis string `type:"path" placeholder:"FILE" help:"Where genesis is, or will be. The default is genesis.json in the profile."`
+	Roster  string `type:"path" placeholder:"FILE" help:"Where the roster is, or will be. The default is roster.json in the profile."`
 }
 
-func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, m *client.Member, to client.Address, body []byte) error) error {
-	body, err := readInput(f.File, share.MaxBody)
-	if err != nil {
-		return err
+func (c *memberInit) Run() error {
+	var seed [32]byte
+	rand.Read(seed[:])
+	_, err := member.CreateProfile(c.Profile, seed, cmp.Or(c.Genesis, "genesis.json"), cmp.Or(c.Roster, "roster.json"))
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Wrote %s. Back it up: without it the member cannot read its trades.\n", filepath.Join(c.Profile, "key"))
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	return f.with(func(member *client.Member) error {
-		to, err := member.Ledger().Resolve(f.To)
-		if err != nil {
-			return err
-		}
-		return do(ctx, member, to, body)
-	})
+	return err
 }
 
-type submitCommand struct {
-	tradeFlags
-	Ref string `placeholder:"TEXT" help:"Your own name for the trade, such as an order number. With one, running the command again is safe: after any crash or timeout, the trade is saved once."`
-}
-
-func (c *submitCommand) Run(ctx context.Context) error {
-	return c.withTrade(ctx, func(ctx context.Context, member *client.Member, to client.Address, body []byte) error {
-		if c.Ref == "" {
-			return printReceipt(member.Submit(ctx, to, body))
-		}
-		outbox, err := member.Outbox(filepath.Join(c.Profile, "outbox"))
-		if err != nil {
-			return err
-		}
-		return printReceipt(outbox.Submit(ctx, c.Ref, to, body))
-	})
-}
-
-func printReceipt(receipt *client.Receipt, err error) error {
-	if err != nil {
-		return err
-	}
-	return json.NewEncoder(os.Stdout).Encode(receipt)
-}
-
-type idFlags struct {
+type memberCard struct {
 	profileFlag
-	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
-	ID      string        `arg:"" help:"The trade's ID."`
+	Name string `required:"" placeholder:"NAME" help:"The name by which other members will know this one."`
 }
 
-func (f idFlags) withID(ctx context.Context, do func(context.Context, *client.Member, client.ID) error) error {
-	id, err := client.ParseID(f.ID)
-	if err != nil {
-		return err
+func (c *memberCard) Validate() error {
+	if err := committee.CheckName(c.Name); err != nil && c.Name != "" {
+		return fmt.Errorf("--name: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	return f.with(func(member *client.Member) error { return do(ctx, member, id) })
+	return nil
 }
 
-type readCommand struct{ idFlags }
-
-func (c *readCommand) Run(ctx context.Context) error {
-	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
-		trade, err := member.Read(ctx, id)
-		if err == nil {
-			_, err = os.Stdout.Write(trade.Body)
-		}
-		return err
-	})
-}
-
-type lookupCommand struct{ idFlags }
-
-func (c *lookupCommand) Run(ctx context.Context) error {
-	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
-		return printReceipt(member.Lookup(ctx, id))
-	})
-}
-
-type findCommand struct{ streamFlags }
-
-func (c *findCommand) Run(ctx context.Context) error {
-	return c.with(func(member *client.Member) error {
-		for e, err := range member.Find(ctx, c.From, c.Follow) {
-			if err != nil {
-				return c.ended(ctx, err)
-			}
-			if _, err := fmt.Println(e.Position, e.ID, e.Time.Format(time.RFC3339)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// readInput reads a file, or standard input for "-".
-func readInput(path string, limit int64) ([]byte, error) {
-	in := os.Stdin
-	if path != "-" {
-		f, err := os.Open(path)
-		if err != nil {
-			return nil, code.BadConfig.Errorf("%v", err)
-		}
-		defer f.Close()
-		in = f
+func (c *memberCard) Run() error {
+	p, err := member.LoadProfile(c.Profile)
+	if err == nil {
+		_, err = os.Stdout.Write(config.JSON(member.Card{Name: c.Name, Address: p.Keys.Address()}))
 	}
-	data, err := io.ReadAll(io.LimitReader(in, limit+1))
-	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", path, err)
+	return err
+}
+
+type memberGrantKey struct{ profileFlag }
+
+func (c *memberGrantKey) Run() error {
+	p, err := member.LoadProfile(c.Profile)
+	if err == nil {
+		_, key := p.Keys.GrantKey()
+		_, err = fmt.Printf("%x\n", key[:])
 	}
-	if int64(len(data)) > limit {
-		return nil, code.TooLarge.Errorf("%s is over the limit of %d bytes", path, limit)
-	}
-	return data, nil
+	return err
 }

@@ -139,9 +139,9 @@ func (n *node) replay() (*ledger.State, error) {
 	return s, nil
 }
 
-// extend makes a sealed block the tip, unless it is there already. The block
-// follows before, and its manifests are stored. after is the state that it leads
-// to, if the caller has that at hand. Nobody sees the block until it is durable.
+// extend makes a sealed block the tip, unless it is there already. Its manifests
+// must be stored. after is the state that it leads to, if the caller has that at
+// hand. Nobody sees the block until it is durable.
 func (n *node) extend(b *ledger.Block, after *ledger.State) error {
 	n.extending.Lock()
 	defer n.extending.Unlock()

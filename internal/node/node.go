@@ -5,7 +5,7 @@
 // pull.go) and columns (columns.go, repair.go) that it lacks, and serves them to
 // others (serve.go). It takes its part in handovers (seat.go), and while it sits
 // as a dealer it has a term (term.go), in which it acknowledges batches
-// (deliver.go), votes (vote.go) and answers readers (reads.go).
+// (deliver.go), votes (vote.go, ballots.go) and answers readers (reads.go).
 package node
 
 import (
@@ -15,12 +15,10 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/peer"
@@ -136,86 +134,4 @@ func (n *node) must(err error, doing string) error {
 		n.fail(fmt.Errorf("%s: %w", doing, err))
 	}
 	return err
-}
-
-// await waits until done holds, which it must come to do along with a raise of s.
-func await(ctx context.Context, s *signal, patience time.Duration, done func() bool) bool {
-	if done() {
-		return true
-	}
-	timeout := time.NewTimer(patience)
-	defer timeout.Stop()
-	for {
-		raised := s.next()
-		if done() {
-			return true
-		}
-		select {
-		case <-raised:
-		case <-timeout.C:
-			return false
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// A signal wakes everyone who waits for it.
-type signal struct {
-	mu sync.Mutex
-	ch chan struct{}
-}
-
-func (s *signal) next() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ch == nil {
-		s.ch = make(chan struct{})
-	}
-	return s.ch
-}
-
-func (s *signal) raise() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ch != nil {
-		close(s.ch)
-		s.ch = nil
-	}
-}
-
-// tasks counts work in progress, and turns new work away once it is closed.
-type tasks struct {
-	mu     sync.RWMutex
-	closed bool
-	active sync.WaitGroup
-}
-
-var errStopping = code.Unavailable.Errorf("stopping")
-
-func (t *tasks) Begin() bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if !t.closed {
-		t.active.Add(1)
-	}
-	return !t.closed
-}
-
-func (t *tasks) End() { t.active.Done() }
-
-func (t *tasks) Go(f func()) {
-	if t.Begin() {
-		go func() {
-			defer t.End()
-			f()
-		}()
-	}
-}
-
-func (t *tasks) Close() {
-	t.mu.Lock()
-	t.closed = true
-	t.mu.Unlock()
-	t.active.Wait()
 }

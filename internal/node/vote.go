@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -13,7 +12,6 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -218,79 +216,4 @@ func (t *term) Up(seat int) bool { return seat == t.keys.Seat || t.dealers[seat]
 func decode(header, body []byte) (*ledger.Block, error) {
 	b := new(ledger.Block)
 	return b, errors.Join(wire.Unmarshal(header, &b.Header), wire.Unmarshal(body, &b.Body))
-}
-
-// ballot hands a message to its epoch's engine.
-func (n *node) ballot(_ context.Context, from sign.PublicKey, message []byte) ([]byte, error) {
-	v, epoch := n.now(), order.EpochOf(message)
-	if epoch < v.Committee.Epoch {
-		return nil, nil
-	}
-	if epoch > v.Committee.Epoch {
-		if sender, _, ok := v.Registry.Node(from); ok {
-			n.hint(sender)
-		}
-	}
-	started := func() bool { t := n.term(epoch); return t != nil && t.engine.Load() != nil }
-	if started() || !n.early.hold(earlyBallot{from, message}, started) {
-		if t := n.term(epoch); t != nil {
-			t.receive(from, message)
-		}
-	}
-	return nil, nil
-}
-
-func (t *term) receive(from sign.PublicKey, message []byte) {
-	if seat, ok := t.committee.SeatOf(from); ok {
-		if e := t.engine.Load(); e != nil {
-			e.Receive(seat, message)
-		}
-	}
-}
-
-// earlyBallots keeps the latest few messages of each sender for an engine that
-// has yet to start. The new dealers do not all see an epoch begin at once, and
-// its first votes should not have to be asked for again.
-type earlyBallots struct {
-	mu   sync.Mutex
-	held map[sign.PublicKey][]earlyBallot
-}
-
-type earlyBallot struct {
-	from    sign.PublicKey
-	message []byte
-}
-
-const (
-	earlyPerSender = 8
-	maxEarlyBytes  = 80 << 10
-)
-
-// hold reports whether b was dealt with, which it is not if its engine has started.
-func (e *earlyBallots) hold(b earlyBallot, started func() bool) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if started() {
-		return false
-	}
-	if e.held == nil {
-		e.held = make(map[sign.PublicKey][]earlyBallot)
-	}
-	if len(b.message) <= maxEarlyBytes {
-		held := append(e.held[b.from], b)
-		e.held[b.from] = held[max(0, len(held)-earlyPerSender):]
-	}
-	return true
-}
-
-// release marks an engine as started and returns all that was held.
-func (e *earlyBallots) release(start func()) (ballots []earlyBallot) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	start()
-	for _, held := range e.held {
-		ballots = append(ballots, held...)
-	}
-	e.held = nil
-	return ballots
 }

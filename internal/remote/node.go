@@ -50,8 +50,8 @@ func (n Node) Certify(certificate []byte) { n.Network.Send(n.Addr, Certify, cert
 // Post offers a dealer an encoded ledger.Note to order. It may be lost.
 func (n Node) Post(note []byte) { n.Network.Send(n.Addr, Post, note) }
 
-// Lookup returns a trade's unchecked receipt. Only a node that has caught up
-// says UnknownID; another says Unavailable.
+// Lookup returns a trade's unchecked receipt. Only a dealer that votes says
+// UnknownID; another node says Unavailable.
 func (n Node) Lookup(ctx context.Context, id share.ID) ([]byte, error) {
 	return n.Network.Call(ctx, n.Addr, Lookup, id[:])
 }

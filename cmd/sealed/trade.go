@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/share"
+)
+
+type profileFlag struct {
+	Profile string `required:"" placeholder:"DIR" help:"The member's profile."`
+}
+
+func (f profileFlag) with(do func(*client.Member) error) error {
+	member, err := client.Open(f.Profile)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	return do(member)
+}
+
+type tradeFlags struct {
+	profileFlag
+	To      string        `required:"" placeholder:"MEMBER" help:"The counterparty, by its name on the roster."`
+	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
+	File    string        `arg:"" help:"The trade, or - for standard input."`
+}
+
+func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, m *client.Member, to client.Address, body []byte) error) error {
+	body, err := readInput(f.File, share.MaxBody)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return f.with(func(member *client.Member) error {
+		to, err := member.Ledger().Resolve(f.To)
+		if err != nil {
+			return err
+		}
+		return do(ctx, member, to, body)
+	})
+}
+
+type submitCommand struct {
+	tradeFlags
+	Ref string `placeholder:"TEXT" help:"Your own name for the trade, such as an order number. With one, running the command again is safe: after any crash or timeout, the trade is saved once."`
+}
+
+func (c *submitCommand) Run(ctx context.Context) error {
+	return c.withTrade(ctx, func(ctx context.Context, member *client.Member, to client.Address, body []byte) error {
+		if c.Ref == "" {
+			return printReceipt(member.Submit(ctx, to, body))
+		}
+		outbox, err := member.Outbox(filepath.Join(c.Profile, "outbox"))
+		if err != nil {
+			return err
+		}
+		return printReceipt(outbox.Submit(ctx, c.Ref, to, body))
+	})
+}
+
+func printReceipt(receipt *client.Receipt, err error) error {
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(receipt)
+}
+
+type idFlags struct {
+	profileFlag
+	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
+	ID      string        `arg:"" help:"The trade's ID."`
+}
+
+func (f idFlags) withID(ctx context.Context, do func(context.Context, *client.Member, client.ID) error) error {
+	id, err := client.ParseID(f.ID)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return f.with(func(member *client.Member) error { return do(ctx, member, id) })
+}
+
+type readCommand struct{ idFlags }
+
+func (c *readCommand) Run(ctx context.Context) error {
+	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
+		trade, err := member.Read(ctx, id)
+		if err == nil {
+			_, err = os.Stdout.Write(trade.Body)
+		}
+		return err
+	})
+}
+
+type lookupCommand struct{ idFlags }
+
+func (c *lookupCommand) Run(ctx context.Context) error {
+	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
+		return printReceipt(member.Lookup(ctx, id))
+	})
+}
+
+type findCommand struct{ streamFlags }
+
+func (c *findCommand) Run(ctx context.Context) error {
+	return c.with(func(member *client.Member) error {
+		for e, err := range member.Find(ctx, c.From, c.Follow) {
+			if err != nil {
+				return c.ended(ctx, err)
+			}
+			if _, err := fmt.Println(e.Position, e.ID, e.Time.Format(time.RFC3339)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readInput reads a file, or standard input for "-".
+func readInput(path string, limit int64) ([]byte, error) {
+	in := os.Stdin
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, code.BadConfig.Errorf("%v", err)
+		}
+		defer f.Close()
+		in = f
+	}
+	data, err := io.ReadAll(io.LimitReader(in, limit+1))
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	if int64(len(data)) > limit {
+		return nil, code.TooLarge.Errorf("%s is over the limit of %d bytes", path, limit)
+	}
+	return data, nil
+}

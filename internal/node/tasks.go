@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+)
+
+// await waits until done holds, which it must come to do along with a raise of s.
+func await(ctx context.Context, s *signal, patience time.Duration, done func() bool) bool {
+	if done() {
+		return true
+	}
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
+	for {
+		raised := s.next()
+		if done() {
+			return true
+		}
+		select {
+		case <-raised:
+		case <-timeout.C:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// A signal wakes everyone who waits for it.
+type signal struct {
+	mu sync.Mutex
+	ch chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch == nil {
+		s.ch = make(chan struct{})
+	}
+	return s.ch
+}
+
+func (s *signal) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch != nil {
+		close(s.ch)
+		s.ch = nil
+	}
+}
+
+// tasks counts work in progress, and turns new work away once it is closed.
+type tasks struct {
+	mu     sync.RWMutex
+	closed bool
+	active sync.WaitGroup
+}
+
+var errStopping = code.Unavailable.Errorf("stopping")
+
+func (t *tasks) Begin() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if !t.closed {
+		t.active.Add(1)
+	}
+	return !t.closed
+}
+
+func (t *tasks) End() { t.active.Done() }
+
+func (t *tasks) Go(f func()) {
+	if t.Begin() {
+		go func() {
+			defer t.End()
+			f()
+		}()
+	}
+}
+
+func (t *tasks) Close() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.active.Wait()
+}
