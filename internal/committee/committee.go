@@ -32,6 +32,9 @@ type Seat struct {
 	Delivery group.Encoded
 }
 
+// Keyless reports whether the dealer posted no keys, and so can take no shares.
+func (s *Seat) Keyless() bool { return s.Delivery == group.Encoded{} }
+
 // A Committee is the dealers of one epoch. It is never changed once made.
 type Committee struct {
 	Epoch uint64

@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
 )
 
@@ -209,7 +208,7 @@ func (s *sight) changes() []change {
 			if after.Seats[seat].Key != before.Seats[seat].Key {
 				changed.Add(seat)
 			}
-			if after.Seats[seat].Delivery == (group.Encoded{}) {
+			if after.Seats[seat].Keyless() {
 				without.Add(seat)
 			}
 		}

@@ -13,9 +13,7 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 )
@@ -85,8 +83,6 @@ type parcel struct {
 func newDealer(node remote.Node, m seatMetrics) *dealer {
 	return &dealer{Node: node, metrics: m, inFlight: semaphore.NewWeighted(maxInFlight)}
 }
-
-func hasKeys(s *committee.Seat) bool { return s.Delivery != group.Encoded{} }
 
 // deliver returns the dealer's ack, or nil if it gives up.
 func (d *dealer) deliver(s *shipment, delivery []byte) *batch.Ack {

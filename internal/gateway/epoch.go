@@ -255,7 +255,7 @@ func (e *epoch) survey() (ready bool) {
 	for seat, d := range e.dealers {
 		delays[seat] = d.answerDelay.Load()
 		if d.forgive(); d.Up() {
-			if up.Add(seat); hasKeys(&e.committee.Seats[seat]) {
+			if up.Add(seat); !e.committee.Seats[seat].Keyless() {
 				dealing++
 			}
 		}

@@ -3,7 +3,7 @@
 // their trades to the dealers in batches, and relays their reads.
 //
 // A gateway keeps nothing on disk, and nothing that it says needs to be trusted.
-// This package is its I/O. The decisions are in three others: pipeline (when to
+// This package is its I/O. The decisions are in the three below it: pipeline (when to
 // cut and certify a batch), admission (how much to take on) and throttle (whom
 // to turn away).
 package gateway

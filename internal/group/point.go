@@ -32,9 +32,6 @@ var (
 	identity = curve.NewRistrettoPoint()
 )
 
-// Identity returns the neutral element.
-func Identity() Point { return Point{} }
-
 // HashToPoint returns a Point whose logarithm nobody knows.
 func HashToPoint(label digest.Label, parts ...[]byte) Point {
 	seed := digest.Sum(label, parts...)

@@ -294,12 +294,6 @@ func TestNotesAreBoundToTheirPlace(t *testing.T) {
 	if err := s.Screen(ask(sc)); !errors.Is(err, code.Replayed) || m.head().asked != 0 {
 		t.Fatalf("a repeated note gave %v, or a clone changed its original", err)
 	}
-	if who, ok := Sender(sc.Ledger, ask(sc)); !ok || who != nd.Key {
-		t.Fatal("the sender is not named")
-	}
-	if _, ok := Sender(sc.Ledger, wire.Marshal(relabelled)); ok {
-		t.Fatal("a forgery names an honest node")
-	}
 }
 
 func TestSecretsFileIsBoundToItsNode(t *testing.T) {

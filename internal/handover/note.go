@@ -125,16 +125,6 @@ func (n *Note) digest(ledger digest.Hash) digest.Hash {
 
 func (n *Note) signed(ledger digest.Hash) bool { return n.Sender.Verify(n.digest(ledger), n.Signature) }
 
-// Sender returns the identity that signed a note for this ledger, if one did. It
-// checks the signature, so that a forgery cannot get an honest node blamed.
-func Sender(ledger digest.Hash, note []byte) (sign.PublicKey, bool) {
-	var n Note
-	if wire.Unmarshal(note, &n) != nil || n.Body.kind() == kindTick || !n.signed(ledger) {
-		return sign.PublicKey{}, false
-	}
-	return n.Sender, true
-}
-
 // Offer returns the public halves of a winner's fresh keys, with their proofs.
 func (sc Scope) Offer(seat int, signing *sign.PrivateKey, delivery, resharing *group.Scalar) *Offer {
 	o := &Offer{

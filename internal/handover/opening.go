@@ -100,7 +100,7 @@ func (p *Participant) plead(s *State, nowMs uint64) {
 		return
 	}
 	for seat, peer := range s.sitting.Seats {
-		if seat == t.seat || peer.Delivery == (group.Encoded{}) {
+		if seat == t.seat || peer.Keyless() {
 			continue
 		}
 		plea := Opening{Epoch: t.epoch}

@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 	"tidewater.example/sealed/internal/wire"
@@ -126,7 +125,7 @@ func (p *Participant) takeSeat(s *State) {
 		return
 	}
 	seat := &s.sitting.Seats[t.seat]
-	if t.keyless = seat.Delivery == (group.Encoded{}); t.keyless {
+	if t.keyless = seat.Keyless(); t.keyless {
 		return
 	}
 	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })

@@ -2,8 +2,8 @@
 // docs/spec/reading.md has the bytes and the argument.
 //
 // A reader sends a [Query] for trades of one entry of one block. A dealer calls
-// [Respond], which seals what the reader may see to the key in the query. Nobody
-// signs a query: whoever replays one gets an answer that only that key opens.
+// [Disclose] for what the reader may see, and seals that to the key in the query.
+// Nobody signs a query: whoever replays one gets an answer that only that key opens.
 //
 // A [Reader] climbs a ladder, and stops at the first rung that proves its result:
 //

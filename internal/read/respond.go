@@ -29,17 +29,8 @@ type Holding struct {
 	Granted func(key group.Encoded, position uint64) bool
 }
 
-// Respond answers a query. A reader with no right gets an answer too, which says
-// so and holds nothing else.
-func Respond(q *Query, h *Holding) (*Answer, error) {
-	d, err := Disclose(q, h)
-	if err != nil {
-		return nil, err
-	}
-	return d.Seal(q, h)
-}
-
-// Disclose decides what the reader of q may be told.
+// Disclose decides what the reader of q may be told. One with no right is told
+// so, and nothing else.
 func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	if err := h.check(q); err != nil {
 		return nil, err

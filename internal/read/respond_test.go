@@ -17,6 +17,15 @@ import (
 	"tidewater.example/sealed/internal/wire/wiretest"
 )
 
+// respond is all of a dealer's part.
+func respond(q *read.Query, h *read.Holding) (*read.Answer, error) {
+	d, err := read.Disclose(q, h)
+	if err != nil {
+		return nil, err
+	}
+	return d.Seal(q, h)
+}
+
 func queryBy(who *share.Keys, b *readtest.Block, secret read.Secret, text read.Text, trades ...int) *read.Query {
 	key, ok := who.ReaderKey(new(b.Manifest.At(trades[0])))
 	if !ok {
@@ -81,7 +90,7 @@ func TestOnlyTradesThatCountAreServed(t *testing.T) {
 	} {
 		q := queryBy(readtest.Settlement, b, read.VaultShares, read.Columns, 0)
 		test.spoil(q)
-		if _, err := read.Respond(q, w.Holding(b, 1, 0)); code.Of(err) != test.want {
+		if _, err := respond(q, w.Holding(b, 1, 0)); code.Of(err) != test.want {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -98,7 +107,7 @@ func TestAnswersShowNoSecret(t *testing.T) {
 		oracle := queryBy(readtest.Author, b, secret, text, 0)
 		oracle.Reader = r
 		for _, q := range []*read.Query{queryBy(readtest.Author, b, secret, text, 0), oracle} {
-			a, err := read.Respond(q, h)
+			a, err := respond(q, h)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -107,7 +116,7 @@ func TestAnswersShowNoSecret(t *testing.T) {
 					t.Errorf("%+v: a secret is in the clear", q)
 				}
 			}
-			if again, _ := read.Respond(q, h); bytes.Equal(again.Sealed[:12], a.Sealed[:12]) {
+			if again, _ := respond(q, h); bytes.Equal(again.Sealed[:12], a.Sealed[:12]) {
 				t.Error("a replayed query reuses a nonce")
 			}
 
@@ -131,7 +140,7 @@ func FuzzQuery(f *testing.F) {
 		seeds = append(seeds, queryBy(readtest.Settlement, b, secret, text, 8), queryBy(readtest.Regulator, b, secret, text, 1, 2))
 	})
 	wiretest.Fuzz(f, func(t *testing.T, q *read.Query) {
-		if a, err := read.Respond(q, w.Holding(b, 1, 0)); err == nil && len(wire.Marshal(a)) > read.MaxAnswer {
+		if a, err := respond(q, w.Holding(b, 1, 0)); err == nil && len(wire.Marshal(a)) > read.MaxAnswer {
 			t.Error("the answer is over the limit")
 		}
 	}, seeds...)

@@ -62,7 +62,7 @@ func (c *climb) newRung(dealers *committee.Committee, secret Secret, text Text) 
 func (r *rung) gather(ctx context.Context) error {
 	var asked, heard quorum.Seats
 	for seat := range r.dealers.Seats {
-		if r.dealers.Seats[seat].Delivery == (group.Encoded{}) {
+		if r.dealers.Seats[seat].Keyless() {
 			asked.Add(seat) // it has nothing to seal with
 		}
 	}

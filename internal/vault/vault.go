@@ -89,15 +89,6 @@ func (c Commitments) Hold(s *Share) bool {
 	return new(group.Point).BaseMul(&s.Secret).Equal(&public)
 }
 
-// PublicShare is Decode and At in one step.
-func PublicShare(commitments []group.Encoded, seat int) (group.Point, error) {
-	c, err := Decode(commitments)
-	if err != nil {
-		return group.Point{}, err
-	}
-	return c.At(seat), nil
-}
-
 // Weights returns the weights, in seat order, that take the shares of a
 // threshold of seats to the share of another seat.
 func Weights(seats quorum.Seats, to int) []group.Scalar {

@@ -40,7 +40,7 @@ func TestCommitmentsHoldEachShareAtItsSeatOnly(t *testing.T) {
 		}
 	}
 	for _, bad := range [][]group.Encoded{nil, {{1}}} {
-		if _, err := PublicShare(bad, 0); !errors.Is(err, code.Malformed) {
+		if _, err := Decode(bad); !errors.Is(err, code.Malformed) {
 			t.Fatal(err)
 		}
 	}

@@ -90,15 +90,6 @@ func (c *Codec) U8(v *uint8) {
 	}
 }
 
-// U16 codes two bytes.
-func (c *Codec) U16(v *uint16) {
-	if !c.decoding {
-		c.buf = binary.BigEndian.AppendUint16(c.buf, *v)
-	} else if in, ok := c.take(2); ok {
-		*v = binary.BigEndian.Uint16(in)
-	}
-}
-
 // U32 codes four bytes.
 func (c *Codec) U32(v *uint32) {
 	if !c.decoding {

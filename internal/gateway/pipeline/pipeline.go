@@ -16,7 +16,6 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/gateway/throttle"
-	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -92,8 +91,8 @@ type Pipeline[T any] struct {
 // New returns an empty pipeline. Dealers must not be able to predict random.
 func New[T any](scope share.Scope, c *committee.Committee, random *rand.Rand) *Pipeline[T] {
 	p := &Pipeline[T]{scope: scope, keys: c.SigningKeys(), random: random}
-	for seat, key := range c.DeliveryKeys() {
-		if key == (group.Encoded{}) {
+	for seat := range c.Seats {
+		if c.Seats[seat].Keyless() {
 			p.keyless.Add(seat)
 		}
 	}

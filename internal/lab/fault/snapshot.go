@@ -23,17 +23,6 @@ const smallFile = 64 << 10
 
 const lengthsFile = "lengths.json"
 
-// Snapshot copies a node's disk to a new folder on the same file system, as a
-// crash at one instant would have left it. The node must not be paused.
-func Snapshot(c *devnet.Cluster, p devnet.Process, to string) error {
-	links := to + ".links"
-	defer os.RemoveAll(links)
-	if err := freeze(c, p, links, true); err != nil {
-		return err
-	}
-	return restore(links, to)
-}
-
 func oldDisk(dir string, f *fault) string { return fmt.Sprint(dir, ".old", f.number) }
 
 // rememberDisks takes every node's disk, since the victims are yet to be picked.
