@@ -2,6 +2,7 @@
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
 .PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads fuzz plots show
+MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
@@ -25,14 +26,16 @@ lint:
 
 # Under the race detector Pebble takes a stack trace for every table lookup, so
 # the store's long sweeps run without it, and only their short forms with it.
-# Building first lets the compiler have every core.
+# Building first lets the compiler have every core. The commands' tests keep a dozen
+# clusters busy, and would starve the others' of time.
 test-go:
 	go test -C tools ./...
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
 	go test ./internal/store
 	go build -race ./...
 	go test -race -timeout 30m -short ./internal/store & store=$$!; \
-	go test -race -timeout 30m -p $(call each,6) $$(go list ./... | grep -v /internal/store$$); rest=$$?; \
+	go test -race -timeout 30m -p $(call each,16) ./cmd/... && \
+	go test -race -timeout 30m -p $(call each,4) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$); rest=$$?; \
 	wait $$store && exit $$rest
 
 # Handovers and catch-up in simulation, with more seeds. It takes the CPU that others leave.

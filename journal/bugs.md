@@ -24,3 +24,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Each read of an old trade decoded its whole block, which cheaters had swollen; dealers fell behind for good | [`siege` at 20,000 a second](many-machines.md) | 1433b24 | the workload itself; no test of speed |
 | Every standby of a failed dealer repaired every column for itself | `siege` at 20,000 a second | 51c027f | `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` |
 | A running settlement passed over positions that a new grant covered | review | "Go back for what a new grant covers" | `TestANewGrantLeavesNoGapInARunningStream` |
+| A member who called within a second of being admitted was told `unknown_member` | `TestGuides` | 28f79f4 | `TestANewcomerNeedNotWaitForTheRoster` |
