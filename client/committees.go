@@ -9,8 +9,8 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -169,7 +169,7 @@ func (l *Ledger) checkpoint() {
 	if len(p.successions) > l.checkpointed {
 		data := wire.Marshal(&p)
 		sum := digest.Sum(digest.Checkpoint, data)
-		if member.ReplaceFile(l.options.Checkpoint, append(data, sum[:]...)) == nil {
+		if disk.ReplacePlain(l.options.Checkpoint, append(data, sum[:]...)) == nil {
 			l.checkpointed = len(p.successions)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body 
 		return nil, err
 	}
 	path := o.path(reference)
-	err = member.CreateFile(path, wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(draft.ID(), to, body), Draft: draft}))
+	err = disk.CreatePlain(path, wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(draft.ID(), to, body), Draft: draft}))
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("writing to the outbox: %w", err)
 	}
@@ -102,7 +101,7 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, erro
 	receipt, err := o.member.Save(ctx, s.Draft)
 	if err == nil {
 		// If this fails the draft stays, and saving it again gives the same receipt.
-		_ = member.ReplaceFile(path, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
+		_ = disk.ReplacePlain(path, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
 	}
 	return receipt, err
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/authority"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/status"
@@ -103,7 +104,7 @@ func (c *authoritySign) Run() error {
 		return err
 	}
 	fmt.Print(plan)
-	return member.ReplaceFile(c.Proposal, config.JSON(p))
+	return disk.ReplacePlain(c.Proposal, config.JSON(p))
 }
 
 type authorityApply struct {

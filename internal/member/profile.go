@@ -48,10 +48,10 @@ func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*
 		err = disk.MakeDir(disk.OS, dir)
 	}
 	if err == nil {
-		err = CreateFile(filepath.Join(dir, keyFile), append(hex.AppendEncode(nil, seed[:]), '\n'))
+		err = disk.CreatePlain(filepath.Join(dir, keyFile), append(hex.AppendEncode(nil, seed[:]), '\n'))
 	}
 	if err == nil {
-		err = CreateFile(filepath.Join(dir, settingsFile), text)
+		err = disk.CreatePlain(filepath.Join(dir, settingsFile), text)
 	}
 	if err == nil {
 		err = disk.SyncDir(disk.OS, dir)

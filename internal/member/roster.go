@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -104,7 +105,7 @@ func (r *Roster) JSON() []byte {
 
 // Save replaces the file in one step, since a gateway may be reading it.
 func (r *Roster) Save(path string) error {
-	if err := ReplaceFile(path, r.JSON()); err != nil {
+	if err := disk.ReplacePlain(path, r.JSON()); err != nil {
 		return fmt.Errorf("saving the roster: %w", err)
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -118,7 +118,7 @@ func (f Folder) load() (*Descriptor, *sign.PrivateKey, error) {
 
 func (f Folder) publish(d *Descriptor, key *sign.PrivateKey) error {
 	d.Signature = key.Sign(d.digest())
-	if err := member.ReplaceFile(f.DescriptorPath(), config.JSON(d)); err != nil {
+	if err := disk.ReplacePlain(f.DescriptorPath(), config.JSON(d)); err != nil {
 		return err
 	}
 	return os.Chmod(f.DescriptorPath(), 0o644)

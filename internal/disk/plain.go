@@ -1,4 +1,4 @@
-package member
+package disk
 
 import (
 	"errors"
@@ -6,13 +6,16 @@ import (
 	"path/filepath"
 )
 
-// CreateFile makes a private file that appears whole or not at all, and fails
-// with fs.ErrExist rather than replace one. It is durable once its folder is synced.
-func CreateFile(path string, data []byte) error { return place(path, data, os.Link) }
+// A plain file holds only the bytes given, on the real file system. People and
+// other programs read these; a node's own go through Replace.
 
-// ReplaceFile sets the content of a private file. Other processes, which may be
+// CreatePlain makes a private file that appears whole or not at all, and fails
+// with fs.ErrExist rather than replace one. It is durable once its folder is synced.
+func CreatePlain(path string, data []byte) error { return place(path, data, os.Link) }
+
+// ReplacePlain sets the content of a private file. Other processes, which may be
 // replacing it too, see one whole version or another.
-func ReplaceFile(path string, data []byte) error { return place(path, data, os.Rename) }
+func ReplacePlain(path string, data []byte) error { return place(path, data, os.Rename) }
 
 func place(path string, data []byte, move func(from, to string) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
