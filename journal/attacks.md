@@ -5,7 +5,7 @@ gateways and members, and control of timing. [The threat model](../docs/threat-m
 
 The review found **no fork, no leak and no lost data**. It found two wrong answers and nine ways to stall or exhaust honest processes. All the
 figures are counts or simulated time, from the named tests run without their fixes, except the one marked. To run them as they are now:
-`go test ./client ./internal/{agenda,follow,gateway,node,order}`.
+`go test ./client ./internal/{follow,gateway,node,node/agenda,order}`.
 
 We had guessed that the flaws would be in the two new things: the compressed proofs, and our own rounds around CometBFT. Most were in the glue. The
 commonest mistake was **a bounded queue that goes to whoever is quickest**, since a liar does no work and so is always quickest.

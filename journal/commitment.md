@@ -20,7 +20,7 @@ None of the first three was built; their costs are arithmetic.
 | A hash of the ciphertext in the commitment | Half: one reader still gets a trade where another gets "malformed" | 32 bytes kept |
 | A second Merkle tree, over pieces alone | Yes | 192 more bytes a share, which is over the target |
 | Always read whole columns | Yes | 1.1 MB for one trade of a batch of 500, 2,000 times a second |
-| **Derive f and g from r, and put r in the plaintext. The reader splits again and compares** | Yes | 32 bytes of plaintext, about 1.5 a piece. 69 µs a read (`BenchmarkVouches`, [simd.md](simd.md)) |
+| **Derive f and g from r, and put r in the plaintext. The reader splits again and compares** | Yes | 32 bytes of plaintext, about 1.5 a piece. 69 µs a read (`BenchmarkTrade/vouch`, [simd.md](simd.md)) |
 
 If the second split gives the saved commitment, then all 64 leaves hold the reader's pieces, and 22 of those leaves were checked by honest dealers. If it does not, the
 reader fetches whole columns. So the slow option is still there, but only a cheating author's trade takes it.

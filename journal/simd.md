@@ -54,7 +54,7 @@ column from 9 times its high one saves 9 of a multiplication's 99 instructions, 
 |---|---|---|
 | A chain of squarings, each | 16.4 ns | 19.8 ns |
 | 128 multiplications, one core | 752 µs | 750 µs |
-| The same on 32 cores (`MulEachOnAllCores`) | 35.9 µs | 33.1 µs |
+| The same on 32 cores (`BenchmarkMulEachOnAllCores`) | 35.9 µs | 33.1 µs |
 
 On one core we would have thrown it away. We kept it because the machine that matters is full. Ordering the partial products
 by row and not by column changed nothing (503 against 492 ns for four doublings; not committed).

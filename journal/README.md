@@ -1,0 +1,38 @@
+# Journal
+
+Why the system is as it is. Each entry gives a problem, the options that were tried, their figures and commits, and the guesses that proved wrong.
+Figures are as measured then, mostly on a shared machine; a path or a command in an entry is that of the present tree.
+
+| Entry | What it settles |
+|---|---|
+| **The ledger's own idea** | |
+| [share-check](share-check.md) | How a dealer checks its share: Feldman against hashes, and one combined proof for a batch. |
+| [commitment](commitment.md) | What a node keeps of a trade, and why two readers cannot be shown two different ones. |
+| [fingerprint](fingerprint.md) | How a node with one column knows that it fits everyone else's. |
+| [reading](reading.md) | Rebuilding a trade from dealers who may lie, paying for proofs only when one has. |
+| **Ordering** | |
+| [engine-transport](engine-transport.md) | What to keep of CometBFT, and what to put around it. |
+| [silent-proposers](silent-proposers.md) | How long to wait for a proposer that does not propose. |
+| **Committees** | |
+| [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
+| [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |
+| [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |
+| **Disks** | |
+| [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |
+| [duplicate-index](duplicate-index.md) | Asking all history about every trade's ID within half a microsecond. |
+| **Gateways** | |
+| [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
+| [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
+| **Speed** | |
+| [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
+| [measuring](measuring.md) | How the lab avoids flattering the system. |
+| **Checking and attacking** | |
+| [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
+| [faults](faults.md) | Liars, bad clients and faults on the real cluster. |
+| [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
+| [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
+| [bugs](bugs.md) | Every bug found in code that had been thought finished, with its fix and test. |
+| **Around the ledger** | |
+| [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
+| [console](console.md) | Whom the console believes, and how often it asks. |
+| [typescript](typescript.md) | A second client, and what it showed the specification to lack. |
