@@ -33,19 +33,22 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	defer t.running.End()
 	id := m.Header.ID(t.scope.Ledger)
 
+	t.reserve.wait(ctx, id, m.Count)
 	release, err := n.opening.take(ctx, from)
 	if err != nil {
 		return nil, err
 	}
 	ackless, err := t.admit(from, id, m)
-	if err != nil || ackless {
+	if err != nil || ackless || t.reserve.needless(id, m.Count) {
 		defer release()
 		if err != nil {
 			return nil, err
 		}
 		return nil, n.keepOnly(t, id, d)
 	}
+	began := time.Now()
 	keyShares, refused, err := d.Open(t.scope, t.keys.Seat, t.keys.Delivery)
+	t.reserve.opened(time.Since(began))
 	release()
 	if err != nil {
 		return nil, n.blame(from, "batch", err)
@@ -115,6 +118,7 @@ func (n *node) certify(_ context.Context, from sign.PublicKey, c *batch.Certific
 	if err := t.verify(c); err != nil {
 		return nil, n.blame(from, "certificate", err)
 	}
+	t.reserve.certified(c)
 	offer := func(m *batch.Manifest) {
 		// It takes up the room of the gateway that its batch names.
 		if !c.Matches(v.Ledger, &m.Header) || m.Gateway != from {

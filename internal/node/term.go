@@ -35,6 +35,7 @@ type term struct {
 	delivery  *group.Multiplier           // by keys.Delivery, unless that is nil
 	vault     atomic.Pointer[vault.Share] // may come late, by an opening
 	keyShares *store.KeyShares
+	reserve   *reserve
 
 	ctx      context.Context // ends with the epoch
 	retire   context.CancelFunc
@@ -59,7 +60,7 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 	}
 	t := &term{
 		node: n, committee: c, scope: n.now().Scope(c.Epoch), dealers: remote.Dealers(n.Network, c), signers: c.SigningKeys(),
-		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
+		keys: keys, keyShares: keyShares, reserve: newReserve(c.Size(), keys.Seat), awaiting: make(chan struct{}, 64),
 		agenda: agenda.New(c.Size()), verified: make(map[digest.Hash]bool),
 	}
 	if t.vault.Store(keys.Vault); keys.Delivery != nil {
