@@ -63,6 +63,12 @@ func (p *pace) fastest() time.Duration {
 	return slices.Min(p.samples)
 }
 
+// interval is the time from one proposal to the next height's. A block costs the
+// same however full, so when rounds are slow there are up to a third fewer.
+func (p *pace) interval(least time.Duration) time.Duration {
+	return min(max(least, p.typical()*5/2), least*3/2)
+}
+
 func (p *pace) hear(seat int) { p.heard[seat] = p.rounds }
 
 func (p *pace) patience(seat int, up bool) patience {

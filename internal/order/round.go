@@ -70,7 +70,7 @@ func (d *driver) finish(decided *Decided, now time.Time) {
 		d.pace.observe(now.Sub(r.due))
 	}
 	if offer := d.h.proposals[decided.Seal.Round]; offer != nil {
-		d.pace.notBefore = offer.received.Add(d.cfg.Interval)
+		d.pace.notBefore = offer.received.Add(d.pace.interval(d.cfg.Interval))
 		d.pace.wasted.Remove(d.proposer(d.h.number, offer.Round))
 	}
 	d.moveOn(decided, now)

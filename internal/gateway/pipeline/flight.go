@@ -97,6 +97,7 @@ func (p *Pipeline[T]) advance(f *flight[T], now time.Time) {
 func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	if f.acked.IsZero() && f.tally.Acked().Len() >= p.scope.Size.Quorum() {
 		f.acked, f.linger = now, now.Add(firstLinger)
+		p.ackDelay += (min(now.Sub(f.sent), time.Second) - p.ackDelay) / 8
 		p.out.Acked = append(p.out.Acked, f.id)
 	}
 	if expired || !f.acked.IsZero() && p.due(f.acked.Add(maxLateness), now) {

@@ -23,7 +23,8 @@ import (
 
 const (
 	// Every dealer pays for a batch, however few its trades. So a batch that is not
-	// full keeps this far behind the last: 100 ms for 64 seats.
+	// full keeps this far behind the last: 100 ms for 64 seats, and up to twice that
+	// while dealers are slow to acknowledge.
 	gapPerSeat = 100 * time.Millisecond / 64
 	// Past either bound trades stay in the queue, where they make the next batch
 	// larger and cheaper, instead of piling up at the dealers.
@@ -82,6 +83,7 @@ type Pipeline[T any] struct {
 
 	queue    []Trade[T]
 	lastCut  time.Time
+	ackDelay time.Duration // to a quorum; a running mean
 	building int
 	crowded  bool
 	flights  []*flight[T] // oldest first
@@ -197,7 +199,7 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 	for ; len(p.queue) > 0 && unacked < maxUnacked && unordered < maxUnordered; unacked++ {
 		n := p.batchful()
 		full := n < len(p.queue) || n == batch.MaxTrades
-		if !full && !p.due(p.lastCut.Add(gapPerSeat*time.Duration(p.scope.Size)), now) {
+		if !full && !p.due(p.lastCut.Add(p.gap()), now) {
 			break
 		}
 		if !full && p.crowded && unacked+unordered >= crowdedFlights && !p.due(p.lastCut.Add(crowdedGap), now) {
@@ -208,6 +210,11 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 	out := p.out
 	p.out = Output[T]{}
 	return out
+}
+
+func (p *Pipeline[T]) gap() time.Duration {
+	least := gapPerSeat * time.Duration(p.scope.Size)
+	return min(max(least, p.ackDelay*3/2), 2*least)
 }
 
 // due reports whether a time has come, and if not asks to be woken then.
