@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// A dealer in reserve waits for this many times what an opening takes it. So the
-	// wait is next to nothing unless CPU is short.
-	reserveOpenings = 6
-	maxReserveWait  = 300 * time.Millisecond
+	// A dealer in reserve waits for this many times what an opening takes it, which
+	// grows when CPU is short.
+	reserveOpenings = 8
+	maxReserveWait  = 500 * time.Millisecond
 	// Below this, an opening is not worth saving.
-	leastOpening = 15 * time.Millisecond
+	leastOpening = 10 * time.Millisecond
 )
 
 // A reserve spares a dealer the unsealing of batches that do not need its ack.
@@ -24,10 +24,11 @@ const (
 // A batch needs only a quorum, and unsealing is most of what a trade costs. So for
 // each batch nearly f seats let the others go first. If a checked certificate
 // then covers every trade, they keep their columns and acknowledge nothing. If
-// none comes, because dealers are down or shares are bad, they open it after all.
+// none comes, because dealers are slow or shares are bad, they open it after all.
 type reserve struct {
 	size quorum.Size
 	seat int
+	up   func(seat int) bool
 	news signal
 
 	mu      sync.Mutex
@@ -35,14 +36,21 @@ type reserve struct {
 	opening time.Duration    // a running mean, by the clock on the wall
 }
 
-func newReserve(size quorum.Size, seat int) *reserve {
-	return &reserve{size: size, seat: seat, whole: make(map[batch.ID]int)}
+func newReserve(size quorum.Size, seat int, up func(seat int) bool) *reserve {
+	return &reserve{size: size, seat: seat, up: up, whole: make(map[batch.ID]int)}
 }
 
 // stands reports whether the seat is in reserve for a batch. A seventh of f go
-// first beyond the quorum, so that a slow dealer or two delay nothing.
+// first beyond the quorum, so that a slow dealer or two delay nothing, and one more
+// for each dealer that is down.
 func (r *reserve) stands(id batch.ID) bool {
-	return (int(binary.BigEndian.Uint16(id[:]))+r.seat)%int(r.size) < r.size.Faulty()*6/7
+	seats := r.size.Faulty() * 6 / 7
+	for seat := range int(r.size) {
+		if !r.up(seat) {
+			seats--
+		}
+	}
+	return (int(binary.BigEndian.Uint16(id[:]))+r.seat)%int(r.size) < seats
 }
 
 // wait returns when it is time to deal with a batch.

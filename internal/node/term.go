@@ -60,12 +60,13 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 	}
 	t := &term{
 		node: n, committee: c, scope: n.now().Scope(c.Epoch), dealers: remote.Dealers(n.Network, c), signers: c.SigningKeys(),
-		keys: keys, keyShares: keyShares, reserve: newReserve(c.Size(), keys.Seat), awaiting: make(chan struct{}, 64),
+		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
 		agenda: agenda.New(c.Size()), verified: make(map[digest.Hash]bool),
 	}
 	if t.vault.Store(keys.Vault); keys.Delivery != nil {
 		t.delivery = group.NewMultiplier(keys.Delivery)
 	}
+	t.reserve = newReserve(c.Size(), keys.Seat, t.Up)
 	t.ctx, t.retire = context.WithCancel(n.ctx)
 	return t, nil
 }
