@@ -82,7 +82,10 @@ func (c *Cluster) start(p Process) error {
 	cmd := exec.Command(c.Command[0], slices.Concat(c.Command[1:], []string{role, "--config", c.ConfigPath(p)})...)
 	cmd.Env = append(c.tuning(p), os.Environ()...) // the caller's own settings win
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pid}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// Linux shares the cores evenly among sessions. In a crowd of those, a gateway or a
+	// load would get as much as one dealer, and the dealers would wait for it.
+	crowded := c.busy(p) >= crowd
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: !crowded, Setpgid: crowded}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -93,20 +96,31 @@ func (c *Cluster) start(p Process) error {
 	return nil
 }
 
+// crowd is how many dealers make a machine crowded.
+const crowd = 32
+
+func (c *Cluster) neighbours(p Process) int {
+	return len(c.Where(func(q Process) bool { return q.Host == p.Host }))
+}
+
+// busy is how many processes on p's machine may be dealers at once.
+func (c *Cluster) busy(p Process) int { return min(c.neighbours(p), int(c.Genesis.Size())) }
+
 // tuning fits Go's runtime to a shared machine. Left alone, each process would
 // keep a thread for every core, and spend its time waking them.
 func (c *Cluster) tuning(p Process) []string {
-	neighbours := c.Where(func(q Process) bool { return q.Host == p.Host })
-	cores, busy := runtime.GOMAXPROCS(0), min(len(neighbours), int(c.Genesis.Size()))
-	threads := 2 * cores / busy
-	if p.IsGateway() {
-		threads = max(threads, cores/4)
-	}
+	cores, neighbours, busy := runtime.GOMAXPROCS(0), c.neighbours(p), c.busy(p)
+	threads, least := 2*cores/busy, 2
 	gc := 300 // heaps are small and memory is the cheaper resource, up to a point
-	if len(neighbours) > 200 && !p.IsGateway() {
+	switch {
+	case p.IsGateway():
+		threads = max(threads, cores/4)
+	case neighbours > 200:
 		gc = 100
+	case busy >= crowd && neighbours < 2*busy: // a committee with no standbys
+		least, gc = 1, 600
 	}
-	return []string{fmt.Sprint("GOMAXPROCS=", max(2, min(threads, cores))), fmt.Sprint("GOGC=", gc)}
+	return []string{fmt.Sprint("GOMAXPROCS=", max(least, min(threads, cores))), fmt.Sprint("GOGC=", gc)}
 }
 
 // Signal signals those of the processes that are running.
