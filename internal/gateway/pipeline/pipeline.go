@@ -31,6 +31,10 @@ const (
 	maxUnacked   = 6
 	maxUnordered = 48
 	maxQueueWait = 3 * time.Second
+	// Dealers that take this long over a batch are behind. Six full ones would then
+	// wait for so long that their members sent them again, so they get fewer.
+	slowAck     = time.Second
+	slowUnacked = 2
 
 	// A crowded gateway needs throughput, not promptness. While it has this many
 	// batches on their way, one that is not full waits up to crowdedGap to grow.
@@ -181,11 +185,13 @@ func (p *Pipeline[T]) Close(why error) []Failure[T] {
 
 // Step does all that is due.
 func (p *Pipeline[T]) Step(now time.Time) Output[T] {
-	unacked, unordered := p.building, 0
+	unacked, unordered, mostUnacked := p.building, 0, maxUnacked
 	p.flights = slices.DeleteFunc(p.flights, func(f *flight[T]) bool {
 		p.advance(f, now)
 		if f.acked.IsZero() && !f.closed {
-			unacked++
+			if unacked++; now.Sub(f.sent) > slowAck {
+				mostUnacked = slowUnacked
+			}
 		} else if len(f.offers) > 0 {
 			unordered++
 		}
@@ -196,7 +202,7 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 		p.fail(p.queue[0].Ticket, code.Overloaded.Errorf("the dealers took nothing for %v", maxQueueWait))
 		p.shift(1)
 	}
-	for ; len(p.queue) > 0 && unacked < maxUnacked && unordered < maxUnordered; unacked++ {
+	for ; len(p.queue) > 0 && unacked < mostUnacked && unordered < maxUnordered; unacked++ {
 		n := p.batchful()
 		full := n < len(p.queue) || n == batch.MaxTrades
 		if !full && !p.due(p.lastCut.Add(p.gap()), now) {

@@ -265,3 +265,21 @@ func TestACrowdedGatewayCutsFewerBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestDealersThatAreBehindGetFewerBatches(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 4), 1)
+	var free [4]time.Time // each dealer takes a second over a batch, one after another
+	var worst time.Duration
+	noticed := s.now.Add(2 * slowAck)
+	s.answer = func(seat int) (time.Duration, bool) {
+		wait := max(free[seat].Sub(s.now), 0) + time.Second
+		if free[seat] = s.now.Add(wait); s.now.After(noticed) {
+			worst = max(worst, wait)
+		}
+		return wait, true
+	}
+	s.load(2000, 20*time.Second)
+	if s.run(); worst == 0 || worst > slowUnacked*time.Second || len(s.batches) < 20 {
+		t.Errorf("%d batches, of which one waited %v at the dealers", len(s.batches), worst)
+	}
+}
