@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/workload"
 	"tidewater.example/sealed/internal/node"
@@ -48,6 +50,16 @@ func TestManyNodes(t *testing.T) {
 	w.Expect = workload.Expect{} // its limit on waits is for many machines
 	_, figures := r.play(w)
 	r.logsAgree()
+	// The report's standbys include dealers from the moment that they hand over.
+	var peaks, now []uint64
+	for _, p := range r.nodesBut(r.sitting()) {
+		proc, err := procfs.NewProc(r.PID(p))
+		r.must(err)
+		status, err := proc.NewStatus()
+		r.must(err)
+		peaks, now = append(peaks, status.VmHWM>>20), append(now, status.VmRSS>>20)
+	}
+	t.Logf("the median standby peaked at %d MB; at the end it has %d, and the largest %d", median(peaks), median(now), slices.Max(now))
 	t.Logf("handovers %+v; peak memory in MB %+v", figures.Handovers, figures.PeakRSSMB)
 	if len(figures.Handovers) < 2 || figures.PeakRSSMB.Standby >= 100 {
 		t.Error("want two handovers, and a standby under 100 MB")
