@@ -98,6 +98,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	if f.acked.IsZero() && f.tally.Acked().Len() >= p.scope.Size.Quorum() {
 		f.acked, f.linger = now, now.Add(firstLinger)
 		p.ackDelay += (min(now.Sub(f.sent), time.Second) - p.ackDelay) / 8
+		p.lastAck = now.Sub(f.sent)
 		p.out.Acked = append(p.out.Acked, f.id)
 	}
 	if expired || !f.acked.IsZero() && p.due(f.acked.Add(maxLateness), now) {

@@ -88,6 +88,7 @@ type Pipeline[T any] struct {
 	queue    []Trade[T]
 	lastCut  time.Time
 	ackDelay time.Duration // to a quorum; a running mean
+	lastAck  time.Duration // how long the latest quorum of acks took
 	building int
 	crowded  bool
 	flights  []*flight[T] // oldest first
@@ -185,13 +186,11 @@ func (p *Pipeline[T]) Close(why error) []Failure[T] {
 
 // Step does all that is due.
 func (p *Pipeline[T]) Step(now time.Time) Output[T] {
-	unacked, unordered, mostUnacked := p.building, 0, maxUnacked
+	unacked, unordered, slow := p.building, 0, false
 	p.flights = slices.DeleteFunc(p.flights, func(f *flight[T]) bool {
 		p.advance(f, now)
 		if f.acked.IsZero() && !f.closed {
-			if unacked++; now.Sub(f.sent) > slowAck {
-				mostUnacked = slowUnacked
-			}
+			unacked, slow = unacked+1, slow || now.Sub(f.sent) > slowAck
 		} else if len(f.offers) > 0 {
 			unordered++
 		}
@@ -201,6 +200,10 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 	for len(p.queue) > 0 && p.due(p.queue[0].arrived.Add(maxQueueWait), now) {
 		p.fail(p.queue[0].Ticket, code.Overloaded.Errorf("the dealers took nothing for %v", maxQueueWait))
 		p.shift(1)
+	}
+	mostUnacked := maxUnacked
+	if slow || p.lastAck > slowAck {
+		mostUnacked = slowUnacked
 	}
 	for ; len(p.queue) > 0 && unacked < mostUnacked && unordered < maxUnordered; unacked++ {
 		n := p.batchful()
