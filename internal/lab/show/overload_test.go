@@ -14,15 +14,17 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
 )
 
 var (
-	clusterCores = flag.String("cluster-cores", "0-3", "for the nodes and gateways of TestOverload")
-	loadCores    = flag.String("load-cores", "4-15", "for its load, which could not press hard if it shared them")
-	tooMuch      = flag.Float64("too-much", 3000, "a rate that those cores cannot hold")
+	clusterCores = flag.String("cluster-cores", "0-7", "for the nodes and gateways of TestOverload")
+	loadCores    = flag.String("load-cores", "8-23", "for its load, which could not press hard if it shared them")
+	gatewayCores = flag.String("gateway-cores", "", "moves its gateways to cores of their own")
+	tooMuch      = flag.Float64("too-much", 4000, "a rate that those cores cannot hold")
 )
 
 // TestOverload raises the rate until the cluster falls behind, and then offers
@@ -32,6 +34,11 @@ func TestOverload(t *testing.T) {
 	r := layOut(t, 2**dealers)
 	r.pinned(*clusterCores, "start", "--host", r.Processes[0].Host)
 	r.must(r.WaitReady(r.within(patience)))
+	if *gatewayCores != "" {
+		for _, g := range r.Where(devnet.Process.IsGateway) {
+			r.must(exec.Command("taskset", "-apc", *gatewayCores, fmt.Sprint(r.PID(g))).Run())
+		}
+	}
 
 	ramp := r.press(workload.Phase{Seconds: 30, Rate: *tooMuch / 10, RampTo: tooMuch})
 	holds := float64(ramp.BestWindowSavedPerS)
