@@ -66,8 +66,9 @@ test-console:
 	go test -tags browser -count 1 -run Browser ./internal/console $(ARGS)
 
 # `go test` gives each fuzz target only its corpus. This searches beyond that, at
-# random, and so is no part of `make test`.
-FUZZTIME = 10s
+# random, and so is no part of `make test`. Given a time in place of a count, Go
+# can report its own deadline as a failure.
+FUZZTIME = 5000x
 fuzz:
 	@set -e; git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
 		echo $$target; go test ./$$(dirname $$file) -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME); \
