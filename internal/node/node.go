@@ -5,7 +5,8 @@
 // pull.go) and columns (columns.go, repair.go) that it lacks, and serves them to
 // others (serve.go). It takes its part in handovers (seat.go), and while it sits
 // as a dealer it has a term (term.go), in which it acknowledges batches
-// (deliver.go), votes (vote.go, ballots.go) and answers readers (reads.go).
+// (deliver.go, reserve.go), votes (vote.go, ballots.go) and answers readers
+// (reads.go).
 package node
 
 import (
