@@ -25,3 +25,9 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Every standby of a failed dealer repaired every column for itself | `siege` at 20,000 a second | 51c027f | `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` |
 | A running settlement passed over positions that a new grant covered | review | "Go back for what a new grant covers" | `TestANewGrantLeavesNoGapInARunningStream` |
 | A member who called within a second of being admitted was told `unknown_member` | `TestGuides` | 28f79f4 | `TestANewcomerNeedNotWaitForTheRoster` |
+| Under overload, reads took the dealers' time and saving stopped | [five times the load](admission.md#when-reads-come-too) | 87a6c05 | `TestReadsYieldToTradesOnlyUnderOverload`, `TestReadersAreToldToReturnWhileTradesWait` |
+| When all dealers were slow, every read was hedged to all of them | the same | 87a6c05 | `TestHedgingWaitsLongerOnlyWhenMostDealersAreSlow` |
+| A look-up that was merely slow went to all 64 dealers, and none could shed it | a siege at full rate | af472cc | `TestAQuestionThatBusyDealersShedGoesNoFurther`, `TestQuestionsBeyondTheSlotsAreShed` |
+| Nothing bounded a gateway's connections | review | 87a6c05 | `TestSquattersMakeWayAndCallersDoNot` |
+| Settlement stood still for a whole overload, at a batch of one trade (brought in by 87a6c05) | `TestOverload` | 37e3a0e | `TestReadersAreToldToReturnWhileTradesWait` |
+| At the onset of an overload, batches waited at the dealers until their members sent them again | `TestOverload` | 45495b5, c14eaaf | `TestDealersThatAreBehindGetFewerBatches` |
