@@ -63,11 +63,52 @@ notice a dead peer by themselves within 4 s, so it is now a minute (a5412df). Th
 
 HTTP/1.1 gains a tenth, and would need 40,000 handshakes for a burst. The profile is flat: no function above 11%.
 
+## When reads come too
+
+The runs above had no reads. With the peak's reads and settlement, [saving fell to nothing](measuring.md). `make show ARGS='-run Overload'` reproduces
+that: it raises the rate until the cluster falls behind, and then offers five times its best for a minute. Other work shared the cores throughout
+(load averages from 58 to 256), and moved a cluster's capacity twofold within a minute. So these runs tell a collapse from none, and little more.
+
+| Dealers, cores | Commit | Saved a second, in each 10 s | Of the best | Settlement behind |
+|---|---|---|---|---|
+| 16, 2 | 680c0c4, before | 268, 329, 21, 1, 0, 0 | 8% | 89 s |
+| 16, 2 | a5ab59d, reads yield | 756, 480, 482, 626, 727, 285 | 42% | 93 s |
+| 64, 8 | a5ab59d | 830, 297, 578, 962, 748, 1,154 | 52% | 92 s |
+| 64, 8 | 37e3a0e applied to 98ac3ce, larger batches | 753, 810, 532, 1,412, 1,122, 974 | 43%, of a best half as high again | 31 s |
+| 64, 8 | 2d24f88, fewer at the dealers | 889, 1,015, 913, 826, 821, 383 | 42% | 39 s |
+| 64, 8, and 4 for the gateways | 2d24f88 | 2,104, 3,137, 2,912, 2,196, 2,518, 1,669 | 72% | 6 s |
+
+**Reads took the dealers' time.** In a profile during a collapse, half of a dealer's samples were reads. Trades were being shed, but reads fall due
+with the trades that are offered, and each goes to 22 dealers. When all were slow, a read went on to all 64 after 300 ms, and so did a look-up.
+
+- The first guess was a window for reads that follows their own delay. It is there, but it cannot be enough: a read passes through no queue, so it
+  stays prompt while it starves the trades. While trades are overloaded, each kind of question gets a 64th of their window. Without a quorum it does
+  not, since then reading is all that is left to do (87a6c05).
+- Hedging waits for twice what the fastest 22 dealers take, which 21 liars cannot raise. Only denials send a look-up to everyone.
+- A dealer works on four questions a thread, and sheds one that has waited a second. A gateway that hears this from 22 asks no more (af472cc).
+
+**That stopped settlement.** Reads of one trade had one desk and reads of many another. A full room lets trades in singly, so some batches hold one,
+and settlement waited at such a batch among 8,000 other readers until the load ended. It is now known by what it asks for, columns (37e3a0e).
+
+**The window made batches small.** With the room full, batches had 160 trades, and the dealers made 4.4 blocks a second of them. A crowded gateway now
+keeps two unfull batches on their way and lets the next grow (37e3a0e). They then had 400 to 500, and the best 10 s on the ramp went from 1,472 to 2,184.
+
+**The onset dug a hole.** Six full batches at slow dealers are ten seconds' work, so members sent their trades again, and saving sagged from the 15th second
+to the 25th. Dealers that take over a second now get two (45495b5). Judging that by the oldest waiting batch alone failed in simulation: the limit
+opened each time that batch was answered (c14eaaf).
+
+**Not the cause.** Column repair was a suspect, and did not appear in the profiles. Gateways' memory is mostly the onset's, and falls back: one
+went from 1.3 GB to under 1 GB within 25 s while the overload went on, with about 0.4 GB live.
+
+**What still costs.** Refusals. A gateway turned away 4,500 trades and 1,500 reads a second while it saved 700, and most of its profile
+was HTTP/2, TLS and Connect. That is with a full room refusing before it checks a token, and sending the overflow away for 10 to 20 s.
+The SDK tries every gateway on its own clock, so retries grow with the number of gateways. Making it wait that many times longer is untried, because it would
+slow the recovery from a stall. An SDK that held back a whole process's calls would pass this test and prove nothing, since real controllers share no process.
+
 ## What is left
 
 - **Memory at the onset.** An unsaved trade holds a goroutine, HTTP state, its split and its prepared pieces. A full window peaked at 2.5 to 3.2 GB with `GOGC=300`. Preparing a
   trade only when its batch is cut would save perhaps a third.
 - **Refusing is not free.** A gateway on one core with 10,000 a second offered saved 400 to 900 a second while the offer lasted, against about 3,000 afterwards. Only more gateways cure that.
   With 64 dealers and both gateways all on two busy cores nothing was saved, before the locks went; that run has not been repeated.
-- **Connections are not counted.** The window bounds trades, and nothing but the operating system bounds connections that send none.
 - **One stream for many members' trades** would avoid most of the 190 µs wherever one process speaks for many controllers. It was not tried, because a lone controller would gain nothing.

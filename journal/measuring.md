@@ -41,7 +41,7 @@ Cluster on 2 cores, load on 8 others, 10,000 trades a second (`layout`, `start` 
 position after a restart with no load. A query for a batch of 1,024 trades is 4,171 bytes, and the link allowed 4,096. Only overload fills a
 batch, so no earlier run had met one. Fixed in `e127c13`, with a test that holds the methods' limits against their formats' bounds.
 
-**Saving falls to nearly nothing when starved gateways also relay reads.** This is open. With the cluster on 4 cores, the load on 8 others and
+**Saving falls to nearly nothing when starved gateways also relay reads.** It was [cured later](admission.md#when-reads-come-too). With the cluster on 4 cores, the load on 8 others and
 20,000 trades a second due (`9c3c074`):
 
 | | Saved of 372,552 | Best 10 s | Worst 5 s |
