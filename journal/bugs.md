@@ -31,3 +31,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Nothing bounded a gateway's connections | review | 87a6c05 | `TestSquattersMakeWayAndCallersDoNot` |
 | Settlement stood still for a whole overload, at a batch of one trade (brought in by 87a6c05) | `TestOverload` | 37e3a0e | `TestReadersAreToldToReturnWhileTradesWait` |
 | At the onset of an overload, batches waited at the dealers until their members sent them again | `TestOverload` | 45495b5, c14eaaf | `TestDealersThatAreBehindGetFewerBatches` |
+| Past 33,000 trades a second, a birth outlasted its bucket, and new IDs were looked for on disk | [the search for the ceiling](many-machines.md) | "Keep a birth in memory while it is still growing" | `TestABirthThatOutlastsCheckpointsIsAnsweredFromMemory` |

@@ -19,7 +19,7 @@ import (
 // checked were born seconds ago. So each birth has a bucket in memory. If the
 // index has no ID of that birth, which one search shows, the bucket alone can
 // say that an ID is new. After one whole interval between checkpoints, a bucket
-// is sorted, handed to the index and dropped. A birth is only the author's
+// is sorted and handed to the index, and dropped unless it is still growing. A birth is only the author's
 // claim: an odd one costs a lookup in the index, never a wrong answer.
 type ids struct {
 	index *index
@@ -36,6 +36,8 @@ const (
 	bucketWork = 8
 	// Lookups make buckets too, to remember that a birth is new, up to this many.
 	maxLookupBuckets = 1024
+	// maxKept bounds the IDs that stay in memory although the index has them.
+	maxKept = 1 << 21
 )
 
 // A tail is what follows the birth in an ID.
@@ -55,6 +57,7 @@ type bucket struct {
 	slots          []uint32
 	asked, partial bool // see ids.complete
 	generation     int
+	handed, seen   int // how many entries the index has, and the last checkpoint found
 }
 
 func newIDs(index *index) *ids {
@@ -195,10 +198,11 @@ func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []in
 	return unsure, nil
 }
 
-// A coldBucket is what a bucket held when a checkpoint began.
+// A coldBucket is what a bucket held, and the index lacked, when a checkpoint began.
 type coldBucket struct {
 	birth   uint32
 	entries []idEntry
+	growing bool
 }
 
 // cold begins a checkpoint. It returns the buckets that were made before the
@@ -210,8 +214,9 @@ func (x *ids) cold() (cold []coldBucket) {
 		if len(b.entries) == 0 {
 			delete(x.buckets, birth)
 		} else if b.generation < x.generation {
-			cold = append(cold, coldBucket{birth, b.entries})
+			cold = append(cold, coldBucket{birth, b.entries[b.handed:], len(b.entries) > b.seen})
 		}
+		b.seen = len(b.entries)
 	}
 	x.generation++
 	return cold
@@ -220,11 +225,36 @@ func (x *ids) cold() (cold []coldBucket) {
 // retire moves what cold returned from memory to the index. IDs may be added
 // and found meanwhile.
 func (x *ids) retire(cold []coldBucket) error {
-	if len(cold) == 0 {
+	slices.SortFunc(cold, func(a, b coldBucket) int { return cmp.Compare(a.birth, b.birth) })
+	if err := x.hand(cold); err != nil {
+		return err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	kept := 0
+	for _, c := range slices.Backward(cold) {
+		b := x.buckets[c.birth]
+		// Past 33,000 trades a second a birth outlasts a checkpoint. Without its
+		// bucket, each of its remaining trades would be looked for on disk.
+		if b.handed += len(c.entries); c.growing && kept+bucketWork+len(b.entries) <= maxKept {
+			kept += bucketWork + len(b.entries)
+			continue
+		}
+		delete(x.buckets, c.birth)
+		if late := b.entries[b.handed:]; len(late) > 0 {
+			b := &bucket{entries: late, generation: x.generation}
+			b.reserve(x.seed, len(late))
+			x.buckets[c.birth] = b
+		}
+	}
+	return nil
+}
+
+func (x *ids) hand(cold []coldBucket) error {
+	if !slices.ContainsFunc(cold, func(c coldBucket) bool { return len(c.entries) > 0 }) {
 		return nil
 	}
-	slices.SortFunc(cold, func(a, b coldBucket) int { return cmp.Compare(a.birth, b.birth) })
-	err := x.index.ingest(func(yield func(key, value []byte) bool) {
+	return x.index.ingest(func(yield func(key, value []byte) bool) {
 		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
 		var scratch []idEntry
 		for _, c := range cold {
@@ -238,22 +268,6 @@ func (x *ids) retire(cold []coldBucket) error {
 			}
 		}
 	})
-	if err != nil {
-		return err
-	}
-
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for _, c := range cold {
-		late := x.buckets[c.birth].entries[len(c.entries):]
-		delete(x.buckets, c.birth)
-		if len(late) > 0 {
-			b := &bucket{entries: late, generation: x.generation}
-			b.reserve(x.seed, len(late))
-			x.buckets[c.birth] = b
-		}
-	}
-	return nil
 }
 
 // sorted copies the entries into dst in the order of their tails. Tails are

@@ -105,3 +105,20 @@ func TestSortedAgreesWithAPlainSort(t *testing.T) {
 		}
 	}
 }
+
+func TestABirthThatOutlastsCheckpointsIsAnsweredFromMemory(t *testing.T) {
+	const round = 100
+	x, all := openTiny(t, disktest.NewMem()).ids, make([]share.ID, 6*round)
+	author{make: func(id *share.ID, _ int) { born(id, 220_000_000) }}.fill(newRandom(1), all, 0)
+	for from := 0; from < len(all); from += round {
+		unsure, err := x.findInMemory(all[from:from+round], func(int, uint64) {})
+		if must(t, err); len(unsure) > 0 {
+			t.Fatalf("after %d trades, new ones are looked for on disk", from)
+		}
+		x.add(all[from:from+round], uint64(from+1))
+		must(t, x.retire(x.cold()))
+	}
+	if must(t, x.retire(x.cold())); x.weight() > 0 {
+		t.Fatal("a birth that is over stays in memory")
+	}
+}
