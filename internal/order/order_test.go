@@ -247,6 +247,9 @@ func TestLockSurvivesACrash(t *testing.T) {
 					lockedBy.Add(d.seat)
 				}
 			}
+			if (lockedBy &^ only(0)).Len() < 2 {
+				t.Fatalf("a quorum precommitted, but only seats %04b are locked", lockedBy)
+			}
 			c.dealers[0].stop()
 			crash(c)
 			crashed.Store(true)
