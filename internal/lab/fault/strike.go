@@ -81,6 +81,8 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 	if err := c.Exited(up...); err != nil {
 		return nil, fmt.Errorf("a victim had ended by itself: %w", err)
 	}
+	// One that is down at both ends of the fault was picked for want of anyone alive.
+	absent := func(p devnet.Process) bool { return !slices.Contains(up, p) && d.wanted(p).down }
 	d.setActive(f, true)
 	each := func(do func(devnet.Process) (effect uint64, err error)) error {
 		var all errgroup.Group
@@ -104,14 +106,21 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 		}
 		return func() error { return nil }, each(func(p devnet.Process) (uint64, error) { return d.damage(f, p) })
 	case f.Kind == workload.Pause:
+		err := c.Signal(syscall.SIGSTOP, victims...)
+		for _, p := range up { // now, since another fault may kill it before the end
+			err = errors.Join(err, until(ctx, obeyPatience, p.Name+" to stop", func() bool { return stopped(c.PID(p)) }))
+		}
 		return func() error {
 			return each(func(p devnet.Process) (uint64, error) {
-				if !d.wanted(p).down && !stopped(c.PID(p)) {
+				switch {
+				case absent(p):
+					return 0, nil
+				case !d.wanted(p).down && !stopped(c.PID(p)):
 					return 0, errors.New("it is not paused")
 				}
-				return 0, nil
+				return 1, nil
 			})
-		}, c.Signal(syscall.SIGSTOP, victims...)
+		}, err
 	}
 	before := make(map[devnet.Process]puppet.Effect)
 	for _, p := range victims {
@@ -128,7 +137,7 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 			slices.ContainsFunc(victims, func(p devnet.Process) bool { _, err := feels(p); return err == nil })
 		return each(func(p devnet.Process) (uint64, error) {
 			effect, err := feels(p)
-			if enough || !slices.Contains(up, p) { // one that was down was picked for want of anyone alive
+			if enough || absent(p) {
 				err = nil
 			}
 			return effect, err

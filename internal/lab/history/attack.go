@@ -23,7 +23,7 @@ type Victim struct {
 	Liar   string `json:"liar,omitempty"`
 	Struck bool   `json:"-"` // by the lab on its machine
 	// Effect counts what the fault did: lies told, writes delayed, reads and
-	// writes blocked, or bytes lost.
+	// writes blocked, bytes lost, or 1 for a pause.
 	Effect uint64 `json:"effect"`
 }
 
