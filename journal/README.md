@@ -24,6 +24,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | **Speed** | |
+| [baseline](baseline.md) | The first version that worked, and its figures. |
+| [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |

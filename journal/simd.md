@@ -96,6 +96,6 @@ assembly, so the kernel was not kept.
 
 ## Limits
 - Constant time is by construction and by reading: look-ups read every entry with unmasked loads. We have not measured it.
-- Without AVX-512 IFMA (or with `-tags purego`) the curve runs at the library's speed. We measured one processor only. Where
+- Without AVX-512 IFMA the lanes now run on AVX2 ([one-machine.md](one-machine.md)), and with `-tags purego` not at all. We measured one processor only. Where
   gathers are slow, the 16-lane hash may lose to SHA-NI, and nothing detects that.
-- Ed25519 does not use the lanes. A certificate's 43 signatures take 0.9 ms, which is more than opening a batch of 32.
+- Single Ed25519 signatures do not use the lanes. Batches of them came later.
