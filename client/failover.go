@@ -35,6 +35,17 @@ type policy struct {
 
 	// grace, if set, is how long a refusal waits for gateways that are out of reach.
 	grace time.Duration
+
+	// inLine says that others wait behind this call, as in a stream. A gateway
+	// that is slow for it alone is then given less time.
+	inLine bool
+}
+
+func (r *race) favour() time.Duration {
+	if r.inLine {
+		return 2 * r.patience
+	}
+	return favouritism * r.patience
 }
 
 func (p *policy) refuses(err error) bool {
@@ -176,7 +187,7 @@ func (r *race) next(now time.Time) (next *lane) {
 func (r *race) worthHedging(other *lane, now time.Time) bool {
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		if waited := now.Sub(l.began); l.running && waited < favouritism*r.patience {
+		if waited := now.Sub(l.began); l.running && waited < r.favour() {
 			if waited < r.patience || l.health[r.duty].silence(now) < r.patience || other.health[r.duty].silence(now) > r.patience/2 {
 				return false
 			}
