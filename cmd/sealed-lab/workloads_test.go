@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/internal/lab/meter"
 )
 
@@ -30,22 +32,27 @@ func TestWorkloads(t *testing.T) {
 		t.Skipf("128 nodes want %d cores and %d GiB, and this machine has %d and %d. TestFaults and TestLiars play every fault against 4 dealers.",
 			clusterCores, clusterMemory>>30, runtime.NumCPU(), meter.Memory()>>30)
 	}
-	running := make(chan struct{}, fit)
-	for name, scale := range map[string]string{ // each to 200 trades a second
-		"slow_dealer": "0.01", "complaint_storm": "0.01", "handover": "0.01", "siege": "0.01", "blackout": "0.04",
+	var running errgroup.Group
+	running.SetLimit(fit)
+	// The longest come first. Each is scaled to 200 trades a second.
+	for _, w := range []struct{ name, scale string }{
+		{"blackout", "0.04"}, {"siege", "0.01"}, {"handover", "0.01"}, {"complaint_storm", "0.01"}, {"slow_dealer", "0.01"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			running <- struct{}{}
-			defer func() { <-running }()
-			var log bytes.Buffer
-			run := exec.Command("sealed-lab", "run", "--workload", "../../workloads/"+name+".json", "--scale", scale,
-				"--dealers=64", "--nodes=128", "--safety-only", "--dir", filepath.Join(t.TempDir(), "run"))
-			run.Stderr = &log
-			report, err := run.Output()
-			if t.Logf("\n%s", report); err != nil {
-				t.Errorf("%v\n%s", err, &log)
-			}
+		running.Go(func() error {
+			t.Run(w.name, func(t *testing.T) { play(t, w.name, w.scale) })
+			return nil
 		})
+	}
+	running.Wait()
+}
+
+func play(t *testing.T, name, scale string) {
+	var log bytes.Buffer
+	run := exec.Command("sealed-lab", "run", "--workload", "../../workloads/"+name+".json", "--scale", scale,
+		"--dealers=64", "--nodes=128", "--safety-only", "--dir", filepath.Join(t.TempDir(), "run"))
+	run.Stderr = &log
+	report, err := run.Output()
+	if t.Logf("\n%s", report); err != nil {
+		t.Errorf("%v\n%s", err, &log)
 	}
 }
