@@ -14,6 +14,8 @@ import (
 
 // A report is what the figures need of the lab's.
 type report struct {
+	BestWindow float64 `json:"best_window_saved_per_s"`
+
 	Dealers    int
 	Machines   []machine
 	Due, Saved int
@@ -70,7 +72,7 @@ func load(dir string, patterns []string) (reports []*report, err error) {
 				return nil, err
 			}
 			r := new(report)
-			if err := json.Unmarshal(text, r); err != nil || r.Due == 0 || len(r.Seconds) == 0 {
+			if err := json.Unmarshal(text, r); err != nil || r.Due == 0 {
 				return nil, errors.Join(fmt.Errorf("%s is not a report of `sealed-lab run --json`", path), err)
 			}
 			reports = append(reports, r)
@@ -83,8 +85,11 @@ func load(dir string, patterns []string) (reports []*report, err error) {
 }
 
 // rates are those of the load's median second, which leaves out a ramp before
-// it and any catching up.
+// it and any catching up. A report trimmed of its seconds gives its best window.
 func (r *report) rates() (due, saved float64) {
+	if len(r.Seconds) == 0 {
+		return r.BestWindow, r.BestWindow
+	}
 	loaded := slices.DeleteFunc(slices.Clone(r.Seconds), func(s second) bool { return s.Due == 0 })
 	return median(loaded, func(s second) float64 { return s.Due }), median(loaded, func(s second) float64 { return s.Saved })
 }
