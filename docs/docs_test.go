@@ -1,0 +1,83 @@
+// Package docs has only this test, which keeps the documents connected to each
+// other and to the code.
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	tree = os.DirFS("..")
+
+	link     = regexp.MustCompile(`\]\(([^):]+)\)`) // with no colon, so not a URL
+	heading  = regexp.MustCompile(`(?m)^#+ (.*)`)
+	unspoken = regexp.MustCompile(`[^\pL\pN _-]`)
+	cited    = regexp.MustCompile(`\b((?:Test|Benchmark|Fuzz)[A-Z]\w*)(…?)`)
+	declared = regexp.MustCompile(`(?m)^func ((?:Test|Benchmark|Fuzz)\w+)`)
+)
+
+// files returns the text of the project's files whose names end in suffix. It
+// passes over what is built, fetched or left by a cluster.
+func files(t *testing.T, suffix string) map[string]string {
+	texts := make(map[string]string)
+	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "node_modules", "dist", "bin", "run"}, entry.Name()) {
+			return fs.SkipDir
+		}
+		if err == nil && strings.HasSuffix(name, suffix) {
+			var text []byte
+			text, err = fs.ReadFile(tree, name)
+			texts[name] = string(text)
+		}
+		return err
+	})
+	if err != nil || len(texts) == 0 {
+		t.Fatalf("found %d files named *%s: %v", len(texts), suffix, err)
+	}
+	return texts
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	documents := files(t, ".md")
+	for name, text := range documents {
+		for _, match := range link.FindAllStringSubmatch(text, -1) {
+			target, anchor, _ := strings.Cut(match[1], "#")
+			if target == "" {
+				target = path.Base(name)
+			}
+			target = path.Join(path.Dir(name), target)
+			is := func(h []string) bool {
+				return strings.ReplaceAll(unspoken.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == anchor
+			}
+			if _, err := fs.Stat(tree, target); err != nil {
+				t.Errorf("%s links to %s, which does not exist", name, target)
+			} else if anchor != "" && !slices.ContainsFunc(heading.FindAllStringSubmatch(documents[target], -1), is) {
+				t.Errorf("%s links to %s, which has no heading #%s", name, target, anchor)
+			}
+		}
+	}
+}
+
+// A name that ends in … stands for all that begin so.
+func TestCitedTestsExist(t *testing.T) {
+	var tests []string
+	for _, text := range files(t, "_test.go") {
+		for _, match := range declared.FindAllStringSubmatch(text, -1) {
+			tests = append(tests, match[1])
+		}
+	}
+	for name, text := range files(t, ".md") {
+		for _, match := range cited.FindAllStringSubmatch(text, -1) {
+			is := func(test string) bool { return test == match[1] || match[2] != "" && strings.HasPrefix(test, match[1]) }
+			if !slices.ContainsFunc(tests, is) {
+				t.Errorf("%s cites %s, which does not exist", name, match[0])
+			}
+		}
+	}
+}
