@@ -29,19 +29,19 @@ lint:
 # Building first lets the compiler have every core. The commands' tests keep a dozen
 # clusters busy, and would starve the others' of time.
 test-go:
-	go test -C tools ./...
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
-	go test ./internal/store
+	go test -C tools -count 1 ./...
+	go test -count 1 -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
+	go test -count 1 ./internal/store
 	go build -race ./...
-	go test -race -timeout 30m -short ./internal/store & store=$$!; \
-	go test -race -timeout 30m -p $(call each,16) ./cmd/... && \
-	go test -race -timeout 30m -p $(call each,4) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$); rest=$$?; \
+	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
+	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \
+	go test -count 1 -race -timeout 30m -p $(call each,4) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$); rest=$$?; \
 	wait $$store && exit $$rest
 
 # Handovers and catch-up in simulation, with more seeds. It takes the CPU that others leave.
 test-seeds:
-	nice -n 19 go test -timeout 30m ./internal/handover -run 'Storms$$' -seeds $$((64 * $(CORES)))
-	nice -n 19 go test -timeout 30m ./internal/node/catchup -run 'Storms$$' -seeds 2000
+	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Storms$$' -seeds $$((64 * $(CORES)))
+	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'Storms$$' -seeds 2000
 
 # The five fault workloads on 128 nodes, for their safety checks. A small machine skips them, and says so.
 test-workloads:
