@@ -1,6 +1,6 @@
 # Attacking the real cluster
 
-All figures are from a 32-core Xeon that was shared with other heavy work. That does not weaken a verdict on safety, and it makes every
+Unless they say otherwise, figures are from a 32-core Xeon that was shared with other heavy work. That does not weaken a verdict on safety, and it makes every
 wait below an upper bound. [docs/lab.md](../docs/lab.md) says what each fault and liar does.
 
 ## Where a liar stands
@@ -14,11 +14,12 @@ Two needed more than editing messages:
 - `junk_roots` makes and certifies batches of its own, since changing a root changes the batch's ID under the honest gateway.
 
 A fault that does nothing is a check that cannot fail, so each victim counts its lies, and none is a failed run. Nobody asks a standby
-anything, which is why liars lure nodes to them with a vote from a later epoch.
+anything, which is why liars lure nodes to them with a vote from a later epoch. 0beabb5 excused a victim that another fault had killed, and so let a
+fault pass whose victims were all down. Since 161263d some victim must feel it, and a pause is checked as it begins too.
 
 ## The five workloads
 
-`sealed-lab run --workload workloads/NAME.json --dealers 64 --nodes 128 --scale 0.05 --json`. Every run is listed. In each, every honest trade
+`sealed-lab run --workload workloads/NAME.json --dealers 64 --nodes 128 --scale 0.05 --json`. Every run on the busy machine is listed. In each, every honest trade
 was saved, no read failed, every fault took effect and there was no violation.
 
 | Workload | Commit | Worst window's p99 (limit) | The machine meanwhile | Also |
@@ -31,8 +32,10 @@ was saved, no read failed, every fault took effect and there was no violation.
 | `complaint_storm` | ca1c97a | **1,605 ms** (1,000) | up to 32% in I/O wait | p50 276 ms; no honest trade refused or throttled |
 | the same with no cheaters | ca1c97a | 387 ms | under 9% in I/O wait | p50 230 ms |
 
-So only `blackout` has passed here. The slow seconds line up with the machine's other work, but that is a suspicion: it takes a quiet machine to
-show that the limits hold.
+So only `blackout` passed there, and the slow seconds lined up with the machine's other work. On an otherwise idle 32-core EPYC
+[all five passed](../docs/reports/shown.md#the-fault-workloads-on-an-idle-machine), on the given seed and a new one (161263d to 19ce653). The worst windows were 600 and 705 ms
+for `slow_dealer`, 450 and 459 for the storm, 1,198 and 1,058 for `handover`, and 1,813 and 1,212 for `siege`. The code had become faster
+in between, so the idle machine is not the only difference.
 
 With 16 dealers, 32 nodes and victims scaled in copies of the workloads, `handover`, `siege` and `blackout` passed at scale 0.01 (60cf26e).
 `slow_dealer` missed, at 1,364 ms, and after the fixes below reached 398 ms with its data in memory (ca1c97a), which changes two things at
@@ -43,7 +46,8 @@ once. The storm and its twin without cheaters, run side by side in memory at sca
 In the storm a bad trade caused 63 KB of traffic and a good one 53 KB, which misses the aim; with 16 dealers it was 20 against 23. A refusal is
 only a bit. But a trade with 21 victims needs the acks of exactly the other 43, so its batch is certified a second time, and a certificate
 goes to every dealer twice. That cost is for each batch and not each trade, so it weighs most at low rates. 1433b24 waits 50 ms instead of
-20 before the first certificate of a batch that has a doubtful trade. The storm has not been measured since.
+20 before the first certificate of a batch that has a doubtful trade. On the idle machine a bad trade then cost 54.3 and 55.7 KB in two storms, against
+53.6. That is nearer, and still a miss.
 
 ## A third of the committee, all of one kind
 
