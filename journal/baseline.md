@@ -19,6 +19,9 @@ dealers, two gateways and the load.
 Its true limit may be higher. During the run at 1,800 the host kept the cores waiting for 111 s in all, against 2 and 4 s in the others. With the load
 cut to 17 s it held 1,500 (689 ms) and, barely, 2,000 (985 ms). Offered 2,500, it saved 2,206 in its best window.
 
+On an idle 32-core Xeon with AVX-512, which this commit does not use, it held **1,800** in three runs of three (`--scale 0.09`: 502, 459 and 553 ms, at 14.4 to 15.3 ms of CPU a trade), and
+missed at 2,500 (6,501 ms).
+
 This commit has a bug that none of these runs met: settlement cannot pass a batch of 1,006 trades or more (e127c13).
 
 The reports are in [docs/reports/one-machine](../docs/reports/one-machine/README.md), and what came after is in [one-machine.md](one-machine.md).

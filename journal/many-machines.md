@@ -36,12 +36,16 @@ the first would rebuild and the rest copy. That works only while the first keeps
 | Gateways send a failed dealer's column to a standby | Not built: it costs the least, but cannot help with a dealer that acknowledges and then withholds. |
 | **The batch's ID names one standby to rebuild it, and the others call it and wait** | Built. The waiting is the back-pressure, and the work spreads over the pool. |
 
+With 128 nodes, `siege` then gave 4,760, 3,476 and 1,140 ms, at 98ac3ce, 05772c8 and d4d9393. The first two misses began before the first fault, so we cannot credit the last figure to any change.
+
 ## Smaller things
 
 - **Memory followed bursts.** With GOGC at 300, a dealer reached 805 MB and a gateway 2.2 GB around handovers, though a heap profile showed about 30 MB live in a node. Garbage is now capped in
   bytes (d1b9256): 96 MB for a node, 384 for a gateway. In the next runs with 64 nodes the peaks were 181 to 244 MB and under 900 MB.
 - **Settlement fell 10 s behind in the storm** while using 1.3 of its 8 cores. An entry with a cheater's trade takes several round trips, and only 64 entries were in hand. With 256,
   bounded in bytes (106fe18), the lag was 0.7 s.
+- **Settlement lagged by 5 or 6 s, again and again,** after we replaced some VMs. We took it for a regression, but the gateways' counters showed every abandoned call at one of the six, a new one. The SDK gave
+  a gateway that answers other calls 5 s before it tried another, and a stream waits behind each entry. An entry now gets 2 s (d4d9393), and on the same machines the lag was 2.7 s.
 - **Two misses were probably the load's own.** In `slow_dealer`'s first run the load began on trades up to 4.5 s late, with its five machines 60 to 70% busy and losing up to 12% to their hosts. We went to eight.
   The next run's spike came before its first fault, on VMs of which four stopped answering minutes later. Neither cause is proved, and both runs are reported.
 

@@ -1,10 +1,10 @@
 # The whole cluster on one machine
 
 The aim was at least 5,000 trades a second at a p99 of 1 s, and if possible 20,000, with 64 dealers, the gateways and the load on 32 cores.
-**We reached 3,200, against the [baseline](baseline.md)'s 1,400. Both targets are missed.**
+**On a Xeon with AVX-512 IFMA we reached 5,000 in three runs and 6,000 in one, against the [baseline](baseline.md)'s 1,800. On an EPYC without it, 3,200 against 1,400. 20,000 is missed.**
 
-Our only idle machine was a virtual one with 32 cores of an AMD EPYC that has AVX2 and no AVX-512. All figures are from it, unless they say Xeon.
-That one has AVX-512 IFMA, but was never free of other work, so we have no figure for the cluster on the processors that [the lanes](simd.md) were written for.
+The Xeon was free of other work only at the very end, for [nine runs](../docs/performance.md#on-one-machine). All the tuning was on the EPYC, a virtual machine with
+32 cores and AVX2, and all figures here are from it unless they say Xeon.
 
 ## The comparison
     sealed-lab run --workload workloads/peak.json --nodes 64 --scale X --json
@@ -109,7 +109,7 @@ This is a late trial, overloaded at about 4,300 saved a second (`perf record -a 
 here, so the 43 that a quorum needs are 1.4 ms by themselves. No tuning gets there on this processor.
 
 With IFMA, where it takes 8 µs, the first three rows should shrink to about a third. That would be 7,000 to 8,000 a second when saturated, and so probably 5,000
-held. It is an estimate.
+held. That was an estimate, and the Xeon then bore it out: 6,000 held, and 7,000 was saved late.
 
 20,000 needs a design with no curve operation for each share. A controller would agree a key with each dealer once, and pad its key shares with hashes. But the
 dealer must find that key without linking two trades, which takes one-time tokens issued blindly in advance: the same work, moved to quiet hours. The Schnorr check would have to go to
