@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 
 	"tidewater.example/sealed/internal/code"
@@ -45,6 +46,9 @@ func Parse(data []byte) (*Genesis, error) {
 	d.DisallowUnknownFields()
 	if err := d.Decode(g); err != nil {
 		return nil, code.BadConfig.Errorf("genesis is not in the expected form (%v); get a fresh copy", err)
+	}
+	if _, err := d.Token(); err != io.EOF {
+		return nil, code.BadConfig.Errorf("genesis is not in the expected form (more follows its end); get a fresh copy")
 	}
 	if err := g.Check(); err != nil {
 		return nil, err

@@ -37,6 +37,16 @@ func TestAWrongGenesisNamesItsField(t *testing.T) {
 	}
 }
 
+// A person would read what follows, and might take it for a part of the terms.
+func TestNothingMayFollowGenesis(t *testing.T) {
+	good := ledgertest.New(t, 4).Genesis.JSON()
+	for _, more := range []string{"x", "}", `{"name": "other"}`} {
+		if _, err := genesis.Parse([]byte(string(good) + more)); !errors.Is(err, code.BadConfig) {
+			t.Errorf("followed by %s: %v", more, err)
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(ledgertest.New(f, 4).Genesis.JSON())
 	f.Fuzz(func(_ *testing.T, data []byte) {

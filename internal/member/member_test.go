@@ -74,6 +74,13 @@ func TestRosterRefusals(t *testing.T) {
 	}
 }
 
+func TestNothingMayFollowARoster(t *testing.T) {
+	_, r := newRoster()
+	if _, err := member.ParseRoster(append(r.JSON(), r.JSON()...)); !errors.Is(err, code.BadConfig) {
+		t.Errorf("two rosters in one file: %v", err)
+	}
+}
+
 func TestCardCheck(t *testing.T) {
 	good, bad := card("ann", 1), card("ann", 1)
 	bad.Read = [32]byte{}

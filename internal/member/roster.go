@@ -6,13 +6,13 @@
 package member
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
@@ -83,9 +83,7 @@ func LoadRoster(path string, g *genesis.Genesis) (*Roster, error) {
 // ParseRoster decodes a roster that may still lack endorsements.
 func ParseRoster(data []byte) (*Roster, error) {
 	file := rosterFile{Roster: new(Roster)}
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.DisallowUnknownFields()
-	if err := d.Decode(&file); err != nil {
+	if err := config.ParseJSON(data, &file); err != nil {
 		return nil, code.BadConfig.Errorf("the roster is not in the expected form (%v); get a fresh copy", err)
 	}
 	if file.Version != version {
