@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -50,7 +51,7 @@ func (g *gateway) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.Blocks
 		select {
 		case <-grown:
 		case <-patience.C:
-			return &api.BlocksResponse{Tip: g.recent.tip().Header.Height}, nil
+			return g.atTip()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -72,6 +73,15 @@ func (g *gateway) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.Blocks
 		}
 	}
 	return &api.BlocksResponse{Blocks: p.blocks, Tip: g.recent.tip().Header.Height}, nil
+}
+
+// atTip says that there is no later block, which ends a settlement. A gateway that
+// hears from too few dealers to be sure of an honest one cannot tell.
+func (g *gateway) atTip() (*api.BlocksResponse, error) {
+	if e := g.sitting.Load(); quorum.Seats(e.up.Load()).Len() < e.scope.Size.Threshold() {
+		return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers are within reach to tell whether there is a later block")
+	}
+	return &api.BlocksResponse{Tip: g.recent.tip().Header.Height}, nil
 }
 
 // A page is the blocks of one response.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -150,6 +151,22 @@ func TestBlocks(t *testing.T) {
 	if page, err := late.Blocks(r.ctx, r.as(0), next); err != nil || len(page.Blocks) != 1 {
 		t.Fatalf("waiting for the next block: %v, %v", page, err)
 	}
+}
+
+// A settlement that is told of no later block ends, as if it had every trade.
+func TestACutOffGatewayDoesNotClaimTheTip(t *testing.T) {
+	r := newRig(t, 7)
+	_, position := r.trade(0)
+	pastTheTipWith := func(up int) error {
+		r.set(dead, seats(up, 7)...)
+		r.until(r.client, "the gateway misses the dead", func(s *api.StatusResponse) bool {
+			return len(slices.DeleteFunc(s.Seats, func(seat *api.Seat) bool { return !seat.Up })) == up
+		})
+		_, err := r.client.Blocks(r.ctx, r.as(0), &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: position + 1}})
+		return err
+	}
+	r.must(pastTheTipWith(3)) // enough to read from
+	r.want(code.Unavailable, pastTheTipWith(2))
 }
 
 func TestOnlyDecreesArePosted(t *testing.T) {
