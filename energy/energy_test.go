@@ -105,6 +105,9 @@ func TestOpenRefusesHiddenDebts(t *testing.T) {
 		if _, err := energy.Open(&client.Trade{Author: who[c.author].Sign, To: c.to, Body: body}, roster); client.CodeOf(err) != c.want {
 			t.Errorf("%s: %v", c.name, err)
 		}
+		if _, err := energy.Open(&client.Trade{Author: who[c.author].Sign, To: c.to, Body: body}, nil); err == nil {
+			t.Errorf("%s: opened with no roster", c.name)
+		}
 	}
 }
 

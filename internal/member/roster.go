@@ -156,16 +156,22 @@ func (r *Roster) GatewaysOf(g *genesis.Genesis) []genesis.Gateway {
 	return r.Gateways
 }
 
-// ByName finds a member.
+// ByName finds a member. A nil roster has none.
 func (r *Roster) ByName(name string) (Card, bool) {
+	if r == nil {
+		return Card{}, false
+	}
 	if i, ok := r.byName[name]; ok {
 		return r.Cards[i], true
 	}
 	return Card{}, false
 }
 
-// ByKey finds a member by its signing key.
+// ByKey finds a member by its signing key. A nil roster has none.
 func (r *Roster) ByKey(key sign.PublicKey) (Card, bool) {
+	if r == nil {
+		return Card{}, false
+	}
 	if i, ok := r.byKey[key]; ok {
 		return r.Cards[i], true
 	}
