@@ -15,14 +15,7 @@ type clusterFlag struct {
 	Dir string `required:"" placeholder:"DIR" help:"This machine's copy of the cluster's folder."`
 }
 
-func (f clusterFlag) with(do func(*devnet.Cluster) error) error {
-	cluster, err := devnet.Open(f.Dir)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	return do(cluster)
-}
+func (f clusterFlag) with(do func(*devnet.Cluster) error) error { return devnet.With(f.Dir, do) }
 
 // experimentFlags must be the same for every step of an experiment.
 type experimentFlags struct {

@@ -23,14 +23,7 @@ type clusterFlag struct {
 	Dir string `required:"" placeholder:"DIR" help:"The cluster's folder."`
 }
 
-func (f clusterFlag) with(do func(*devnet.Cluster) error) error {
-	cluster, err := devnet.Open(f.Dir)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	return do(cluster)
-}
+func (f clusterFlag) with(do func(*devnet.Cluster) error) error { return devnet.With(f.Dir, do) }
 
 type devUp struct {
 	clusterFlag

@@ -48,8 +48,8 @@ func (o Options) Check() error {
 		return code.BadConfig.Errorf("nodes: is %d; with %d dealers, choose from %[2]d to %d", o.Nodes, o.Dealers, min(maxNodes, o.Dealers*genesis.MaxPool))
 	case o.Gateways < 1 || o.Gateways > genesis.MaxGateways:
 		return code.BadConfig.Errorf("gateways: is %d; choose from 1 to %d", o.Gateways, genesis.MaxGateways)
-	case o.Round < time.Second:
-		return code.BadConfig.Errorf("round: is %v; choose a second or more", o.Round)
+	case o.Round < time.Second || o.Round > genesis.MaxRound:
+		return code.BadConfig.Errorf("round: is %v; choose from a second to a year", o.Round)
 	}
 	return nil
 }

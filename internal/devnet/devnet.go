@@ -92,6 +92,16 @@ func Open(dir string) (*Cluster, error) {
 	return c, nil
 }
 
+// With opens the cluster in dir for as long as do runs.
+func With(dir string, do func(*Cluster) error) error {
+	c, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return do(c)
+}
+
 // Close lets go of the cluster, and leaves its processes running.
 func (c *Cluster) Close() error { return errors.Join(c.links.Close(), closeAll(c.guards)) }
 

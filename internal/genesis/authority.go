@@ -14,7 +14,7 @@ import (
 const MaxAuthorityKeys = 32
 
 // The Authority is any Threshold of Keys, which are kept offline. It decides
-// who takes part and who may read; it cannot itself read or reorder.
+// who takes part and who may read, itself included. It cannot reorder.
 type Authority struct {
 	Threshold int              `json:"threshold"`
 	Keys      []sign.PublicKey `json:"keys"`

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -19,7 +20,8 @@ import (
 // Version is the format of Genesis that this build reads.
 const Version = 1
 
-const maxRoundSeconds = 366 * 24 * 3600
+// MaxRound is the longest that a committee may sit.
+const MaxRound = 366 * 24 * time.Hour
 
 // Genesis founds a ledger. It is kept as JSON and hashed in wire form.
 type Genesis struct {
@@ -79,7 +81,7 @@ func (g *Genesis) check() error {
 		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", g.Version, Version)
 	case g.Name == "" || len(g.Name) > committee.MaxText:
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
-	case g.RoundSeconds < 1 || g.RoundSeconds > maxRoundSeconds:
+	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):
 		return fmt.Errorf("round_seconds: is %d; choose from a second to a year, such as 900", g.RoundSeconds)
 	}
 	if err := g.Authority.check(); err != nil {
