@@ -108,10 +108,8 @@ func (l *Ledger) Roster() *Roster { return l.options.Roster }
 
 // Resolve returns the address of the member with this name on the roster.
 func (l *Ledger) Resolve(name string) (Address, error) {
-	if l.options.Roster != nil {
-		if card, ok := l.options.Roster.ByName(name); ok {
-			return card.Address, nil
-		}
+	if card, ok := l.options.Roster.ByName(name); ok {
+		return card.Address, nil
 	}
 	return Address{}, code.UnknownMember.Errorf("%q is not on the roster; check the name, or get a newer roster", name)
 }
@@ -123,6 +121,7 @@ type Member struct {
 	credential *api.Credential
 	first      *gateway // or nil for any
 	road       Road
+	timeout    time.Duration // of each request, or zero for none
 	setback    func(gateway string, err error)
 }
 
@@ -177,6 +176,14 @@ func (m *Member) OnSetback(report func(gateway string, err error)) *Member {
 	told := *m
 	told.setback = report
 	return &told
+}
+
+// WithTimeout returns a copy of m that gives up on a request which no gateway has
+// served in d. It suits Settle and Find, which make many and have no natural deadline.
+func (m *Member) WithTimeout(d time.Duration) *Member {
+	timed := *m
+	timed.timeout = d
+	return &timed
 }
 
 // By returns a copy of m that reads by one road only.

@@ -17,6 +17,17 @@ type streamFlags struct {
 	profileFlag
 	From   uint64 `default:"1" placeholder:"POSITION" help:"The first position to print."`
 	Follow bool   `help:"Keep printing trades as they are saved."`
+
+	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer. --follow waits for ever."`
+}
+
+func (f streamFlags) with(do func(*client.Member) error) error {
+	return f.profileFlag.with(func(member *client.Member) error {
+		if !f.Follow {
+			member = member.WithTimeout(f.Timeout)
+		}
+		return do(member)
+	})
 }
 
 // ended drops the error of an interrupt, which is how following ends.
