@@ -128,11 +128,11 @@ func FuzzReceipt(f *testing.F) {
 }
 
 func FuzzDraft(f *testing.F) {
-	w := readtest.New(f, 4)
-	f.Add(client.MarshalDraft(w.Draft(10)))
+	s := newSite(f, 4)
+	f.Add(client.MarshalDraft(s.Draft(10)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if d, err := client.UnmarshalDraft(data); err == nil {
-			w.Splitter().Split(d)
+		if d, err := s.ledger.UnmarshalDraft(data); err == nil {
+			s.Splitter().Split(d)
 		}
 	})
 }

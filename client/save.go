@@ -34,11 +34,12 @@ func (m *Member) Prepare(to Address, body []byte) (*Draft, error) {
 // The bytes hold the trade in the clear.
 func MarshalDraft(d *Draft) []byte { return wire.Marshal(d) }
 
-// UnmarshalDraft reverses MarshalDraft. The draft keeps data.
-func UnmarshalDraft(data []byte) (*Draft, error) {
+// UnmarshalDraft reverses MarshalDraft. The draft keeps data. One that is damaged
+// is refused: it would get a receipt, and nobody could read it.
+func (l *Ledger) UnmarshalDraft(data []byte) (*Draft, error) {
 	d := new(Draft)
-	if err := wire.Unmarshal(data, d); err != nil || len(d.Body) == 0 {
-		return nil, code.Malformed.Errorf("not a draft of a trade")
+	if err := wire.Unmarshal(data, d); err != nil || !d.Sound(l.verifier.Ledger()) {
+		return nil, code.Malformed.Errorf("not a draft of a trade, or one that is damaged or of another ledger")
 	}
 	return d, nil
 }

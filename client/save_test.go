@@ -207,7 +207,7 @@ func TestAfterADeadlineTheTradeCanBeTraced(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	draft, err := client.UnmarshalDraft(client.MarshalDraft(pending.Draft))
+	draft, err := m.Ledger().UnmarshalDraft(client.MarshalDraft(pending.Draft))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -281,5 +281,18 @@ func TestRawSplitsAndShares(t *testing.T) {
 	}
 	if s.bad.count(submits) != 2 || s.good.count(submits) != 0 {
 		t.Error("SaveSplit did not keep to one attempt at the chosen gateway")
+	}
+}
+
+// Such a draft would get a receipt, and nobody could ever read its trade.
+func TestADamagedDraftIsRefused(t *testing.T) {
+	s := newSite(t, 4)
+	data := client.MarshalDraft(s.Draft(10))
+	for at := range data {
+		data[at] ^= 1
+		if _, err := s.ledger.UnmarshalDraft(data); !errors.Is(err, client.ErrMalformed) {
+			t.Fatalf("byte %d of %d: %v", at, len(data), err)
+		}
+		data[at] ^= 1
 	}
 }

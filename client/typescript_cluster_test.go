@@ -97,7 +97,7 @@ func TestTypeScriptAndGoReadEachOther(t *testing.T) {
 	// The script hears nothing of the handover, and splits for the old committee first.
 	must(t, c.Handover(ctx))
 	r := ts.saves(c.Genesis, request{Profile: profile, Verb: "save", Draft: draft})
-	d, err := client.UnmarshalDraft(draft)
+	d, err := gopher.Ledger().UnmarshalDraft(draft)
 	must(t, err)
 	if again, err := openMember(t, c, "m1").Save(ctx, d); err != nil || again.Position != r.Position || r.Epoch != 2 {
 		t.Fatalf("one draft, saved by both: %+v, %+v, %v", r, again, err)
@@ -111,6 +111,19 @@ func TestTypeScriptAndGoReadEachOther(t *testing.T) {
 		return p.Name != "g1" && (!seated || seat >= sitting.Size().Threshold())
 	})...))
 	read(old, "any", "vault")
+}
+
+func TestTypeScriptLeavesARemovedGatewayAlone(t *testing.T) {
+	c := newCluster(t, devnet.Options{Dealers: 4})
+	must(t, c.Up(within(t, 5*time.Minute)))
+	roster, err := client.LoadRoster(c.RosterPath(), c.Genesis)
+	must(t, err)
+	roster.Number, roster.Gateways = roster.Number+1, c.Genesis.Gateways[1:]
+	roster.Endorsements, err = c.Endorse(roster.Digest())
+	must(t, err, roster.Save(c.RosterPath()), c.Kill(c.Where(devnet.Process.IsGateway)[0]))
+
+	// A reader believes this only from every gateway that it still counts on.
+	newScript(t).expect(code.UnknownID, request{Profile: c.ProfileDir("m0"), Verb: "read", TimeoutMs: 20_000})
 }
 
 func TestTypeScriptInABrowser(t *testing.T) {

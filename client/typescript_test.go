@@ -298,6 +298,21 @@ func TestTypeScriptRefusals(t *testing.T) {
 	ts.expect(code.BadConfig, request{Profile: profile, Verb: "prepare", To: "eve", Body: body})
 }
 
+func TestTypeScriptRefusesADamagedDraft(t *testing.T) {
+	s, ts := scripted(t, 4)
+	profile := s.profile(t, ann, s.good)
+	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	draft[len(draft)-1] ^= 1
+	ts.expect(code.Malformed, request{Profile: profile, Verb: "save", Draft: draft})
+}
+
+func TestTypeScriptRefusesAnExposedKey(t *testing.T) {
+	s, ts := scripted(t, 4)
+	profile := s.profile(t, ann, s.good)
+	must(t, os.Chmod(filepath.Join(profile, "key"), 0o644))
+	ts.expect(code.BadConfig, request{Profile: profile, Verb: "prepare", To: "bob", Body: body})
+}
+
 func TestTypeScriptFailsOver(t *testing.T) {
 	for name, v := range map[string]func(*site) vice{
 		"silent":      func(*site) vice { return hung },

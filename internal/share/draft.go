@@ -99,6 +99,11 @@ func (d *Draft) Sign(keys *Keys, ledger digest.Hash) {
 	d.Signature = keys.signer.Sign(d.signed(ledger, d.ID(), &d.Readers))
 }
 
+// Sound reports whether the draft is still as its author signed it for this ledger.
+func (d *Draft) Sound(ledger digest.Hash) bool {
+	return len(d.Body) > 0 && public(&d.Secret) == d.R && d.Author.Verify(d.signed(ledger, d.ID(), &d.Readers), d.Signature)
+}
+
 // ID returns the ID that the trade has in every split.
 func (d *Draft) ID() ID { return newID(d.Birth, &d.R) }
 

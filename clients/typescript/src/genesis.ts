@@ -66,7 +66,7 @@ export function parseGenesis(json: string) {
 
 /** The members, as the authority endorsed them. */
 export class Roster {
-  /** Those admitted since genesis. */
+  /** If there are any, they replace those of genesis. */
   readonly gateways: Listing[];
   readonly #cards: (Address & { name: string })[];
   readonly #names: Map<string, string>;

@@ -5,16 +5,16 @@ import { Gateway, type Route, type Service } from "./gateway.js";
 import { type Listing, parseGenesis, Roster } from "./genesis.js";
 import { parseKey } from "./group.js";
 import { Climb, Memory, type Road, type Source } from "./ladder.js";
-import { type Address, Keys, readDraft, split, type Trade, tradeId } from "./share.js";
+import { type Address, Keys, parseDraft, split, type Trade, tradeId } from "./share.js";
 import { parseProof, type Receipt, Verifier } from "./verifier.js";
-import { type Bytes, decode, ensure, hex, SealedError, unhex } from "./wire.js";
+import { type Bytes, ensure, hex, SealedError, unhex } from "./wire.js";
 
 export interface Options {
   /** The member's 32 secret bytes. */
   seed: Bytes;
   /** The text of genesis.json, from a source that you trust. */
   genesis: string;
-  /** The text of roster.json, which gives names and later gateways. */
+  /** The text of roster.json, which gives names, and the gateways if they have changed since genesis. */
   roster?: string;
   /** How to reach a gateway, or undefined to leave it out. */
   route: (gateway: Listing) => Route | undefined;
@@ -67,7 +67,8 @@ export class Member {
     this.#onCheckpoint = onCheckpoint;
     this.address = this.#keys.address;
     this.roster = roster === undefined ? undefined : new Roster(genesis, roster);
-    const gateways = [...genesis.gateways, ...(this.roster?.gateways ?? [])].flatMap((listing) => {
+    const listed = this.roster?.gateways.length ? this.roster.gateways : genesis.gateways;
+    const gateways = listed.flatMap((listing) => {
       const way = route(listing);
       return way ? [new Gateway(genesis.id, listing, way)] : [];
     });
@@ -92,7 +93,7 @@ export class Member {
 
   /** Saves a draft, unless it is saved already, and returns its one receipt. If it cannot tell, it throws a PendingError. */
   async save(encodedDraft: Bytes, options?: CallOptions): Promise<Receipt> {
-    const draft = decode(encodedDraft, readDraft);
+    const draft = parseDraft(this.#verifier.ledger, encodedDraft);
     const id = hex(tradeId(draft));
     const splits = new Map<number, Bytes>();
     let inDoubt = 0; // attempts that were not plainly turned away

@@ -1,7 +1,7 @@
 // What Node can do and a browser cannot: pin a gateway's key, and open a profile on disk.
 
 import { randomUUID } from "node:crypto";
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { resolve } from "node:path";
 import { type Duplex, Readable } from "node:stream";
@@ -20,6 +20,8 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
     const read = (path: unknown) => readFileSync(resolve(dir, path as string), "utf8");
     const { version, genesis, roster } = parse(read("profile.toml"));
     ensure(version === 1, "bad_config", `profile.toml: version: is ${version}, but this build reads 1; use a matching build`);
+    const exposed = process.platform !== "win32" && statSync(resolve(dir, "key")).mode & 0o077;
+    ensure(!exposed, "bad_config", "key: other users have access to it; run chmod 600 on it");
     const seed = read("key").trim();
     ensure(/^[0-9a-f]{64}$/i.test(seed), "bad_config", "key: is not 64 hexadecimal digits; restore it from its backup");
     const cache = resolve(dir, "checkpoint");

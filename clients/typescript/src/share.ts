@@ -108,15 +108,19 @@ export class Keys {
   }
 }
 
-export type Draft = ReturnType<typeof readDraft>;
+export type Draft = ReturnType<typeof parseDraft>;
 
-export function readDraft(d: Decoder) {
-  d.version();
-  const front = { birth: d.u32(), R: d.hash(), tags: [d.fixed(16), d.fixed(16)] };
-  const { r, body, encoded } = readPlaintext(d);
-  ensure(r && equal(times(r, G), front.R) && classOf(body) >= 0, "malformed", "not a draft of a trade");
-  return { ...front, sizeClass: classOf(body), r, plaintext: encoded };
-}
+/** Refuses a draft that is damaged, or of another ledger. It would get a receipt, and nobody could read it. */
+export const parseDraft = (ledger: Bytes, data: Bytes) =>
+  decode(data, (d) => {
+    d.version();
+    const head = { birth: d.u32(), R: d.hash(), tags: [d.fixed(16), d.fixed(16)] };
+    const { r, author, to, signature, body, encoded } = readPlaintext(d);
+    const front = { ...head, sizeClass: classOf(body) };
+    ensure(r && equal(times(r, G), front.R) && front.sizeClass >= 0, "malformed", "not a draft of a trade");
+    ensure(verify(author, signed(ledger, front, to, body), signature), "malformed", "the draft is damaged, or of another ledger");
+    return { ...front, r, plaintext: encoded };
+  });
 
 /** The half of a split that a reader can redo. If it gives the binding, the commitment vouches for C. */
 export function deal({ ledger, epoch, seats: n }: Scope, m: Front, r: bigint, C: Bytes) {

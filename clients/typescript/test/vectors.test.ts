@@ -20,7 +20,7 @@ import { parseGenesis, type Roster } from "../src/genesis.js";
 import { G, parseKey, parseScalar, scalarBytes, times, verify } from "../src/group.js";
 import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
-import { type Address, checkShare, deal, Keys, open, readDraft, split, tradeId } from "../src/share.js";
+import { type Address, checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
 import { parseProof, Verifier } from "../src/verifier.js";
 import { type Bytes, decode, Decoder, hex, join, range, unhex } from "../src/wire.js";
 
@@ -42,7 +42,7 @@ for (const { name, in: given, out } of vectors("share", "splits")) {
     const [author, counterparty] = [given.author_seed, given.counterparty_seed].map((seed) => new Keys(unhex(seed)));
     const scope = scopeOf(given.scope);
     const encoded = author.draft(scope.ledger, counterparty.address, unhex(given.body), given.unix_seconds, unhex(given.nonce));
-    const draft = decode(encoded, readDraft);
+    const draft = parseDraft(scope.ledger, encoded);
     assert.equal(hex(encoded), out.draft);
     assert.equal(hex(tradeId(draft)), out.id);
     assert.equal(hex(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft)), out.split);
