@@ -35,7 +35,8 @@ type Options struct {
 	Checkpoint string
 
 	// Patience is how long a gateway may stay silent before a call is also sent
-	// to another. The default is a second.
+	// to another. The default is a second. One call in twenty may go sooner, once it
+	// has taken twice the usual time and half the Patience.
 	Patience time.Duration
 }
 
@@ -46,6 +47,7 @@ type Ledger struct {
 	genesis  *Genesis
 	options  Options
 	gateways []*gateway
+	paces    [duties]*pace
 	verifier *ledger.Verifier
 	reader   *read.Reader
 
@@ -66,6 +68,9 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 	}
 	l := &Ledger{genesis: g, options: options, verifier: ledger.NewVerifier(g)}
 	l.reader = read.NewReader(l.verifier, time.Now)
+	for d := range l.paces {
+		l.paces[d] = newPace(options.Patience)
+	}
 
 	listed := options.Gateways
 	if len(listed) == 0 {

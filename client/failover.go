@@ -35,14 +35,12 @@ type policy struct {
 
 	// grace, if set, is how long a refusal waits for gateways that are out of reach.
 	grace time.Duration
-
-	// inLine says that others wait behind this call, as in a stream. A gateway
-	// that is slow for it alone is then given less time.
-	inLine bool
 }
 
+// favour is the longest that a call waits at one gateway alone. In settlement
+// others wait behind it, so it is less.
 func (r *race) favour() time.Duration {
-	if r.inLine {
+	if r.duty == settling {
 		return 2 * r.patience
 	}
 	return favouritism * r.patience
@@ -67,8 +65,10 @@ func retryAfter(err error) time.Duration {
 type race struct {
 	policy
 	patience time.Duration
-	lanes    []lane    // in the order of preference
-	refused  time.Time // when the first refusal came
+	pace     *pace
+	overdue  time.Duration // by the pace when the call began
+	lanes    []lane        // in the order of preference
+	refused  time.Time     // when the first refusal came
 }
 
 // A lane is one gateway's part in a race.
@@ -120,7 +120,7 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 				if faulty(err) {
 					h.abandoned()
 				} else {
-					h.replied(now, time.Now())
+					h.replied(now, time.Now(), r.overdue)
 				}
 				outcomes <- outcome{l, value, err}
 			}()
@@ -154,10 +154,13 @@ func faulty(err error) bool {
 	return false
 }
 
-// newRace orders the gateways at random, with the shunned ones last.
+// newRace orders the gateways at random, with the shunned ones last. Of the first
+// two, the one with fewer calls in flight leads: calls pile up at a gateway that
+// stalls, so new ones turn away from it long before any is overdue.
 func (m *Member) newRace(p policy, now time.Time) *race {
 	all := m.ledger.gateways
-	r := &race{policy: p, patience: m.ledger.options.Patience, lanes: make([]lane, len(all))}
+	pace := m.ledger.paces[p.duty]
+	r := &race{policy: p, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all))}
 	for i, g := range all {
 		r.lanes[i].gateway = g
 	}
@@ -169,25 +172,38 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 			fit++
 		}
 	}
+	if fit > 1 && r.lanes[1].health[p.duty].inFlight() < r.lanes[0].health[p.duty].inFlight() {
+		r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
+	}
 	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == m.first }); i > 0 {
 		r.lanes[0], r.lanes[i] = r.lanes[i], r.lanes[0]
 	}
 	return r
 }
 
-// next returns the lane to start now, if any: of those that may, the one that
-// has waited longest.
-func (r *race) next(now time.Time) (next *lane) {
+// next returns the lane to start now, if any.
+func (r *race) next(now time.Time) *lane {
+	if l := r.pick(now, r.worthHedging); l != nil {
+		return l
+	}
+	if l := r.pick(now, r.worthHedgingEarly); l != nil && r.pace.spend() {
+		return l
+	}
+	return nil
+}
+
+// pick returns, of the lanes that may start and are worth it, the one that has waited longest.
+func (r *race) pick(now time.Time, worth func(*lane, time.Time) bool) (next *lane) {
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		if !l.running && !now.Before(l.resumeAt) && r.worthHedging(l, now) && (next == nil || l.resumeAt.Before(next.resumeAt)) {
+		if !l.running && !now.Before(l.resumeAt) && worth(l, now) && (next == nil || l.resumeAt.Before(next.resumeAt)) {
 			next = l
 		}
 	}
 	return next
 }
 
-// worthHedging reports whether every running attempt is overdue. When the other
+// worthHedging reports whether every running attempt is out of time. When the other
 // gateway is just as silent, it is the ledger that is slow, and hedging only adds load.
 func (r *race) worthHedging(other *lane, now time.Time) bool {
 	for i := range r.lanes {
@@ -201,6 +217,17 @@ func (r *race) worthHedging(other *lane, now time.Time) bool {
 	return true
 }
 
+// worthHedgingEarly reports whether every running attempt is overdue, while the
+// other gateway keeps the usual pace.
+func (r *race) worthHedgingEarly(other *lane, now time.Time) bool {
+	for i := range r.lanes {
+		if l := &r.lanes[i]; l.running && now.Sub(l.began) < r.overdue {
+			return false
+		}
+	}
+	return other.health[r.duty].lag(now) < r.overdue/2
+}
+
 // pause returns how long nothing will change unless an attempt ends.
 func (r *race) pause(now time.Time) time.Duration {
 	pause := maxRetryWait
@@ -212,7 +239,7 @@ func (r *race) pause(now time.Time) time.Duration {
 		if l.running {
 			// Ever less often: in a busy process, tens of thousands of calls may be overdue.
 			waited := now.Sub(l.began)
-			pause = min(pause, max(r.patience-waited, waited/4))
+			pause = min(pause, max(min(r.patience, r.overdue)-waited, waited/4))
 		} else if l.resumeAt.After(now) {
 			pause = min(pause, l.resumeAt.Sub(now))
 		}
@@ -220,11 +247,17 @@ func (r *race) pause(now time.Time) time.Duration {
 	return pause
 }
 
-// won shuns the gateways that had a head start and still lost.
+// won shuns the gateways that had a head start and still lost. One that was prompt
+// with other calls meanwhile is excused, unless it used up its favour.
 func (r *race) won(winner *lane, now time.Time) {
+	r.pace.succeeded(now.Sub(winner.began))
 	for i := range r.lanes {
-		if l := &r.lanes[i]; l.running && l.began.Before(winner.began) {
-			l.health[r.duty].shun(now)
+		l := &r.lanes[i]
+		if !l.running || !l.began.Before(winner.began) {
+			continue
+		}
+		if h := &l.health[r.duty]; h.lag(now) >= min(r.patience, r.overdue) || now.Sub(l.began) >= r.favour() {
+			h.shun(now)
 		}
 	}
 }

@@ -33,6 +33,7 @@ const (
 	saving duty = iota
 	listing
 	reading
+	settling
 	duties
 )
 
@@ -40,6 +41,7 @@ type health struct {
 	mu      sync.Mutex
 	calls   int       // in flight
 	heard   time.Time // its last reply, or the start of the first call since it was idle
+	prompt  time.Time // likewise, of replies that were not overdue
 	shunned time.Time // when it last failed or was probed; zero if it is in good standing
 }
 
@@ -47,16 +49,18 @@ func (h *health) begin(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.calls++; h.calls == 1 {
-		h.heard = now
+		h.heard, h.prompt = now, now
 	}
 }
 
 // replied ends a call that got a proper reply. Only one begun after the gateway
 // was shunned redeems it.
-func (h *health) replied(began, now time.Time) {
+func (h *health) replied(began, now time.Time, overdue time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.calls--
+	if h.calls--; now.Sub(began) < overdue {
+		h.prompt = now
+	}
 	if h.heard = now; !began.Before(h.shunned) {
 		h.shunned = time.Time{}
 	}
@@ -83,6 +87,22 @@ func (h *health) silence(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(h.heard)
+}
+
+// lag is how long the gateway has had work and answered none of it promptly.
+func (h *health) lag(now time.Time) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.calls == 0 {
+		return 0
+	}
+	return now.Sub(h.prompt)
+}
+
+func (h *health) inFlight() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.calls
 }
 
 // fit reports whether a call should prefer the gateway. A call that offers to

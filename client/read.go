@@ -99,7 +99,7 @@ const maxRereads = 4
 // rebuildEntry sees a job of many trades through.
 func (m *Member) rebuildEntry(ctx context.Context, job *read.Job, key *group.Scalar) ([]read.Result, error) {
 	var tried atomic.Bool
-	return anyGateway(ctx, m, policy{duty: reading, inLine: true}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
+	return anyGateway(ctx, m, policy{duty: settling}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
 		if tried.Swap(true) {
 			select {
 			case g.rereads <- struct{}{}:

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const usual = 300 * time.Millisecond
+
+// crowd makes 1,000 calls a second for 20 s of simulated time, at six gateways
+// whose delay is given. It returns how many took over a second, and the attempts
+// made beyond the first of each.
+func crowd(t *testing.T, delay func(gateway int, at time.Duration) time.Duration) (slow, extra int64) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Ledger{options: Options{Patience: time.Second}}
+		l.paces[saving] = newPace(time.Second)
+		index := make(map[*gateway]int)
+		for i := range 6 {
+			l.gateways = append(l.gateways, new(gateway))
+			index[l.gateways[i]] = i
+		}
+		var late, attempts atomic.Int64
+		var calls sync.WaitGroup
+		start := time.Now()
+		attempt := func(ctx context.Context, g *gateway) (struct{}, error) {
+			attempts.Add(1)
+			select {
+			case <-time.After(delay(index[g], time.Since(start))):
+				return struct{}{}, nil
+			case <-ctx.Done():
+				return struct{}{}, ctx.Err()
+			}
+		}
+		for range 20_000 {
+			time.Sleep(time.Millisecond)
+			calls.Go(func() {
+				began := time.Now()
+				if _, err := anyGateway(t.Context(), &Member{ledger: l}, policy{duty: saving}, attempt); err != nil {
+					t.Error(err)
+				}
+				if attempts.Add(-1); time.Since(began) > time.Second {
+					late.Add(1)
+				}
+			})
+		}
+		calls.Wait()
+		slow, extra = late.Load(), attempts.Load()
+	})
+	return slow, extra
+}
+
+func TestOneSlowGatewayDelaysNoCallByASecond(t *testing.T) {
+	const from, until = 10 * time.Second, 15 * time.Second
+	for name, delay := range map[string]func(at time.Duration) time.Duration{
+		"stands still": func(at time.Duration) time.Duration { return until - at + usual },
+		"crawls":       func(time.Duration) time.Duration { return 3 * time.Second },
+		"limps":        func(time.Duration) time.Duration { return 1200 * time.Millisecond },
+	} {
+		slow, extra := crowd(t, func(gateway int, at time.Duration) time.Duration {
+			if gateway == 0 && at > from && at < until {
+				return delay(at)
+			}
+			return usual
+		})
+		if t.Logf("a gateway %s: %d slow calls, %d hedges", name, slow, extra); slow > 0 || extra > 110 {
+			t.Fail()
+		}
+	}
+}
+
+func TestHedgesAddLittleToALedgerThatIsSlowForAll(t *testing.T) {
+	var turn atomic.Int64
+	_, extra := crowd(t, func(int, time.Duration) time.Duration {
+		if turn.Add(1)%3 == 0 {
+			return 4 * time.Second
+		}
+		return usual
+	})
+	if extra > 20_000/callsPerHedge {
+		t.Errorf("%d hedges for 20,000 calls", extra)
+	}
+}
