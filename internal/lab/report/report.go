@@ -45,6 +45,7 @@ type Report struct {
 	P50Ms               Figure            `json:"p50_ms"`
 	P99Ms               Figure            `json:"p99_ms"`
 	WorstWindowP99Ms    Figure            `json:"worst_window_p99_ms"`
+	SlowestMs           Figure            `json:"slowest_ms"`
 	LateP99Ms           Figure            `json:"late_p99_ms"`    // the part of a wait before the load began on the trade
 	LongestGapMs        Figure            `json:"longest_gap_ms"` // between blocks, while trades were waiting
 	Blocks              int               `json:"blocks"`
@@ -99,6 +100,9 @@ type Second struct {
 	Saved int    `json:"saved"`  // receipts verified in it
 	P50Ms Figure `json:"p50_ms"` // of the trades due in it
 	P99Ms Figure `json:"p99_ms"`
+
+	LateP99Ms       Figure `json:"late_p99_ms"`
+	SettlementLagMs Figure `json:"settlement_lag_ms"`
 }
 
 // A Figure is written to a tenth, or as null if it is endless or has no value.

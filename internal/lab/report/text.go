@@ -22,7 +22,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	if len(r.Unsaved) > 0 {
 		line("unsaved", "%v", r.Unsaved)
 	}
-	line("wait", "p50 %v ms, p99 %v ms, worst window's p99 %v ms; sent %v ms late at p99", r.P50Ms, r.P99Ms, r.WorstWindowP99Ms, r.LateP99Ms)
+	line("wait", "p50 %v ms, p99 %v ms, worst window's p99 %v ms, slowest %v ms; sent %v ms late at p99", r.P50Ms, r.P99Ms, r.WorstWindowP99Ms, r.SlowestMs, r.LateP99Ms)
 	line("blocks", "%d, longest gap %v ms", r.Blocks, r.LongestGapMs)
 	line("reads", "%d, %d failed, p99 %v ms; %d more by strangers", r.Reads, r.FailedReads, r.ReadP99Ms, r.UnauthorizedReads)
 	line("settled", "%d, at most %v ms behind", r.Settled, r.SettlementLagMs)

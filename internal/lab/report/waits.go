@@ -51,9 +51,8 @@ func wait(due, done time.Duration, o history.Outcome) Figure {
 
 func (r *Report) addTrades(h *history.History, load time.Duration) {
 	r.Due, r.Unsaved = len(h.Trades), make(map[code.Code]int)
-	end, late := load, make([]Figure, len(h.Trades))
-	for i, t := range h.Trades {
-		late[i] = millis(t.Began - t.Due)
+	end := load
+	for _, t := range h.Trades {
 		if t.Outcome == history.OK {
 			r.Saved++
 			end = max(end, t.Done)
@@ -61,26 +60,27 @@ func (r *Report) addTrades(h *history.History, load time.Duration) {
 			r.Unsaved[h.Failure(t.Outcome).Code]++
 		}
 	}
-	slices.Sort(late)
-	r.SavedPerS, r.LateP99Ms = Figure(r.Saved)/Figure(end.Seconds()), percentile(late, 99)
+	r.SavedPerS = Figure(r.Saved) / Figure(end.Seconds())
 
 	r.Seconds = make([]Second, end/time.Second+1)
-	waits := make([][]Figure, len(r.Seconds))
+	waits, late := make([][]Figure, len(r.Seconds)), make([][]Figure, len(r.Seconds))
 	for _, t := range h.Trades {
 		due := t.Due / time.Second
 		waits[due] = append(waits[due], wait(t.Due, t.Done, t.Outcome))
+		late[due] = append(late[due], millis(t.Began-t.Due))
 		if t.Outcome == history.OK {
 			r.Seconds[t.Done/time.Second].Saved++
 		}
 	}
 	for i, w := range waits {
 		slices.Sort(w)
+		slices.Sort(late[i])
 		s := &r.Seconds[i]
-		s.Due, s.P50Ms, s.P99Ms = len(w), percentile(w, 50), percentile(w, 99)
+		s.Due, s.P50Ms, s.P99Ms, s.LateP99Ms = len(w), percentile(w, 50), percentile(w, 99), percentile(late[i], 99)
 	}
 	all := slices.Concat(waits...)
 	slices.Sort(all)
-	r.P50Ms, r.P99Ms = percentile(all, 50), percentile(all, 99)
+	r.P50Ms, r.P99Ms, r.SlowestMs, r.LateP99Ms = percentile(all, 50), percentile(all, 99), percentile(all, 100), p99(late)
 
 	loaded := int((load + time.Second - 1) / time.Second)
 	for first := 0; first == 0 || first+window <= loaded; first++ {
@@ -136,7 +136,8 @@ func (r *Report) addSettlement(h *history.History) {
 		if done, ok := settled[t.Position]; ok {
 			lag = millis(done - t.Done)
 		}
-		r.SettlementLagMs = max(r.SettlementLagMs, lag)
+		s := &r.Seconds[t.Due/time.Second]
+		r.SettlementLagMs, s.SettlementLagMs = max(r.SettlementLagMs, lag), max(s.SettlementLagMs, lag)
 	}
 }
 
