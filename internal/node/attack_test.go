@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -177,4 +178,20 @@ func TestAGatewayCannotOfferAnothersCertificates(t *testing.T) {
 	if slices.ContainsFunc(ordered()[len(before):], func(again batch.Certificate) bool { return again.Batch == before[0].Batch }) {
 		t.Error("the replayed certificate was put on the agenda")
 	}
+}
+
+// Senders repeat a note, byte for byte, until it is ordered. A dealer that could
+// order nothing for as long as it keeps a note must take the next repeat.
+func TestANoteOutlastsAStall(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	var stalled atomic.Bool
+	c.network = func(_ devnet.Process, n peer.Network) peer.Network {
+		return sieve{n, func(_ peer.Addr, m peer.Method, _ []byte) bool { return m != remote.Vote || !stalled.Load() }}
+	}
+	c.up()
+	stalled.Store(true)
+	ok(t, c.CallRound(c.ctx, 1))
+	follow.Sleep(c.ctx, agenda.NoteLife+time.Second)
+	stalled.Store(false)
+	ok(t, c.Handover(c.ctx))
 }

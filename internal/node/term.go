@@ -136,7 +136,7 @@ func (t *term) knows(note *ledger.Note) bool {
 	hash := note.Hash()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.agenda.Knows(hash)
+	return t.agenda.Knows(hash, time.Now())
 }
 
 func (t *term) offer(o ledger.Offer) {

@@ -15,11 +15,13 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
+// NoteLife is how long a note waits for a block. After that it takes a repeat.
+const NoteLife = 10 * time.Second
+
 const (
 	offersPerGateway = 256
 	notesPerSender   = 32
-	notesPerTurn     = 4 // of one sender in one proposal: those that came early are still unchecked
-	noteLife         = 10 * time.Second
+	notesPerTurn     = 4    // of one sender in one proposal: those that came early are still unchecked
 	orderedKept      = 4096 // batches whose ordering is remembered
 )
 
@@ -44,6 +46,8 @@ type note struct {
 	sender  sign.PublicKey
 	expires time.Time
 }
+
+func (n *note) waits(now time.Time) bool { return now.Before(n.expires) }
 
 // New returns an empty agenda.
 func New(size quorum.Size) *Agenda {
@@ -74,22 +78,22 @@ func (a *Agenda) Offer(o ledger.Offer) error {
 // Ordered reports whether blocks have dealt with all of a batch's trades.
 func (a *Agenda) Ordered(id batch.ID, trades int) bool { return a.ordered[id].Len() == trades }
 
-// Knows reports whether a note is waiting.
-func (a *Agenda) Knows(hash digest.Hash) bool {
-	return slices.ContainsFunc(a.notes, func(n note) bool { return n.hash == hash })
+// Knows reports whether a note is waiting, and so whether a repeat can be dropped.
+func (a *Agenda) Knows(hash digest.Hash, now time.Time) bool {
+	return slices.ContainsFunc(a.notes, func(n note) bool { return n.hash == hash && n.waits(now) })
 }
 
 // Post adds a note that is valid, or early.
 func (a *Agenda) Post(n ledger.Note, sender sign.PublicKey, now time.Time) error {
-	a.notes = slices.DeleteFunc(a.notes, func(n note) bool { return now.After(n.expires) })
+	a.notes = slices.DeleteFunc(a.notes, func(n note) bool { return !n.waits(now) })
 	hash := n.Hash()
-	if a.Knows(hash) {
+	if a.Knows(hash, now) {
 		return nil
 	}
 	if count(a.notes, func(other note) bool { return other.sender == sender }) >= notesPerSender {
 		return code.Overloaded.Errorf("%d notes of this sender are waiting", notesPerSender)
 	}
-	a.notes = append(a.notes, note{n, hash, sender, now.Add(noteLife)})
+	a.notes = append(a.notes, note{n, hash, sender, now.Add(NoteLife)})
 	return nil
 }
 
@@ -112,7 +116,7 @@ func (a *Agenda) Proposal(s *ledger.State, now time.Time) ledger.Proposal {
 func (a *Agenda) ripe(s *ledger.State, now time.Time) (notes []ledger.Note) {
 	taken := make(map[sign.PublicKey]int)
 	for _, n := range inTurns(a.notes, func(n note) sign.PublicKey { return n.sender }) {
-		if taken[n.sender] < notesPerTurn && now.Before(n.expires) && s.Screen(&n.Note) == nil {
+		if taken[n.sender] < notesPerTurn && n.waits(now) && s.Screen(&n.Note) == nil {
 			notes = append(notes, n.Note)
 			taken[n.sender]++
 		}

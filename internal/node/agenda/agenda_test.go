@@ -53,7 +53,7 @@ func TestAnEarlyNoteWaitsAndThenExpires(t *testing.T) {
 		t.Fatal("an early note makes blocks")
 	}
 	a.Strike(l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: l.Gateway.Public()})}}), l.State)
-	if a.Idle(l.State, now) || !a.Idle(l.State, now.Add(noteLife)) {
+	if a.Idle(l.State, now) || !a.Idle(l.State, now.Add(NoteLife)) {
 		t.Fatal("it should be proposed now, and not for ever")
 	}
 }
