@@ -99,8 +99,11 @@ func (t *term) admit(gateway sign.PublicKey, id batch.ID, m *batch.Manifest) (ac
 	if t.agenda.Ordered(id, m.Count) {
 		return true, nil
 	}
-	if err := t.quota.Charge(gateway, id, len(m.Commitments)+m.ColumnSize(), time.Now()); err != nil {
-		return false, err
+	// The refund comes with the batch's first block, so it must not be charged after that.
+	if !t.agenda.Listed(id) {
+		if err := t.quota.Charge(gateway, id, len(m.Commitments)+m.ColumnSize(), time.Now()); err != nil {
+			return false, err
+		}
 	}
 	return t.keys.Delivery == nil || t.node.now().Committee != t.committee, nil
 }

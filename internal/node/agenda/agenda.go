@@ -78,6 +78,12 @@ func (a *Agenda) Offer(o ledger.Offer) error {
 // Ordered reports whether blocks have dealt with all of a batch's trades.
 func (a *Agenda) Ordered(id batch.ID, trades int) bool { return a.ordered[id].Len() == trades }
 
+// Listed reports whether a block has listed a batch, for all its trades or for some.
+func (a *Agenda) Listed(id batch.ID) bool {
+	_, listed := a.ordered[id]
+	return listed
+}
+
 // Knows reports whether a note is waiting, and so whether a repeat can be dropped.
 func (a *Agenda) Knows(hash digest.Hash, now time.Time) bool {
 	return slices.ContainsFunc(a.notes, func(n note) bool { return n.hash == hash && n.waits(now) })
