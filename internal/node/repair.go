@@ -30,6 +30,9 @@ const (
 // repairers returns the standbys of this node's pool, in the order in which
 // they answer for a batch.
 func (v *view) repairers(id batch.ID) []committee.Node {
+	if v.seat < 0 {
+		return nil
+	}
 	dealer := v.Committee.Seats[v.seat].Key
 	standbys := slices.DeleteFunc(slices.Clone(v.Registry.Pools[v.seat]), func(n committee.Node) bool { return n.Key == dealer })
 	if len(standbys) == 0 {
@@ -97,6 +100,9 @@ func (n *node) repair(id batch.ID, m *batch.Manifest, hurried bool) error {
 			return nil, nil
 		}
 		v := n.now()
+		if v.seat < 0 {
+			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
+		}
 		g := gathering{node: n, manifest: m, seat: v.seat}
 		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
 		if !hurried && len(pool) > copiesTried {

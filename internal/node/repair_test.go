@@ -1,0 +1,33 @@
+package node
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/store"
+)
+
+// The decree that replaces a node may come while that node has gaps in hand.
+func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	history, err := store.Open(disk.OS, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer history.Close()
+	n := &node{ctx: t.Context(), store: history, repairing: make(chan struct{}, 1)}
+	n.plan = newPlan(n.self)
+	n.view.Store(n.newView(l.State, nil, nil))
+
+	offer := l.Offer(nil, l.Draft())
+	if err := history.PutManifest(offer.Certificate.Batch, offer.Manifest); err != nil {
+		t.Fatal(err)
+	}
+	for _, hurried := range []bool{false, true} {
+		if err := n.fill(store.Gap{Batch: offer.Certificate.Batch}, hurried); code.Of(err) != code.Unavailable {
+			t.Errorf("hurried is %v: %v", hurried, err)
+		}
+	}
+}
