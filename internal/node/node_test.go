@@ -217,3 +217,18 @@ func TestAPoolWithoutItsDealerRebuildsEachColumnOnce(t *testing.T) {
 		t.Fatalf("the pool fetched %d columns, where rebuilding each once takes %d", columns.Load(), once)
 	}
 }
+
+// One flipped bit hides a secrets file from its node, but not from a thief. A
+// standby may never write another over it.
+func TestADamagedSecretsFileIsErased(t *testing.T) {
+	c := newCluster(t, 4, 8).up()
+	standby := c.with(devnet.Standby, c.Committee(c.ctx))[0]
+	c.stop(standby)
+	path := filepath.Join(c.DataDir(standby), node.SecretsFile)
+	ok(t, os.WriteFile(path, []byte("a wrong checksum, and then the keys of a past epoch"), 0o600))
+	c.start(standby)
+	c.until(standby, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("the file is still there (%v)", err)
+	}
+}

@@ -48,6 +48,10 @@ func (n *node) loadSecrets() (*handover.Participant, error) {
 	saved, err := disk.Load(n.FS, path)
 	if errors.Is(err, disk.ErrCorrupt) {
 		n.Log.Error("the secrets file is damaged, so this node has no keys until a refresh", "error", err)
+		// Most of it can still be read, and no deadline would ever erase it.
+		if err := disk.Shred(n.FS, path); err != nil {
+			return nil, err
+		}
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
