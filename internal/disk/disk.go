@@ -13,6 +13,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -24,8 +25,22 @@ type FS = vfs.FS
 // A File is an open file. Its Write may change the bytes that it is given.
 type File = vfs.File
 
-// OS is the real file system.
-var OS FS = vfs.Default
+// OS is the real file system. The files that it creates are private to the user.
+var OS FS = private{vfs.Default}
+
+// private does not count on the directory: an operator may have made that.
+type private struct{ FS }
+
+func (p private) Create(name string, category vfs.DiskWriteCategory) (File, error) {
+	f, err := p.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(name, 0o600); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
 
 // Category is the last argument of the FS methods that open a file for writing.
 const Category = vfs.WriteCategoryUnspecified

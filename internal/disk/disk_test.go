@@ -72,3 +72,14 @@ func TestLoadFindsEveryFlippedBit(t *testing.T) {
 		}
 	}
 }
+
+// An operator may hand a node a directory that others can enter, such as a volume.
+func TestFilesArePrivateInAnOpenDirectory(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secrets")
+	if err := disk.Replace(disk.OS, path, []byte("a vault share")); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("got %v, %v", info.Mode(), err)
+	}
+}
