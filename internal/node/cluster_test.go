@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
@@ -75,10 +76,17 @@ func ok(t *testing.T, err error) {
 	}
 }
 
+// up starts everything and waits for what devnet's WaitReady does, with no grace
+// for stragglers. It cannot call that, since no process here serves /readyz.
 func (c *cluster) up() *cluster {
 	c.start(c.Processes...)
 	for _, p := range c.Nodes() {
-		c.until(p, "saw the founding", func(s *remote.StatusReply) bool { return s.TipEpoch > 0 && s.Vault == s.Dealer })
+		c.until(p, "saw the founding", func(s *remote.StatusReply) bool {
+			return s.Epoch > 0 && s.TipEpoch == s.Epoch && s.CaughtUp && s.Dealing == s.Dealer && s.Vault == s.Dealer
+		})
+	}
+	for _, p := range c.gateways() {
+		c.untilReady(p)
 	}
 	for i, m := range []**client.Member{&c.author, &c.recipient} {
 		var err error
@@ -179,6 +187,22 @@ func (c *cluster) until(p devnet.Process, what string, test func(*remote.StatusR
 		}
 		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
 			c.t.Fatalf("%s never %s: %+v, %v", p.Name, what, s, err)
+		}
+	}
+}
+
+// untilReady waits for a gateway to take trades.
+func (c *cluster) untilReady(p devnet.Process) {
+	c.t.Helper()
+	gateway := api.NewClient(api.Audience{Ledger: c.Genesis.ID(), Gateway: p.Key}, p.Address)
+	defer gateway.Close()
+	for {
+		s, err := gateway.Status(c.ctx)
+		if err == nil && s.Ready {
+			return
+		}
+		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
+			c.t.Fatalf("%s never became ready: %v", p.Name, err)
 		}
 	}
 }
