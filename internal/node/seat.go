@@ -181,14 +181,21 @@ func (n *node) matchTerms(p *handover.Participant, v *view) error {
 	n.terms.Store(&terms)
 	n.attended.Store(v.Committee.Epoch + 1)
 	n.changed.raise()
+	var ended []uint64
 	for _, t := range before {
 		if !slices.Contains(terms, t) {
 			t.close()
-			n.Log.Info("destroyed the secrets of an epoch", "epoch", t.scope.Epoch)
+			ended = append(ended, t.scope.Epoch)
 		}
 	}
 	keep := func(epoch uint64) bool { return slices.Contains(held, epoch) || epoch >= v.Committee.Epoch }
-	return store.DestroyKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), keep)
+	if err := store.DestroyKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), keep); err != nil {
+		return err
+	}
+	for _, epoch := range ended {
+		n.Log.Info("destroyed the secrets of an epoch", "epoch", epoch)
+	}
+	return nil
 }
 
 // matchVoting has the dealer vote in the sitting epoch alone, and only once it
