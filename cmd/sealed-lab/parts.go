@@ -169,12 +169,18 @@ type checkCommand struct {
 	experimentFlags
 	reportFlag
 	SettleOnce bool     `help:"Do not rebuild every trade a second time after the faults."`
+	Outside    string   `placeholder:"FILE" help:"The IDs of trades that another tool saved beside the load, one a line. Each must be on the ledger."`
 	Records    []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
 	return c.with(func(e *lab.Experiment) (err error) {
 		e.SettleOnce = c.SettleOnce
+		if c.Outside != "" {
+			if e.Outside, err = lab.ReadIDs(c.Outside); err != nil {
+				return err
+			}
+		}
 		records := make([]*lab.Record, len(c.Records))
 		for i, path := range c.Records {
 			if records[i], err = lab.ReadRecord(path); err != nil {

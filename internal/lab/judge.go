@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/check"
 	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/secrecy"
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/lab/workload"
@@ -52,10 +53,10 @@ func dataDir(c *devnet.Cluster, p devnet.Process) string {
 	return c.DataDir(p)
 }
 
-// judge makes every check that there is evidence for, and returns the order that
-// it held the history against.
-func (e *Experiment) judge(ctx context.Context, h *history.History, f *check.Findings) (*check.Order, error) {
-	c, began := e.Cluster, time.Now()
+// judge makes every check that there is evidence for, and adds to run the blocks
+// and erasures that it found.
+func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findings) error {
+	c, h, began := e.Cluster, run.History, time.Now()
 	var nodes []remote.Node
 	for _, p := range c.Nodes() {
 		if h.Sound(p.Name) {
@@ -63,51 +64,60 @@ func (e *Experiment) judge(ctx context.Context, h *history.History, f *check.Fin
 		}
 	}
 	if len(nodes) == 0 {
-		return nil, code.BadConfig.Errorf("the faults leave no honest node running to check against")
+		return code.BadConfig.Errorf("the faults leave no honest node running to check against")
 	}
 	order := check.Logs(ctx, c.Genesis, nodes, f)
-	if len(order.Sealed) == 0 {
-		return order, ctx.Err()
+	if run.Blocks = order.Blocks; len(order.Sealed) == 0 {
+		return ctx.Err()
 	}
 	check.History(h, order, e.Workload.Reads.Settlement, f)
 	check.Quorums(order, f)
 	if err := check.Receipts(h, c.Genesis, order, f); err != nil {
-		return nil, err
+		return err
 	}
 	e.Log.Info("checked the history", "after", time.Since(began).Round(time.Millisecond))
 
 	seed, err := c.Seed()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	readers := check.Readers{Members: seed.Members(max(3, e.Workload.Controllers)), Settlement: seed.Keys(devnet.Settlement)}
 	if err := e.readAgain(ctx, readers, h, order, f); err != nil {
-		return nil, err
+		return err
 	}
 	e.Log.Info("read again", "after", time.Since(began).Round(time.Millisecond))
 
 	suspects, err := e.suspects(ctx, h)
-	if err != nil || len(suspects) == 0 {
-		return order, errors.Join(err, ctx.Err())
+	if err != nil {
+		return err
+	}
+	if untapped := len(c.Processes) - len(suspects); untapped > 0 {
+		f.Skip("P10 and P11, and the disks of %d processes: this machine has no taps of theirs", untapped)
+	}
+	if len(suspects) == 0 {
+		f.Skip("P12: this machine has no taps")
+		return ctx.Err()
 	}
 	scratch, err := os.MkdirTemp(filepath.Dir(c.DataDir(c.Processes[0])), "checking-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer os.RemoveAll(scratch)
 	if err := check.Disks(order, suspects, scratch, f); err != nil {
-		return nil, err
+		return err
 	}
 	e.Log.Info("checked the disks", "after", time.Since(began).Round(time.Millisecond))
 
+	if run.Erasures, err = check.Erasures(ctx, order, suspects, f); err != nil {
+		return err
+	}
 	if len(suspects) < len(c.Processes) {
-		e.Log.Warn("secrecy is not checked: some processes' evidence is not on this machine")
-		return order, ctx.Err()
+		return ctx.Err()
 	}
 	spy := secrecy.Run{History: h, Order: order, Members: readers.Members, Suspects: suspects, Findings: f}
 	err = spy.Check(ctx)
 	e.Log.Info("checked secrecy", "after", time.Since(began).Round(time.Millisecond))
-	return order, errors.Join(err, ctx.Err())
+	return errors.Join(err, ctx.Err())
 }
 
 // readAgain reads as new clients would, unless the faults have left them too few
@@ -154,7 +164,7 @@ func (e *Experiment) suspects(ctx context.Context, h *history.History) (suspects
 	c := e.Cluster
 	for _, p := range c.Processes {
 		s := &check.Suspect{
-			Name: p.Name, Data: dataDir(c, p), Log: c.LogPath(p),
+			Name: p.Name, Data: dataDir(c, p), Log: c.LogPath(p), Vigil: tap.Vigil(tapDir(c, p)),
 			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name),
 		}
 		if s.Lives, err = tap.Lives(tapDir(c, p)); err == nil {

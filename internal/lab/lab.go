@@ -45,6 +45,8 @@ type Experiment struct {
 	// grid's peak takes longer than the run. The report then counts none.
 	SettleOnce bool
 
+	Outside []history.ID // trades that another tool saved beside the load
+
 	Profiles string // if set, the folder for CPU profiles of the load's second half
 }
 
@@ -252,17 +254,16 @@ func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Rep
 		return nil, code.BadConfig.Errorf("the records do not hold each trade of the workload once; give every part's, and the same workload, scale and seed")
 	}
 
-	run.History.Faults = fault.Merge(e.Workload, faults)
+	run.History.Faults, run.History.Outside = fault.Merge(e.Workload, faults), e.Outside
 
 	var findings check.Findings
-	order, err := e.judge(ctx, run.History, &findings)
-	if err != nil {
+	if err := e.judge(ctx, &run, &findings); err != nil {
 		return nil, err
 	}
 	for _, f := range run.History.Failures {
 		e.Log.Info("clients got an error", "code", f.Code, "example", f.Example)
 	}
-	run.Blocks, run.Violations, run.Checked = order.Blocks, findings.List(), findings.Counts()
+	run.Violations, run.Checked, run.NotChecked = findings.List(), findings.Counts(), findings.Skipped()
 	return report.New(run), nil
 }
 

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/meter"
+	"tidewater.example/sealed/internal/share"
 )
 
 const recordFormat = "sealed-lab record 1"
@@ -39,4 +41,21 @@ func ReadRecord(path string) (*Record, error) {
 		return nil, code.BadConfig.Errorf("%s is not a whole record of this version; copy it again", path)
 	}
 	return r, nil
+}
+
+// ReadIDs reads a file of trades' IDs, as `sealed` prints them.
+func ReadIDs(path string) ([]history.ID, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%v", err)
+	}
+	var ids []history.ID
+	for field := range bytes.FieldsSeq(text) {
+		var id share.ID
+		if err := id.UnmarshalText(field); err != nil {
+			return nil, code.BadConfig.Errorf("%s: %q is not a trade's ID", path, field)
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
 }

@@ -14,6 +14,7 @@ import (
 // The kinds of violation, each under the tag of its promise in docs/promises.md.
 const (
 	misplaced     = "P3: a saved trade is not at its receipt's position"
+	outsideLost   = "P3: a trade that another tool saved is not on the ledger"
 	unsettled     = "P3: settlement missed a saved trade"
 	logUnreadable = "P4: a node does not serve its log"
 	logsDiffer    = "P4: the nodes' logs differ"
@@ -70,6 +71,10 @@ func (r run) sent(t *history.Trade) history.Content {
 
 func (r run) positions() {
 	seen := make(map[history.ID]int, len(r.order.IDs))
+	outside := make(map[history.ID]bool, len(r.Outside))
+	for _, id := range r.Outside {
+		outside[id] = true
+	}
 	ours := false // an earlier run may have left trades at the start
 	for i, id := range r.order.IDs {
 		if first, twice := seen[id]; twice {
@@ -78,8 +83,13 @@ func (r run) positions() {
 		seen[id] = i + 1
 		if r.byID[id] != nil || r.cheats[id] != nil {
 			ours = true
-		} else if ours {
+		} else if ours && !outside[id] {
 			r.Add(unsent, "%x, at %d", id, i+1)
+		}
+	}
+	for id := range outside {
+		if r.Checked("outside_trades", 1); seen[id] == 0 {
+			r.Add(outsideLost, "%x", id)
 		}
 	}
 	for _, submissions := range [][]history.Trade{r.Trades, r.Resends} {

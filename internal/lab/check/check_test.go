@@ -40,6 +40,14 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"", func(*history.History, *Order) {}},
 		{savedTwice, func(_ *history.History, o *Order) { o.IDs = append(o.IDs, o.IDs[0]) }},
 		{unsent, func(_ *history.History, o *Order) { o.IDs = append(o.IDs, history.ID{9}) }},
+		{"", func(h *history.History, o *Order) { h.Outside, o.IDs = []history.ID{{9}}, append(o.IDs, history.ID{9}) }},
+		{unsent, func(h *history.History, o *Order) {
+			h.Outside, o.IDs = []history.ID{{9}}, append(o.IDs, history.ID{9}, history.ID{9, 1})
+		}},
+		{savedTwice, func(h *history.History, o *Order) {
+			h.Outside, o.IDs = []history.ID{{9}}, append(o.IDs, history.ID{9}, history.ID{9})
+		}},
+		{outsideLost, func(h *history.History, _ *Order) { h.Outside = []history.ID{{9}} }},
 		{misplaced, func(_ *history.History, o *Order) { o.IDs = o.IDs[:3] }},
 		{misplaced, func(h *history.History, _ *Order) { h.Resends[1].Position = 3 }},
 		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got = h.Reads[0].Got }},

@@ -34,6 +34,7 @@ type Suspect struct {
 	Name      string
 	Data, Log string // paths; a gateway has no data
 	Lives     []tap.Life
+	Vigil     string // the path of its journal
 	Metrics   []byte // as it serves them at the end
 
 	Lied     bool

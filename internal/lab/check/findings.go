@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 )
 
@@ -12,6 +13,7 @@ type Findings struct {
 	mu      sync.Mutex
 	found   []finding
 	checked map[string]int
+	skipped []string
 }
 
 type finding struct {
@@ -61,4 +63,18 @@ func (f *Findings) Counts() map[string]int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return maps.Clone(f.checked)
+}
+
+// Skip notes a check that was not made, and why.
+func (f *Findings) Skip(format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.skipped = append(f.skipped, fmt.Sprintf(format, args...))
+}
+
+// Skipped returns what was not checked.
+func (f *Findings) Skipped() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.skipped)
 }

@@ -13,3 +13,12 @@ type Block struct {
 	CertificateBytes int
 	ComplaintBytes   int // of those, the refusals, and whole certificates of batches ordered before
 }
+
+// An Erasure sums up how the honest dealers of one epoch destroyed its secrets.
+type Erasure struct {
+	Epoch       uint64
+	Timed       int           // dealers that were seen to do so by the deadline
+	Excused     int           // dealers that lost their disks first, or never recovered from a fault
+	Slowest     time.Duration // from a later block on its disk, at most
+	SlowestNode string
+}

@@ -32,6 +32,7 @@ type History struct {
 	Bad      []BadTrade
 	Setbacks map[code.Code]int // attempts at an honest trade that failed, whatever came of it
 	Faults   []Fault           // in the workload's order
+	Outside  []ID              // trades that another tool says it saved
 }
 
 // An ID names a trade on the ledger.

@@ -42,7 +42,15 @@ var bugs = []bug{
 
 	{"old secrets are not erased", []edit{
 		{"internal/handover/participant.go", "in.NowMs >= k.EraseMs", "false"},
-	}, []string{"P12: a retired epoch's secrets"}},
+	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
+
+	{"old secrets are erased late", []edit{
+		{"internal/handover/participant.go", "GraceMs = 10_000", "GraceMs = 20_000"},
+	}, []string{"P12: a retired epoch's secrets outlived"}},
+
+	{"old key shares are not removed", []edit{
+		{"internal/store/keyshares.go", "ok && err == nil && !keep(epoch)", "ok && err == nil && !keep(epoch) && false"},
+	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"duplicates are not looked for", []edit{
 		{"internal/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},

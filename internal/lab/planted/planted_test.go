@@ -83,7 +83,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 			logs logs_on_disk resends cheats_saved lookups_after_a_receipt reads strangers_refused settled settled_again
 			reread_by_vault reread_by_key_shares trades_attacked control_opened_by_key_shares control_opened_by_vault
 			disk_bytes_searched log_bytes_searched traffic_bytes_searched trades_compared_with_their_members_others
-			retired_dealers_disks`) {
+			retired_dealers_disks erasures_timed`) {
 			if r.Checked[check] == 0 {
 				t.Errorf("the run passed with no %s", check)
 			}

@@ -24,6 +24,8 @@ type Run struct {
 	Usage                    []meter.Usage
 	Violations               []string
 	Checked                  map[string]int
+	NotChecked               []string
+	Erasures                 []history.Erasure
 }
 
 // A Report holds the figures of a run, for honest trades. A trade's wait runs
@@ -81,7 +83,9 @@ type Report struct {
 
 	Faults     []Fault        `json:"faults"`
 	Handovers  []Handover     `json:"handovers"`
-	Checked    map[string]int `json:"checked"` // how many items each check looked at; one that did not run is absent
+	Erasures   []Erasure      `json:"erasures"`
+	Checked    map[string]int `json:"checked"`     // how many items each check looked at; one that did not run is absent
+	NotChecked []string       `json:"not_checked"` // for want of evidence
 	Violations []string       `json:"violations"`
 	Unmet      []string       `json:"unmet"` // of the workload's expectations and faults
 	Seconds    []Second       `json:"seconds"`
@@ -92,6 +96,15 @@ type Handover struct {
 	AtMs    Figure `json:"at_ms"`    // of the next epoch's first block
 	PauseMs Figure `json:"pause_ms"` // from the closing block to the next
 	Bytes   int    `json:"bytes"`    // of the notes that led up to it
+}
+
+// An Erasure says how the honest dealers of an epoch destroyed its secrets.
+type Erasure struct {
+	Epoch       uint64 `json:"epoch"`
+	Timed       int    `json:"timed"`
+	Excused     int    `json:"excused"`
+	SlowestMs   Figure `json:"slowest_ms"`
+	SlowestNode string `json:"slowest_node,omitempty"`
 }
 
 // A Second is one point of a run's time series.
@@ -134,6 +147,10 @@ func New(run Run) *Report {
 		Workload: run.Workload.Name, Seed: run.Workload.Seed, Scale: run.Scale,
 		Nodes: run.Nodes, Dealers: run.Dealers, Gateways: run.Gateways,
 		Resends: len(run.History.Resends), Checked: run.Checked, Violations: append([]string{}, run.Violations...),
+		NotChecked: append([]string{}, run.NotChecked...), Erasures: []Erasure{},
+	}
+	for _, e := range run.Erasures {
+		r.Erasures = append(r.Erasures, Erasure{e.Epoch, e.Timed, e.Excused, millis(e.Slowest), e.SlowestNode})
 	}
 	r.addTrades(run.History, run.Workload.Duration())
 	r.addBlocks(run.History, run.Blocks)

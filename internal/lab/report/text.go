@@ -45,12 +45,20 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, h := range r.Handovers {
 		line("handover", "pause %v ms, %d bytes", h.PauseMs, h.Bytes)
 	}
+	for _, e := range r.Erasures {
+		if e.Timed > 0 {
+			line("erased", "epoch %d on %d disks, the slowest within %v ms", e.Epoch, e.Timed, e.SlowestMs)
+		}
+	}
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(r.Checked)), 4) {
 		var counts []string
 		for _, name := range names {
 			counts = append(counts, fmt.Sprint(name, " ", r.Checked[name]))
 		}
 		line("checked", "%s", strings.Join(counts, ", "))
+	}
+	for _, s := range r.NotChecked {
+		line("not checked", "%s", s)
 	}
 	for _, v := range r.Violations {
 		line("VIOLATION", "%s", v)

@@ -35,11 +35,7 @@ const (
 	unerased      = "P12: a retired epoch's secrets are still there"
 )
 
-const (
-	maxTargets = 1000
-	// grace is the 10 s that are promised, and time for a busy node to act.
-	grace = 15 * time.Second
-)
+const maxTargets = 1000
 
 // A Run is all that is known of one, to the adversary or to its judge.
 type Run struct {
@@ -228,7 +224,7 @@ func mustErase(s *check.Suspect) bool { return s.Data != "" && s.Sound }
 // afterTheGrace pools whatever all honest nodes still have of past epochs.
 func (r *Run) afterTheGrace(ctx context.Context) error {
 	var hoarders []traitor
-	for deadline := r.Order.ReachedAt.Add(grace); ; {
+	for deadline := r.Order.ReachedAt.Add(check.Grace); ; {
 		late := time.Now().After(deadline)
 		hoarders = nil
 		for _, s := range r.Suspects {

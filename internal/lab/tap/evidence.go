@@ -23,6 +23,9 @@ const (
 	recordFile = "record"
 )
 
+// Vigil returns the path of the vigil's journal in a tap's folder.
+func Vigil(dir string) string { return filepath.Join(dir, "vigil") }
+
 // A Life is the evidence of one run of a process.
 type Life struct {
 	Start       time.Time

@@ -7,6 +7,8 @@
 //	NAME/START/found/   the disk before the node touched it
 //	NAME/START/held/    the key shares of that life, which outlast their removal
 //	NAME/START/record   secrets, acks and messages, in order
+//
+// Beside them is the journal of a node's [vigil], which spans all its lives.
 package tap
 
 import (
@@ -29,6 +31,7 @@ import (
 	"tidewater.example/sealed/internal/daemon"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/lab/vigil"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -115,7 +118,8 @@ func Attach(ctx context.Context, configPath string, o *daemon.Options) (context.
 	if err := errors.Join(err, json.Unmarshal(settings, &t.Config)); err != nil {
 		return nil, err
 	}
-	t.life = filepath.Join(t.Dir, strconv.FormatInt(time.Now().UnixNano(), 10))
+	start := time.Now()
+	t.life = filepath.Join(t.Dir, strconv.FormatInt(start.UnixNano(), 10))
 	if err = os.MkdirAll(t.life, 0o700); err == nil && t.Data != "" {
 		err = Capture(t.Data, filepath.Join(t.life, foundDir))
 	}
@@ -132,6 +136,9 @@ func Attach(ctx context.Context, configPath string, o *daemon.Options) (context.
 		stop()
 	}
 	if t.Data != "" {
+		if err := vigil.Keep(ctx, t.Data, Vigil(t.Dir), start, t.fail); err != nil {
+			return nil, err
+		}
 		go t.watchKeys(ctx)
 	}
 	wrapNetwork, wrapService := o.Network, o.Service

@@ -1,0 +1,108 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/vigil"
+)
+
+const (
+	erasedLate    = "P12: a retired epoch's secrets outlived the deadline"
+	erasureUnseen = "P12: there is no evidence of an erasure in time"
+
+	// Grace is the 10 s that are promised, and time for a busy node to act.
+	Grace = 15 * time.Second
+)
+
+// Erasures holds every honest node to the deadline for every epoch that is over, by
+// what its vigil saw on the live disk. It waits for those that are still in their grace.
+func Erasures(ctx context.Context, o *Order, suspects []*Suspect, f *Findings) ([]history.Erasure, error) {
+	retired := o.Sealed[len(o.Sealed)-1].Header.Epoch
+	erasures := make([]history.Erasure, retired)
+	for _, s := range suspects {
+		if s.Data == "" || s.Lied {
+			continue
+		}
+		looks, err := s.awaitErasure(ctx, retired, o.ReachedAt.Add(Grace+time.Second))
+		if err != nil {
+			return nil, err
+		}
+		o.erasuresOf(s, looks, erasures, f)
+	}
+	for epoch, e := range erasures {
+		erasures[epoch].Epoch = uint64(epoch)
+		f.Checked("erasures_timed", e.Timed)
+		absent := 0
+		for _, seat := range o.Committees[epoch].Seats {
+			if !seat.Keyless() && !slices.ContainsFunc(suspects, func(s *Suspect) bool { return s.Name == seat.Name }) {
+				absent++
+			}
+		}
+		if absent > 0 {
+			f.Skip("P12, for %d dealers of epoch %d: this machine has no taps of theirs", absent, epoch)
+		}
+	}
+	return erasures, nil
+}
+
+// awaitErasure returns the journal once it shows the epochs before retired to be gone,
+// or else at the deadline.
+func (s *Suspect) awaitErasure(ctx context.Context, retired uint64, deadline time.Time) ([]vigil.Look, error) {
+	for {
+		late := time.Now().After(deadline)
+		looks, err := vigil.Read(s.Vigil)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		var last vigil.Look
+		if len(looks) > 0 {
+			last = looks[len(looks)-1]
+		}
+		gone := last.Tip >= retired && !slices.ContainsFunc(last.Holds, func(epoch uint64) bool { return epoch < retired })
+		if gone || late || !s.Sound || !follow.Sleep(ctx, 250*time.Millisecond) {
+			return looks, ctx.Err()
+		}
+	}
+}
+
+// erasuresOf judges one node's journal, and adds it to the figures of each epoch.
+func (o *Order) erasuresOf(s *Suspect, looks []vigil.Look, erasures []history.Erasure, f *Findings) {
+	for i, life := range s.Lives {
+		watched := slices.ContainsFunc(looks, func(l vigil.Look) bool { return l.Life == life.Start.UnixNano() })
+		if !watched && len(life.Acks) > 0 {
+			f.Add(erasureUnseen, "%s was not watched after start %d", s.Name, i+1)
+		}
+	}
+	for epoch := range uint64(len(erasures)) {
+		e, stay := &erasures[epoch], vigil.StayOf(epoch, looks, s.LostDisk)
+		keyed := slices.ContainsFunc(o.Committees[epoch].Seats, func(seat committee.Seat) bool { return seat.Name == s.Name && !seat.Keyless() })
+		if stay.Overstayed > e.Slowest {
+			e.Slowest, e.SlowestNode = stay.Overstayed, s.Name
+		}
+		switch {
+		case stay.Overstayed > Grace:
+			f.Add(erasedLate, "%s ran for %v with those of epoch %d and a later block", s.Name, stay.Overstayed.Round(100*time.Millisecond), epoch)
+		case !stay.Gone && !s.Sound:
+			if keyed {
+				e.Excused++
+			}
+		case !stay.Gone:
+			f.Add(erasureUnseen, "the journal of %s ends before it is done with epoch %d; if it is a copy, take it later", s.Name, epoch)
+		case keyed && !stay.Held && len(s.LostDisk) == 0:
+			f.Add(erasureUnseen, "the keys of %s for epoch %d were never seen", s.Name, epoch)
+		case keyed && stay.Unseen:
+			f.Add(erasureUnseen, "%s was not watched when it retired from epoch %d", s.Name, epoch)
+		case keyed && stay.Overstayed == 0:
+			e.Excused++ // they went with its disk
+		case keyed:
+			e.Timed++
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package vigil
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// The layout of the files is that of docs/spec/storage.md.
+const (
+	checksumSize = 4 // before the contents of a small file
+	// A block's record has a marker, a version, a kind, a length, a checksum and a
+	// height, and then the version of the block's header.
+	epochAt    = 8 + 1 + 1 + 4 + 4 + 8 + 1
+	recordHead = epochAt + 8
+
+	window = 64 << 10
+)
+
+// A folder is a running node's, and is only read. Any file may vanish meanwhile.
+type folder struct {
+	dir     string
+	secrets map[[32]byte]uint64 // the epoch of each that was ever seen
+
+	epoch    uint64           // of the last block found
+	searched map[string]int64 // bytes, by segment
+}
+
+func newFolder(dir string) *folder {
+	return &folder{dir: dir, secrets: make(map[[32]byte]uint64), searched: make(map[string]int64)}
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// holds returns, in rising order, the epochs that have a folder of key shares, or a
+// secret in the bytes of any file at the top.
+func (f *folder) holds() (epochs []uint64, err error) {
+	entries, err := os.ReadDir(f.dir)
+	if unlessGone(err) != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		data, err := os.ReadFile(filepath.Join(f.dir, entry.Name()))
+		if unlessGone(err) != nil {
+			return nil, err
+		}
+		f.learn(data)
+		for secret, epoch := range f.secrets {
+			if bytes.Contains(data, secret[:]) {
+				epochs = append(epochs, epoch)
+			}
+		}
+	}
+	if entries, err = os.ReadDir(filepath.Join(f.dir, node.KeySharesDir)); unlessGone(err) != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		var epoch uint64
+		if _, err := fmt.Sscanf(entry.Name(), "epoch-%d", &epoch); err == nil {
+			epochs = append(epochs, epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs), nil
+}
+
+// learn notes the secrets in a file, if it is a whole list of them.
+func (f *folder) learn(file []byte) {
+	var saved handover.Saved
+	if len(file) < checksumSize || binary.BigEndian.Uint32(file) != disk.Checksum(1, file[checksumSize:]) ||
+		wire.Unmarshal(file[checksumSize:], &saved) != nil {
+		return
+	}
+	for _, k := range saved.Secrets {
+		f.secrets[k.Signing], f.secrets[k.Storage] = k.Epoch, k.Epoch
+		scalars := []group.Scalar{k.Delivery, k.Resharing}
+		if k.Shares != nil {
+			scalars = append(scalars, k.Shares.Vault, k.Shares.Draw)
+		}
+		for i := range scalars {
+			f.secrets[scalars[i].Bytes()] = k.Epoch
+		}
+	}
+	delete(f.secrets, [32]byte{}) // which is what an overwritten file is full of
+}
+
+// tip returns the epoch of the last block in the history's log, synced or not. It
+// searches backwards, so a long history costs nothing.
+func (f *folder) tip() (uint64, error) {
+	history := filepath.Join(f.dir, node.HistoryDir)
+	format, err := os.ReadFile(filepath.Join(history, "format"))
+	if err != nil || len(format) < 8 {
+		return f.epoch, unlessGone(err)
+	}
+	blockStart := slices.Concat(format[len(format)-8:], []byte{1, 'b'})
+	segments, err := os.ReadDir(filepath.Join(history, "log"))
+	for _, segment := range slices.Backward(segments) {
+		if done, err := f.search(filepath.Join(history, "log", segment.Name()), blockStart); done || err != nil {
+			return f.epoch, unlessGone(err)
+		}
+	}
+	return f.epoch, unlessGone(err)
+}
+
+// search goes through what is new in a segment. It is done once it finds a block,
+// or comes to where an earlier search began.
+func (f *folder) search(path string, blockStart []byte) (done bool, err error) {
+	segment, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer segment.Close()
+	end, err := segment.Seek(0, io.SeekEnd)
+	if err != nil {
+		return false, err
+	}
+	searched, before := f.searched[path]
+	f.searched[path] = end
+	// Each stretch reaches back into the next, for a record that lies across the two.
+	for ; end > searched; end -= window {
+		from := max(0, max(searched, end-window)-recordHead)
+		data := make([]byte, end-from)
+		if _, err := segment.ReadAt(data, from); err != nil {
+			return false, err
+		}
+		whole := max(0, len(data)-recordHead+len(blockStart))
+		if at := bytes.LastIndex(data[:whole], blockStart); at >= 0 {
+			f.epoch = max(f.epoch, binary.BigEndian.Uint64(data[at+epochAt:]))
+			return true, nil
+		}
+	}
+	return before, nil
+}

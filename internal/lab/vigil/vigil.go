@@ -1,0 +1,165 @@
+// Package vigil times how long a node's disk keeps the secrets of an epoch that is over.
+//
+// A vigil looks at the live disk five times a second, and appends what it saw to a
+// journal. It runs in the node's process but asks the node nothing. So it is awake
+// exactly when the node is, through any crash, pause or loss of power, and needs
+// nobody to start it again. Its clock is the time for which the process has run,
+// which no setting of the date can move.
+package vigil
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/follow"
+)
+
+const (
+	lookEvery = 200 * time.Millisecond
+	// syncEvery bounds the time with a retired secret that a loss of power can hide.
+	// A sync after each look would take a slow disk from the node.
+	syncEvery = time.Second
+	// maxStall is the most that is counted of a time in which the process stood still.
+	maxStall = time.Second
+)
+
+// A Look is one line of the journal.
+type Look struct {
+	Life  int64         `json:"life"`  // when the process started, in ns since 1970
+	Began time.Duration `json:"began"` // in running time since then
+	Ended time.Duration `json:"ended"`
+	Tip   uint64        `json:"tip"`   // the epoch of the last block
+	Holds []uint64      `json:"holds"` // the epochs of which there is any secret or key share
+}
+
+// Keep watches the node's folder in data until ctx ends. It must come before the
+// node touches that folder. Fail is told if it cannot go on, and must stop the node.
+func Keep(ctx context.Context, data, journal string, life time.Time, fail func(error)) error {
+	out, err := openJournal(journal)
+	if err != nil {
+		return err
+	}
+	v := &vigil{life: life.UnixNano(), folder: newFolder(data), out: json.NewEncoder(out), unsynced: make(chan struct{}, 1)}
+	v.clock.start(ctx)
+	if err := v.look(); err != nil {
+		out.Close()
+		return err
+	}
+	go func() {
+		defer close(v.unsynced)
+		for follow.Sleep(ctx, lookEvery) {
+			if err := v.look(); err != nil {
+				fail(err)
+			}
+		}
+	}()
+	go func() { // apart, so that a slow disk delays no look
+		defer out.Close()
+		for range v.unsynced {
+			if err := out.Sync(); err != nil {
+				fail(err)
+			}
+		}
+	}()
+	return nil
+}
+
+func openJournal(path string) (*os.File, error) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && info.Size() == 0 {
+		err = disk.MakeDir(disk.OS, filepath.Dir(path))
+		if err == nil {
+			err = disk.SyncDir(disk.OS, filepath.Dir(path))
+		}
+	}
+	if err == nil {
+		_, err = f.WriteString("\n") // the last life may have left half a line
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+type vigil struct {
+	life     int64
+	folder   *folder
+	clock    clock
+	out      *json.Encoder
+	unsynced chan struct{}
+	synced   Look // the last for which a sync was asked
+}
+
+func (v *vigil) look() (err error) {
+	l := Look{Life: v.life, Began: v.clock.now()}
+	if l.Holds, err = v.folder.holds(); err != nil {
+		return err
+	}
+	if l.Tip, err = v.folder.tip(); err != nil {
+		return err
+	}
+	l.Ended = v.clock.now()
+	if err := v.out.Encode(l); err != nil {
+		return err
+	}
+	news := l.Life != v.synced.Life || l.Tip != v.synced.Tip || !slices.Equal(l.Holds, v.synced.Holds)
+	if retired := len(l.Holds) > 0 && l.Holds[0] < l.Tip; news || retired && l.Ended-v.synced.Ended >= syncEvery {
+		v.synced = l
+		select {
+		case v.unsynced <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// A clock tells for how long the process has run. It ticks apart from the looks,
+// so that waiting for the disk is not taken for a pause.
+type clock struct{ last atomic.Pointer[tick] }
+
+type tick struct {
+	at  time.Time
+	ran time.Duration
+}
+
+func (t *tick) ranBy(now time.Time) time.Duration { return t.ran + min(now.Sub(t.at), maxStall) }
+
+func (c *clock) start(ctx context.Context) {
+	c.last.Store(&tick{at: time.Now()})
+	go func() {
+		for follow.Sleep(ctx, lookEvery) {
+			now := time.Now()
+			c.last.Store(&tick{now, c.last.Load().ranBy(now)})
+		}
+	}()
+}
+
+func (c *clock) now() time.Duration { return c.last.Load().ranBy(time.Now()) }
+
+// Read returns a journal's looks, but for those that a crash tore.
+func Read(journal string) (looks []Look, err error) {
+	f, err := os.Open(journal)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	lines := bufio.NewScanner(f)
+	for lines.Buffer(nil, 1<<30); lines.Scan(); {
+		if l := new(Look); json.Unmarshal(lines.Bytes(), l) == nil {
+			looks = append(looks, *l)
+		}
+	}
+	return looks, lines.Err()
+}

@@ -1,0 +1,106 @@
+package vigil
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func saveSecrets(t *testing.T, dir string, epochs ...uint64) {
+	var saved handover.Saved
+	for _, epoch := range epochs {
+		saved.Secrets = append(saved.Secrets, &handover.Secrets{Epoch: epoch, Storage: storageKey(epoch)})
+	}
+	must(t, disk.Replace(disk.OS, filepath.Join(dir, node.SecretsFile), wire.Marshal(&saved)))
+}
+
+func storageKey(epoch uint64) [32]byte { return [32]byte(bytes.Repeat([]byte{byte(0xa0 + epoch)}, 32)) }
+
+func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
+	dir := t.TempDir()
+	f := newFolder(dir)
+	holds := func(want ...uint64) {
+		t.Helper()
+		if got, err := f.holds(); err != nil || !slices.Equal(got, want) {
+			t.Errorf("it holds %v, %v; want %v", got, err, want)
+		}
+	}
+	holds()
+	saveSecrets(t, dir, 1, 2)
+	holds(1, 2)
+	saveSecrets(t, dir, 2)
+	holds(2)
+
+	key, draft := storageKey(1), filepath.Join(dir, node.SecretsFile+".new")
+	must(t, os.WriteFile(draft, append([]byte("torn"), key[:]...), 0o600))
+	holds(1, 2)
+	must(t, os.WriteFile(draft, make([]byte, 100), 0o600))
+	holds(2)
+
+	shares, err := store.OpenKeyShares(disk.OS, filepath.Join(dir, node.KeySharesDir), 1, key)
+	must(t, err)
+	must(t, shares.Close())
+	holds(1, 2)
+}
+
+func TestTheTipIsReadFromTheLog(t *testing.T) {
+	dir := t.TempDir()
+	following, height := newFolder(dir), uint64(0)
+	for epoch := range uint64(40) {
+		s, err := store.Open(disk.OS, filepath.Join(dir, node.HistoryDir))
+		must(t, err)
+		height++
+		must(t, s.Append(&ledger.Block{Header: ledger.Header{Epoch: epoch, Height: height, First: 1}}))
+		// Sooner or later the block lies across two windows.
+		must(t, s.PutSnapshot(height, make([]byte, window-300+8*epoch)))
+		must(t, s.Close())
+		for _, f := range []*folder{following, following, newFolder(dir)} {
+			if got, err := f.tip(); got != epoch || err != nil {
+				t.Fatalf("the tip is of epoch %d, %v; want %d", got, err, epoch)
+			}
+		}
+	}
+}
+
+func TestTheJournalSpansLivesAndSurvivesATornLine(t *testing.T) {
+	dir, journal := t.TempDir(), filepath.Join(t.TempDir(), "vigil")
+	saveSecrets(t, dir, 3)
+	over, end := context.WithCancel(t.Context())
+	end()
+	must(t, os.WriteFile(journal, []byte(`{"life":1,"beg`), 0o600))
+	for life := range int64(2) {
+		must(t, Keep(over, dir, journal, time.Unix(0, 7+life), func(error) {}))
+	}
+	looks, err := Read(journal)
+	if must(t, err); len(looks) != 2 || looks[1].Life != 8 || !slices.Equal(looks[0].Holds, []uint64{3}) {
+		t.Errorf("the journal has %+v", looks)
+	}
+	if Keep(over, dir, "/dev/full", time.Now(), nil) == nil {
+		t.Error("a node may start unwatched on a full disk")
+	}
+}
+
+func TestAPauseCountsForLittle(t *testing.T) {
+	last := tick{time.Now(), time.Minute}
+	if busy, paused := last.ranBy(last.at.Add(maxStall/2)), last.ranBy(last.at.Add(time.Hour)); busy != time.Minute+maxStall/2 || paused != time.Minute+maxStall {
+		t.Errorf("it ran for %v, and with a pause for %v", busy, paused)
+	}
+}
