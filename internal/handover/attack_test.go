@@ -376,6 +376,38 @@ func TestOldSecretsAreDestroyed(t *testing.T) {
 	}
 }
 
+func TestAClockThatGoesBackDoesNotLengthenTheGrace(t *testing.T) {
+	m := founded(t, 4, 2)
+	ex := m.dealer(0)
+	m.call = true
+	m.untilEpoch(2, 2_000)
+	m.run(1_000)
+	for _, backMs := range []uint64{4_000, 60_000} {
+		for _, restart := range []bool{false, true} {
+			if restart && backMs < GraceMs {
+				continue // nothing tells this from a restart that took no time
+			}
+			p, in := m.restart(ex, ex.disk()), Input{NowMs: m.nowMs, Tip: 2}
+			if p.Step(m.head(), in); p.Keys(1) == nil {
+				t.Fatal("the grace should have begun, and not ended")
+			}
+			for second := range GraceMs / 1_000 {
+				if second == 5 {
+					if in.NowMs -= backMs; restart {
+						p = m.restart(ex, ex.disk())
+					}
+					p.Step(m.head(), in)
+				}
+				in.NowMs += 1_000
+				p.Step(m.head(), in)
+			}
+			if p.Keys(1) != nil {
+				t.Errorf("secrets outlived the grace when the clock went back %d ms (restart: %v)", backMs, restart)
+			}
+		}
+	}
+}
+
 func TestDrawCannotBeSteered(t *testing.T) {
 	m := founded(t, 7, 2)
 	m.hold = func(*node, *Note) bool { return true }

@@ -48,6 +48,7 @@ type Participant struct {
 	rand     io.Reader
 	saved    Saved
 
+	nowMs uint64 // of the last Step
 	dirty bool   // saved is ahead of the disk
 	out   Output // being gathered
 
@@ -152,14 +153,23 @@ func (p *Participant) dropUnused(s *State) {
 }
 
 // retire destroys the secrets of past epochs. The deadline is saved, so that a node
-// that keeps restarting still meets it, and is pulled in if the clock goes back.
+// that keeps restarting still meets it. If the clock goes back the deadline goes
+// with it. If that happened while the node was down, so that more than a grace
+// seems to be left, the grace is over: ending it early costs readers only time.
 func (p *Participant) retire(in Input) {
+	backMs := max(p.nowMs, in.NowMs) - in.NowMs
+	p.nowMs = in.NowMs
 	for _, k := range p.saved.Secrets {
-		if k.Epoch < in.Tip && (k.EraseMs == 0 || k.EraseMs > in.NowMs+GraceMs) {
+		switch {
+		case k.EraseMs == 0 && k.Epoch < in.Tip:
 			k.EraseMs, p.dirty = in.NowMs+GraceMs, true
+		case k.EraseMs != 0 && backMs > 0:
+			k.EraseMs, p.dirty = k.EraseMs-min(backMs, k.EraseMs-1), true
 		}
 	}
-	p.destroy(func(k *Secrets) bool { return k.EraseMs != 0 && in.NowMs >= k.EraseMs })
+	p.destroy(func(k *Secrets) bool {
+		return k.EraseMs != 0 && in.NowMs >= k.EraseMs || k.EraseMs > in.NowMs+GraceMs
+	})
 }
 
 func (p *Participant) destroy(doomed func(*Secrets) bool) {
