@@ -109,7 +109,13 @@ const (
 	OutboxDraft Label = "sealed/1/outbox-draft"
 )
 
-// Disks and links.
+// Keys of caches, which never leave memory.
+const (
+	CheckedSeal        Label = "sealed/1/checked-seal"
+	CheckedCertificate Label = "sealed/1/checked-certificate"
+)
+
+// Key shares on disk.
 const (
 	KeyShareCipher Label = "sealed/1/key-share-cipher"
 	KeyShareMarker Label = "sealed/1/key-share-marker"

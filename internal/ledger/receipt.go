@@ -4,7 +4,6 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/merkle"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/share"
@@ -131,8 +130,4 @@ func (p *Placement) Code(c *wire.Codec) {
 	p.Entry.Code(c)
 	p.EntryPath.Code(c)
 	p.Batch.Code(c)
-}
-
-func sealKey(h *Header, s *seal.Seal) digest.Hash {
-	return digest.Sum(digest.BlockHeader, wire.Append(wire.Marshal(h), s))
 }

@@ -124,7 +124,7 @@ func (v *Verifier) Block(b *Block) error {
 }
 
 func (v *Verifier) seal(c *committee.Committee, h *Header, s *seal.Seal) error {
-	key := sealKey(h, s)
+	key := digest.Sum(digest.CheckedSeal, wire.Append(wire.Marshal(h), s))
 	return v.seals.get(key[:], func() error { return h.Verify(v.ledger, c, s) })
 }
 

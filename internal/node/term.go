@@ -20,7 +20,6 @@ import (
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/vault"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // A term is a node's time as a dealer in one epoch. It lasts as long as the
@@ -107,7 +106,7 @@ func (n *node) enterTerm(ctx context.Context, epoch uint64) (*term, error) {
 
 // verify checks a certificate's signatures, once.
 func (t *term) verify(c *batch.Certificate) error {
-	key := digest.Sum(digest.BlockEntry, wire.Marshal(c))
+	key := digest.Of(digest.CheckedCertificate, c)
 	t.mu.Lock()
 	known := t.verified[key]
 	t.mu.Unlock()
