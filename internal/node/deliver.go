@@ -39,11 +39,12 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 		return nil, err
 	}
 	ackless, err := t.admit(from, id, m)
-	if err != nil || ackless || t.reserve.needless(id, m.Count) {
+	if err != nil {
+		release()
+		return nil, err
+	}
+	if ackless || t.reserve.needless(id, m.Count) {
 		defer release()
-		if err != nil {
-			return nil, err
-		}
 		return nil, n.keepOnly(t, id, d)
 	}
 	began := time.Now()
@@ -55,7 +56,7 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	}
 	defer clear(keyShares)
 
-	if err := errors.Join(n.keepManifest(id, m), n.keepColumns(id, []batch.Column{d.Column})); err != nil {
+	if err := n.keepDelivery(id, d); err != nil {
 		return nil, err
 	}
 	synced := make(chan error, 1)
@@ -67,6 +68,11 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	n.metrics.refusedShares.Add(float64(refused.Len()))
 	ack := batch.NewAck(t.scope, id, t.keys.Seat, refused, t.keys.Signing)
 	return wire.Marshal(&ack), nil
+}
+
+// keepDelivery stores the public part of a checked delivery.
+func (n *node) keepDelivery(id batch.ID, d *batch.Delivery) error {
+	return errors.Join(n.keepManifest(id, &d.Manifest), n.keepColumns(id, []batch.Column{d.Column}))
 }
 
 // keepOnly stores the column of a batch that this dealer will not acknowledge.
@@ -82,7 +88,7 @@ func (n *node) keepOnly(t *term, id batch.ID, d *batch.Delivery) error {
 	if err := m.CheckColumn(t.scope.Ledger, &d.Column); err != nil {
 		return n.blame(m.Gateway, "batch", err)
 	}
-	if err := errors.Join(n.keepManifest(id, m), n.keepColumns(id, []batch.Column{d.Column})); err != nil {
+	if err := n.keepDelivery(id, d); err != nil {
 		return err
 	}
 	if n.now().Committee != t.committee {

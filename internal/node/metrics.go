@@ -31,7 +31,7 @@ func newMetrics(n *node) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(value()) })
 	}
 	flag := func(name, help string, value func() bool) {
-		gauge(name, help, func() uint64 { return map[bool]uint64{true: 1}[value()] })
+		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), oneIf(value))
 	}
 	gauge("height", "The last block.", func() uint64 { return n.now().Tip.Height })
 	gauge("block_timestamp_seconds", "Time of the last block.", func() uint64 { return n.now().Tip.TimeMs / 1000 })
@@ -42,7 +42,7 @@ func newMetrics(n *node) *metrics {
 	for _, phase := range []handover.Phase{handover.Drawing, handover.Keying, handover.Dealing, handover.Idle} {
 		o := opts("handover_phase", "1 for the phase that the latest handover is in.")
 		o.ConstLabels = prometheus.Labels{"phase": phase.String()}
-		with.NewGaugeFunc(prometheus.GaugeOpts(o), func() float64 { return map[handover.Phase]float64{phase: 1}[n.now().Handover.Status().Phase] })
+		with.NewGaugeFunc(prometheus.GaugeOpts(o), oneIf(func() bool { return n.now().Handover.Status().Phase == phase }))
 	}
 	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.missing.Load()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
@@ -60,6 +60,15 @@ func newMetrics(n *node) *metrics {
 		refused:       with.NewCounterVec(opts("refused_total", "Messages that no honest peer would send."), []string{"what", "sender"}),
 		stale:         with.NewCounterVec(opts("stale_notes_total", "Notes that were replayed, or came too late."), []string{"sender"}),
 		blames:        rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
+	}
+}
+
+func oneIf(holds func() bool) func() float64 {
+	return func() float64 {
+		if holds() {
+			return 1
+		}
+		return 0
 	}
 }
 

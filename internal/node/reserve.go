@@ -32,17 +32,17 @@ type reserve struct {
 	news signal
 
 	mu      sync.Mutex
-	whole   map[batch.ID]int // lately, the counts of batches whose every trade has a quorum
-	opening time.Duration    // a running mean, by the clock on the wall
+	whole   map[batch.ID]int // recent batches whose every trade has a quorum, and their sizes
+	opening time.Duration    // a running mean of what an opening takes, waits for CPU included
 }
 
 func newReserve(size quorum.Size, seat int, up func(seat int) bool) *reserve {
 	return &reserve{size: size, seat: seat, up: up, whole: make(map[batch.ID]int)}
 }
 
-// stands reports whether the seat is in reserve for a batch. A seventh of f go
-// first beyond the quorum, so that a slow dealer or two delay nothing, and one more
-// for each dealer that is down.
+// stands reports whether the seat is in reserve for a batch. Of 64 seats, 18 are.
+// The other 46 are a quorum and three more, so that a slow dealer or two delay
+// nothing. Each dealer that is down takes one more seat out of the reserve.
 func (r *reserve) stands(id batch.ID) bool {
 	seats := r.size.Faulty() * 6 / 7
 	for seat := range int(r.size) {

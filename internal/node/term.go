@@ -46,7 +46,7 @@ type term struct {
 	mu       sync.Mutex
 	agenda   *agenda.Agenda
 	quota    agenda.Quota
-	verified map[digest.Hash]bool // certificates, lately
+	verified map[digest.Hash]bool // recent certificates whose signatures hold
 	composed composition
 }
 

@@ -145,7 +145,7 @@ func (t *term) Check(ctx context.Context, height uint64, header, body []byte) er
 		return errStopping
 	}
 	defer t.node.running.End()
-	b, err := decode(header, body)
+	b, err := decodeBlock(header, body)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (t *term) Commit(d order.Decided) error {
 		return errStopping
 	}
 	defer n.running.End()
-	b, err := decode(d.Header, d.Body)
+	b, err := decodeBlock(d.Header, d.Body)
 	if err != nil {
 		return fmt.Errorf("sealed block %d: %w", d.Height, err)
 	}
@@ -213,7 +213,7 @@ func (t *term) Send(seat int, message []byte) {
 // Up implements order.Network.
 func (t *term) Up(seat int) bool { return seat == t.keys.Seat || t.dealers[seat].Up() }
 
-func decode(header, body []byte) (*ledger.Block, error) {
+func decodeBlock(header, body []byte) (*ledger.Block, error) {
 	b := new(ledger.Block)
 	return b, errors.Join(wire.Unmarshal(header, &b.Header), wire.Unmarshal(body, &b.Body))
 }

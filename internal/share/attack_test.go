@@ -91,7 +91,7 @@ func TestOneBlindNeverMeetsTwoChallenges(t *testing.T) {
 		d1, d2 := share.Challenge(first.Commitment.Digest(w.Scope)), share.Challenge(second.Commitment.Digest(scope))
 		var r group.Scalar
 		r.Mul(r.Sub(&first.Proof[0], &second.Proof[0]), d1.Invert(d1.Sub(&d1, &d2)))
-		return first.Commitment.HasSecret(&r)
+		return new(group.Point).BaseMul(&r).Encode() == first.Commitment.R
 	}
 
 	epoch, ledger, size := w.Scope, w.Scope, w.Scope

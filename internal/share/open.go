@@ -19,9 +19,6 @@ func Combine(seats quorum.Seats, keyShares []group.Scalar) group.Scalar {
 	return group.Dot(group.Lagrange(seats), keyShares)
 }
 
-// HasSecret reports whether r is the trade's secret.
-func (m Commitment) HasSecret(r *group.Scalar) bool { return public(r) == m.R }
-
 // Decode returns a ciphertext from the first threshold of pieces, which are given
 // by seat with nil for a gap. A wrong piece gives a wrong ciphertext: see Vouches.
 func Decode(n quorum.Size, pieces [][]byte) ([]byte, error) {

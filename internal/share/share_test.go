@@ -81,7 +81,7 @@ func TestOneShareTooFew(t *testing.T) {
 	for count, want := range map[int]bool{21: false, 22: true} {
 		r := share.Combine(quorum.Size(count).All(), d.KeyShares[:count])
 		_, err := w.Opener.BySecret(&d.Commitment, &r, d.Ciphertext)
-		if d.Commitment.HasSecret(&r) != want || errors.Is(err, code.BadShare) == want {
+		if (new(group.Point).BaseMul(&r).Encode() == d.Commitment.R) != want || errors.Is(err, code.BadShare) == want {
 			t.Errorf("%d shares: %v", count, err)
 		}
 	}

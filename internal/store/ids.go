@@ -19,8 +19,10 @@ import (
 // checked were born seconds ago. So each birth has a bucket in memory. If the
 // index has no ID of that birth, which one search shows, the bucket alone can
 // say that an ID is new. After one whole interval between checkpoints, a bucket
-// is sorted and handed to the index, and dropped unless it is still growing. A birth is only the author's
-// claim: an odd one costs a lookup in the index, never a wrong answer.
+// is sorted and handed to the index, and dropped unless it is still growing.
+//
+// A birth is only the author's claim: an odd one costs a lookup in the index,
+// never a wrong answer.
 type ids struct {
 	index *index
 	seed  maphash.Seed // authors can grind their IDs, but cannot know this
@@ -56,8 +58,9 @@ type bucket struct {
 	// seldom touches entries.
 	slots          []uint32
 	asked, partial bool // see ids.complete
-	generation     int
-	handed, seen   int // how many entries the index has, and the last checkpoint found
+	generation     int  // that of ids when the bucket was made
+	handed         int  // how many of the entries the index has
+	seen           int  // how many there were at the last checkpoint
 }
 
 func newIDs(index *index) *ids {

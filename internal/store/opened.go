@@ -31,7 +31,8 @@ func (k *KeyShares) View(id batch.ID, use func(refused batch.Bitmap, shares []gr
 		}
 		k.viewing.Lock()
 		if len(k.opened) == maxOpened {
-			k.forget(func(other batch.ID) bool { return other == k.opened[0].id })
+			oldest := k.opened[0].id
+			k.forget(func(other batch.ID) bool { return other == oldest })
 		}
 		i, k.opened = len(k.opened), append(k.opened, opened{id, h})
 	}
