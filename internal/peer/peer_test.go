@@ -126,3 +126,40 @@ func TestCancellationReachesTheHandler(t *testing.T) {
 	}
 	<-ended
 }
+
+// The linger here is an hour, so a call that is answered has not waited it out.
+func TestACallLingersOnlyForCompany(t *testing.T) {
+	client, server, to := pair(t)
+	patient := Method{ID: 5, Name: "patient", Lane: Prompt, MaxRequest: 16, MaxReply: 16, Linger: time.Hour}
+	server.Handle(patient, echoes)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	want(t, "", errOf(client.Call(ctx, to, patient, nil))) // alone on its link
+
+	entered, release := blocks(server, wait)
+	defer release()
+	go client.Call(ctx, to, wait, nil)
+	eventually(t, "the link is busy", func() bool { return entered.Load() == 1 })
+
+	brief := patient
+	brief.Linger = time.Millisecond
+	want(t, "", errOf(client.Call(ctx, to, brief, nil))) // no company comes, and its reply does not wait either
+}
+
+func TestLingeringFramesLeaveWithTheNextPromptOne(t *testing.T) {
+	k := newLink(t.Context())
+	for call := range uint32(3) {
+		k.push(frame{kind: kindCall, call: call, linger: time.Hour}, maxQueued)
+	}
+	if len(k.wake) != 0 {
+		t.Fatal("a frame that lingers woke the writer")
+	}
+	k.push(frame{kind: kindCall, call: 3}, maxQueued)
+	if burst := k.take(nil); len(k.wake) != 1 || len(burst) != 4 || burst[0].call != 0 || burst[3].call != 3 {
+		t.Fatalf("the writer was woken %d times, for %v", len(k.wake), burst)
+	}
+	// The alarm is set afresh for the next frame.
+	<-k.wake
+	k.push(frame{kind: kindCall, linger: time.Millisecond}, maxQueued)
+	eventually(t, "the linger runs out", func() bool { return len(k.wake) == 1 })
+}
