@@ -98,10 +98,7 @@ func (c *devStart) Run(ctx context.Context) error {
 		if len(c.Names) == 0 {
 			processes = cluster.Processes
 		}
-		if err := cluster.Start(processes...); err != nil {
-			return err
-		}
-		return cluster.WaitStarted(ctx, processes...)
+		return cluster.Revive(ctx, processes...)
 	})
 }
 

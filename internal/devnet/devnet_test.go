@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/config"
@@ -101,6 +103,27 @@ func TestStartKillAndDown(t *testing.T) {
 	must(t, errors.Join(c.Signal(syscall.SIGSTOP, victim), c.Down()))
 	if len(c.Where(c.Running)) > 0 || other.Exited(other.Processes...) != nil {
 		t.Error("down must stop all of its own cluster, and none of another")
+	}
+}
+
+// A process that was killed a moment ago may hold its lock a little longer.
+func TestOneThatIsStillDyingIsRevived(t *testing.T) {
+	c := idle(t, Options{Dealers: 4})
+	victim := c.Processes[0]
+	c.Command = []string{"sh", "-c", "exec sleep 1"}
+	must(t, c.Start(victim))
+	dying := c.PID(victim)
+
+	c.Command = []string{"sh", "-c", "exec sleep 60"}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel() // it will never be ready
+		for pid := dying; ctx.Err() == nil && (pid == dying || pid == 0); pid = c.PID(victim) {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	if err := c.Revive(ctx, victim); !c.Running(victim) || c.PID(victim) == dying {
+		t.Errorf("it was not started again: %v", err)
 	}
 }
 

@@ -69,6 +69,22 @@ func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
 	})
 }
 
+// Revive starts those of the processes that are down, and waits as WaitStarted does.
+// One that was killed a moment ago may still seem to run, and is started once it has gone.
+func (c *Cluster) Revive(ctx context.Context, processes ...Process) error {
+	seemedUp := slices.DeleteFunc(slices.Clone(processes), func(p Process) bool { return !c.Running(p) })
+	for {
+		if err := c.Start(processes...); err != nil {
+			return err
+		}
+		err, before := c.WaitStarted(ctx, processes...), len(seemedUp)
+		seemedUp = slices.DeleteFunc(seemedUp, func(p Process) bool { return !c.Running(p) })
+		if err == nil || len(seemedUp) == before {
+			return err
+		}
+	}
+}
+
 // WaitStarted returns once the processes are ready, or have stayed alive for a
 // while: they may have to wait for others that are down.
 func (c *Cluster) WaitStarted(ctx context.Context, processes ...Process) error {
