@@ -38,8 +38,9 @@ func (d *Director) wanted(p devnet.Process) (s state) {
 		switch {
 		case !f.active:
 		case f.Kind == workload.Partition:
+			everyone := len(f.victims) == len(d.cluster.Processes) // there is no rest, so each is alone
 			for _, q := range d.cluster.Nodes() {
-				if f.Befell(q.Name) != (i >= 0) {
+				if f.Befell(q.Name) != (i >= 0) || everyone && q != p {
 					s.Unreachable = append(s.Unreachable, q.Address)
 				}
 			}
