@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,7 @@ func newTrade(r *read.Result, at time.Time) *Trade {
 
 // Read rebuilds a trade of which the member is the author or the counterparty, or
 // which its grant covers. It needs no quorum, only over a third of the dealers.
+// ErrNotAuthorized does take a quorum, and without one the error is ErrUnconfirmed.
 func (m *Member) Read(ctx context.Context, id ID) (*Trade, error) {
 	// No grace: the gateway that is out of reach may be the only honest one.
 	receipt, err := m.lookup(ctx, id, 0)
@@ -52,6 +54,10 @@ func (m *Member) Read(ctx context.Context, id ID) (*Trade, error) {
 	}
 	return m.ReadReceipt(ctx, receipt)
 }
+
+// confirmation is how many times the Patience a read waits for dealers that
+// withhold a trade to become a quorum, or to hear of a grant.
+const confirmation = 5
 
 // ReadReceipt is Read for a caller that has the trade's receipt.
 func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
@@ -65,9 +71,17 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	if !ok {
 		key, _ = m.keys.GrantKey()
 	}
-	job := read.ForReceipt(r.verified)
-	results, err := anyGateway(ctx, m, policy{duty: reading}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
-		return m.rebuild(ctx, g, job, &key)
+	job, patience := read.ForReceipt(r.verified), m.ledger.options.Patience
+	hopeUntil := time.Now().Add(confirmation * patience)
+	results, err := anyGateway(ctx, m, policy{duty: reading, refusal: code.Unconfirmed}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
+		results, err := m.rebuild(ctx, g, job, &key)
+		if err != nil || !errors.Is(results[0].Err, code.Unconfirmed) {
+			return results, err
+		}
+		if time.Now().Before(hopeUntil) {
+			return nil, code.Unconfirmed.After(patience/4, "too few dealers are sure of a refusal")
+		}
+		return nil, results[0].Err
 	})
 	if err != nil {
 		return nil, err
@@ -87,17 +101,24 @@ func (m *Member) rebuild(ctx context.Context, g *gateway, job *read.Job, key *gr
 	epoch := l.verifier.Latest().Epoch
 	results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
 	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
-		err = l.moveOn(ctx, g, epoch, err)
+		return nil, l.moveOn(ctx, g, epoch, err)
+	}
+	// Dealers whose epoch has ended are sure of nothing.
+	if slices.ContainsFunc(results, unconfirmed) {
+		err = l.moveOn(ctx, g, epoch, nil)
 	}
 	return results, err
 }
+
+func unconfirmed(r read.Result) bool { return errors.Is(r.Err, code.Unconfirmed) }
 
 // maxRereads bounds the entries that are being tried again through one gateway.
 // If a stream's whole window timed out, sending it all again would only do the same.
 const maxRereads = 4
 
-// rebuildEntry sees a job of many trades through.
-func (m *Member) rebuildEntry(ctx context.Context, job *read.Job, key *group.Scalar) ([]read.Result, error) {
+// rebuildEntry sees the trades of an entry through, from a position on.
+func (m *Member) rebuildEntry(ctx context.Context, b *block, entry int, from uint64, key *group.Scalar, ahead *lookout) ([]read.Result, error) {
+	job := read.ForEntry(b.Block, entry, &b.manifests[entry], from)
 	var tried atomic.Bool
 	return anyGateway(ctx, m, policy{duty: settling}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
 		if tried.Swap(true) {
@@ -108,7 +129,11 @@ func (m *Member) rebuildEntry(ctx context.Context, job *read.Job, key *group.Sca
 				return nil, ctx.Err()
 			}
 		}
-		return m.rebuild(ctx, g, job, key)
+		results, err := m.rebuild(ctx, g, job, key)
+		if err != nil {
+			return nil, err
+		}
+		return results, ahead.check(ctx, &b.Header, results)
 	})
 }
 

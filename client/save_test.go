@@ -101,7 +101,7 @@ func TestABadGatewayCostsOnlyTime(t *testing.T) {
 		"asks for an hour":    refusing(code.Overloaded.After(time.Hour, "later")),
 	}
 	for _, c := range []code.Code{code.BadShare, code.Malformed, code.UnknownMember, code.UnknownID, code.Throttled,
-		code.StaleEpoch, code.NotAuthorized, code.MalformedTrade, "unheard_of"} {
+		code.StaleEpoch, code.NotAuthorized, code.Unconfirmed, code.MalformedTrade, "unheard_of"} {
 		vices["says "+string(c)] = vice{gate: func(_ context.Context, procedure string) error {
 			if procedure == successions {
 				return nil

@@ -14,16 +14,15 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/wire"
 )
 
 // Settle yields every trade that the member's grant covers, in order, from a
 // position on. It ends at the last saved trade, or with follow waits for more.
 //
-// A trade is left out only if the dealers prove that no grant covers it. One whose
-// author encrypted junk is yielded as Malformed. An error ends the sequence, and
-// is ErrNotAuthorized if there were trades but the grant covered none.
+// A trade is left out only if no grant up to the last block covers it. One whose
+// author encrypted junk is yielded as Malformed. An error ends the sequence. If there
+// were trades but the grant covered none, it is ErrNotAuthorized or ErrUnconfirmed.
 func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*Trade, error] {
 	return func(yield func(*Trade, error) bool) {
 		for next, again := from, true; again; {
@@ -35,6 +34,7 @@ func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2
 // A verdict is a trade, or else the way to ask for one that was denied.
 type verdict struct {
 	trade    *Trade
+	refusal  code.Code
 	position uint64
 	block    *block
 	entry    int
@@ -43,12 +43,14 @@ type verdict struct {
 // settle streams until it is done, or finds that it must go back: a grant that is
 // issued meanwhile may cover positions which it has already passed over.
 func (m *Member) settle(ctx context.Context, from uint64, follow bool, yield func(*Trade, error) bool) (back uint64, again bool) {
-	key, _ := m.keys.GrantKey()
+	key, public := m.keys.GrantKey()
+	ahead := newLookout(m, public)
 	rebuild := func(ctx context.Context, b *block, entry int, from uint64) ([]verdict, error) {
-		results, err := m.rebuildEntry(ctx, read.ForEntry(b.Block, entry, &b.manifests[entry], from), &key)
+		results, err := m.rebuildEntry(ctx, b, entry, from, &key, ahead)
 		verdicts := make([]verdict, len(results))
 		for i := range results {
-			if verdicts[i] = (verdict{nil, results[i].Position, b, entry}); !errors.Is(results[i].Err, code.NotAuthorized) {
+			refusal := code.Of(results[i].Err)
+			if verdicts[i] = (verdict{nil, refusal, results[i].Position, b, entry}); refusal != code.NotAuthorized && refusal != code.Unconfirmed {
 				verdicts[i].trade = newTrade(&results[i], blockTime(&b.Header))
 			}
 		}
@@ -56,9 +58,10 @@ func (m *Member) settle(ctx context.Context, from uint64, follow bool, yield fun
 	}
 	var covered bool
 	var denied verdict // the last of a run of denials, which began at back
+	refusal := code.NotAuthorized
 	for step := range stream(ctx, m, from, follow, func(ctx context.Context, b *block, entry int) ([]verdict, error) { return rebuild(ctx, b, entry, from) }) {
 		if step.tip && back > 0 && !covered {
-			step.err = code.NotAuthorized.Errorf("no grant of this member covers a trade from position %d on", max(from, 1))
+			step.err = refusal.Errorf("no grant of this member covers a trade from position %d on", max(from, 1))
 		}
 		if step.err != nil {
 			yield(nil, step.err)
@@ -66,7 +69,9 @@ func (m *Member) settle(ctx context.Context, from uint64, follow bool, yield fun
 		}
 		for _, v := range step.items {
 			if v.trade == nil {
-				denied, back = v, cmp.Or(back, v.position)
+				if denied, back = v, cmp.Or(back, v.position); v.refusal == code.Unconfirmed {
+					refusal = v.refusal
+				}
 				continue
 			}
 			if back > 0 {

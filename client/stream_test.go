@@ -78,14 +78,18 @@ func TestSettle(t *testing.T) {
 		if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[4].ID()); !errors.Is(err, client.ErrMalformedTrade) {
 			t.Errorf("reading junk: %v", err)
 		}
-		if _, err := s.as(readtest.Stranger).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, client.ErrNotAuthorized) {
+		refusal := client.ErrNotAuthorized
+		if f.Down != 0 {
+			refusal = client.ErrUnconfirmed // the three honest dealers that are left are no quorum
+		}
+		if _, err := s.as(readtest.Stranger).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, refusal) {
 			t.Errorf("a stranger's read: %v", err)
 		}
 		var errs []error
 		for _, err := range s.as(readtest.Stranger).Settle(within(t, ample), 0, true) {
 			errs = append(errs, err)
 		}
-		if len(errs) != 1 || !errors.Is(errs[0], client.ErrNotAuthorized) {
+		if len(errs) != 1 || !errors.Is(errs[0], refusal) {
 			t.Errorf("a stranger's stream: %v", errs)
 		}
 	}
@@ -211,6 +215,39 @@ func TestANewGrantLeavesNoGapInARunningStream(t *testing.T) {
 		}
 	}
 	if !slices.Equal(got, []uint64{3, 4, 5, 7, 8, 9}) {
+		t.Fatalf("settled %v", got)
+	}
+}
+
+// A liar and a dealer that missed a new grant are all that is up. The stream goes
+// past what no grant covers, but waits for the trades that the new one does.
+func TestSettleDoesNotPassOverAGrantThatDealersMissed(t *testing.T) {
+	s := newSite(t, 4)
+	s.Trade(2, 300)
+	drafts, _ := s.Trade(2, 300)
+	s.Grant(readtest.Stranger, 3)
+	s.Break(readtest.Faults{Down: 0b1100, Liars: 0b01, Lie: readtest.Liars["denies"], Unaware: 0b10})
+	s.bad.set(vice{blocks: func(r *api.BlocksResponse) { r.Blocks = nil }})
+	holder := s.as(readtest.Stranger)
+	if _, err := holder.Read(within(t, ample), drafts[0].ID()); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("a read by ID: %v", err)
+	}
+
+	// The others come back only once the stream has asked for position 3 again and again.
+	var asked atomic.Int32
+	s.good.set(vice{answers: func(*api.ReadResponse) {
+		if asked.Add(1) == 30 {
+			s.Break(readtest.Faults{})
+		}
+	}})
+	var got []uint64
+	for trade, err := range holder.Settle(within(t, ample), 1, false) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, trade.Position)
+	}
+	if !slices.Equal(got, []uint64{3, 4}) {
 		t.Fatalf("settled %v", got)
 	}
 }

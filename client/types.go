@@ -70,6 +70,7 @@ const (
 	ErrMalformedTrade  = code.MalformedTrade  // saved, but its author encrypted junk
 	ErrUnknownID       = code.UnknownID       // no saved trade has this ID
 	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
+	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant
 	ErrStaleEpoch      = code.StaleEpoch      // a Split is for a committee that no longer sits
 	ErrThrottled       = code.Throttled       // the member sent bad shares
 	ErrOverloaded      = code.Overloaded      // the gateways shed the call until its deadline

@@ -279,8 +279,21 @@ func TestTypeScriptRefusals(t *testing.T) {
 	id := drafts[0].ID()
 	ts.expect(code.UnknownID, request{Profile: s.profile(t, bob, s.good, s.bad), Verb: "read"})
 	ts.expect(code.NotAuthorized, request{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
-	s.Break(readtest.Faults{Down: inARow(0, 4)})
+	s.Break(readtest.Faults{Down: inARow(0, 2)})
 	ts.expect(code.NotAuthorized, request{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
+
+	// Less than a quorum that is sure proves no refusal, least of all to the holder of a new grant.
+	unconfirmed := func(f readtest.Faults) {
+		t.Helper()
+		s.Break(f)
+		ts.expect(code.Unconfirmed, request{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
+	}
+	unconfirmed(readtest.Faults{Down: inARow(0, 4)})
+	unconfirmed(readtest.Faults{Down: inARow(0, 2), Unsure: inARow(2, 1)})
+	s.Grant(readtest.Stranger, 1)
+	unconfirmed(readtest.Faults{Down: inARow(0, 3), Liars: inARow(3, 2), Lie: readtest.Liars["denies"], Unaware: inARow(5, 2)})
+	s.Break(readtest.Faults{Liars: inARow(3, 2), Lie: readtest.Liars["denies"], Unaware: inARow(5, 2)})
+	ts.reads(s.profile(t, stranger, s.good), id, "any", drafts[0].Body)
 
 	// Too few are honest to rebuild the trade, and too few deny it to be believed.
 	s.Break(readtest.Faults{Down: inARow(0, 3), Liars: inARow(3, 2), Lie: readtest.Liars["denies"]})

@@ -87,3 +87,35 @@ We planted 17 bugs one at a time, such as no redone split, no check of r·X, bar
 suspects excluded outright, a receipt for another ID accepted, gaps between blocks allowed and the first refusal final. Each
 failed a test. The test that tampers with every field of a receipt found a real one: without `successions`, a receipt passed at
 a verifier that already knew the committees (66ca209).
+
+## A refusal takes a quorum
+
+At first 22 denials were a refusal, since one of them is honest. But honest is not current. A grant issued for old trades is in force while 21 honest dealers may
+still lack its block, and a gateway chooses whom the reader hears. `TestLaggingDealersDoNotRefuseANewGrant` had the holder told `not_authorized` by the liars and one of those.
+
+| Option | Outcome |
+|---|---|
+| The query names the grant's height, or the denial the dealer's | Not built. The holder would have to be told the height, or take it from a gateway, which may lag just as the dealer does. |
+| 43 denials | Not enough. Most of a block's voters have yet to commit it when it is sealed. In `TestVotersDoNotDenyAGrantThatMayBeInForce`, 3 of 4 real nodes denied a grant that was in force, with no liar among them. |
+| 43 denials, each from a voter that has every block which it precommitted | Kept. It is the rule that look-ups already had. Only a reader that would be turned away waits for the vote. |
+
+With 22 up, nothing tells a stranger from such a holder, so both now get `unconfirmed`. Three tests had demanded `not_authorized` from less than a quorum, which was the bug itself.
+They now demand the new code there, and the old one with a third of the seats down.
+
+Our first fix had settlement wait at an unconfirmed position. `TestSettle` failed: with 22 honest dealers, a grant for positions 3 to 5 never got past 1. That test was
+right. Those 22 do prove that no grant up to the trade's own block covers it, and later grants are in later blocks, so the stream reads ahead (`client/grants.go`). It
+then trusts its gateways for where the ledger ends, as it did anyway.
+
+## Revocation
+
+An honest dealer that is cut off serves a revoked grant for ever, and with 21 liars that makes 22. We wanted a lease, and found none that keeps the promise that 22 honest
+dealers can serve any reader. Take a dealer that hears from 21 others that nothing is new, and nothing from 42. Either the 21 are honest and the rest are down, and it must serve.
+Or the 21 lie and the rest have revoked the grant, and it should not. It sees the same in both.
+
+| A dealer serves grants only with recent… | Fails because |
+|---|---|
+| blocks, or word from a quorum | with 22 up there is neither, so settlement would stop when the lease ran out |
+| word from 21 others | the liars supply it |
+| word from the authority | its keys are offline, and every read would depend on them |
+
+None was built. `TestACutOffDealerHonoursARevokedGrantUntilItHears` holds both halves, and the operators' guide says what to check after a revocation.

@@ -28,6 +28,7 @@ const (
 	UnknownID       Code = "unknown_id"      // no saved trade has this ID
 	UnknownMember   Code = "unknown_member"  // not on the roster
 	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant
+	Unconfirmed     Code = "unconfirmed"     // dealers withhold a trade, but too few to rule out a new grant
 	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
 	Throttled       Code = "throttled"       // the member sent bad shares
 	Overloaded      Code = "overloaded"      // try again after the given time

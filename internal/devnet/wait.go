@@ -143,13 +143,17 @@ func (c *Cluster) Handover(ctx context.Context) error {
 
 // CallRound offers the dealers the authority's call for the next round, once, as
 // the decree with this number.
-func (c *Cluster) CallRound(ctx context.Context, number uint64) (err error) {
-	decree := ledger.Decree{Number: number, Act: ledger.CallRound}
+func (c *Cluster) CallRound(ctx context.Context, number uint64) error {
+	return c.Decree(ctx, ledger.Decree{Number: number, Act: ledger.CallRound})
+}
+
+// Decree has the authority endorse a decree, and offers it to the dealers once.
+func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) {
 	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
 		return err
 	}
 	if !c.post(ctx, &ledger.Note{Decree: &decree}) {
-		return errors.New("no gateway takes the authority's call")
+		return errors.New("no gateway takes the authority's decree")
 	}
 	return nil
 }

@@ -92,12 +92,10 @@ func TestFalseHintsDoNotKeepADealerBehind(t *testing.T) {
 	c.whole(victim)
 }
 
-// One dealer alone sees a block decided, and a receipt goes out. Then that dealer
-// is lost, and the others restart before they have heard.
-func TestVotersDoNotDenyATradeAfterARestart(t *testing.T) {
-	c := newCluster(t, 4, 4)
-	lucky, others := c.Nodes()[0], c.Nodes()[1:]
-	var frozen atomic.Uint64 // the height whose outcome only lucky may learn
+// hideOutcome lets only one dealer learn what became of the first proposal that
+// matches. It returns that height, which a test sets to 1 to end the fault.
+func (c *cluster) hideOutcome(lucky devnet.Process, matches func(*ledger.Header) bool) *atomic.Uint64 {
+	frozen := new(atomic.Uint64)
 	c.network = func(p devnet.Process, n peer.Network) peer.Network {
 		return sieve{n, func(to peer.Addr, m peer.Method, message []byte) bool {
 			if p.IsGateway() {
@@ -112,7 +110,7 @@ func TestVotersDoNotDenyATradeAfterARestart(t *testing.T) {
 			if tag == proposal {
 				var h ledger.Header
 				size := binary.BigEndian.Uint32(message[headerAt-4:])
-				if wire.Unmarshal(message[headerAt:][:size], &h) == nil && h.Trades > 0 {
+				if wire.Unmarshal(message[headerAt:][:size], &h) == nil && matches(&h) {
 					frozen.CompareAndSwap(0, height)
 				}
 			}
@@ -120,6 +118,15 @@ func TestVotersDoNotDenyATradeAfterARestart(t *testing.T) {
 			return height != frozen.Load() || !outcome || to == c.Remote(lucky).Addr
 		}}
 	}
+	return frozen
+}
+
+// One dealer alone sees a block decided, and a receipt goes out. Then that dealer
+// is lost, and the others restart before they have heard.
+func TestVotersDoNotDenyATradeAfterARestart(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	lucky, others := c.Nodes()[0], c.Nodes()[1:]
+	frozen := c.hideOutcome(lucky, func(h *ledger.Header) bool { return h.Trades > 0 })
 	c.up().save(1)
 	c.stop(c.Nodes()...)
 	c.start(others...)

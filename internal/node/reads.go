@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -101,8 +103,8 @@ func (n *node) awaitVoted(ctx context.Context) error {
 	return nil
 }
 
-// read gathers what this dealer holds for a query. Who may have it, and how it
-// is sealed, is package read's business.
+// read answers a query. A grant is in force as soon as a quorum has voted for its
+// block, so a dealer denies a reader only as it would a trade: see awaitVoted.
 func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]byte, error) {
 	if err := n.admitReader(from); err != nil {
 		return nil, err
@@ -118,24 +120,44 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 	if t.keys.Delivery == nil {
 		return nil, code.Unavailable.Errorf("this dealer waits for a refresh")
 	}
-	release, err := n.takeQuestion(ctx, from)
+	voted, e := uint64(math.MaxUint64), t.engine.Load()
+	if e != nil {
+		voted = e.Locked()
+	}
+	// Only a reader that would be turned away waits for the vote, and it holds no slot meanwhile.
+	answer, unsure, err := t.answer(ctx, from, q, voted)
+	if unsure && e != nil && await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
+		answer, _, err = t.answer(ctx, from, q, voted)
+	}
 	if err != nil {
 		return nil, err
+	}
+	n.metrics.reads.Inc()
+	return wire.Marshal(answer), nil
+}
+
+// answer gathers what this dealer holds for a query. Who may have it, and how it
+// is sealed, is package read's business.
+func (t *term) answer(ctx context.Context, from sign.PublicKey, q *read.Query, voted uint64) (_ *read.Answer, unsure bool, _ error) {
+	n := t.node
+	release, err := n.takeQuestion(ctx, from)
+	if err != nil {
+		return nil, false, err
 	}
 	defer release()
 	v := n.now()
 	h := read.Holding{
-		Ledger: v.Ledger, Seat: t.keys.Seat,
-		Delivery: t.delivery, Vault: t.vault.Load(), Granted: v.Registry.Granted,
+		Ledger: v.Ledger, Seat: t.keys.Seat, Delivery: t.delivery, Vault: t.vault.Load(),
+		Granted: v.Registry.Granted, Behind: v.Tip.Height < voted || v.Committee.Epoch != q.Epoch,
 	}
 	if h.Allotment, err = n.store.Allotment(q.Height, q.Entry); absent(err) {
-		return nil, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
+		return nil, false, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	id := h.Allotment.Batch
 	if h.Manifest, err = n.store.Manifest(id); err != nil {
-		return nil, n.lacks(q.Height, err)
+		return nil, false, n.lacks(q.Height, err)
 	}
 	// What cannot be loaded is left out, and the reader turns elsewhere.
 	if q.Text != read.NoText {
@@ -150,12 +172,8 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 		disclose(nil, nil)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	answer, err := d.Seal(q, &h)
-	if err != nil {
-		return nil, err
-	}
-	n.metrics.reads.Inc()
-	return wire.Marshal(answer), nil
+	return answer, slices.Contains(d.Parts, read.Part{Verdict: read.Unsure}), err
 }

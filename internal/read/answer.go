@@ -41,7 +41,11 @@ const (
 	Denied  Verdict = iota // the reader may not read it
 	Allowed                // it may, but no share was asked for or none is held
 	Given                  // it may, and here is the share
+	Unsure                 // it may not, unless by a block that the dealer lacks
 )
+
+// withholds reports whether the dealer found no right to the trade.
+func (v Verdict) withholds() bool { return v == Denied || v == Unsure }
 
 // A Part is a verdict, and perhaps a key share or vault share.
 type Part struct {
@@ -67,7 +71,7 @@ func (p *Part) Code(c *wire.Codec) {
 	switch c.U8((*uint8)(&p.Verdict)); {
 	case p.Verdict == Given:
 		c.Fixed(p.Share[:])
-	case p.Verdict > Given:
+	case p.Verdict > Unsure:
 		c.Fail("verdict %d", p.Verdict)
 	}
 }

@@ -122,9 +122,7 @@ func (c *climb) judge(r *rung) {
 	trades, attempts := make([]*trade, 0, len(r.slots)), make([]share.Attempt, 0, len(r.slots))
 	for i := range r.slots {
 		t := r.slots[i].trade
-		if r.refused(&r.slots[i]) {
-			t.Err = code.NotAuthorized.Errorf("neither a party to the trade at position %d, nor covered by a grant", t.Position)
-		} else if t.ciphertext != nil && (t.secret != nil || t.shared != nil) {
+		if t.Err = r.refusal(&r.slots[i]); t.Err == nil && t.ciphertext != nil && (t.secret != nil || t.shared != nil) {
 			a := share.Attempt{Commitment: &t.Commitment, Ciphertext: t.ciphertext, Secret: t.secret}
 			if t.shared != nil {
 				a.Shared = *t.shared
@@ -160,7 +158,7 @@ func (c *climb) blame() {
 			if s.Trade == nil {
 				continue
 			}
-			for seat := range s.denied.Each() {
+			for seat := range s.withheld.Each() {
 				r.useless(seat) // not a lie: it may not have seen the grant yet
 			}
 			if r != c.rungs[len(c.rungs)-1] && s.misled && s.given != 0 && left > 0 {

@@ -416,17 +416,18 @@ func (a avoiding) Ask(ctx context.Context, q *read.Query, want int, avoid quorum
 func TestWhoMayRead(t *testing.T) {
 	w := readtest.New(t, 7)
 	drafts, b := w.Trade(7, 100)
-	for _, down := range []quorum.Seats{0, seats(0, 4)} {
+	// A bare threshold serves and withholds the same trades as a quorum, but proves no refusal.
+	for down, refusal := range map[quorum.Seats]code.Code{0: code.NotAuthorized, seats(0, 2): code.NotAuthorized, seats(0, 4): code.Unconfirmed} {
 		w.Break(readtest.Faults{Down: down})
 		for _, road := range roads {
 			r := newReader(w)
-			if got := readOne(t, w, r, drafts[0].ID(), readtest.Stranger, road); !errors.Is(got.Err, code.NotAuthorized) {
+			if got := readOne(t, w, r, drafts[0].ID(), readtest.Stranger, road); !errors.Is(got.Err, refusal) {
 				t.Errorf("a stranger got %v, %v", got.Trade, got.Err)
 			}
 			results := readBlock(t, w, r, b, readtest.Regulator, road)
 			wantTrades(t, drafts[2:5], results[2:5]...)
 			for _, i := range []int{0, 1, 5, 6} {
-				if !errors.Is(results[i].Err, code.NotAuthorized) {
+				if !errors.Is(results[i].Err, refusal) {
 					t.Errorf("position %d is outside the grant: %v", results[i].Position, results[i].Err)
 				}
 			}

@@ -52,7 +52,7 @@ type Result struct {
 	Position   uint64
 	Commitment share.Commitment
 	Trade      *share.Trade
-	Err        error // code.MalformedTrade or code.NotAuthorized, in place of Trade
+	Err        error // code.MalformedTrade, code.NotAuthorized or code.Unconfirmed, in place of Trade
 
 	index int // in the batch
 }
@@ -107,6 +107,7 @@ func (r *Reader) Suspects() quorum.Seats { return r.suspects.among(r.verifier.La
 
 // Read returns a result for each trade of the job, given the secret of a key that
 // may read them. An error is about this source and this moment: try again.
+// code.Unconfirmed in a result proves only that no grant up to the job's block covers it.
 func (r *Reader) Read(ctx context.Context, source Source, job *Job, key *group.Scalar, road Road) ([]Result, error) {
 	now, err := r.latest()
 	if err != nil {

@@ -27,6 +27,11 @@ type Holding struct {
 
 	// Granted reports whether a grant in force covers a position.
 	Granted func(key group.Encoded, position uint64) bool
+
+	// Behind is set unless the dealer votes in the query's epoch, that epoch still
+	// sits, and Granted reflects every block that the dealer had voted for when
+	// the query came. Only then can it deny.
+	Behind bool
 }
 
 // Disclose decides what the reader of q may be told. One with no right is told
@@ -40,6 +45,8 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	for k, index := range q.Trades {
 		if h.Granted(q.Reader, h.Allotment.Position(index)) || h.Manifest.At(index).Admits(q.Reader) {
 			d.Parts[k].Verdict, allowed = Allowed, true
+		} else if h.Behind {
+			d.Parts[k].Verdict = Unsure
 		}
 	}
 	if !allowed {

@@ -36,8 +36,10 @@ type rung struct {
 // A slot is a trade's place on a rung.
 type slot struct {
 	*trade
-	keyless       bool // needs this rung's secret
-	given, denied quorum.Seats
+	keyless  bool // needs this rung's secret
+	given    quorum.Seats
+	withheld quorum.Seats // found no right to the trade
+	denied   quorum.Seats // and were sure of it
 }
 
 // newRung makes a slot for each trade that the rung could help.
@@ -188,6 +190,9 @@ func (r *rung) take(q *Query, query digest.Hash, slots []int, seat int, d *Discl
 		s := &r.slots[slots[k]]
 		if part.Verdict == Denied {
 			s.denied.Add(seat)
+		}
+		if part.Verdict.withholds() {
+			s.withheld.Add(seat)
 			continue
 		}
 		allowed = true
@@ -258,20 +263,26 @@ func (r *rung) takeText(q *Query, seat int, d *Disclosure) bool {
 	return true
 }
 
-// refused reports whether dealers have denied a trade for good. A threshold of
-// denials includes an honest one, but that dealer may lag behind a new grant, so
-// it takes a quorum for as long as another road is left.
-func (r *rung) refused(s *slot) bool {
-	if r.secret == KeyShares {
-		return s.denied.Len() >= r.n.Quorum()
+// refusal returns why the dealers give no key to a trade, if that ends its climb.
+//
+// Only a quorum can deny. It shares an honest dealer with the quorum that sealed
+// any grant, and that dealer would have been unsure. Fewer may be the liars and
+// honest dealers that never saw the grant's block.
+func (r *rung) refusal(s *slot) error {
+	switch t := r.n.Threshold(); {
+	case s.denied.Len() >= r.n.Quorum():
+		return code.NotAuthorized.Errorf("neither a party to the trade at position %d, nor covered by a grant", s.Position)
+	case r.secret != KeyShares && s.keyless && s.given.Len() < t && s.withheld.Len() >= t:
+		return code.Unconfirmed.Errorf("%d dealers know of no right to the trade at position %d, but it takes %d that vote to rule out a new grant",
+			s.withheld.Len(), s.Position, r.n.Quorum())
 	}
-	return s.denied.Len() >= r.n.Threshold() && s.keyless && s.given.Len() < r.n.Threshold()
+	return nil
 }
 
 // reached reports whether the rung got enough shares for some trade.
 func (r *rung) reached() bool {
 	return slices.ContainsFunc(r.slots, func(s slot) bool {
-		return s.given.Len() >= r.n.Threshold() || s.denied.Len() >= r.n.Threshold()
+		return s.given.Len() >= r.n.Threshold() || s.withheld.Len() >= r.n.Threshold()
 	})
 }
 

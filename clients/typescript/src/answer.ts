@@ -26,6 +26,8 @@ export enum Verdict {
   Denied,
   Allowed,
   Given,
+  /** Denied, unless by a block that the dealer lacks. */
+  Unsure,
 }
 
 export const encodeQuery = (epoch: number, { header, entryIndex, index }: Proof, reader: Bytes, nonce: Bytes, secret: Secret, text: Text) =>
@@ -45,7 +47,7 @@ export type Disclosure = ReturnType<typeof readDisclosure>;
 
 export function readDisclosure(d: Decoder) {
   ensure(d.u32() === 1, "malformed", "a verdict on other than one trade");
-  const verdict: Verdict = d.u8(Verdict.Given);
+  const verdict: Verdict = d.u8(Verdict.Unsure);
   return {
     verdict,
     share: verdict === Verdict.Given ? d.hash() : undefined,

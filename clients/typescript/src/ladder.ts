@@ -53,6 +53,8 @@ class Rung {
   readonly pieces = new Map<number, Bytes>();
   /** Who sent each seat's piece. */
   readonly givers = new Map<number, number>();
+  /** Dealers that found no right to the trade, and those of them that were sure. */
+  withheld = 0;
   denials = 0;
 
   constructor(
@@ -109,7 +111,8 @@ export class Climb {
         if (epoch === this.#sitting.epoch || err.code !== "stale_epoch") throw err;
       });
     }
-    const keysGone = inGrace && road === "any" && !this.#verdict && (this.#rungs[0]?.shares.size ?? 0) < this.#t;
+    const keysGone =
+      inGrace && road === "any" && !this.#verdict && Math.max(0, ...this.#rungs.flatMap((r) => [r.shares.size, r.withheld])) < this.#t;
 
     const [bare, proven] = road === "keys" ? [Secret.None, Secret.None] : [Secret.VaultShares, Secret.ProvenVaultShares];
     await this.#climb(this.#sitting, bare, Text.Pieces);
@@ -205,8 +208,10 @@ export class Climb {
     }
 
     if (secret && d.share) rung.shares.set(seat, d.share);
+    const withheld = d.verdict === Verdict.Denied || d.verdict === Verdict.Unsure;
+    if (withheld) rung.withheld++;
     if (d.verdict === Verdict.Denied) rung.denials++;
-    return d.verdict === Verdict.Denied || ((!secret || !!d.share) && (!text || d.pieces.length + d.columns.length > 0));
+    return withheld || ((!secret || !!d.share) && (!text || d.pieces.length + d.columns.length > 0));
   }
 
   /** A share that is no scalar or no point counts as zero, and is caught like any other lie. */
@@ -226,14 +231,17 @@ export class Climb {
 
   /** Gives a verdict only if every other reader must reach it too. That takes the true key and the true ciphertext. */
   #judge(rung: Rung) {
-    // A threshold of denials includes an honest one, but that dealer may lag behind
-    // a new grant. So it takes a quorum for as long as another road is left.
-    const denied =
-      rung.secret === Secret.KeyShares
-        ? rung.denials >= quorum(this.#scope.seats)
-        : rung.secret && rung.denials >= this.#t && rung.shares.size < this.#t;
-    if (denied) this.#verdict = new SealedError("not_authorized", "neither a party to the trade, nor covered by a grant");
-    if (denied || !this.#shared || !this.#ciphertext) return;
+    // Only a quorum can deny. Fewer may be the liars and honest dealers that never saw a grant's block.
+    const q = quorum(this.#scope.seats);
+    if (rung.denials >= q) {
+      this.#verdict = new SealedError("not_authorized", "neither a party to the trade, nor covered by a grant");
+      return;
+    }
+    if (rung.secret >= Secret.VaultShares && rung.shares.size < this.#t && rung.withheld >= this.#t) {
+      const words = `${rung.withheld} dealers know of no right to the trade, but it takes ${q} that vote to rule out a new grant`;
+      throw new SealedError("unconfirmed", words);
+    }
+    if (!this.#shared || !this.#ciphertext) return;
 
     const { commitment } = this.proof;
     const opened = (this.#opened = open(this.#scope.ledger, this.#vault[0], commitment, this.#shared, this.#ciphertext));

@@ -25,6 +25,9 @@ export interface Options {
   patienceMs?: number;
 }
 
+// How long a read waits for dealers that withhold a trade to become a quorum, or to hear of a grant.
+const CONFIRMATION_MS = 5_000;
+
 /** The trade may or may not have been saved, or may yet be. Saving the draft again settles it. */
 export class PendingError extends SealedError {
   readonly #draft: Bytes;
@@ -142,8 +145,14 @@ export class Member {
     const receipt = await this.#lookup(id, { timeoutMs, signal });
     const proof = parseProof(receipt.proof);
     const key = this.#keys.readerKey(proof.commitment);
-    const verdict = await this.#call("reading", { timeoutMs: deadline - performance.now(), signal }, (service) =>
-      new Climb(this.#verifier, this.#memory, relay(service), proof, key).run(road),
+    const hopeUntil = performance.now() + CONFIRMATION_MS;
+    const policy = { timeoutMs: deadline - performance.now(), signal, refusal: "unconfirmed" };
+    const verdict = await this.#call("reading", policy, (service) =>
+      new Climb(this.#verifier, this.#memory, relay(service), proof, key).run(road).catch((err) => {
+        throw err.code === "unconfirmed" && performance.now() < hopeUntil
+          ? new SealedError(err.code, "too few dealers are sure", 250)
+          : err;
+      }),
     );
     if (verdict instanceof SealedError) throw verdict;
     return { ...verdict, receipt };
@@ -174,7 +183,7 @@ export class Member {
       ensure(epoch > 0, "unavailable", "the founders are still making the vault key");
       return attempt(service).catch(async (err) => {
         // Dealers that have left do not answer, which looks to a reader like any other outage.
-        if (err.code === "stale_epoch" || (duty === "reading" && err.code === "unavailable")) {
+        if (err.code === "stale_epoch" || (duty === "reading" && ["unavailable", "unconfirmed"].includes(err.code))) {
           if (this.#verifier.latest.epoch === epoch) await this.#follow(service).catch(() => {}); // err says more
           if (this.#verifier.latest.epoch > epoch) throw AGAIN;
         }

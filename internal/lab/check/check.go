@@ -172,6 +172,8 @@ func (r run) reads() {
 			r.Add(denied, "%x, for a read", t.ID)
 		case authorized && final(failure.Code):
 			r.Add(refusedRead, "%x: %s", t.ID, failure.Example)
+		case failure.Code == code.Unconfirmed: // an honest dealer withheld it, but no quorum was in reach
+			r.Checked("strangers_unconfirmed", 1)
 		case final(failure.Code) && failure.Code != code.NotAuthorized:
 			r.Add(untestedRead, "%x: %s", t.ID, failure.Example)
 		case read.Outcome == history.OK:

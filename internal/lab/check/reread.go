@@ -110,6 +110,8 @@ func (r *Readers) reread(ctx context.Context, h *history.History, t *history.Tra
 		f.Add(leakedRead, "%x, by controller %d", t.ID, stranger)
 	case code.NotAuthorized:
 		f.Checked("strangers_refused", 1)
+	case code.Unconfirmed:
+		f.Checked("strangers_unconfirmed", 1)
 	default:
 		f.Add(untestedRead, "%x: %v", t.ID, err)
 	}

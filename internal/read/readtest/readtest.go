@@ -71,6 +71,9 @@ type Faults struct {
 	Liars  quorum.Seats
 	Lie    Liar
 	Erased uint64 // the keys of epochs up to this one are destroyed
+
+	Unaware quorum.Seats // are honest, but lack the block of the last Grant
+	Unsure  quorum.Seats // know that they may lack a block
 }
 
 type epoch struct {
@@ -80,7 +83,7 @@ type epoch struct {
 	splitter *share.Splitter
 }
 
-// A Block has one entry, unless it closes an epoch.
+// A Block has one entry, unless it closes an epoch or issues a grant.
 type Block struct {
 	*ledger.Block
 	Manifest *batch.Manifest
@@ -270,7 +273,11 @@ func (w *World) Blocks() []*Block {
 // Grant lets a member read from a position on, from now on.
 func (w *World) Grant(who *share.Keys, from uint64) {
 	_, key := who.GrantKey()
-	w.decreed.Store(&genesis.Registry{Grants: []genesis.Grant{{Key: key, From: from}}})
+	decree := &ledger.Decree{Number: 1, Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: from}}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.append(&Block{Block: &ledger.Block{Body: ledger.Body{Notes: []ledger.Note{{Decree: decree}}}}})
+	w.decreed.Store(&genesis.Registry{Grants: []genesis.Grant{decree.Grant}})
 }
 
 func (w *World) granted(key group.Encoded, position uint64) bool {
@@ -323,6 +330,10 @@ func (w *World) Ask(_ context.Context, q *read.Query, want int, avoid quorum.Sea
 				continue
 			}
 			h := w.Holding(blocks[q.Height-1], q.Epoch, seat)
+			h.Behind = q.Epoch != sitting || f.Unsure.Has(seat)
+			if f.Unaware.Has(seat) {
+				h.Granted = w.Genesis.Granted
+			}
 			d, err := read.Disclose(q, h)
 			w.must(err)
 			if lying {
