@@ -136,7 +136,7 @@ func TestARetiredCommitteeCannotExtendTheOrder(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	retired, state := l.Signers(), l.State
 	l.Handover()
-	now := l.State
+	now, follower := l.State, verifier(t, l)
 	good, _ := l.Compose(ledger.Proposal{}, l.Signers())
 	if err := now.Check(good); err != nil {
 		t.Fatal(err)
@@ -147,6 +147,9 @@ func TestARetiredCommitteeCannotExtendTheOrder(t *testing.T) {
 		l.Seal(&forged, retired)
 		if err := now.Check(&forged); !errors.Is(err, code.BadBlock) {
 			t.Errorf("dated epoch %d: %v", epoch, err)
+		}
+		if err := follower.Block(&forged); !errors.Is(err, code.BadBlock) {
+			t.Errorf("dated epoch %d, to one who keeps no history: %v", epoch, err)
 		}
 	}
 	swapped := *good

@@ -111,6 +111,10 @@ func (v *Verifier) Block(b *Block) error {
 	if err != nil {
 		return err
 	}
+	// Retired keys should be gone, but a follower need not count on that.
+	if next, err := v.Committee(c.Epoch + 1); err == nil && b.Header.Height >= next.First {
+		return code.BadBlock.Errorf("epoch %d closed before block %d", c.Epoch, b.Header.Height)
+	}
 	if err := b.checkBody(); err != nil {
 		return err
 	}
