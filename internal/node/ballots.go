@@ -20,10 +20,11 @@ func (n *node) ballot(_ context.Context, from sign.PublicKey, message []byte) ([
 		}
 	}
 	started := func() bool { t := n.term(epoch); return t != nil && t.engine.Load() != nil }
-	if started() || !n.early.hold(earlyBallot{from, message}, started) {
-		if t := n.term(epoch); t != nil {
-			t.receive(from, message)
-		}
+	if !started() && v.dealsOrWon(n.self) && v.dealsOrWon(from) && n.early.hold(earlyBallot{from, message}, started) {
+		return nil, nil
+	}
+	if t := n.term(epoch); t != nil {
+		t.receive(from, message)
 	}
 	return nil, nil
 }

@@ -164,7 +164,11 @@ func (n *node) post(_ context.Context, from sign.PublicKey, note *ledger.Note) (
 	}
 	switch err := v.Try(note, nowMs()); code.Of(err) {
 	case "", code.Unavailable:
-		t.post(*note, from)
+		// Honest nodes post only their own notes, and repeat them. So a winner that
+		// this dealer does not know of yet loses a second at most.
+		if v.gateways[from] || v.dealsOrWon(from) {
+			t.post(*note, from)
+		}
 	case code.Replayed:
 		n.metrics.stale.WithLabelValues(v.names[from]).Inc()
 		n.Log.Debug("dropped a note", "sender", v.names[from], "error", err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/sign"
@@ -31,6 +32,12 @@ type directory struct {
 }
 
 func (n *node) now() *view { return n.view.Load() }
+
+// dealsOrWon reports whether a node sits in this epoch, or is drawn for the next.
+func (v *view) dealsOrWon(key sign.PublicKey) bool {
+	_, seated := v.Committee.SeatOf(key)
+	return seated || slices.ContainsFunc(v.Handover.Incoming(), func(winner committee.Node) bool { return winner.Key == key })
+}
 
 func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	if before != nil && before.Registry == s.Registry && before.Committee == s.Committee {

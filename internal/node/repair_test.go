@@ -6,6 +6,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 )
 
@@ -17,9 +18,8 @@ func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer history.Close()
-	n := &node{ctx: t.Context(), store: history, repairing: make(chan struct{}, 1)}
-	n.plan = newPlan(n.self)
-	n.view.Store(n.newView(l.State, nil, nil))
+	n := bare(l, sign.PublicKey{1})
+	n.ctx, n.store, n.repairing = t.Context(), history, make(chan struct{}, 1)
 
 	offer := l.Offer(nil, l.Draft())
 	if err := history.PutManifest(offer.Certificate.Batch, offer.Manifest); err != nil {

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
@@ -29,7 +30,7 @@ const (
 type Agenda struct {
 	size   quorum.Size
 	offers []offer
-	notes  []note
+	notes  []*note
 
 	ordered map[batch.ID]batch.Bitmap // the trades that blocks have dealt with
 	history []batch.ID                // the keys of ordered, oldest first
@@ -45,6 +46,18 @@ type note struct {
 	hash    digest.Hash
 	sender  sign.PublicKey
 	expires time.Time
+
+	screened *handover.State // what verdict is for
+	verdict  error
+}
+
+// screen is s.Screen, which decodes the note, done once for each handover state.
+// Any decree gives a new one too.
+func (n *note) screen(s *ledger.State) error {
+	if n.screened != s.Handover {
+		n.screened, n.verdict = s.Handover, s.Screen(&n.Note)
+	}
+	return n.verdict
 }
 
 func (n *note) waits(now time.Time) bool { return now.Before(n.expires) }
@@ -86,20 +99,20 @@ func (a *Agenda) Listed(id batch.ID) bool {
 
 // Knows reports whether a note is waiting, and so whether a repeat can be dropped.
 func (a *Agenda) Knows(hash digest.Hash, now time.Time) bool {
-	return slices.ContainsFunc(a.notes, func(n note) bool { return n.hash == hash && n.waits(now) })
+	return slices.ContainsFunc(a.notes, func(n *note) bool { return n.hash == hash && n.waits(now) })
 }
 
 // Post adds a note that is valid, or early.
 func (a *Agenda) Post(n ledger.Note, sender sign.PublicKey, now time.Time) error {
-	a.notes = slices.DeleteFunc(a.notes, func(n note) bool { return !n.waits(now) })
+	a.notes = slices.DeleteFunc(a.notes, func(n *note) bool { return !n.waits(now) })
 	hash := n.Hash()
 	if a.Knows(hash, now) {
 		return nil
 	}
-	if count(a.notes, func(other note) bool { return other.sender == sender }) >= notesPerSender {
+	if count(a.notes, func(other *note) bool { return other.sender == sender }) >= notesPerSender {
 		return code.Overloaded.Errorf("%d notes of this sender are waiting", notesPerSender)
 	}
-	a.notes = append(a.notes, note{n, hash, sender, now.Add(NoteLife)})
+	a.notes = append(a.notes, &note{Note: n, hash: hash, sender: sender, expires: now.Add(NoteLife)})
 	return nil
 }
 
@@ -121,8 +134,8 @@ func (a *Agenda) Proposal(s *ledger.State, now time.Time) ledger.Proposal {
 // does not shut out what arrived before it.
 func (a *Agenda) ripe(s *ledger.State, now time.Time) (notes []ledger.Note) {
 	taken := make(map[sign.PublicKey]int)
-	for _, n := range inTurns(a.notes, func(n note) sign.PublicKey { return n.sender }) {
-		if taken[n.sender] < notesPerTurn && n.waits(now) && s.Screen(&n.Note) == nil {
+	for _, n := range inTurns(a.notes, func(n *note) sign.PublicKey { return n.sender }) {
+		if taken[n.sender] < notesPerTurn && n.waits(now) && n.screen(s) == nil {
 			notes = append(notes, n.Note)
 			taken[n.sender]++
 		}
@@ -150,8 +163,8 @@ func (a *Agenda) Strike(b *ledger.Block, s *ledger.State) {
 	}
 	a.offers = slices.DeleteFunc(a.offers, func(o offer) bool { return covers(a.ordered[o.Certificate.Batch], o.accepted) })
 	if len(b.Body.Notes) > 0 {
-		a.notes = slices.DeleteFunc(a.notes, func(n note) bool {
-			err := s.Screen(&n.Note)
+		a.notes = slices.DeleteFunc(a.notes, func(n *note) bool {
+			err := n.screen(s)
 			return err != nil && code.Of(err) != code.Unavailable
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/sign"
@@ -98,5 +99,20 @@ func TestNotesThatFallDueTogetherCostAProposerLittle(t *testing.T) {
 	}
 	if l.Add(p); l.State.Decrees != 1 {
 		t.Error("the true note was left out")
+	}
+}
+
+// A dealer asks its agenda for work many times a block, and holds a lock meanwhile.
+func TestEarlyNotesAreNotDecodedAgainUntilTheHandoverMoves(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	next := l.State.Handover.Scope()
+	next.Attempt++
+	for range notesPerSender {
+		a.Post(ledger.Note{Handover: next.Sign(0, sign.NewKey(), new(handover.Enough))}, sign.PublicKey{}, now)
+	}
+	l.Add(ledger.Proposal{})
+	if allocations := testing.AllocsPerRun(5, func() { a.Idle(l.State, now) }); allocations > 3*notesPerSender {
+		t.Errorf("%v allocations to look through %d notes", allocations, notesPerSender)
 	}
 }

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// bare returns a node that has a view of l, and no disk, network or term.
+func bare(l *ledgertest.Ledger, self sign.PublicKey) *node {
+	n := &node{self: self, plan: newPlan(self)}
+	n.terms.Store(new([]*term))
+	n.view.Store(n.newView(l.State, nil, nil))
+	return n
+}
+
+// Early notes cannot be checked, and hundreds of standbys may lie. If each had
+// room on the agenda, looking through it would take longer than a block.
+func TestOutsidersNotesStayOffTheAgenda(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	dealers := l.State.Committee.Seats
+	n := bare(l, dealers[0].Key)
+	own := &term{node: n, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)}
+	n.terms.Store(&[]*term{own})
+
+	next := l.State.Handover.Scope()
+	next.Attempt++
+	for from, kept := range map[sign.PublicKey]bool{dealers[1].Key: true, l.Gateway.Public(): true, {1}: false} {
+		early := ledger.Note{Handover: next.Sign(0, sign.NewKey(), new(handover.Enough))}
+		if n.post(t.Context(), from, &early); own.agenda.Knows(early.Hash(), time.Now()) != kept {
+			t.Errorf("a note from %v should be kept: %v", from, kept)
+		}
+	}
+}
+
+// A standby starts no engine, so it would hold what it was sent for ever.
+func TestEarlyBallotsAreHeldOnlyAmongDealers(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, b, outsider := l.State.Committee.Seats[0].Key, l.State.Committee.Seats[1].Key, sign.PublicKey{1}
+	message := binary.BigEndian.AppendUint64([]byte{1}, l.State.Committee.Epoch)
+	for _, c := range []struct {
+		from, to sign.PublicKey
+		held     int
+	}{{a, b, 1}, {outsider, b, 0}, {a, outsider, 0}} {
+		n := bare(l, c.to)
+		if n.ballot(t.Context(), c.from, message); len(n.early.release(func() {})) != c.held {
+			t.Errorf("from %v to %v, %d should be held", c.from, c.to, c.held)
+		}
+	}
+}
