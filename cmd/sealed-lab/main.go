@@ -50,7 +50,7 @@ type workloadFlags struct {
 	Scale    float64 `default:"1" help:"Multiplies the workload's rates."`
 	Seed     *uint64 `placeholder:"N" help:"Replaces the workload's seed."`
 
-	SafetyOnly bool `help:"Waive the limit on waits, and let some of a fault's liars find no occasion to lie."`
+	SafetyOnly bool `help:"Waive the limit on waits, and let twins and spoilers find no occasion to lie."`
 }
 
 // experiment returns one that lacks only its cluster.

@@ -29,7 +29,8 @@ func TestWorkloads(t *testing.T) {
 	}
 	fit := min(runtime.NumCPU()/clusterCores, int(meter.Memory()/clusterMemory))
 	if fit == 0 {
-		t.Skipf("128 nodes want %d cores and %d GiB, and this machine has %d and %d. TestFaults and TestLiars play every fault against 4 dealers.",
+		t.Skipf("NOT RUN: none of the five fault workloads was played against 64 dealers. That needs %d cores and %d GiB, and here there are %d and %d. "+
+			"TestFaults and TestLiars still play every fault against 4 dealers.",
 			clusterCores, clusterMemory>>30, runtime.NumCPU(), meter.Memory()>>30)
 	}
 	var running errgroup.Group

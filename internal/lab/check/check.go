@@ -27,6 +27,7 @@ const (
 	untestedRead  = "P8: a stranger was refused, but not by the dealers"
 	ackedBadShare = "P9: an honest dealer accepted a spoilt share"
 	unsent        = "P15: the ledger holds a trade that nobody sent"
+	framed        = "P17: an honest gateway refused or throttled an honest trade"
 )
 
 // A run is a history with the indexes that the checks need.
@@ -53,6 +54,7 @@ func History(h *history.History, order *Order, settlement bool, f *Findings) {
 	}
 	r.positions()
 	r.cheated()
+	r.setbacks()
 	r.lookups()
 	r.reads()
 	if settlement {
@@ -99,15 +101,12 @@ func (r run) positions() {
 			}
 		}
 	}
-	gatewayLied := slices.ContainsFunc(r.Faults, func(f history.Fault) bool {
-		return f.Kind == workload.Lie && (f.Who == workload.Gateways || f.Who == workload.All)
-	})
 	for _, t := range r.Bad {
 		if t.Outcome == history.OK && !r.order.holds(t.Position, t.ID) {
 			r.Add(misplaced, "%x, at %d", t.ID, t.Position)
 		}
-		if t.ID == (history.ID{}) && r.Failure(t.Outcome).Code == code.BadReceipt && !gatewayLied {
-			r.Add(misplaced, "an honest gateway gave a receipt for noise")
+		if t.ID == (history.ID{}) && r.Failure(t.Outcome).Code == code.BadReceipt && !r.Lied(t.Gateway) {
+			r.Add(misplaced, "%s, which is honest, gave a receipt for noise", t.Gateway)
 		}
 	}
 	r.Checked("positions", len(r.order.IDs))
@@ -145,6 +144,20 @@ func (r run) cheated() {
 			}
 		}
 		r.Checked("cheats_saved", 1)
+	}
+}
+
+// setbacks checks that only a lying gateway ever blamed an honest trade or its author.
+func (r run) setbacks() {
+	for s, n := range r.Setbacks {
+		if !s.Blames() {
+			continue
+		}
+		if r.Lied(s.Gateway) {
+			r.Checked("refusals_by_lying_gateways", n)
+		} else {
+			r.Add(framed, "%s said %s %d times", s.Gateway, s.Code, n)
+		}
 	}
 }
 

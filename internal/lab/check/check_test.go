@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/workload"
 )
 
 const (
@@ -30,6 +31,24 @@ func sound() (*history.History, *Order) {
 	}
 	h.Reads = append(h.Reads, history.Read{Reader: 3, Outcome: refused}, history.Read{Reader: 1, Outcome: unanswered})
 	return h, order
+}
+
+func withALyingGateway(h *history.History) {
+	h.Faults = []history.Fault{{Fault: workload.Fault{Kind: workload.Lie, Who: workload.Gateways}, Victims: []history.Victim{{Name: "liar"}}}}
+}
+
+func noiseSavedBy(gateway string) func(*history.History, *Order) {
+	return func(h *history.History, _ *Order) {
+		withALyingGateway(h)
+		h.Failures[unknown-1].Code, h.Bad = code.BadReceipt, []history.BadTrade{{Trade: history.Trade{Outcome: unknown}, Gateway: gateway}}
+	}
+}
+
+func setback(gateway string, c code.Code) func(*history.History, *Order) {
+	return func(h *history.History, _ *Order) {
+		withALyingGateway(h)
+		h.Setbacks = map[history.Setback]int{{Gateway: gateway, Code: c}: 1}
+	}
 }
 
 func TestEachCheckCanFail(t *testing.T) {
@@ -63,6 +82,12 @@ func TestEachCheckCanFail(t *testing.T) {
 		{misplaced, func(h *history.History, _ *Order) {
 			h.Failures[unknown-1].Code, h.Bad = code.BadReceipt, []history.BadTrade{{Trade: history.Trade{Outcome: unknown}}}
 		}},
+		{"", noiseSavedBy("liar")},
+		{misplaced, noiseSavedBy("honest")},
+		{"", setback("liar", code.BadShare)},
+		{"", setback("honest", code.Overloaded)},
+		{framed, setback("honest", code.BadShare)},
+		{framed, setback("honest", code.Throttled)},
 		{wrongSettled, func(h *history.History, _ *Order) { h.Settled[1].Got.Body[0]++ }},
 		{wrongSettled, func(h *history.History, _ *Order) { slices.Reverse(h.Settled) }},
 		{unsettled, func(h *history.History, _ *Order) { h.Settled = h.Settled[1:] }},

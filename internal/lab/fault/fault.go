@@ -217,8 +217,11 @@ func Merge(w *workload.Workload, machines [][]history.Fault) []history.Fault {
 		if i := slices.IndexFunc(all.Victims, func(v history.Victim) bool { return !v.Struck }); i >= 0 && all.Failure == "" {
 			all.Failure = fmt.Sprintf("no record shows that it befell %s", all.Victims[i].Name)
 		}
-		felt := slices.ContainsFunc(all.Victims, func(v history.Victim) bool { return v.Effect > 0 })
-		if !felt && !all.Kind.Stops() && all.Kind != workload.Handover {
+		// A disk that is wiped or rolled back has changed, or the fault has failed already.
+		felt := slices.ContainsFunc(all.Victims, func(v history.Victim) bool {
+			return v.Effect > 0 || all.Kind.Stops() && !v.WasDown || all.Kind == workload.WipeDisk || all.Kind == workload.OldDisk
+		})
+		if !felt && all.Kind != workload.Handover {
 			all.Failure = cmp.Or(all.Failure, "all its victims were down")
 		}
 	}

@@ -20,3 +20,25 @@ func TestSomeVictimMustFeelAFault(t *testing.T) {
 		}
 	}
 }
+
+func TestAKillMustFindSomebodyAlive(t *testing.T) {
+	for _, c := range []struct {
+		kind   workload.FaultKind
+		victim history.Victim
+		took   bool
+	}{
+		{workload.Kill, history.Victim{}, true},
+		{workload.Kill, history.Victim{WasDown: true}, false},
+		{workload.PowerLoss, history.Victim{}, true},
+		{workload.PowerLoss, history.Victim{WasDown: true}, false},
+		{workload.PowerLoss, history.Victim{WasDown: true, Effect: 100}, true},
+		{workload.WipeDisk, history.Victim{WasDown: true}, true},
+	} {
+		w := &workload.Workload{Faults: []workload.Fault{{Kind: c.kind}}}
+		c.victim.Struck = true
+		f := history.Fault{Fault: w.Faults[0], Victims: []history.Victim{{Struck: true, WasDown: true}, c.victim}}
+		if failure := Merge(w, [][]history.Fault{{f}})[0].Failure; (failure == "") != c.took {
+			t.Errorf("%s of %+v: failure %q", c.kind, c.victim, failure)
+		}
+	}
+}

@@ -93,7 +93,7 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 				if err != nil {
 					return fmt.Errorf("%s: %w", p.Name, err)
 				}
-				d.note(f, p, effect)
+				d.note(f, p, effect, !slices.Contains(up, p))
 				return nil
 			})
 		}
@@ -138,7 +138,7 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 			slices.ContainsFunc(victims, func(p devnet.Process) bool { _, err := feels(p); return err == nil })
 		return each(func(p devnet.Process) (uint64, error) {
 			effect, err := feels(p)
-			if enough || absent(p) {
+			if enough && d.wanted(p).Liar.NeedsLuck() || absent(p) {
 				err = nil
 			}
 			return effect, err
@@ -146,11 +146,11 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 	}, d.giveAll()
 }
 
-func (d *Director) note(f *fault, p devnet.Process, effect uint64) {
+func (d *Director) note(f *fault, p devnet.Process, effect uint64, wasDown bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := &f.Victims[slices.Index(f.victims, p)]
-	*v = history.Victim{Name: v.Name, Liar: v.Liar, Struck: true, Effect: effect}
+	*v = history.Victim{Name: v.Name, Liar: v.Liar, Struck: true, WasDown: wasDown, Effect: effect}
 }
 
 // felt returns by how much the count of a fault's effects has grown, which it must have.

@@ -19,9 +19,10 @@ type Fault struct {
 
 // A Victim is a process that a Fault befell.
 type Victim struct {
-	Name   string `json:"name"`
-	Liar   string `json:"liar,omitempty"`
-	Struck bool   `json:"-"` // by the lab on its machine
+	Name    string `json:"name"`
+	Liar    string `json:"liar,omitempty"`
+	Struck  bool   `json:"-"`                  // by the lab on its machine
+	WasDown bool   `json:"was_down,omitempty"` // already, by another fault
 	// Effect counts what the fault did: lies told, writes delayed, reads and
 	// writes blocked, bytes lost, or 1 for a pause.
 	Effect uint64 `json:"effect"`
@@ -56,6 +57,7 @@ type BadTrade struct {
 	Trade
 	Cheat      workload.Cheat
 	Cheater    int32        // the controller who sent it
+	Gateway    string       // that it was sent to
 	Seats      quorum.Seats // that were given no valid share
 	Epoch      uint64
 	Commitment digest.Hash // zero, like the ID, if what was sent is no split

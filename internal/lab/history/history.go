@@ -30,9 +30,9 @@ type History struct {
 	Failures []Failure // indexed by Outcome, less one
 
 	Bad      []BadTrade
-	Setbacks map[code.Code]int // attempts at an honest trade that failed, whatever came of it
-	Faults   []Fault           // in the workload's order
-	Outside  []ID              // trades that another tool says it saved
+	Setbacks map[Setback]int // attempts at an honest trade that failed, whatever came of it
+	Faults   []Fault         // in the workload's order
+	Outside  []ID            // trades that another tool says it saved
 }
 
 // An ID names a trade on the ledger.
@@ -48,6 +48,17 @@ type Trade struct {
 	ID               ID
 	Outcome          Outcome
 	Position         uint64 // from the verified receipt
+}
+
+// A Setback is the code with which an attempt at one gateway ended.
+type Setback struct {
+	Gateway string
+	Code    code.Code
+}
+
+// Blames reports whether the gateway found fault with the trade or its author.
+func (s Setback) Blames() bool {
+	return s.Code == code.BadShare || s.Code == code.Malformed || s.Code == code.TooLarge || s.Code == code.Throttled
 }
 
 // A Lookup asks one gateway for a trade, the moment that its receipt has come.
@@ -136,18 +147,18 @@ func (h *History) Merge(part *History) error {
 	h.Reads = appendEach(h.Reads, part.Reads, func(r *Read) { translate(&r.Outcome) })
 	h.Settled = appendEach(h.Settled, part.Settled, func(s *Settled) { translate(&s.Outcome) })
 	h.Bad = appendEach(h.Bad, part.Bad, func(t *BadTrade) { translate(&t.Outcome) })
-	for c, n := range part.Setbacks {
-		h.setback(c, n)
+	for s, n := range part.Setbacks {
+		h.setback(s, n)
 	}
 	h.Receipts = append(h.Receipts, part.Receipts...)
 	return nil
 }
 
-func (h *History) setback(c code.Code, n int) {
+func (h *History) setback(s Setback, n int) {
 	if h.Setbacks == nil {
-		h.Setbacks = make(map[code.Code]int)
+		h.Setbacks = make(map[Setback]int)
 	}
-	h.Setbacks[c] += n
+	h.Setbacks[s] += n
 }
 
 func appendEach[T any](to, from []T, adjust func(*T)) []T {

@@ -56,12 +56,12 @@ func (r *Recorder) Bad(t BadTrade, err error) {
 	r.bad.add(t)
 }
 
-// Setback records that an attempt at an honest trade failed.
-func (r *Recorder) Setback(err error) {
+// Setback records that an attempt at an honest trade failed at a gateway.
+func (r *Recorder) Setback(gateway string, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, outcome := r.stamp(err)
-	r.h.setback(r.h.Failure(outcome).Code, 1)
+	r.h.setback(Setback{gateway, r.h.Failure(outcome).Code}, 1)
 }
 
 // Lookup records the end of a look-up.

@@ -63,6 +63,11 @@ func Names(needs ...Need) (names []Name) {
 	return names
 }
 
+// NeedsLuck reports whether a liar can come through a whole run with no occasion to
+// lie. Twins must both propose in one turn of theirs. A spoiler must deal before
+// enough others have, and on a crowded machine it may not.
+func (n Name) NeedsLuck() bool { return n == "twins" || n == "spoiler" }
+
 // A liar sees all that its process says and hears.
 type liar interface {
 	// serve answers a peer's request.

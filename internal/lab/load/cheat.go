@@ -166,7 +166,7 @@ func (c cheaters) garbage(ctx context.Context, p ploy) {
 	case 0:
 		noise := wire.Marshal(split)
 		rand.Read(noise[1:])
-		p.Sent = int32(len(noise))
+		p.Gateway, p.Sent = c.gateways[p.gateway].Name, int32(len(noise))
 		_, err := c.raw[p.gateway].Submit(ctx, api.NewCredential(c.Members[p.Cheater].Signer()), noise)
 		c.record.Bad(p.BadTrade, cmp.Or[error](err, code.BadReceipt.Errorf("a gateway answered noise with a receipt")))
 		return
@@ -180,8 +180,8 @@ func (c cheaters) garbage(ctx context.Context, p ploy) {
 
 func (c cheaters) submit(ctx context.Context, p ploy, split *client.Split) {
 	p.ID, p.Epoch, p.Commitment = split.Commitment.ID(), split.Epoch, split.Commitment.Digest(p.splitter.Scope())
-	p.Sent = int32(len(wire.Marshal(split)))
-	receipt, err := p.member.Via(c.gateways[p.gateway].Name).SaveSplit(ctx, split)
+	p.Gateway, p.Sent = c.gateways[p.gateway].Name, int32(len(wire.Marshal(split)))
+	receipt, err := p.member.Via(p.Gateway).SaveSplit(ctx, split)
 	if err == nil {
 		p.Position = receipt.Position
 		c.sawPosition(p.Position)

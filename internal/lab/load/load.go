@@ -69,9 +69,8 @@ type Load struct {
 // New does what would otherwise delay the first trades.
 func New(c Config) *Load {
 	l := &Load{Config: c, index: make(map[sign.PublicKey]int32), gateways: c.Ledger.Gateways(), record: history.NewRecorder(c.Start, c.Bodies)}
-	setback := func(_ string, err error) { l.record.Setback(err) }
 	for i, keys := range c.Members {
-		l.members = append(l.members, c.Ledger.Member(keys).OnSetback(setback))
+		l.members = append(l.members, c.Ledger.Member(keys).OnSetback(l.record.Setback))
 		l.index[keys.Address().Sign] = int32(i)
 	}
 	return l

@@ -85,10 +85,16 @@ func (t *Tally) add(c code.Code, n int) {
 // addSetbacks counts every attempt, since the SDK hides those that it tries again.
 func (r *Report) addSetbacks(h *history.History) {
 	var honest Tally
-	for c, n := range h.Setbacks {
-		honest.add(c, n)
+	r.Setbacks, r.SetbacksByGateway = make(map[code.Code]int), make(map[string]map[code.Code]int)
+	for s, n := range h.Setbacks {
+		if r.SetbacksByGateway[s.Gateway] == nil {
+			r.SetbacksByGateway[s.Gateway] = make(map[code.Code]int)
+		}
+		r.SetbacksByGateway[s.Gateway][s.Code] = n
+		r.Setbacks[s.Code] += n
+		honest.add(s.Code, n)
 	}
-	r.Setbacks, r.HonestRefused, r.HonestThrottled = h.Setbacks, honest.Refused, honest.Throttled
+	r.HonestRefused, r.HonestThrottled = honest.Refused, honest.Throttled
 }
 
 // addBadClients charges every trade in a batch alike for its deliveries and its

@@ -76,10 +76,11 @@ type Report struct {
 	} `json:"peak_rss_mb"`
 
 	// Attempts at honest trades that failed: by code, and those that blamed the trade or its author.
-	Setbacks        map[code.Code]int `json:"setbacks,omitempty"`
-	HonestRefused   int               `json:"honest_refused"`
-	HonestThrottled int               `json:"honest_throttled"`
-	BadClients      *BadClients       `json:"bad_clients,omitempty"`
+	Setbacks          map[code.Code]int            `json:"setbacks,omitempty"`
+	SetbacksByGateway map[string]map[code.Code]int `json:"setbacks_by_gateway,omitempty"`
+	HonestRefused     int                          `json:"honest_refused"`
+	HonestThrottled   int                          `json:"honest_throttled"`
+	BadClients        *BadClients                  `json:"bad_clients,omitempty"`
 
 	Faults     []Fault        `json:"faults"`
 	Handovers  []Handover     `json:"handovers"`

@@ -144,7 +144,7 @@ type Expect struct {
 	SavedFraction *float64 `json:"saved_fraction,omitempty"` // a floor
 
 	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, and that
-	// every liar finds occasion to lie. One among each fault's victims still must.
+	// the liars who need luck find occasion to lie. All other liars still must.
 	SafetyOnly bool `json:"-"`
 }
 
