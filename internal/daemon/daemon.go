@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/gateway"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -71,6 +73,9 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 		return err
 	}
 	defer p.links.Close()
+	if err := p.checkGatewayKey(c.Roster); err != nil {
+		return err
+	}
 	paceCollector(gatewayGarbage)
 	var browsers *gateway.Browsers
 	if b := c.Browsers; b != nil {
@@ -132,6 +137,20 @@ func (p *process) run(ctx context.Context, ready func(context.Context) error, se
 	}
 	p.log.Info("stopped")
 	return nil
+}
+
+// checkGatewayKey refuses a key that no member would dial. Such a gateway would
+// follow the ledger and look ready.
+func (p *process) checkGatewayKey(rosterPath string) error {
+	key := p.key.Public()
+	if _, ok := p.genesis.Gateway(key); ok {
+		return nil
+	}
+	roster, err := member.LoadRoster(rosterPath, p.genesis)
+	if err == nil && !slices.ContainsFunc(roster.Gateways, func(g genesis.Gateway) bool { return g.Key == key }) {
+		err = code.BadConfig.Errorf("key: %v is no gateway's in genesis or in roster %d; check the key file, or get the roster that admits it", key, roster.Number)
+	}
+	return err
 }
 
 // nodeReady asks the node as a peer would, so it also shows that peers can.

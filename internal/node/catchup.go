@@ -69,6 +69,9 @@ func (n *node) catchUp() {
 		if out.MayVote && !n.caughtUp.Swap(true) {
 			n.changed.raise()
 			n.Log.Info("caught up", "height", v.Tip.Height, "took_ms", time.Since(began).Milliseconds())
+			if _, _, listed := v.Registry.Node(n.self); !listed {
+				n.Log.Error("key: the ledger lists no node with this key, so it will never be drawn; check the key file, or have the authority apply replace-node", "key", n.self)
+			}
 		}
 		if !out.MayVote && time.Since(reported) > reportEvery {
 			n.Log.Info("catching up", "height", v.Tip.Height, "highest_claimed", progress.Highest, "dealers_level", progress.Level, "dealers_needed", v.Committee.Size().Quorum())
