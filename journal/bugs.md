@@ -32,3 +32,12 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Settlement stood still for a whole overload, at a batch of one trade (brought in by 87a6c05) | `TestOverload` | 37e3a0e | `TestReadersAreToldToReturnWhileTradesWait` |
 | At the onset of an overload, batches waited at the dealers until their members sent them again | `TestOverload` | 45495b5, c14eaaf | `TestDealersThatAreBehindGetFewerBatches` |
 | Past 33,000 trades a second, a birth outlasted its bucket, and new IDs were looked for on disk | [the search for the ceiling](many-machines.md) | "Keep a birth in memory while it is still growing" | `TestABirthThatOutlastsCheckpointsIsAnsweredFromMemory` |
+| A note that expired during a stall of 10 s was still "known", so its repeats were dropped: a decree or a draw could stay stuck until some other note came | reading | a39d2ec | `TestANoteOutlastsAStall` |
+| A batch with a bad trade, taken up after its block, was charged to its gateway's quota for a minute, so a late dealer came to refuse an honest gateway | reading | e246e8a | `TestBatchesThatComeAfterTheirBlocksCostNoQuota` |
+| A node panicked if the decree that replaced it came while it was repairing a column | reading | ed86bbc | `TestANodeThatLosesItsPoolGivesUpItsGaps` |
+| A secrets file with a wrong checksum was ignored but not erased, and a standby might keep it for ever | reading | 206b2c2 | `TestADamagedSecretsFileIsErased` |
+| In a data directory that the operator had made, any user could read the secrets file | reading | 1bde678 | `TestFilesArePrivateInAnOpenDirectory` |
+| A clock that went back lengthened the grace, so secrets were erased late | [the check of the promises](../docs/verification.md), by reading | 6b5ed77 | `TestAClockThatGoesBackDoesNotLengthenTheGrace` |
+| A follower that knew an epoch had closed still took later blocks sealed with that epoch's keys | reading | b127803 | `TestARetiredCommitteeCannotExtendTheOrder` |
+| Lying standbys could fill a dealer's agenda with early notes. With 200 of them, each look through it held the term's lock for about 175 ms (a 32-core Xeon, shared with other work) | reading | 0b28cda | `TestOutsidersNotesStayOffTheAgenda`, `TestEarlyNotesAreNotDecodedAgainUntilTheHandoverMoves` |
+| A standby held up to 640 KB of early votes from each node, for an engine that it would never start | reading | 0b28cda | `TestEarlyBallotsAreHeldOnlyAmongDealers` |
