@@ -41,8 +41,8 @@ func (n *node) fillColumns() {
 		for len(marks) > 1 && time.Since(marks[1].at) > lateDelivery {
 			marks = marks[1:]
 		}
-		ripe, hurried := marks[0].height, n.hurried(v)
-		if hurried {
+		ripe := marks[0].height
+		if n.hurried(v) {
 			ripe = v.Tip.Height
 		}
 		gaps := n.store.Missing(fillPage)
@@ -52,7 +52,7 @@ func (n *node) fillColumns() {
 			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)
 			reported = time.Now()
 		}
-		if n.fillAll(gaps, hurried) {
+		if n.fillAll(gaps) {
 			continue
 		}
 		select {
@@ -67,20 +67,26 @@ func (n *node) fillColumns() {
 
 // hurried reports whether the node's vote waits on its columns, or is about to.
 func (n *node) hurried(v *view) bool {
+	drawn := slices.ContainsFunc(v.Handover.Incoming(), n.is)
 	if v.dealer {
-		return n.store.MissingUpTo(v.Committee.First - 1)
+		return n.store.MissingUpTo(v.Committee.First-1) || drawn && !n.stocked(v)
 	}
-	return slices.ContainsFunc(v.Handover.Incoming(), n.is)
+	return drawn
+}
+
+// stocked reports whether the node holds enough of its columns to offer keys.
+func (n *node) stocked(v *view) bool {
+	return !n.store.MissingUpTo(max(v.Tip.Height, readyLag) - readyLag)
 }
 
 // fillAll reports whether it closed any gap.
-func (n *node) fillAll(gaps []store.Gap, hurried bool) bool {
+func (n *node) fillAll(gaps []store.Gap) bool {
 	var filling errgroup.Group
 	filling.SetLimit(fillWidth)
 	filled := make([]bool, len(gaps))
 	for i, gap := range gaps {
 		filling.Go(func() error {
-			err := n.fill(gap, hurried)
+			err := n.fill(gap)
 			filled[i] = err == nil
 			return err
 		})
@@ -96,7 +102,7 @@ func (n *node) fillAll(gaps []store.Gap, hurried bool) bool {
 }
 
 // fill closes one gap.
-func (n *node) fill(gap store.Gap, hurried bool) error {
+func (n *node) fill(gap store.Gap) error {
 	m, err := n.store.Manifest(gap.Batch)
 	if absent(err) {
 		m, err = n.refetchManifest(gap)
@@ -104,12 +110,12 @@ func (n *node) fill(gap store.Gap, hurried bool) error {
 	if _, held := n.store.Has(gap.Batch); held || err != nil {
 		return err
 	}
-	if !hurried {
+	if !n.hurried(n.now()) {
 		if done, err := n.delegate(gap.Batch, m); done {
 			return err
 		}
 	}
-	return n.repair(gap.Batch, m, hurried)
+	return n.repair(gap.Batch, m)
 }
 
 func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -108,8 +109,20 @@ func (n *node) loadHistory(dir string) (err error) {
 		n.store.Close()
 		return err
 	}
+	n.reportLoss(HistoryDir, n.store.Loss())
 	n.view.Store(n.newView(s, n.store.Tip(), nil))
 	return nil
+}
+
+// reportLoss tells the operator what a log lacked when it was opened. The node
+// makes up for it unaided, but a disk that loses synced records wants replacing.
+func (n *node) reportLoss(log string, loss segment.Loss) {
+	if loss.Damaged > 0 {
+		n.Log.Warn("the disk has damaged records that were synced", "in", log, "stretches", loss.Damaged)
+	}
+	if loss.Torn > 0 {
+		n.Log.Info("dropped writes that were cut short", "in", log, "stretches", loss.Torn)
+	}
 }
 
 // replay rebuilds the state from the snapshot of the epoch's start and the few
@@ -146,55 +159,71 @@ func (n *node) replay() (*ledger.State, error) {
 	return s, nil
 }
 
-// extend makes a sealed block the tip, unless it is there already. Its manifests
-// must be stored. after is the state that it leads to, if the caller has that at
-// hand. Nobody sees the block until it is durable.
-func (n *node) extend(b *ledger.Block, after *ledger.State) error {
-	n.extending.Lock()
-	defer n.extending.Unlock()
-	before := n.now()
-	if b.Header.Height <= before.Tip.Height {
-		return nil
-	}
-	if err := n.must(n.append(before, b, after), fmt.Sprint("adding block ", b.Header.Height)); err != nil {
-		return err
-	}
-	if b.Header.Closes() {
-		v := n.now()
-		n.Log.Info("a new committee sits", "epoch", v.Committee.Epoch, "round", v.Committee.Round, "height", b.Header.Height, "dealer", v.dealer)
-	}
-	n.changed.raise()
-	return nil
+// A link is a sealed block whose manifests are stored, and the state that it
+// leads to if that is at hand.
+type link struct {
+	*ledger.Block
+	after *ledger.State
 }
 
-func (n *node) append(before *view, b *ledger.Block, after *ledger.State) (err error) {
-	if b.Header.Previous != before.Tip.Hash() {
-		return fmt.Errorf("it is sealed, but does not follow this node's block %d: too many dealers are faulty", before.Tip.Height)
+// extend adds consecutive blocks of one epoch, but for those that are there
+// already, and reports whether it moved the tip. Nobody sees them until they are
+// durable. They share one sync: at one each, a node with a slow disk would gain
+// nothing on the others. The caller holds n.extending.
+func (n *node) extend(run ...link) (moved bool, err error) {
+	before := n.now()
+	if run = slices.DeleteFunc(run, func(l link) bool { return l.Header.Height <= before.Tip.Height }); len(run) == 0 {
+		return false, nil
 	}
-	if after == nil {
-		if after, err = before.Apply(b); err != nil {
+	last := &run[len(run)-1].Header
+	if err := n.must(n.append(before, run), fmt.Sprint("adding block ", last.Height)); err != nil {
+		return false, err
+	}
+	if last.Closes() {
+		v := n.now()
+		n.Log.Info("a new committee sits", "epoch", v.Committee.Epoch, "round", v.Committee.Round, "height", last.Height, "dealer", v.dealer)
+	}
+	n.changed.raise()
+	return true, nil
+}
+
+func (n *node) append(before *view, run []link) error {
+	s := before.State
+	for i := range run {
+		if err := n.write(s, &run[i]); err != nil {
 			return err
 		}
-	}
-	if err := n.store.Append(b); err != nil {
-		return err
-	}
-	if b.Header.Closes() {
-		if err := n.store.PutSnapshot(b.Header.Height, wire.Marshal(after)); err != nil {
-			return err
-		}
+		s = run[i].after
 	}
 	if err := n.store.Sync(); err != nil {
 		return err
 	}
-	if t := n.term(b.Header.Epoch); t != nil {
-		t.strike(b, after)
+	for _, l := range run {
+		if t := n.term(l.Header.Epoch); t != nil {
+			t.strike(l.Block, l.after)
+		}
+		if len(l.Body.Notes) > 0 {
+			before = nil // the winners of a draw may have changed
+		}
 	}
-	if len(b.Body.Notes) > 0 {
-		before = nil // the winners of a draw may have changed
-	}
-	n.view.Store(n.newView(after, b, before))
+	n.view.Store(n.newView(s, run[len(run)-1].Block, before))
 	return nil
+}
+
+// write stores the block that follows s, unsynced, and fills in the state after it.
+func (n *node) write(s *ledger.State, l *link) (err error) {
+	if l.Header.Previous != s.Tip.Hash() {
+		return fmt.Errorf("it is sealed, but does not follow this node's block %d: too many dealers are faulty", s.Tip.Height)
+	}
+	if l.after == nil {
+		if l.after, err = s.Apply(l.Block); err != nil {
+			return err
+		}
+	}
+	if err := n.store.Append(l.Block); err != nil || !l.Header.Closes() {
+		return err
+	}
+	return n.store.PutSnapshot(l.Header.Height, wire.Marshal(l.after))
 }
 
 // absent reports whether the store lacks a record, or lost it to damage.

@@ -57,7 +57,8 @@ type node struct {
 	fail    context.CancelCauseFunc
 	running tasks
 
-	extending sync.Mutex // held while the tip moves, and by those who need it still
+	extending sync.Mutex    // held while the tip moves, and by those who need it still
+	checked   atomic.Uint64 // the highest block that a pull has brought to extending
 	view      atomic.Pointer[view]
 	changed   signal // the tip moved, a term began, or the node caught up
 	arrived   signal // a manifest was stored

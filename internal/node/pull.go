@@ -22,10 +22,15 @@ const (
 	callTimeout  = 5 * time.Second
 	retryPause   = 100 * time.Millisecond
 	deliveryWait = 40 * time.Millisecond // for a batch that is likely on its way
+
+	// runTime is how long blocks are checked before they are synced. A pull that
+	// takes much longer to move the tip is thought to be stalling.
+	runTime = 200 * time.Millisecond
 )
 
-// pull adds the blocks that a node has after the tip, and reports whether it
-// brought any and has more.
+// pull adds the blocks that a node has after the tip, and reports whether there
+// are more to ask it for. Of several pulls that bring the same blocks, only the
+// one that added them goes on.
 func (n *node) pull(ctx context.Context, from remote.Node, wait time.Duration) (more bool, err error) {
 	return n.pullWith(ctx, from, wait, !n.voting())
 }
@@ -50,43 +55,82 @@ func (n *node) pullWith(ctx context.Context, from remote.Node, wait time.Duratio
 	if lacking && !attached && len(reply.Blocks) > 1 {
 		return n.pullWith(ctx, from, 0, true)
 	}
-	var fresh bool
+	var moved bool
 	defer func() {
-		if t := n.term(n.now().Tip.Epoch); t != nil && fresh {
+		if t := n.term(n.now().Tip.Epoch); t != nil && moved {
 			t.advance()
 		}
 	}()
-	for i := range reply.Blocks {
-		if b := &reply.Blocks[i]; b.Header.Height > n.now().Tip.Height {
-			if err := n.accept(ctx, from, b, reply); err != nil {
-				return false, err
-			}
-			fresh = true
+	for {
+		run, refusal := n.nextRun(ctx, from, reply)
+		added, err := n.addRun(run)
+		moved = moved || added
+		if err := errors.Join(refusal, err); err != nil {
+			return false, err
+		}
+		if !added {
+			return moved && len(run) == 0 && reply.Tip > n.now().Tip.Height, nil
 		}
 	}
-	return fresh && reply.Tip > n.now().Tip.Height, nil
 }
 
-func (n *node) accept(ctx context.Context, from remote.Node, b *ledger.Block, reply *remote.BlocksReply) error {
-	v := n.now()
-	if b.Header.Height <= v.Tip.Height {
-		return nil
+// addRun extends the history by a checked run, unless one that goes further waits
+// for the disk too. Were each to take its turn, every sync would add only the
+// block or so that was sealed between two pulls.
+func (n *node) addRun(run []link) (added bool, err error) {
+	if len(run) == 0 {
+		return false, nil
 	}
-	if err := v.Check(b); err != nil {
+	end := run[len(run)-1].Header.Height
+	for was := n.checked.Load(); was < end && !n.checked.CompareAndSwap(was, end); {
+		was = n.checked.Load()
+	}
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	if n.checked.Load() > end {
+		return false, nil
+	}
+	from := n.now().Tip.Height
+	if added, err = n.extend(run...); added {
+		n.metrics.fetched.WithLabelValues("block").Add(float64(end - from))
+	}
+	return added, err
+}
+
+// nextRun returns as many of a reply's blocks after the tip as should share a
+// sync. With an error, it returns the good ones before it.
+func (n *node) nextRun(ctx context.Context, from remote.Node, reply *remote.BlocksReply) (run []link, err error) {
+	chain, began := n.now().Chain, time.Now()
+	for i := range reply.Blocks {
+		b := &reply.Blocks[i]
+		if b.Header.Height <= chain.Tip.Height {
+			continue
+		}
+		if err := n.accept(ctx, from, &chain, b, reply); err != nil {
+			return run, err
+		}
+		run, chain = append(run, link{Block: b}), chain.After(b)
+		if b.Header.Closes() || time.Since(began) > runTime {
+			break
+		}
+	}
+	return run, nil
+}
+
+// accept checks that a block follows chain, and stores its manifests.
+func (n *node) accept(ctx context.Context, from remote.Node, chain *ledger.Chain, b *ledger.Block, reply *remote.BlocksReply) error {
+	if err := chain.Check(b); err != nil {
 		return n.blame(from.Addr.Key, "block", err)
 	}
 	for i := range b.Body.Entries {
 		if a := reply.Attached(b.Body.Entries[i].Certificate.Batch); a != nil {
-			if err := n.keepAttachment(from, v.Scope(b.Header.Epoch), a); err != nil {
+			if err := n.keepAttachment(from, chain.Scope(b.Header.Epoch), a); err != nil {
 				return err
 			}
 		}
 	}
-	if _, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0); err != nil {
-		return err
-	}
-	n.metrics.fetched.WithLabelValues("block").Inc()
-	return n.extend(b, nil)
+	_, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0)
+	return err
 }
 
 func (n *node) keepAttachment(from remote.Node, scope share.Scope, a *remote.Attachment) error {

@@ -75,7 +75,7 @@ func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.I
 	if _, held := n.store.Has(*id); !held {
 		await(ctx, &n.changed, blockWait, func() bool { return n.store.FirstOrdered(*id) > 0 })
 		m, err := n.store.Manifest(*id)
-		if err != nil || n.store.FirstOrdered(*id) == 0 || n.repair(*id, m, false) != nil {
+		if err != nil || n.store.FirstOrdered(*id) == 0 || n.repair(*id, m) != nil {
 			return nil, errNotHeld
 		}
 	}
@@ -84,16 +84,15 @@ func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.I
 
 // repair gets this seat's column of a batch: a copy from its pool, or else from
 // f+1 other columns. Pieces are ciphertext, so neither leaks.
-func (n *node) repair(id batch.ID, m *batch.Manifest, hurried bool) error {
+func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 	_, err, _ := n.repairs.Do(string(id[:]), func() (any, error) {
+		hurried, err := n.awaitRepairSlot()
+		if err != nil {
+			return nil, err
+		}
 		patience := fillHedge / 2
 		if !hurried {
-			select {
-			case n.repairing <- struct{}{}:
-				defer func() { <-n.repairing }()
-			case <-n.ctx.Done():
-				return nil, n.ctx.Err()
-			}
+			defer func() { <-n.repairing }()
 			patience = 2 * fillHedge
 		}
 		if _, held := n.store.Has(id); held {
@@ -116,6 +115,24 @@ func (n *node) repair(id batch.ID, m *batch.Manifest, hurried bool) error {
 		return nil, g.keep(id)
 	})
 	return err
+}
+
+// awaitRepairSlot takes a slot, unless the node is hurried or comes to be while it
+// waits: a winner has only seconds in which to offer its keys.
+func (n *node) awaitRepairSlot() (hurried bool, err error) {
+	for {
+		changed := n.changed.next()
+		if n.hurried(n.now()) {
+			return true, nil
+		}
+		select {
+		case n.repairing <- struct{}{}:
+			return false, nil
+		case <-changed:
+		case <-n.ctx.Done():
+			return false, n.ctx.Err()
+		}
+	}
 }
 
 // A gathering holds the checked columns of one batch, on the way to a seat's own.

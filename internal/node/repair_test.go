@@ -25,9 +25,10 @@ func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
 	if err := history.PutManifest(offer.Certificate.Batch, offer.Manifest); err != nil {
 		t.Fatal(err)
 	}
-	for _, hurried := range []bool{false, true} {
-		if err := n.fill(store.Gap{Batch: offer.Certificate.Batch}, hurried); code.Of(err) != code.Unavailable {
-			t.Errorf("hurried is %v: %v", hurried, err)
-		}
+	if err := n.fill(store.Gap{Batch: offer.Certificate.Batch}); code.Of(err) != code.Unavailable {
+		t.Errorf("through its pool: %v", err)
+	}
+	if err := n.repair(offer.Certificate.Batch, offer.Manifest); code.Of(err) != code.Unavailable {
+		t.Errorf("by itself, as in a hurry: %v", err)
 	}
 }

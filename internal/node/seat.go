@@ -77,7 +77,7 @@ func (n *node) attend(p *handover.Participant) {
 		changed := n.changed.next()
 		v := n.now()
 		in := handover.Input{NowMs: nowMs(), CaughtUp: n.caughtUp.Load(), Tip: v.Tip.Epoch}
-		in.Ready = in.CaughtUp && !n.store.MissingUpTo(max(v.Tip.Height, readyLag)-readyLag)
+		in.Ready = in.CaughtUp && n.stocked(v)
 		out := p.Step(v.Handover, in)
 		out.KeysChanged = out.KeysChanged || first
 		if n.must(n.act(p, v, out), "handing over") != nil {

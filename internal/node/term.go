@@ -57,6 +57,7 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 	if err != nil {
 		return nil, err
 	}
+	n.reportLoss(KeySharesDir, keyShares.Loss())
 	t := &term{
 		node: n, committee: c, scope: n.now().Scope(c.Epoch), dealers: remote.Dealers(n.Network, c), signers: c.SigningKeys(),
 		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
@@ -142,20 +143,25 @@ func (t *term) offer(o ledger.Offer) {
 	t.mu.Lock()
 	err := t.agenda.Offer(o)
 	t.mu.Unlock()
-	t.added(o.Manifest.Gateway, err)
+	// Certificates pile up whenever this dealer lags, which is no fault of their gateway.
+	if err == nil {
+		t.wake()
+	}
 }
 
 func (t *term) post(note ledger.Note, sender sign.PublicKey) {
 	t.mu.Lock()
 	err := t.agenda.Post(note, sender, time.Now())
 	t.mu.Unlock()
-	t.added(sender, err)
-}
-
-func (t *term) added(sender sign.PublicKey, err error) {
 	if err != nil {
 		t.node.blame(sender, "flood", err)
-	} else if e := t.engine.Load(); e != nil {
+		return
+	}
+	t.wake()
+}
+
+func (t *term) wake() {
+	if e := t.engine.Load(); e != nil {
 		e.Wake()
 	}
 }

@@ -199,7 +199,10 @@ func (t *term) Commit(d order.Decided) error {
 			return t.ctx.Err()
 		}
 	}
-	return n.extend(b, after)
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	_, err = n.extend(link{b, after})
+	return err
 }
 
 // Behind implements order.App.
