@@ -40,15 +40,7 @@ func (l *Load) cheatAll(ctx context.Context) {
 		defer raw.Close()
 		c.raw = append(c.raw, raw)
 	}
-	crew := newCrew(maxReads, func(t workload.BadTrade) { c.cheat(ctx, t) })
-	defer crew.finish()
-	pace := newPacer(l.Start)
-	for t := range l.Workload.BadTrades() {
-		if l.mine(t.Index) {
-			pace.wait(ctx, t.Due)
-			crew.assign(t)
-		}
-	}
+	play(ctx, l, l.Workload.BadTrades(), maxReads, c.cheat)
 }
 
 // A ploy is one bad trade in the making.

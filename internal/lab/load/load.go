@@ -9,6 +9,7 @@ package load
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -90,10 +91,10 @@ func (l *Load) Run(ctx context.Context) *history.History {
 		defer close(sent)
 		var cheating sync.WaitGroup
 		cheating.Go(func() { l.cheatAll(draining) })
-		l.sendAll(draining)
+		play(draining, l, l.Workload.Trades(), maxTrades, l.send)
 		cheating.Wait()
 	})
-	wg.Go(func() { l.readAll(draining) })
+	wg.Go(func() { play(draining, l, l.Workload.ScheduledReads(), maxReads, l.read) })
 	if l.Settlement != nil {
 		wg.Go(func() { l.settleAll(ctx, sent) })
 	}
@@ -101,16 +102,20 @@ func (l *Load) Run(ctx context.Context) *history.History {
 	return l.record.History()
 }
 
-func (l *Load) mine(index uint64) bool { return index%uint64(l.Parts) == uint64(l.Part) }
+// A job is an entry of a schedule.
+type job interface {
+	Slot() (index uint64, due time.Duration)
+}
 
-func (l *Load) sendAll(ctx context.Context) {
-	senders := newCrew(maxTrades, func(t workload.Trade) { l.send(ctx, t) })
-	defer senders.finish()
+// play does this part's jobs as they fall due, so many at most at once, and waits for them.
+func play[J job](ctx context.Context, l *Load, schedule iter.Seq[J], most int, do func(context.Context, J)) {
+	crew := newCrew(most, func(j J) { do(ctx, j) })
+	defer crew.finish()
 	pace := newPacer(l.Start)
-	for t := range l.Workload.Trades() {
-		if l.mine(t.Index) {
-			pace.wait(ctx, t.Due)
-			senders.assign(t)
+	for j := range schedule {
+		if index, due := j.Slot(); index%uint64(l.Parts) == uint64(l.Part) {
+			pace.wait(ctx, due)
+			crew.assign(j)
 		}
 	}
 }
@@ -188,18 +193,6 @@ func (l *Load) lookUp(ctx context.Context, author *client.Member, t history.Trad
 func (l *Load) sawPosition(position uint64) {
 	for seen := l.highest.Load(); seen < position && !l.highest.CompareAndSwap(seen, position); {
 		seen = l.highest.Load()
-	}
-}
-
-func (l *Load) readAll(ctx context.Context) {
-	readers := newCrew(maxReads, func(r workload.Read) { l.read(ctx, r) })
-	defer readers.finish()
-	pace := newPacer(l.Start)
-	for r := range l.Workload.ScheduledReads() {
-		if l.mine(r.Index) {
-			pace.wait(ctx, r.Due)
-			readers.assign(r)
-		}
 	}
 }
 

@@ -17,6 +17,9 @@ type Trade struct {
 	Resend   bool
 }
 
+// Slot returns the trade's place in its schedule.
+func (t Trade) Slot() (index uint64, due time.Duration) { return t.Index, t.Due }
+
 // A Read is one read of the schedule. Which trade it reads is settled only
 // when it falls due, among those saved by then.
 type Read struct {
@@ -26,6 +29,9 @@ type Read struct {
 	Pick   float64 // uniform in [0, 1), for Age.Choose
 	Other  int     // a controller, from which a Stranger is found
 }
+
+// Slot returns the read's place in its schedule.
+func (r Read) Slot() (index uint64, due time.Duration) { return r.Index, r.Due }
 
 // A Reader is how the member who reads stands to the trade.
 type Reader uint8
