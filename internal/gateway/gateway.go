@@ -10,7 +10,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -68,7 +67,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	listener, err := c.Sockets.Listen(c.Listen)
 	if err != nil {
-		return fmt.Errorf("listening for members: %w", err)
+		return code.BadConfig.Errorf("listen: %v; stop whatever uses that port, or choose another", err)
 	}
 	defer listener.Close()
 	return serve(ctx, c, listener)

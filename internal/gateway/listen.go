@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
 )
 
 // Browsers is an optional second listener: see api.OpenToBrowsers.
@@ -40,7 +41,7 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 	if b := g.Browsers; b != nil {
 		listener, err := g.Sockets.Listen(b.Listen)
 		if err != nil {
-			return fmt.Errorf("listening for browsers: %w", err)
+			return code.BadConfig.Errorf("browsers.listen: %v; stop whatever uses that port, or choose another", err)
 		}
 		defer listener.Close()
 		server := api.NewServer(g.Key, service, g.gate, g.Log)

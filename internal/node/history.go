@@ -70,7 +70,7 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 // claimDir refuses a directory that another node or ledger has written to.
 func (n *node) claimDir() error {
 	if err := disk.MakeDir(n.FS, n.Dir); err != nil {
-		return err
+		return code.BadConfig.Errorf("dir: %v; name a folder that this user may write to, on a disk with room", err)
 	}
 	id := n.Genesis.ID()
 	owner, path := slices.Concat(id[:], n.self[:]), n.FS.PathJoin(n.Dir, OwnerFile)
