@@ -47,6 +47,7 @@ type flight[T any] struct {
 type slot[T any] struct {
 	ticket T
 	member sign.PublicKey
+	r      [32]byte
 	look   uint64
 }
 
@@ -128,7 +129,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 		closed := Closed{Batch: f.id, Forged: f.tally.Forged(), Trades: make([]throttle.Trade[sign.PublicKey], 0, len(f.slots))}
 		for i, s := range f.slots {
 			if !p.guilty(f, i) {
-				closed.Trades = append(closed.Trades, throttle.Trade[sign.PublicKey]{Member: s.member, Look: s.look, Refused: p.refusers(f, i)})
+				closed.Trades = append(closed.Trades, throttle.Trade[sign.PublicKey]{Member: s.member, R: s.r, Look: s.look, Refused: p.refusers(f, i)})
 			}
 		}
 		p.out.Closed = append(p.out.Closed, closed)

@@ -127,7 +127,7 @@ func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, n
 			continue
 		}
 		m := &t.Prepared.Split.Commitment
-		slots = append(slots, slot[T]{ticket: t.Ticket, member: t.Member, look: uint64(m.Birth)<<8 | uint64(m.Class)})
+		slots = append(slots, slot[T]{ticket: t.Ticket, member: t.Member, r: m.R, look: uint64(m.Birth)<<8 | uint64(m.Class)})
 	}
 	if b != nil {
 		p.flights = append(p.flights, &flight[T]{

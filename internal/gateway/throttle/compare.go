@@ -12,6 +12,7 @@ import (
 // A Trade is one trade of a batch, with the dealers' verdicts on it.
 type Trade[M comparable] struct {
 	Member M
+	R      [32]byte // of its commitment, the same each time that it is sent
 	// Look stands for everything by which a dealer can tell trades apart. Only
 	// trades that look the same are compared.
 	Look    uint64
@@ -29,9 +30,18 @@ type Trade[M comparable] struct {
 // inequality its odds reach x with a chance of at most 1/x. That still holds if
 // up to half of the members compared point out their own trades to the liars.
 // It does not hold for a trade that its own counterparty points out.
+//
+// Dealers know a trade that is sent again, and could refuse the same one each time.
+// So a trade that has counted against its member is staked no more.
 func (b *Book[M]) Compare(trades []Trade[M], random *rand.Rand, now time.Time) (convicted []M) {
-	for _, group := range groups(trades, random) {
+	if !slices.ContainsFunc(trades, func(t Trade[M]) bool { return t.Refused != 0 }) {
+		return nil
+	}
+	for _, group := range groups(slices.DeleteFunc(slices.Clone(trades), b.counted.has), random) {
 		for i, factor := range factors(group) {
+			if factor > 1 {
+				b.counted.add(group[i])
+			}
 			member := group[i].Member
 			a := b.get(member, now)
 			// Starting again from zero (Page, Biometrika 41, 1954) keeps a long
@@ -47,12 +57,34 @@ func (b *Book[M]) Compare(trades []Trade[M], random *rand.Rand, now time.Time) (
 	return convicted
 }
 
+// maxCounted is how many trades are remembered at least. A busy gateway takes longer
+// to see so many stand out than a member takes to try again.
+const maxCounted = 1 << 15
+
+// counted holds the latest trades that have counted against their members.
+type counted[M comparable] struct{ newer, older map[stake[M]]bool }
+
+// A stake names its member, so that nobody spends another's by replaying its trade.
+type stake[M comparable] struct {
+	member M
+	r      [32]byte
+}
+
+func (c *counted[M]) add(t Trade[M]) {
+	if c.newer == nil || len(c.newer) == maxCounted {
+		c.newer, c.older = make(map[stake[M]]bool), c.newer
+	}
+	c.newer[stake[M]{t.Member, t.R}] = true
+}
+
+func (c *counted[M]) has(t Trade[M]) bool {
+	s := stake[M]{t.Member, t.R}
+	return c.newer[s] || c.older[s]
+}
+
 // groups picks one trade for each member and look. It picks at random: a busy
 // member's first trade tends to lie early in the batch, where liars could aim.
 func groups[M comparable](trades []Trade[M], random *rand.Rand) [][]Trade[M] {
-	if !slices.ContainsFunc(trades, func(t Trade[M]) bool { return t.Refused != 0 }) {
-		return nil
-	}
 	var groups [][]Trade[M]
 	byLook := make(map[uint64]int)
 	picked := make(map[Trade[M]]bool, len(trades))

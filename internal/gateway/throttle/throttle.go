@@ -32,7 +32,10 @@ const (
 
 // A Book holds what is known against each member M. The zero value is empty.
 // It is not safe for concurrent use.
-type Book[M comparable] struct{ accounts map[M]account }
+type Book[M comparable] struct {
+	accounts map[M]account
+	counted  counted[M]
+}
 
 type account struct {
 	debt, suspicion float64

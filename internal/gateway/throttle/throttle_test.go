@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -55,10 +56,16 @@ var lies = map[string]lie{
 	"each its half":  eachAlone(0.5),
 }
 
+func newR() (r [32]byte) {
+	binary.BigEndian.PutUint64(r[:], rand.Uint64())
+	return r
+}
+
 // honestBatch draws senders nearly as Zipf(1) does, with member 0 the busiest.
 func honestBatch(size int, zipf *rand.Zipf) []Trade[int] {
 	batch := make([]Trade[int], size)
 	for i := range batch {
+		batch[i].R = newR()
 		if batch[i].Member = int(zipf.Uint64()); batch[i].Member == 1 {
 			batch[i].Look = rare
 		}
@@ -95,6 +102,22 @@ func TestLiarsFrameNobody(t *testing.T) {
 	}
 }
 
+// A trade that missed its quorum comes again, and dealers know it by its ID.
+func TestLiarsFrameNobodyByATradeThatIsSentAgain(t *testing.T) {
+	r := rand.New(rand.NewPCG(6, 0))
+	var book Book[int]
+	batch := make([]Trade[int], 40)
+	for i := range batch {
+		batch[i] = Trade[int]{Member: i, R: newR()}
+	}
+	batch[0].Refused = liars
+	for n := range 1000 {
+		if shuffle(batch, r); book.Compare(batch, r, start) != nil {
+			t.Fatalf("attempt %d convicted an honest member", n+1)
+		}
+	}
+}
+
 // The liars spare their accomplices' trades, so that the others stand out.
 func TestAccomplicesFrameNobody(t *testing.T) {
 	r := rand.New(rand.NewPCG(2, 0))
@@ -102,7 +125,7 @@ func TestAccomplicesFrameNobody(t *testing.T) {
 	for n := range 20_000 {
 		batch := make([]Trade[int], 16)
 		for i := range batch {
-			batch[i].Member = i
+			batch[i].Member, batch[i].R = i, newR()
 		}
 		shuffle(batch, r)
 		refuseWhere(func(_ int, t Trade[int], r *rand.Rand) bool { return t.Member < 8 && r.IntN(8) <= n%8 })(batch, r)
@@ -164,7 +187,7 @@ func tradesUntilCaught(t *testing.T, seed uint64, size, victims, limit int, lie 
 			}
 			return n
 		}
-		bad := Trade[int]{Member: cheater}
+		bad := Trade[int]{Member: cheater, R: newR()}
 		for _, seat := range r.Perm(64)[:victims] {
 			bad.Refused.Add(seat)
 		}
