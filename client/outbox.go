@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -32,7 +33,22 @@ func (m *Member) Outbox(dir string) (*Outbox, error) {
 	if err := disk.MakeDir(disk.OS, dir); err != nil {
 		return nil, code.BadConfig.Errorf("outbox: %v; choose a folder that you may write to", err)
 	}
+	sweep(dir)
 	return &Outbox{m, dir}, nil
+}
+
+// sweep deletes the temporary files that crashes left, since each may hold a trade.
+// A young one may be another process's, and is left for a later sweep.
+func sweep(dir string) {
+	files, _ := os.ReadDir(dir)
+	for _, f := range files {
+		if !strings.Contains(f.Name(), slipSuffix+".") {
+			continue
+		}
+		if info, err := f.Info(); err == nil && time.Since(info.ModTime()) > time.Minute {
+			os.Remove(filepath.Join(dir, f.Name()))
+		}
+	}
 }
 
 // Submit is Member.Submit, but returns the first receipt again for a reference

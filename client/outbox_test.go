@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -107,5 +109,25 @@ func TestADamagedDraftIsNeverSent(t *testing.T) {
 		if _, err := o.Flush(within(t, ample)); !errors.Is(err, client.ErrMalformed) {
 			t.Fatalf("byte %d: %v", i, err)
 		}
+	}
+}
+
+func TestACrashLeavesNoTradeInTheOutboxForGood(t *testing.T) {
+	dir := t.TempDir()
+	abandoned, beingWritten, old := filepath.Join(dir, "a.slip.123"), filepath.Join(dir, "b.slip.456"), time.Now().Add(-time.Hour)
+	slip := filepath.Join(dir, "c.slip")
+	for _, path := range []string{abandoned, beingWritten, slip} {
+		if err := os.WriteFile(path, []byte("a trade"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(os.Chtimes(abandoned, old, old), os.Chtimes(slip, old, old)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := newSite(t, 4).as(readtest.Author).Outbox(dir); err != nil {
+		t.Fatal(err)
+	}
+	if left, _ := filepath.Glob(filepath.Join(dir, "*")); !slices.Equal(left, []string{beingWritten, slip}) {
+		t.Errorf("the folder holds %q", left)
 	}
 }
