@@ -59,7 +59,11 @@ type jsonLine struct {
 // Write adds one trade.
 func (w *Writer) Write(t *client.Trade) error {
 	if w.format == JSON {
-		return json.NewEncoder(w.out).Encode(jsonLine{t.Position, t.ID, t.Time.UTC(), t.Author, t.To.Sign, t.Body, t.Malformed})
+		line := jsonLine{t.Position, t.ID, t.Time.UTC(), t.Author, t.To.Sign, t.Body, t.Malformed}
+		if line.Data == nil {
+			line.Data = []byte{} // so that data is always base64, and never null
+		}
+		return json.NewEncoder(w.out).Encode(line)
 	}
 	row := []string{fmt.Sprint(t.Position), t.ID.String(), t.Time.UTC().Format(time.RFC3339Nano)}
 	if t.Malformed {

@@ -79,3 +79,11 @@ func TestOneWriterAtATime(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestJunkHasEmptyData(t *testing.T) {
+	var out bytes.Buffer
+	w, _ := settle.NewWriter(&out, settle.JSON, nil)
+	if err := w.Write(&client.Trade{Malformed: true}); err != nil || !bytes.Contains(out.Bytes(), []byte(`"data":"","malformed":true`)) {
+		t.Errorf("%s, %v", &out, err)
+	}
+}
