@@ -41,3 +41,15 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A follower that knew an epoch had closed still took later blocks sealed with that epoch's keys | reading | b127803 | `TestARetiredCommitteeCannotExtendTheOrder` |
 | Lying standbys could fill a dealer's agenda with early notes. With 200 of them, each look through it held the term's lock for about 175 ms (a 32-core Xeon, shared with other work) | reading | 0b28cda | `TestOutsidersNotesStayOffTheAgenda`, `TestEarlyNotesAreNotDecodedAgainUntilTheHandoverMoves` |
 | A standby held up to 640 KB of early votes from each node, for an engine that it would never start | reading | 0b28cda | `TestEarlyBallotsAreHeldOnlyAmongDealers` |
+| A gateway that was cut off from the dealers said that there was no later block, so a settlement could end early and succeed | reading | b8a5002 | `TestACutOffGatewayDoesNotClaimTheTip` |
+| A stored draft with a flipped bit was accepted, in Go and TypeScript: it would get a receipt, and nobody could read it | reading | eb396b1 | `TestADamagedDraftIsRefused`, `TestTypeScriptRefusesADamagedDraft` |
+| The TypeScript client went on dialling a gateway that the roster had removed, and could not report an unknown ID while it was dead | reading | eb396b1 | `TestTypeScriptLeavesARemovedGatewayAlone` |
+| The TypeScript client took a key file that other users could read | reading | eb396b1 | `TestTypeScriptRefusesAnExposedKey` |
+| `energy.Open` panicked on the nil roster that the SDK may return | reading | a785887 | `TestOpenRefusesHiddenDebts` |
+| With the ledger down, `sealed settle` and `sealed find` waited for ever, and said nothing | using the commands | d4540f4 | `cmd/sealed/testdata/trade.txt` |
+| `sealed dev start`, straight after a kill, passed over a process that was still dying, and then failed | reading | 19d58a9 | `TestOneThatIsStillDyingIsRevived` |
+| `sealed dev up` with a round of over a year left half a cluster behind | using the commands | a457360 | `cmd/sealed/testdata/usage.txt` |
+| A node or gateway with a key that the ledger does not list ran as if all were well | using the commands | fe569fb | `cmd/sealed/testdata/newcomers.txt` |
+| A partition of `all` cut no node off, and the run failed | every kind of fault with every `who` | 0ef01a2 | `TestFaults` |
+| A controller that was killed while writing to its outbox left a temporary file for good, which may hold the trade | killing `sealed submit --ref` at random | c713e1b | `TestACrashLeavesNoTradeInTheOutboxForGood` |
+| `sealed settle` printed `null` for the data of a junk trade, where base64 is promised | using the commands | 144f633 | `TestJunkHasEmptyData` |
