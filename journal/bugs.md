@@ -53,3 +53,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A partition of `all` cut no node off, and the run failed | every kind of fault with every `who` | 0ef01a2 | `TestFaults` |
 | A controller that was killed while writing to its outbox left a temporary file for good, which may hold the trade | killing `sealed submit --ref` at random | c713e1b | `TestACrashLeavesNoTradeInTheOutboxForGood` |
 | `sealed settle` printed `null` for the data of a junk trade, where base64 is promised | using the commands | 144f633 | `TestJunkHasEmptyData` |
+| Liars who refused one trade each time that it was sent again got its member throttled | [reading](throttling.md#a-trade-that-comes-again) | c61aa42 | `TestLiarsFrameNobodyByATradeThatIsSentAgain` |

@@ -73,6 +73,32 @@ process, and one saved only 3,777 of 4,074 trades, with no violation. That seed 
   "accepted a spoilt share" of an equivocation. Two 1-byte bodies are equal once in 256, and swapping the seals of equal splits spoils nothing. That cause was reasoned out, as the
   run's folder was gone. Both fixes are to the record, and the checks are unchanged.
 
+## Timing erasure on many machines
+
+The first check of P12 waited 15 s at the end and then looked at the disks. On many machines it looked at copies, so it showed that secrets went and not when. Even on one machine
+it timed only the last handover, and from when the checker had finished reading the logs. The [vigil](../docs/lab.md#erasure) (2e5f859) times every one, from each node's own block. The old check remains beside it.
+
+| Who watches | |
+|---|---|
+| A process on each host | Set aside on paper. A loss of power kills it, and whoever restarts the nodes must restart it first. Each gap in its record needs a second witness of whether the node ran. |
+| The node's log or status | That is the word of the code under test. |
+| A goroutine of the tap, reading the files | Built. It runs exactly when the node does, so down time needs no rule, and its journal travels with the disk. It would excuse a node whose whole process froze. |
+
+The limit stays at 15 s, since the node only begins at 10. In `docs/reports/verification/liars.workload.json` at `--scale 0.3 --nodes 128 --gateways 6 --safety-only` (666101f, load average about 150), it timed 310
+erasures over six changes of committee. The slowest of each took 10.8 to 12.3 s. With the grace planted at 18 s, it reported 17.1 s of running on all seven dealers, who had been down for
+a second, and the old check reported nothing.
+
+## Excuses that were too wide
+
+Second readers found three, closed in 666101f.
+
+- **One lying gateway excused all**, and refusals were counted without their gateway. Both now name it, and a refusal of an honest trade by an honest gateway is a violation.
+  An earlier run had 1,398 `throttled`, where the counterfeiter's other excuses came about 220 times each. We guessed that lying dealers had framed a member. That was wrong: in the run above
+  all 824 came from the counterfeiter, whose made-up `bad_share` passes through its own honest door and counts as an offence. But the guess led to [a real hole](throttling.md#a-trade-that-comes-again).
+- **`--safety-only` let one liar stand for all.** Only two kinds depend on chance. Twins must both propose in one turn: their counts in recorded runs go as low as 6. A spoiler that wins a
+  seat lies only if it deals before enough others have. The rest lie at every delivery or note, or lure nodes into asking them, and must now do so.
+- **Killing the dead took effect.** A `kill` must now find somebody alive. One dead victim among living ones is still excused, and is marked `was_down`: the dead are picked only when nobody else is left.
+
 ## Two tests that were changed after failing
 
 - **`TestRuns`, "moved borders", is as strict as meant.** It swaps the classes of a 100-byte and a 600-byte trade, which keeps the run's length. With the classes taken out of the

@@ -39,6 +39,12 @@ Each is a change of one line in `compare.go`, run against the same tests, and no
 | Pay out as if every member were honest | A quarter faster (10 trades for 13), and three times under noise (45 for 133). But liars who spare their accomplices' trades framed an honest member in 121 batches. Kept instead: the bet stays fair with half of a batch's members in league with the liars. |
 | Stake a member's first trade in the batch, or all of them | Passed every test, and is wrong on paper: a busy member's first trade lies early, where liars can aim, and several trades of one member are not independent bets. The halved payout hid it. The pick is random, and now has a test of its own. |
 
+## A trade that comes again
+
+The argument above missed that a trade which gets no quorum is sent again, and that dealers know it. Liars who refuse the same trade each time turn one bet into many:
+in batches of 40, the twelfth attempt got its honest member throttled. Since c61aa42 a gateway remembers the last 32,768 trades or more that counted against their members, and
+stakes none of them again. A cheater gains nothing, as its first attempt counts. This was found by reading, and shown in simulation; no lab run is known to have hit it.
+
 ## What a throttle is
 
 Certain evidence (garbage, a failed public check, more than 21 refusals) adds 1 to a debt that halves each minute, and a conviction raises it to at
