@@ -15,7 +15,7 @@ const conditions = {
 const plots = [
   plot($("rate"), [
     { label: "saved", tone: "good", value: s => s.saved },
-    { label: "refused", tone: "warn", value: s => s.refused },
+    { label: "refused or given up", tone: "warn", value: s => s.refused },
     { label: "told to retry", tone: "bad", value: s => s.shed },
   ], number, 10),
   plot($("wait"), [
