@@ -254,7 +254,10 @@ func TestLimits(t *testing.T) {
 func TestBytesPerShare(t *testing.T) {
 	w := newWorld(t, 64)
 	_, trade := w.trades(1, 2048)
-	if size := len(w.build(slices.Repeat(trade, 64)).Delivery(9)); size > 64*600 {
+	one, size := len(w.build(trade).Delivery(9)), len(w.build(slices.Repeat(trade, 64)).Delivery(9))
+	each := (size - one) / 63
+	t.Logf("%d bytes for each trade, and %d besides", each, one-each)
+	if size > 64*600 {
 		t.Errorf("%d bytes a share in a batch of 64", size/64)
 	}
 }
