@@ -18,6 +18,22 @@ the limit of seats for one operator, so `genesis check` also refuses strangers u
 founders, which follow from the ID and so can be ground by whoever picks the ledger's name. A beacon among the
 operators would fix the second at the price of another round. We print the founders and say so.
 
+## Founding keys
+
+Every committee signed with keys that it then destroyed, except the first, which used its identities. Those are backed up and live for ever, so a
+thief had years to collect 43 and sign another epoch 1 for any client that starts from genesis. `TestKeysStolenAfterTheFoundingForgeNoLedger` did so.
+Secrecy had no such flaw: founders have no delivery keys, and the vault key is dealt under fresh ones that they post on the ledger.
+
+| Option | |
+|---|---|
+| Founders post fresh signing keys on the ledger | Whatever orders those is signed by identities, and can be forged in turn. |
+| A recent checkpoint in the roster | It moves the trust to the authority's long-lived keys, and `sealed verify` has only genesis. |
+| A second key for each node, in its descriptor and in genesis (chosen) | No further round. Every node needs one, since the founders follow from the hash of genesis. |
+
+The key has a file of its own, which the config names. In the data folder it would be lost with a disk before the founding, and the config folder is read-only under systemd.
+A node that is no founder could destroy its key at once, but waits for epoch 1 like the rest: one start on a draft of genesis would otherwise cost it the key that the real one needs.
+`genesis check` compares these keys too, or the assembler could vote in every founder's name. A ledger of version 1 keeps running, and keeps the weakness.
+
 ## What a holder signs (bc3f17e)
 
 | A proposal to admit one member to 40,000 holds | Size | What the holder must check |

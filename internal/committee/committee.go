@@ -25,7 +25,8 @@ type Node struct {
 }
 
 // A Seat is a dealer and its keys for the epoch. A winner that posted no keys
-// in time signs with its identity and has a zero delivery key.
+// in time signs with its identity and has a zero delivery key. A founder has none
+// either, and signs with its founding key.
 type Seat struct {
 	Node
 	Signing  sign.PublicKey

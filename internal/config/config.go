@@ -32,6 +32,8 @@ type Process struct {
 type Node struct {
 	Process
 	Dir string `toml:"dir" comment:"The folder of the node's data. Never back it up or restore it: an empty one is refilled from the other nodes."`
+
+	FoundingKey string `toml:"founding_key,omitempty" comment:"The file of the key that may found the ledger. The node destroys it afterwards, so it must be able to, and there must be no copy. Optional for a node that is not in genesis."`
 }
 
 // Gateway is the file of a gateway.
@@ -44,7 +46,14 @@ type Gateway struct {
 // LoadNode reads and checks a node's file.
 func LoadNode(path string) (*Node, error) {
 	n := new(Node)
-	return n, load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
+	err := load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
+	if n.FoundingKey != "" && !filepath.IsAbs(n.FoundingKey) {
+		n.FoundingKey = filepath.Join(filepath.Dir(path), n.FoundingKey)
+	}
+	if err == nil && filepath.Clean(n.FoundingKey) == filepath.Clean(n.Key) {
+		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
+	}
+	return n, err
 }
 
 // LoadGateway reads and checks a gateway's file.

@@ -21,14 +21,23 @@ func refused(t *testing.T, err error, want string) {
 func TestPathsCountFromTheFile(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "node.toml")
-	if err := Write(path, Node{Process{Genesis: "../genesis.json", Key: "key", Listen: ":1"}, "/data"}); err != nil {
+	if err := Write(path, Node{Process{Genesis: "../genesis.json", Key: "key", Listen: ":1"}, "/data", "founding.key"}); err != nil {
 		t.Fatal(err)
 	}
 	got, err := LoadNode(path)
-	want := Node{Process{Genesis: filepath.Join(dir, "../genesis.json"), Key: filepath.Join(dir, "key"), Listen: ":1"}, "/data"}
+	want := Node{Process{Genesis: filepath.Join(dir, "../genesis.json"), Key: filepath.Join(dir, "key"), Listen: ":1"}, "/data", filepath.Join(dir, "founding.key")}
 	if err != nil || *got != want {
 		t.Errorf("got %+v, %v", got, err)
 	}
+}
+
+func TestTheIdentityIsNoFoundingKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.toml")
+	if err := Write(path, Node{Process{Genesis: "g", Key: "key", Listen: ":1"}, "/data", "./key"}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := LoadNode(path)
+	refused(t, err, "founding_key: is the identity's file")
 }
 
 func TestErrorsNameTheField(t *testing.T) {

@@ -57,7 +57,8 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	paceCollector(nodeGarbage)
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
-			Genesis: p.genesis, Key: p.key, Dir: c.Dir, FS: o.FS, Network: p.network, Log: p.log, Metrics: p.metrics,
+			Genesis: p.genesis, Key: p.key, FoundingKey: c.FoundingKey, Dir: c.Dir, FS: o.FS,
+			Network: p.network, Log: p.log, Metrics: p.metrics,
 		})
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 )
 
 // Options shape a new cluster. Every zero value has a default.
@@ -33,9 +34,10 @@ type Options struct {
 }
 
 const (
-	loopback  = "127.0.0.1"
-	maxNodes  = 2000
-	operators = 8 // each runs whole pools, and never more of them than may be faulty
+	loopback        = "127.0.0.1"
+	foundingKeyFile = "founding.key"
+	maxNodes        = 2000
+	operators       = 8 // each runs whole pools, and never more of them than may be faulty
 )
 
 // Check returns what is wrong with o, if anything.
@@ -97,7 +99,7 @@ func Create(dir string, o Options) (*Cluster, error) {
 func (c *Cluster) write(o Options, ports []int) error {
 	c.Layout = Layout{Version: version, Members: o.Members}
 	g := &genesis.Genesis{Version: genesis.Version, Name: "devnet", RoundSeconds: uint64(o.Round / time.Second)}
-	g.Pools = make([][]committee.Node, o.Dealers)
+	g.Pools, g.FoundingKeys = make([][]committee.Node, o.Dealers), make([][]sign.PublicKey, o.Dealers)
 	c.Genesis = g
 	for i := range o.Nodes {
 		seat := i % o.Dealers
@@ -105,6 +107,11 @@ func (c *Cluster) write(o Options, ports []int) error {
 		if err != nil {
 			return err
 		}
+		founding, err := config.NewKey(c.FoundingKeyPath(p))
+		if err != nil {
+			return err
+		}
+		g.FoundingKeys[seat] = append(g.FoundingKeys[seat], founding.Public())
 		operator := fmt.Sprint("utility-", seat%operators)
 		g.Pools[seat] = append(g.Pools[seat], committee.Node{Name: p.Name, Operator: operator, Address: p.Address, Key: p.Key})
 	}
@@ -151,7 +158,7 @@ func (c *Cluster) add(name string, seat int, host string, ports []int) (Process,
 	if p.IsGateway() {
 		return p, config.Write(c.file(p, "config.toml"), config.Gateway{Process: shared, Roster: "../../roster.json"})
 	}
-	return p, config.Write(c.file(p, "config.toml"), config.Node{Process: shared, Dir: "../../data/" + name})
+	return p, config.Write(c.file(p, "config.toml"), config.Node{Process: shared, Dir: "../../data/" + name, FoundingKey: foundingKeyFile})
 }
 
 // listenHost is all interfaces on another machine, where a name need not

@@ -152,6 +152,9 @@ func (c *Cluster) ProfileDir(member string) string { return c.path("members", me
 // DataDir returns the folder that a node writes to. A gateway's stays empty.
 func (c *Cluster) DataDir(p Process) string { return c.path("data", p.Name) }
 
+// FoundingKeyPath returns the file that a node has until the ledger is founded.
+func (c *Cluster) FoundingKeyPath(p Process) string { return c.file(p, foundingKeyFile) }
+
 // KeepDataIn puts the nodes' folders on another disk. It must come before they
 // first start.
 func (c *Cluster) KeepDataIn(dir string) error {

@@ -6,19 +6,24 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// Version is the format of Genesis that this build reads.
-const Version = 1
+// Version is the format of Genesis that this build writes. It also reads version 1,
+// which has no founding keys: there the founders sign with their identities.
+const Version = 2
 
 // MaxRound is the longest that a committee may sit.
 const MaxRound = 366 * 24 * time.Hour
@@ -30,6 +35,10 @@ type Genesis struct {
 	RoundSeconds uint64    `json:"round_seconds"` // how long a committee sits
 	Authority    Authority `json:"authority"`
 	Registry
+
+	// FoundingKeys has a key for each node of Pools, in the same place. Founders sign
+	// epoch 0 with these and then destroy them, as dealers do in every later epoch.
+	FoundingKeys [][]sign.PublicKey `json:"founding_keys,omitempty"`
 }
 
 // Load reads and checks a genesis file.
@@ -77,8 +86,8 @@ func (g *Genesis) Check() error {
 
 func (g *Genesis) check() error {
 	switch {
-	case g.Version != Version:
-		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", g.Version, Version)
+	case g.Version < 1 || g.Version > Version:
+		return fmt.Errorf("version: is %d, but this build reads 1 to %d; use a matching build", g.Version, Version)
 	case g.Name == "" || len(g.Name) > committee.MaxText:
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
 	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):
@@ -87,7 +96,38 @@ func (g *Genesis) check() error {
 	if err := g.Authority.check(); err != nil {
 		return err
 	}
-	return g.Registry.Check()
+	if err := g.Registry.Check(); err != nil {
+		return err
+	}
+	return g.checkFoundingKeys()
+}
+
+func (g *Genesis) checkFoundingKeys() error {
+	if g.Version == 1 {
+		if len(g.FoundingKeys) > 0 {
+			return errors.New("founding_keys: version 1 has none; get a fresh copy")
+		}
+		return nil
+	}
+	if !slices.EqualFunc(g.FoundingKeys, g.Pools, func(keys []sign.PublicKey, pool []committee.Node) bool { return len(keys) == len(pool) }) {
+		return errors.New("founding_keys: give one for each node, laid out as the pools are")
+	}
+	taken := make(map[sign.PublicKey]bool)
+	for _, node := range slices.Concat(g.Pools...) {
+		taken[node.Key] = true
+	}
+	for _, gateway := range g.Gateways {
+		taken[gateway.Key] = true
+	}
+	for seat, keys := range g.FoundingKeys {
+		for i, key := range keys {
+			if !key.Sound() || taken[key] {
+				return fmt.Errorf("founding_keys[%d][%d]: %v is taken or unusable; make a new one", seat, i, key)
+			}
+			taken[key] = true
+		}
+	}
+	return nil
 }
 
 // ID names the ledger. Every signature and commitment covers it.
@@ -101,8 +141,12 @@ func (g *Genesis) Founders() *committee.Committee {
 	c := &committee.Committee{First: 1, Seed: digest.Sum(digest.FoundingSeed, id[:])}
 	for seat, pool := range g.Pools {
 		ticket := digest.Sum(digest.FoundingSeed, id[:], digest.U64(uint64(seat)))
-		node := pool[binary.BigEndian.Uint64(ticket[:])%uint64(len(pool))]
-		c.Seats = append(c.Seats, committee.Seat{Node: node, Signing: node.Key})
+		i := binary.BigEndian.Uint64(ticket[:]) % uint64(len(pool))
+		founder := committee.Seat{Node: pool[i], Signing: pool[i].Key}
+		if g.Version > 1 {
+			founder.Signing = g.FoundingKeys[seat][i]
+		}
+		c.Seats = append(c.Seats, founder)
 	}
 	return c
 }
@@ -113,4 +157,7 @@ func (g *Genesis) Code(c *wire.Codec) {
 	c.U64(&g.RoundSeconds)
 	g.Authority.Code(c)
 	g.Registry.Code(c)
+	if g.Version > 1 {
+		wire.Each(c, &g.FoundingKeys, quorum.MaxSeats, func(keys *[]sign.PublicKey) { wire.List(c, keys, MaxPool) })
+	}
 }

@@ -14,17 +14,22 @@ import (
 func TestAWrongGenesisNamesItsField(t *testing.T) {
 	good := ledgertest.New(t, 4).Genesis
 	for field, spoil := range map[string]func(*genesis.Genesis){
-		"version:":             func(g *genesis.Genesis) { g.Version++ },
-		"round_seconds:":       func(g *genesis.Genesis) { g.RoundSeconds = 0 },
-		"authority:":           func(g *genesis.Genesis) { g.Authority.Threshold = 4 },
-		"authority.keys[1]:":   func(g *genesis.Genesis) { g.Authority.Keys[1] = g.Authority.Keys[0] },
-		"pools: there are":     func(g *genesis.Genesis) { g.Pools = g.Pools[:3] },
-		"pools[2]:":            func(g *genesis.Genesis) { g.Pools[2] = nil },
-		"pools[1][0].key:":     func(g *genesis.Genesis) { g.Pools[1][0].Key = sign.PublicKey{} },
-		"pools[1][1].address:": func(g *genesis.Genesis) { g.Pools[1][1].Address = g.Pools[0][0].Address },
-		"pools: ":              func(g *genesis.Genesis) { g.Pools[1][0].Operator = g.Pools[0][0].Operator },
-		"gateways[0].key:":     func(g *genesis.Genesis) { g.Gateways[0].Key = g.Pools[0][0].Key },
-		"grants[0].key:":       func(g *genesis.Genesis) { g.Grants = []genesis.Grant{{}} },
+		"version:":                 func(g *genesis.Genesis) { g.Version++ },
+		"round_seconds:":           func(g *genesis.Genesis) { g.RoundSeconds = 0 },
+		"authority:":               func(g *genesis.Genesis) { g.Authority.Threshold = 4 },
+		"authority.keys[1]:":       func(g *genesis.Genesis) { g.Authority.Keys[1] = g.Authority.Keys[0] },
+		"pools: there are":         func(g *genesis.Genesis) { g.Pools = g.Pools[:3] },
+		"pools[2]:":                func(g *genesis.Genesis) { g.Pools[2] = nil },
+		"pools[1][0].key:":         func(g *genesis.Genesis) { g.Pools[1][0].Key = sign.PublicKey{} },
+		"pools[1][1].address:":     func(g *genesis.Genesis) { g.Pools[1][1].Address = g.Pools[0][0].Address },
+		"pools: ":                  func(g *genesis.Genesis) { g.Pools[1][0].Operator = g.Pools[0][0].Operator },
+		"gateways[0].key:":         func(g *genesis.Genesis) { g.Gateways[0].Key = g.Pools[0][0].Key },
+		"founding_keys: give":      func(g *genesis.Genesis) { g.FoundingKeys[3] = g.FoundingKeys[3][:1] },
+		"founding_keys: version 1": func(g *genesis.Genesis) { g.Version = 1 },
+		"founding_keys[0][1]:":     func(g *genesis.Genesis) { g.FoundingKeys[0][1] = g.Pools[0][1].Key },
+		"founding_keys[1][0]:":     func(g *genesis.Genesis) { g.FoundingKeys[1][0] = sign.PublicKey{} },
+		"founding_keys[2][0]:":     func(g *genesis.Genesis) { g.FoundingKeys[2][0] = g.FoundingKeys[0][0] },
+		"grants[0].key:":           func(g *genesis.Genesis) { g.Grants = []genesis.Grant{{}} },
 	} {
 		g, err := genesis.Parse(good.JSON())
 		if err != nil || g.ID() != good.ID() {

@@ -45,6 +45,7 @@ type Message struct {
 // A Participant is one node's side of every handover. It is not for concurrent use.
 type Participant struct {
 	identity *sign.PrivateKey
+	founding *sign.PrivateKey // nil unless given, and after epoch 0
 	rand     io.Reader
 	saved    Saved
 
@@ -61,9 +62,9 @@ type tenure struct {
 	epoch   uint64
 	seated  bool
 	seat    int
-	keyless bool     // the ledger has no keys for the seat
-	secrets *Secrets // nil if keyless or lost
-	rescue  *rescue  // not nil while its shares wait for a late opening
+	signer  *sign.PrivateKey // of a seat that posted no keys: its identity, or its founding key
+	secrets *Secrets         // nil if it posted none, or lost them
+	rescue  *rescue          // not nil while its shares wait for a late opening
 	answers answers
 }
 
@@ -82,6 +83,10 @@ func NewParticipant(rules Rules, identity *sign.PrivateKey, saved []byte, rand i
 	p.saved.Reshared = slices.Clone(p.saved.Reshared)
 	return p, nil
 }
+
+// Found hands over the key that a founder signs with in epoch 0, to be erased when
+// that ends. Call it before the first Step.
+func (p *Participant) Found(key *sign.PrivateKey) { p.founding = key }
 
 // Step says what to do now. Call it after every block and a few times a second,
 // with a State that holds committed blocks only.
@@ -122,11 +127,18 @@ func (p *Participant) takeSeat(s *State) {
 	t := &tenure{epoch: s.sitting.Epoch}
 	p.endRescue()
 	p.tenure, p.out.KeysChanged = t, true
+	if p.founding != nil && !s.founding() {
+		clear(p.founding[:])
+		p.founding = nil
+	}
 	if t.seat, t.seated = s.sitting.SeatOf(p.identity.Public()); !t.seated {
 		return
 	}
 	seat := &s.sitting.Seats[t.seat]
-	if t.keyless = seat.Keyless(); t.keyless {
+	if seat.Keyless() {
+		if t.signer = p.identity; seat.Signing != seat.Key {
+			t.signer = p.founding
+		}
 		return
 	}
 	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })
@@ -198,8 +210,8 @@ func (p *Participant) find(match func(*Secrets) bool) *Secrets {
 // it is done. It returns nil if the node had no seat, or its keys are lost or
 // destroyed. A new epoch's keys are known from the first Step in that epoch.
 func (p *Participant) Keys(epoch uint64) *Keys {
-	if t := p.tenure; t != nil && t.epoch == epoch && t.keyless {
-		return &Keys{Seat: t.seat, Signing: new(*p.identity)}
+	if t := p.tenure; t != nil && t.epoch == epoch && t.signer != nil {
+		return &Keys{Seat: t.seat, Signing: new(*t.signer)}
 	}
 	k := p.find(func(k *Secrets) bool { return k.Seated && k.Epoch == epoch })
 	if k == nil {
@@ -219,7 +231,7 @@ func (p *Participant) Epochs() (epochs []uint64) {
 			epochs = append(epochs, k.Epoch)
 		}
 	}
-	if p.tenure != nil && p.tenure.keyless {
+	if p.tenure != nil && p.tenure.signer != nil {
 		epochs = append(epochs, p.tenure.epoch)
 	}
 	return epochs

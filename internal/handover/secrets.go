@@ -13,7 +13,7 @@ import (
 // Keys are what a dealer works with during one epoch.
 type Keys struct {
 	Seat     int
-	Signing  *sign.PrivateKey // the identity key, if the seat has no keys of its own
+	Signing  *sign.PrivateKey // the identity or the founding key, if the seat has no keys of its own
 	Delivery *group.Scalar    // nil if the seat has no keys of its own
 	Vault    *vault.Share     // nil until the dealer has one
 	Storage  [32]byte         // for key shares at rest; zero if Delivery is nil

@@ -121,7 +121,9 @@ func (c *cluster) start(processes ...devnet.Process) {
 			if p.IsGateway() {
 				done <- gateway.Run(ctx, gateway.Config{Genesis: c.Genesis, Key: key, Listen: p.Address, Roster: c.RosterPath(), Network: network, Log: log})
 			} else {
-				done <- node.Run(ctx, node.Config{Genesis: c.Genesis, Key: key, Dir: c.DataDir(p), FS: fs, Network: network, Log: log})
+				done <- node.Run(ctx, node.Config{
+					Genesis: c.Genesis, Key: key, FoundingKey: c.FoundingKeyPath(p), Dir: c.DataDir(p), FS: fs, Network: network, Log: log,
+				})
 			}
 		}()
 		c.stops[p.Name] = sync.OnceValue(func() error {

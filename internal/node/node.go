@@ -36,6 +36,10 @@ type Config struct {
 	Network peer.Network
 	Log     *slog.Logger
 	Metrics *prometheus.Registry // optional
+
+	// FoundingKey is the file of the key that the node signs with in epoch 0, if it
+	// is a founder. Any node destroys that file once the epoch is over.
+	FoundingKey string
 }
 
 // What lives in a node's directory.

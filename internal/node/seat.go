@@ -41,6 +41,9 @@ func (n *node) loadSecrets() (*handover.Participant, error) {
 		if err := disk.Shred(n.FS, path); err != nil {
 			return nil, err
 		}
+		if err := n.destroyFoundingKey(); err != nil {
+			return nil, err
+		}
 		if err := n.FS.RemoveAll(votes); err != nil {
 			return nil, err
 		}
@@ -56,7 +59,11 @@ func (n *node) loadSecrets() (*handover.Participant, error) {
 		return nil, err
 	}
 	defer clear(saved)
-	return handover.NewParticipant(ledger.Rules(n.Genesis), n.Key, saved, rand.Reader)
+	p, err := handover.NewParticipant(ledger.Rules(n.Genesis), n.Key, saved, rand.Reader)
+	if err == nil {
+		p.Found(n.loadFoundingKey())
+	}
+	return p, err
 }
 
 func (n *node) whisper(_ context.Context, from sign.PublicKey, w *remote.Whispered) ([]byte, error) {
@@ -151,6 +158,11 @@ func (n *node) is(other committee.Node) bool { return other.Key == n.self }
 // matchTerms leaves a term for each epoch that the node has keys for, and
 // nothing in memory or on disk of any other.
 func (n *node) matchTerms(p *handover.Participant, v *view) error {
+	if v.Committee.Epoch > 0 {
+		if err := n.destroyFoundingKey(); err != nil {
+			return err
+		}
+	}
 	held := p.Epochs()
 	before := *n.terms.Load()
 	var terms []*term

@@ -49,6 +49,9 @@ type Process struct {
 	Address string         `json:"address"`
 	Key     sign.PublicKey `json:"key"`
 
+	// FoundingKey is a node's, for epoch 0. One that joins by decree needs none.
+	FoundingKey sign.PublicKey `json:"founding_key,omitzero"`
+
 	// Enlistment is the process's own signature on its entry and its operator, so
 	// that no operator can list another's key.
 	Enlistment sign.Signature `json:"enlistment"`
@@ -142,7 +145,11 @@ func (p Process) gateway() genesis.Gateway {
 
 func (d *Descriptor) enlistment(p Process) digest.Hash {
 	node := d.node(p)
-	return digest.Sum(digest.Enlistment, d.Key[:], wire.Marshal(&node), []byte(p.Role))
+	parts := [][]byte{d.Key[:], wire.Marshal(&node), []byte(p.Role)}
+	if p.FoundingKey != (sign.PublicKey{}) {
+		parts = append(parts, p.FoundingKey[:])
+	}
+	return digest.Sum(digest.Enlistment, parts...)
 }
 
 // digest covers everything, since each enlistment covers its whole entry.

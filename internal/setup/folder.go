@@ -18,6 +18,7 @@ import (
 //
 //	operator.key  descriptor.json
 //	NAME/key  NAME/config.toml      for each process; move them to its machine
+//	NAME/founding.key               for each node; move it too, and keep no copy
 type Folder string
 
 // DescriptorPath returns the one file of the folder that may be published.
@@ -79,7 +80,7 @@ func (f Folder) Add(role Role, s Settings) (Process, error) {
 		return p, err
 	}
 	if role == Node {
-		err = config.Write(f.ConfigPath(p.Name), config.Node{Process: shared, Dir: "data"})
+		p.FoundingKey, err = f.addNode(p.Name, shared)
 	} else {
 		err = config.Write(f.ConfigPath(p.Name), config.Gateway{Process: shared, Roster: "../roster.json"})
 	}
@@ -90,6 +91,16 @@ func (f Folder) Add(role Role, s Settings) (Process, error) {
 	p.Enlistment = key.Sign(d.enlistment(p))
 	d.Processes = append(d.Processes, p)
 	return p, f.publish(d, operator)
+}
+
+// addNode writes a node's config file and its founding key, and returns the public half.
+func (f Folder) addNode(name string, shared config.Process) (sign.PublicKey, error) {
+	settings := config.Node{Process: shared, Dir: "data", FoundingKey: "founding.key"}
+	key, err := config.NewKey(f.path(name, settings.FoundingKey))
+	if err != nil {
+		return sign.PublicKey{}, err
+	}
+	return key.Public(), config.Write(f.ConfigPath(name), settings)
 }
 
 // listenFor keeps a process that is dialled on loopback off other interfaces.

@@ -38,15 +38,19 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 		g.Grants = append(g.Grants, genesis.Grant{Key: key, From: 1})
 	}
 	var nodes []committee.Node
+	founding := make(map[sign.PublicKey]sign.PublicKey) // by identity
 	for i, d := range descriptors {
 		if slices.ContainsFunc(descriptors[:i], func(e *Descriptor) bool { return e.Operator == d.Operator || e.Key == d.Key }) {
 			return nil, code.BadConfig.Errorf("operator: two descriptors share the name or the key of %s; give one for each operator", d.Operator)
 		}
 		for _, p := range d.Processes {
-			if p.Role == Node {
-				nodes = append(nodes, d.node(p))
-			} else {
+			switch {
+			case p.Role == Gateway:
 				g.Gateways = append(g.Gateways, p.gateway())
+			case p.FoundingKey == sign.PublicKey{}:
+				return nil, code.BadConfig.Errorf("founding_key: node %s of %s has none; have the operator make its folder again with this build", p.Name, d.Operator)
+			default:
+				nodes, founding[p.Key] = append(nodes, d.node(p)), p.FoundingKey
 			}
 		}
 	}
@@ -57,6 +61,12 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 	var err error
 	if g.Pools, err = layOut(nodes, t.Seats); err != nil {
 		return nil, err
+	}
+	g.FoundingKeys = make([][]sign.PublicKey, len(g.Pools))
+	for seat, pool := range g.Pools {
+		for _, node := range pool {
+			g.FoundingKeys[seat] = append(g.FoundingKeys[seat], founding[node.Key])
+		}
 	}
 	return g, g.Check()
 }
@@ -76,10 +86,14 @@ func (d *Descriptor) Matches(g *genesis.Genesis) error {
 	const advice = "do not start; have genesis assembled again from the right descriptor"
 	own := make(map[sign.PublicKey]bool)
 	for _, p := range d.Processes {
-		node, _, _ := g.Node(p.Key)
+		node, seat, _ := g.Node(p.Key)
 		gateway, _ := g.Gateway(p.Key)
 		if p.Role == Node && node != d.node(p) || p.Role == Gateway && gateway != p.gateway() {
 			return code.BadConfig.Errorf("genesis: %s %s of %s is missing or altered; %s", p.Role, p.Name, d.Operator, advice)
+		}
+		// Whoever put its own key here would vote in this node's name.
+		if p.Role == Node && p.FoundingKey != foundingKey(g, seat, node) {
+			return code.BadConfig.Errorf("genesis: the founding key of %s of %s is missing or altered; %s", p.Name, d.Operator, advice)
 		}
 		own[p.Key] = true
 	}
@@ -91,6 +105,14 @@ func (d *Descriptor) Matches(g *genesis.Genesis) error {
 		}
 	}
 	return nil
+}
+
+// foundingKey returns that of a node in a seat's pool, or zeros if genesis has none.
+func foundingKey(g *genesis.Genesis, seat int, node committee.Node) (key sign.PublicKey) {
+	if len(g.FoundingKeys) > 0 {
+		key = g.FoundingKeys[seat][slices.Index(g.Pools[seat], node)]
+	}
+	return key
 }
 
 // Review checks genesis against the descriptors, and writes out all that an
@@ -112,6 +134,9 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 	fmt.Fprintf(w, "ledger\t%q\nid\t%v\n", g.Name, g.ID())
 	fmt.Fprintf(w, "committee\t%d dealers, of which %d may be faulty, drawn anew every %v\n", n, n.Faulty(), time.Duration(g.RoundSeconds)*time.Second)
 	fmt.Fprintf(w, "pools\t%d nodes, %s\n", len(nodes), layout)
+	if len(g.FoundingKeys) == 0 {
+		fmt.Fprintln(w, "founders\tSIGN WITH THEIR IDENTITIES: whoever ever steals those can show a new client a false ledger")
+	}
 	fmt.Fprintf(w, "authority\tany %d of these keys\n", g.Authority.Threshold)
 	for _, key := range g.Authority.Keys {
 		fmt.Fprintf(w, "\t%v\n", key)

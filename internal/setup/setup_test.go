@@ -74,15 +74,20 @@ func TestAssembleRefuses(t *testing.T) {
 	terms.Authority.Threshold = 3
 	_, err = Assemble(terms, descriptors)
 	refused(t, err, "authority: threshold")
+	descriptors[1].Processes[0].FoundingKey = sign.PublicKey{}
+	_, err = Assemble(terms, descriptors)
+	refused(t, err, "founding_key: node b0 of b has none")
 }
 
 func TestAnAssemblerCannotCheatUnseen(t *testing.T) {
 	terms, descriptors := founders(t)
 	for says, cheat := range map[string]func(*genesis.Genesis){
-		"node a0 of a is missing or altered":    func(g *genesis.Genesis) { g.Pools[0][0].Key = sign.NewKey().Public() },
-		"node a1 of a is missing or altered":    func(g *genesis.Genesis) { g.Pools[0][1].Address = "elsewhere:1" },
-		"gateway a2 of a is missing or altered": func(g *genesis.Genesis) { g.Gateways = g.Gateways[1:] },
-		`"b0" is listed under a`:                func(g *genesis.Genesis) { g.Pools[1][0].Operator = "a" },
+		"node a0 of a is missing or altered":            func(g *genesis.Genesis) { g.Pools[0][0].Key = sign.NewKey().Public() },
+		"node a1 of a is missing or altered":            func(g *genesis.Genesis) { g.Pools[0][1].Address = "elsewhere:1" },
+		"gateway a2 of a is missing or altered":         func(g *genesis.Genesis) { g.Gateways = g.Gateways[1:] },
+		"founding key of a1 of a is missing or altered": func(g *genesis.Genesis) { g.FoundingKeys[0][1] = sign.NewKey().Public() },
+		"founding key of a0 of a is missing or altered": func(g *genesis.Genesis) { g.Version, g.FoundingKeys = 1, nil },
+		`"b0" is listed under a`:                        func(g *genesis.Genesis) { g.Pools[1][0].Operator = "a" },
 	} {
 		g, err := Assemble(terms, descriptors)
 		check(t, err)
@@ -94,6 +99,7 @@ func TestAnAssemblerCannotCheatUnseen(t *testing.T) {
 	g, err := Assemble(terms, descriptors)
 	check(t, err)
 	g.Pools[0], g.Pools[1] = g.Pools[1], g.Pools[0]
+	g.FoundingKeys[0], g.FoundingKeys[1] = g.FoundingKeys[1], g.FoundingKeys[0]
 	var review bytes.Buffer
 	if check(t, Review(&review, g, descriptors)); !strings.Contains(review.String(), "BY HAND") {
 		t.Errorf("shuffled pools pass without remark:\n%s", &review)
@@ -110,6 +116,7 @@ func TestDescriptorsCannotBeForged(t *testing.T) {
 		{"signature:", false, func(d *Descriptor) { d.Processes = d.Processes[1:] }},
 		{"processes[0].enlistment:", false, func(d *Descriptor) { d.Operator = "b" }},
 		{"processes[1].enlistment:", true, func(d *Descriptor) { d.Processes[1].Address = "elsewhere:1" }},
+		{"processes[1].enlistment:", true, func(d *Descriptor) { d.Processes[1].FoundingKey = rival.Processes[1].FoundingKey }},
 		{"processes[2].enlistment:", true, func(d *Descriptor) { d.Processes[2].Role = Node }},
 		{"processes[3].enlistment:", true, func(d *Descriptor) { d.Processes = append(d.Processes, rival.Processes[0]) }},
 		{"operator:", true, func(d *Descriptor) { d.Operator = "a\x1b[2K" }},

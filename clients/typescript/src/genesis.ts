@@ -22,6 +22,8 @@ interface GenesisFile {
   pools: (Listing & { operator: string })[][];
   gateways: Listing[] | null;
   grants: { key: string; from: number; to: number }[] | null;
+  /** From version 2 on. */
+  founding_keys: string[][];
 }
 
 interface RosterFile {
@@ -46,7 +48,11 @@ export type Genesis = ReturnType<typeof parseGenesis>;
 export function parseGenesis(json: string) {
   return checking("bad_config", () => {
     const g: GenesisFile = JSON.parse(json);
-    ensure(g.version === 1, "bad_config", `genesis: version: is ${g.version}, but this build reads 1; use a matching build`);
+    ensure(
+      [1, 2].includes(g.version),
+      "bad_config",
+      `genesis: version: is ${g.version}, but this build reads 1 to 2; use a matching build`,
+    );
     ensure(validSeats(g.pools.length), "bad_config", "genesis: pools: there must be 4 to 64; get a fresh copy");
     const gateways = g.gateways ?? [];
     const id = H(
@@ -55,10 +61,12 @@ export function parseGenesis(json: string) {
       list(g.pools.map((pool) => list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), key(n.key)))))),
       list(gateways.map(listing)),
       list((g.grants ?? []).map((grant) => join(key(grant.key), u64(grant.from), u64(grant.to)))),
+      g.version > 1 ? list(g.founding_keys.map((keys) => list(keys.map(key)))) : join(),
     );
     const founders = g.pools.map((pool, seat) => {
       const ticket = bytesToNumberBE(H("founding-seed", id, u64(seat)).subarray(0, 8));
-      return key(pool[Number(ticket % BigInt(pool.length))].key);
+      const i = Number(ticket % BigInt(pool.length));
+      return { identity: key(pool[i].key), signing: key(g.version > 1 ? g.founding_keys[seat][i] : pool[i].key) };
     });
     return { id, authority: g.authority, founders, gateways };
   });

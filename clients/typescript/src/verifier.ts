@@ -100,9 +100,7 @@ export class Verifier {
   /** The checkpoint is trusted. One that is damaged or of another ledger only costs time. */
   constructor({ id, founders }: Genesis, checkpoint: Bytes = new Uint8Array()) {
     this.ledger = id;
-    this.committees = [
-      { epoch: 0, first: 1, seats: founders.map((key) => ({ identity: key, signing: key, delivery: new Uint8Array(32) })), vault: [] },
-    ];
+    this.committees = [{ epoch: 0, first: 1, seats: founders.map((keys) => ({ ...keys, delivery: new Uint8Array(32) })), vault: [] }];
     const [content, sum] = [checkpoint.subarray(0, -32), checkpoint.subarray(-32)];
     if (equal(H("checkpoint", content), sum) && equal(content.subarray(0, 33), join(VERSION, id))) {
       decode(content.subarray(33), (d) => d.list(content.length, readSuccession)).forEach((s) => this.#learn(s));

@@ -56,17 +56,19 @@ func New(t testing.TB, seats int) *Ledger {
 		l.Authority, g.Authority.Keys = append(l.Authority, key), append(g.Authority.Keys, key.Public())
 	}
 	g.Gateways = []genesis.Gateway{{Name: "gateway", Address: "gateway:1", Key: l.Gateway.Public()}}
-	g.Pools = make([][]committee.Node, seats)
-	var keys []*sign.PrivateKey
+	g.Pools, g.FoundingKeys = make([][]committee.Node, seats), make([][]sign.PublicKey, seats)
+	var keys, founding []*sign.PrivateKey
 	for i := range 2 * seats {
 		key, name := sign.NewKey(), fmt.Sprint("n", i)
-		keys = append(keys, key)
+		keys, founding = append(keys, key), append(founding, sign.NewKey())
+		g.FoundingKeys[i%seats] = append(g.FoundingKeys[i%seats], founding[i].Public())
 		g.Pools[i%seats] = append(g.Pools[i%seats], committee.Node{Name: name, Operator: name, Address: name + ":1", Key: key.Public()})
 	}
 	l.check(g.Check())
-	for _, key := range keys {
+	for i, key := range keys {
 		p, err := handover.NewParticipant(ledger.Rules(g), key, nil, rand.Reader)
 		l.check(err)
+		p.Found(founding[i])
 		l.participants[key.Public()] = p
 	}
 	l.Genesis, l.State = g, ledger.NewState(g)

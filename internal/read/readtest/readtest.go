@@ -105,7 +105,8 @@ func New(t testing.TB, n quorum.Size) *World {
 	founders := new(epoch)
 	for seat := range int(n) {
 		key, name := sign.NewKey(), fmt.Sprint("n", seat)
-		founders.signers = append(founders.signers, key)
+		founders.signers = append(founders.signers, sign.NewKey())
+		g.FoundingKeys = append(g.FoundingKeys, []sign.PublicKey{founders.signers[seat].Public()})
 		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key.Public()}})
 	}
 	w := &World{

@@ -1,0 +1,97 @@
+package node_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/seal/sealtest"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// steal takes every key file of every process.
+func (c *cluster) steal() map[sign.PublicKey]*sign.PrivateKey {
+	loot := make(map[sign.PublicKey]*sign.PrivateKey)
+	ok(c.t, filepath.WalkDir(filepath.Join(c.Dir, "processes"), func(path string, _ fs.DirEntry, err error) error {
+		if key, err := config.LoadKey(path); err == nil {
+			loot[key.Public()] = key
+		}
+		return err
+	}))
+	return loot
+}
+
+// forges reports whether a client that starts from genesis would follow a thief
+// into an epoch 1 of the thief's own.
+func (c *cluster) forges(loot map[sign.PublicKey]*sign.PrivateKey) bool {
+	founders := c.Genesis.Founders()
+	s := &ledger.Succession{Next: *founders}
+	s.Next.Epoch, s.Next.First = 1, 2
+	s.Header = ledger.Header{Height: 1, Previous: c.Genesis.ID(), First: 1, Next: s.Next.Hash()}
+	signers := make([]*sign.PrivateKey, founders.Size())
+	for i, seat := range founders.Seats {
+		if signers[i] = loot[seat.Signing]; signers[i] == nil {
+			signers[i] = loot[seat.Key]
+		}
+	}
+	s.Seal = sealtest.Sign(ledger.SealChain(c.Genesis.ID(), founders), signers, 1, wire.Marshal(&s.Header), nil)
+	return ledger.NewVerifier(c.Genesis).Extend(s) == nil
+}
+
+func TestKeysStolenAfterTheFoundingForgeNoLedger(t *testing.T) {
+	c := newCluster(t, 4, 8)
+	if !c.forges(c.steal()) {
+		t.Fatal("the thief fails even with the keys that are about to found the ledger")
+	}
+	c.up().save(1)
+	c.stop(c.Processes...)
+	loot := c.steal()
+	if c.forges(loot) {
+		t.Error("the keys that nodes keep for good forge a ledger")
+	}
+	if len(loot) != len(c.Processes) {
+		t.Errorf("%d processes have %d keys, and need only their identities", len(c.Processes), len(loot))
+	}
+}
+
+// A bare quorum founds the ledger, although each is restarted on the way and one
+// is wiped. The fourth has lost its founding key as well, and still gets its share.
+func TestFoundersThatLoseTheirDisks(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	keyless, wiped := c.Nodes()[0], c.Nodes()[1]
+	ok(t, os.WriteFile(c.FoundingKeyPath(keyless), make([]byte, 100), 0o600)) // as a crash in mid-erasure leaves it
+	early := c.Nodes()[:3]
+	c.start(early...)
+	for _, p := range early {
+		c.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp && s.Voting == (p != keyless) })
+	}
+	c.stop(early...)
+	c.wipe(wiped)
+	c.up().save(2)
+
+	c.stop(c.Nodes()[2:]...)
+	c.readAll(client.VaultRoad)
+	if _, err := os.Stat(c.FoundingKeyPath(keyless)); err == nil {
+		t.Error("what was left of a founding key is still there")
+	}
+}
+
+func TestAFounderThatComesLateDestroysItsKey(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	late := c.Nodes()[0]
+	c.start(c.Where(func(p devnet.Process) bool { return p != late })...)
+	c.until(c.Nodes()[1], "saw the founding", func(s *remote.StatusReply) bool { return s.Epoch > 0 })
+	c.start(late)
+	c.until(late, "voted", func(s *remote.StatusReply) bool { return s.Epoch > 0 && s.Voting })
+	c.stop(late)
+	if _, err := os.Stat(c.FoundingKeyPath(late)); err == nil {
+		t.Error("the founding key is still there")
+	}
+}
