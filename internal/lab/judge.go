@@ -38,7 +38,9 @@ func (e *Experiment) TapEvery() int {
 // Tap has the processes collect evidence from their next start on.
 func Tap(c *devnet.Cluster, processes []devnet.Process, every int) (err error) {
 	for _, p := range processes {
-		err = errors.Join(err, tap.Arm(c.ConfigPath(p), tap.Config{Dir: tapDir(c, p), Data: dataDir(c, p), Ledger: c.Genesis.ID(), Every: every}))
+		err = errors.Join(err, tap.Arm(c.ConfigPath(p), tap.Config{
+			Dir: tapDir(c, p), Data: dataDir(c, p), FoundingKey: c.FoundingKeyPath(p), Ledger: c.Genesis.ID(), Every: every,
+		}))
 	}
 	return err
 }

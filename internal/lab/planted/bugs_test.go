@@ -52,6 +52,10 @@ var bugs = []bug{
 		{"internal/store/keyshares.go", "ok && err == nil && !keep(epoch)", "ok && err == nil && !keep(epoch) && false"},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
+	{"founding keys are kept", []edit{
+		{"internal/node/founding.go", "disk.Shred(disk.OS, n.FoundingKey)", `disk.Shred(disk.OS, "")`},
+	}, []string{"P12: a retired epoch's secrets outlived"}},
+
 	{"duplicates are not looked for", []edit{
 		{"internal/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},
 		{"internal/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},

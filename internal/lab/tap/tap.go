@@ -74,10 +74,11 @@ type entry struct {
 
 // Config describes the tap of one process.
 type Config struct {
-	Dir    string // for all its lives; on the file system of Data
-	Data   string // the node's folder, or empty for a gateway
-	Ledger digest.Hash
-	Every  int // one batch or message in this many is kept
+	Dir         string // for all its lives; on the file system of Data
+	Data        string // the node's folder, or empty for a gateway
+	FoundingKey string // its path
+	Ledger      digest.Hash
+	Every       int // one batch or message in this many is kept
 }
 
 func settingsPath(configPath string) string {
@@ -136,7 +137,7 @@ func Attach(ctx context.Context, configPath string, o *daemon.Options) (context.
 		stop()
 	}
 	if t.Data != "" {
-		if err := vigil.Keep(ctx, t.Data, Vigil(t.Dir), start, t.fail); err != nil {
+		if err := vigil.Keep(ctx, t.Data, t.FoundingKey, Vigil(t.Dir), start, t.fail); err != nil {
 			return nil, err
 		}
 		go t.watchKeys(ctx)

@@ -31,15 +31,16 @@ const (
 
 // A folder is a running node's, and is only read. Any file may vanish meanwhile.
 type folder struct {
-	dir     string
-	secrets map[[32]byte]uint64 // the epoch of each that was ever seen
+	dir      string
+	founding string              // the path of epoch 0's secret, which lies elsewhere
+	secrets  map[[32]byte]uint64 // the epoch of each that was ever seen
 
 	epoch    uint64           // of the last block found
 	searched map[string]int64 // bytes, by segment
 }
 
-func newFolder(dir string) *folder {
-	return &folder{dir: dir, secrets: make(map[[32]byte]uint64), searched: make(map[string]int64)}
+func newFolder(dir, founding string) *folder {
+	return &folder{dir: dir, founding: founding, secrets: make(map[[32]byte]uint64), searched: make(map[string]int64)}
 }
 
 func unlessGone(err error) error {
@@ -50,8 +51,13 @@ func unlessGone(err error) error {
 }
 
 // holds returns, in rising order, the epochs that have a folder of key shares, or a
-// secret in the bytes of any file at the top.
+// secret in the bytes of any file at the top, or a founding key.
 func (f *folder) holds() (epochs []uint64, err error) {
+	if _, err := os.Lstat(f.founding); err == nil {
+		epochs = append(epochs, 0)
+	} else if unlessGone(err) != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(f.dir)
 	if unlessGone(err) != nil {
 		return nil, err

@@ -39,14 +39,15 @@ type Look struct {
 	Holds []uint64      `json:"holds"` // the epochs of which there is any secret or key share
 }
 
-// Keep watches the node's folder in data until ctx ends. It must come before the
-// node touches that folder. Fail is told if it cannot go on, and must stop the node.
-func Keep(ctx context.Context, data, journal string, life time.Time, fail func(error)) error {
+// Keep watches the node's folder in data, and the file of its founding key, until ctx
+// ends. It must come before the node touches them. Fail is told if it cannot go on,
+// and must stop the node.
+func Keep(ctx context.Context, data, founding, journal string, life time.Time, fail func(error)) error {
 	out, err := openJournal(journal)
 	if err != nil {
 		return err
 	}
-	v := &vigil{life: life.UnixNano(), folder: newFolder(data), out: json.NewEncoder(out), unsynced: make(chan struct{}, 1)}
+	v := &vigil{life: life.UnixNano(), folder: newFolder(data, founding), out: json.NewEncoder(out), unsynced: make(chan struct{}, 1)}
 	v.clock.start(ctx)
 	if err := v.look(); err != nil {
 		out.Close()

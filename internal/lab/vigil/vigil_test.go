@@ -35,8 +35,8 @@ func saveSecrets(t *testing.T, dir string, epochs ...uint64) {
 func storageKey(epoch uint64) [32]byte { return [32]byte(bytes.Repeat([]byte{byte(0xa0 + epoch)}, 32)) }
 
 func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
-	dir := t.TempDir()
-	f := newFolder(dir)
+	dir, founding := t.TempDir(), filepath.Join(t.TempDir(), "founding.key")
+	f := newFolder(dir, founding)
 	holds := func(want ...uint64) {
 		t.Helper()
 		if got, err := f.holds(); err != nil || !slices.Equal(got, want) {
@@ -44,6 +44,9 @@ func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 		}
 	}
 	holds()
+	must(t, os.WriteFile(founding, nil, 0o600))
+	holds(0)
+	must(t, os.Remove(founding))
 	saveSecrets(t, dir, 1, 2)
 	holds(1, 2)
 	saveSecrets(t, dir, 2)
@@ -63,7 +66,7 @@ func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 
 func TestTheTipIsReadFromTheLog(t *testing.T) {
 	dir := t.TempDir()
-	following, height := newFolder(dir), uint64(0)
+	following, height := newFolder(dir, ""), uint64(0)
 	for epoch := range uint64(40) {
 		s, err := store.Open(disk.OS, filepath.Join(dir, node.HistoryDir))
 		must(t, err)
@@ -72,7 +75,7 @@ func TestTheTipIsReadFromTheLog(t *testing.T) {
 		// Sooner or later the block lies across two windows.
 		must(t, s.PutSnapshot(height, make([]byte, window-300+8*epoch)))
 		must(t, s.Close())
-		for _, f := range []*folder{following, following, newFolder(dir)} {
+		for _, f := range []*folder{following, following, newFolder(dir, "")} {
 			if got, err := f.tip(); got != epoch || err != nil {
 				t.Fatalf("the tip is of epoch %d, %v; want %d", got, err, epoch)
 			}
@@ -87,13 +90,13 @@ func TestTheJournalSpansLivesAndSurvivesATornLine(t *testing.T) {
 	end()
 	must(t, os.WriteFile(journal, []byte(`{"life":1,"beg`), 0o600))
 	for life := range int64(2) {
-		must(t, Keep(over, dir, journal, time.Unix(0, 7+life), func(error) {}))
+		must(t, Keep(over, dir, "", journal, time.Unix(0, 7+life), func(error) {}))
 	}
 	looks, err := Read(journal)
 	if must(t, err); len(looks) != 2 || looks[1].Life != 8 || !slices.Equal(looks[0].Holds, []uint64{3}) {
 		t.Errorf("the journal has %+v", looks)
 	}
-	if Keep(over, dir, "/dev/full", time.Now(), nil) == nil {
+	if Keep(over, dir, "", "/dev/full", time.Now(), nil) == nil {
 		t.Error("a node may start unwatched on a full disk")
 	}
 }
