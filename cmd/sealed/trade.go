@@ -133,7 +133,7 @@ func readInput(path string, limit int64) ([]byte, error) {
 	if path != "-" {
 		f, err := os.Open(path)
 		if err != nil {
-			return nil, code.BadConfig.Errorf("%v", err)
+			return nil, code.BadConfig.Errorf("%v; give the path of a file, or - for standard input", err)
 		}
 		defer f.Close()
 		in = f

@@ -39,7 +39,7 @@ func LoadKey(path string) (*sign.PrivateKey, error) {
 	_, secret, found := bytes.Cut(text, []byte(keyPrefix))
 	var seed [32]byte
 	if !found || wire.FromHex(seed[:], bytes.TrimSpace(secret)) != nil {
-		return nil, code.BadConfig.Errorf("key: %s is not a key file, or is damaged; restore it from its backup", path)
+		return nil, code.BadConfig.Errorf("key: %s is not a key file of this kind, or is damaged; check the path, or restore it from its backup", path)
 	}
 	return sign.KeyFromSeed(seed), nil
 }

@@ -115,7 +115,7 @@ func open(c *config.Process, listen string, o Options) (p *process, err error) {
 		return nil, err
 	}
 	if p.links, err = peer.New(p.key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets}); err != nil {
-		return nil, code.BadConfig.Errorf("listen: %v; stop whatever uses that port, or choose another", err)
+		return nil, code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	if p.network = p.links; o.Network != nil {
 		p.network = o.Network(p.links)

@@ -22,7 +22,7 @@ const readyTimeout = 2 * time.Second
 func startMonitor(address string, metrics prometheus.Gatherer, ready func(context.Context) error, log *slog.Logger) (*http.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, code.BadConfig.Errorf("monitor: %v; stop whatever uses that port, or choose another", err)
+		return nil, code.BadConfig.Errorf("monitor: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	server := &http.Server{
 		Handler:           monitor(metrics, ready),

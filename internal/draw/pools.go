@@ -16,7 +16,7 @@ import (
 // is a heuristic: close to that limit, a layout by hand may pass where this fails.
 func Pools(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
 	if !n.Valid() || len(nodes) < int(n) {
-		return nil, code.BadConfig.Errorf("cannot fill %d seats from %d nodes: want %d to %d seats, and a node for each",
+		return nil, code.BadConfig.Errorf("dealers: cannot fill %d seats from %d nodes; choose %d to %d seats, and have a node for each",
 			n, len(nodes), quorum.MinSeats, quorum.MaxSeats)
 	}
 	room := make([]int, n)

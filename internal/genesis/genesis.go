@@ -45,7 +45,7 @@ type Genesis struct {
 func Load(path string) (*Genesis, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, code.BadConfig.Errorf("reading genesis: %v", err)
+		return nil, code.BadConfig.Errorf("genesis: %v; give the path of the ledger's genesis file", err)
 	}
 	return Parse(data)
 }

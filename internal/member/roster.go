@@ -68,7 +68,7 @@ type rosterFile struct {
 func LoadRoster(path string, g *genesis.Genesis) (*Roster, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, code.BadConfig.Errorf("reading the roster: %v", err)
+		return nil, code.BadConfig.Errorf("roster: %v; give the path of the roster that the authority signed", err)
 	}
 	r, err := ParseRoster(data)
 	if err != nil {

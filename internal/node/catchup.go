@@ -69,12 +69,18 @@ func (n *node) catchUp() {
 		if out.MayVote && !n.caughtUp.Swap(true) {
 			n.changed.raise()
 			n.Log.Info("caught up", "height", v.Tip.Height, "took_ms", time.Since(began).Milliseconds())
+			if v.seat < 0 {
+				n.Log.Warn("key: the ledger lists no node with this key; check the key file, or have the authority put this node in another's place", "key", n.self)
+			}
 			if _, _, listed := v.Registry.Node(n.self); !listed {
 				n.Log.Error("key: the ledger lists no node with this key, so it will never be drawn; check the key file, or have the authority apply replace-node", "key", n.self)
 			}
 		}
 		if !out.MayVote && time.Since(reported) > reportEvery {
 			n.Log.Info("catching up", "height", v.Tip.Height, "highest_claimed", progress.Highest, "dealers_level", progress.Level, "dealers_needed", v.Committee.Size().Quorum())
+			if name := n.foreigner.Swap(nil); name != nil {
+				n.Log.Warn("genesis: a dealer keeps another ledger; compare IDs with `sealed genesis check`", "dealer", *name)
+			}
 			reported = time.Now()
 		}
 		next.Reset(time.Until(out.Next))
@@ -106,6 +112,8 @@ func (n *node) askHeight(q catchup.Question) {
 	ok := err == nil && s.Ledger == n.now().Ledger
 	if ok {
 		claimed = s.Height
+	} else if err == nil {
+		n.foreigner.Store(&q.To.Name)
 	}
 	n.plan.tell(func(p *catchup.Planner, now time.Time) { p.Answered(now, q, claimed, ok) })
 }

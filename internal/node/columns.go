@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/store/segment"
 )
 
 const (
@@ -34,8 +35,13 @@ func (n *node) fillColumns() {
 		height uint64
 	}
 	var marks []mark // where the tip stood, over the time that a gap is left alone
-	reported := time.Now()
+	reported, damaged := time.Now(), n.store.Loss().Damaged
 	for n.ctx.Err() == nil {
+		// Only the latest records are checked at the start. Older ones are when they are read.
+		found := n.store.Loss().Damaged - damaged
+		n.reportLoss(HistoryDir, segment.Loss{Damaged: found})
+		damaged += found
+
 		v := n.now()
 		marks = append(marks, mark{time.Now(), v.Tip.Height})
 		for len(marks) > 1 && time.Since(marks[1].at) > lateDelivery {

@@ -45,6 +45,7 @@ func newMetrics(n *node) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts(o), oneIf(func() bool { return n.now().Handover.Status().Phase == phase }))
 	}
 	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.missing.Load()) })
+	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })
 	flag("voting", "Whether the node votes.", n.voting)

@@ -67,8 +67,9 @@ type node struct {
 	changed   signal // the tip moved, a term began, or the node caught up
 	arrived   signal // a manifest was stored
 
-	caughtUp  atomic.Bool // a quorum was seen to be no further along
-	answering atomic.Bool // that, or all that could be reached were
+	caughtUp  atomic.Bool            // a quorum was seen to be no further along
+	answering atomic.Bool            // that, or all that could be reached were
+	foreigner atomic.Pointer[string] // a dealer that lately answered for another ledger
 	plan      *plan
 	damaged   chan uint64        // heights at which a record failed its checksum
 	repairs   singleflight.Group // by batch
