@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads fuzz plots show
+.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads test-alerts fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -64,6 +64,11 @@ test-console:
 	.ci/chromium
 	go vet -tags browser ./internal/console
 	go test -tags browser -count 1 -run Browser ./internal/console $(ARGS)
+
+# The alert rules, by Prometheus's promtool. Nothing else needs that, so this is no part of `make test`.
+test-alerts:
+	promtool check rules deploy/alerts.yml
+	promtool test rules deploy/alerts_test.yml
 
 # `go test` gives each fuzz target only its corpus. This searches beyond that, at
 # random, and so is no part of `make test`. Given a time in place of a count, Go

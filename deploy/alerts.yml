@@ -1,5 +1,6 @@
 # Prometheus rules. Scrape each monitor port under the job name "sealed".
 # Each runbook annotation names a section of docs/runbook.md.
+# `make test-alerts` runs the cases in alerts_test.yml.
 # Two numbers depend on genesis: 48 is for 64 dealers, and 45m for rounds of 15m.
 groups:
   - name: sealed-node
@@ -10,7 +11,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer. Its last log line says why it stopped.", runbook: Full disk}
       - alert: SealedNodeBehind
-        expr: sealed_node_caught_up == 0 or sealed_node_missing_columns > 0 or sealed_node_height < scalar(max(sealed_node_height)) - 500
+        expr: sealed_node_caught_up == 0 or sealed_node_stocked == 0 or sealed_node_height < scalar(max(sealed_node_height)) - 500
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has not caught up.", runbook: Lost disk}
@@ -20,7 +21,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds a seat but cannot serve it.", runbook: Lost disk}
       - alert: SealedHandoverLapsed
-        expr: delta(sealed_node_handover_lapses[15m]) > 0
+        # A node that catches up counts old lapses again.
+        expr: delta(sealed_node_handover_lapses[15m]) > 0 and min_over_time(sealed_node_caught_up[15m]) == 1
         labels: {severity: ticket}
         annotations: {summary: "A handover lapsed, and the old committee sits on.", runbook: Stalled handover}
       - alert: SealedRoundOverdue

@@ -78,6 +78,12 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 			t.Fatalf("docs/monitoring.md leaves out %s", metric[0])
 		}
 	}
+	cases := readFile(t, "../../deploy/alerts_test.yml")
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
+		if !strings.Contains(cases, `"`+alert[1]+`"`) {
+			t.Errorf("alerts_test.yml has no case for %s", alert[1])
+		}
+	}
 	for _, section := range regexp.MustCompile(`runbook: ([^}]+)`).FindAllStringSubmatch(rules, -1) {
 		if !strings.Contains(runbook, "\n## "+section[1]+"\n") {
 			t.Errorf("the runbook has no section %q", section[1])

@@ -1,0 +1,163 @@
+# Each rule meets its fault, and the healthy case that looks most like it.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  # A restart is no outage.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="sealed", instance="dead"}', values: 1 0x9}
+      - {series: 'up{job="sealed", instance="restarted"}', values: 1 1 1 0 1x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedDown", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="dead"}', value: 1}]
+
+  # A standby that stands in for its dealer always lacks the latest columns.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_caught_up{instance="starting"}', values: 0x20}
+      - {series: 'sealed_node_stocked{instance="bare"}', values: 0x20}
+      - {series: 'sealed_node_height{instance="stuck"}', values: 1000x20}
+      - {series: 'sealed_node_height{instance="standing-in"}', values: 1000+300x20}
+      - {series: 'sealed_node_missing_columns{instance="standing-in"}', values: 80x20}
+      - {series: 'sealed_node_stocked{instance="standing-in"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedNodeBehind", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="SealedNodeBehind", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="starting"}', value: 1}, {labels: '{instance="bare"}', value: 1}, {labels: '{instance="stuck"}', value: 1}]
+
+  # A standby neither votes nor has a share.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_dealer{instance="keyless"}', values: 1x9}
+      - {series: 'sealed_node_voting{instance="keyless"}', values: 1x9}
+      - {series: 'sealed_node_vault_share{instance="keyless"}', values: 0x9}
+      - {series: 'sealed_node_dealer{instance="mute"}', values: 1x9}
+      - {series: 'sealed_node_voting{instance="mute"}', values: 0x9}
+      - {series: 'sealed_node_vault_share{instance="mute"}', values: 1x9}
+      - {series: 'sealed_node_dealer{instance="fit"}', values: 1x9}
+      - {series: 'sealed_node_voting{instance="fit"}', values: 1x9}
+      - {series: 'sealed_node_vault_share{instance="fit"}', values: 1x9}
+      - {series: 'sealed_node_dealer{instance="standby"}', values: 0x9}
+      - {series: 'sealed_node_voting{instance="standby"}', values: 0x9}
+      - {series: 'sealed_node_vault_share{instance="standby"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedDealerUnfit", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="keyless"}', value: 1}, {labels: '{instance="mute"}', value: 1}]
+
+  # A node on an empty disk replays the lapses of the past.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_handover_lapses{instance="sitting"}', values: 2x4 3x30}
+      - {series: 'sealed_node_caught_up{instance="sitting"}', values: 1x35}
+      - {series: 'sealed_node_handover_lapses{instance="refilled"}', values: 0 1 2x33}
+      - {series: 'sealed_node_caught_up{instance="refilled"}', values: 0 0 1x33}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedHandoverLapsed", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="sitting"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedHandoverLapsed", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  # Two rounds without a new committee are borne.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_round{instance="stalled"}', values: 7x60}
+      - {series: 'sealed_node_round{instance="late"}', values: 7x30 8x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedRoundOverdue", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="SealedRoundOverdue", alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{instance="stalled"}', value: 1}]
+
+  # A first offence begins a series, and a later one adds to it. Strangers do not count.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_refused_total{instance="first", sender="n1"}', values: _x20 1x20}
+      - {series: 'sealed_node_refused_total{instance="again", sender="n1"}', values: 1x19 2x20}
+      - {series: 'sealed_node_refused_total{instance="scanned", sender="stranger"}', values: 0+5x40}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedPeerMisbehaves", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="SealedPeerMisbehaves", alertstate="firing"})
+        eval_time: 22m
+        exp_samples: [{labels: '{instance="first"}', value: 1}, {labels: '{instance="again"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedPeerMisbehaves", alertstate="firing"})
+        eval_time: 35m
+        exp_samples: []
+
+  # At these rates one disk lasts ten days, and the other a hundred.
+  - interval: 5m
+    input_series:
+      - {series: 'node_filesystem_avail_bytes{instance="small", mountpoint="/var/lib/sealed"}', values: 2880-1x60}
+      - {series: 'node_filesystem_avail_bytes{instance="large", mountpoint="/var/lib/sealed"}', values: 28800-1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedDiskFilling", alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{labels: '{instance="small"}', value: 1}]
+
+  # Sixteen dealers may be away.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_dealers_up{instance="few"}', values: 47x5}
+      - {series: 'sealed_gateway_dealers_up{instance="enough"}', values: 48x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedQuorumAtRisk", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{instance="few"}', value: 1}]
+
+  # An idle ledger makes no blocks, and a trade may be seen before its block is.
+  - interval: 15s
+    input_series:
+      - {series: 'sealed_gateway_unsaved{instance="stalled"}', values: 9x40}
+      - {series: 'sealed_gateway_height{instance="stalled"}', values: 5x40}
+      - {series: 'sealed_gateway_unsaved{instance="idle"}', values: 0x40}
+      - {series: 'sealed_gateway_height{instance="idle"}', values: 5x40}
+      - {series: 'sealed_gateway_unsaved{instance="woken"}', values: 0x19 1 0x20}
+      - {series: 'sealed_gateway_height{instance="woken"}', values: 5x20 6x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedOrderStalled", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="stalled"}', value: 1}]
+
+  # Two trades in a hundred are slow, or one in two hundred.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_save_seconds_bucket{instance="slow", le="1"}', values: 0+980x20}
+      - {series: 'sealed_gateway_save_seconds_bucket{instance="slow", le="2"}', values: 0+1000x20}
+      - {series: 'sealed_gateway_save_seconds_bucket{instance="slow", le="+Inf"}', values: 0+1000x20}
+      - {series: 'sealed_gateway_save_seconds_bucket{instance="prompt", le="1"}', values: 0+995x20}
+      - {series: 'sealed_gateway_save_seconds_bucket{instance="prompt", le="2"}', values: 0+1000x20}
+      - {series: 'sealed_gateway_save_seconds_bucket{instance="prompt", le="+Inf"}', values: 0+1000x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedSavingSlow", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="slow"}', value: 1}]
+
+  # A burst is shed and retried.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_calls_total{instance="swamped", code="overloaded"}', values: 0+600x20}
+      - {series: 'sealed_gateway_calls_total{instance="burst", code="overloaded"}', values: 0 40000x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedShedding", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="swamped"}', value: 1}]
+
+  # A dealer that restarts misses batches once.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_missed_batches_total{instance="lasting", seat="3"}', values: 0+60x20}
+      - {series: 'sealed_gateway_missed_batches_total{instance="passing", seat="3"}', values: 0 100x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedSeatSlow", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="lasting"}', value: 1}]
