@@ -33,15 +33,16 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// TestGuides runs the commands of the two guides as they are written, in one
-// shell. Only the ports are changed.
-func TestGuides(t *testing.T) {
-	t.Parallel()
-	guides := readFile(t, "../../docs/operators.md") + readFile(t, "../../docs/clients.md")
-	script := "set -euxo pipefail\n"
-	for _, block := range regexp.MustCompile("(?s)\n```sh\n(.*?)```").FindAllStringSubmatch(guides, -1) {
+// shellBlocks returns the commands that a document gives to run.
+func shellBlocks(document string) (script string) {
+	for _, block := range regexp.MustCompile("(?s)\n```sh\n(.*?)```").FindAllStringSubmatch(document, -1) {
 		script += block[1]
 	}
+	return script
+}
+
+// runScript runs a script in a new folder, with bin on its path. Only its ports are changed.
+func runScript(t *testing.T, script, bin string) (dir string) {
 	ports, release, err := devnet.ReservePorts(30)
 	check(t, err)
 	defer release()
@@ -50,16 +51,13 @@ func TestGuides(t *testing.T) {
 		return fmt.Sprint(port[:1], ports[offset]) // they are consecutive
 	})
 
-	dir, bin := t.TempDir(), t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", bin, "../../examples/...").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	dir = t.TempDir()
 	out, err := os.Create(filepath.Join(bin, "transcript"))
 	check(t, err)
 	defer out.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-c", `trap 'kill $(jobs -p); wait' EXIT`+"\n"+script)
+	shell := exec.CommandContext(ctx, "bash", "-c", `trap 'kill $(jobs -p); wait' EXIT`+"\nset -euxo pipefail\n"+script)
 	shell.Dir, shell.Stdout, shell.Stderr = dir, out, out
 	shell.Env = append(os.Environ(), "GOMAXPROCS=2", "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -67,6 +65,24 @@ func TestGuides(t *testing.T) {
 	err = shell.Run()
 	t.Log(readFile(t, out.Name()))
 	check(t, err)
+	return dir
+}
+
+func TestRunbook(t *testing.T) {
+	t.Parallel()
+	founding, _, _ := strings.Cut(readFile(t, "../../docs/operators.md"), "\n## The authority's other acts")
+	runScript(t, shellBlocks(founding)+readFile(t, "testdata/runbook.sh"), t.TempDir())
+}
+
+// TestGuides runs the commands of the two guides as they are written, in one shell.
+func TestGuides(t *testing.T) {
+	t.Parallel()
+	guides := readFile(t, "../../docs/operators.md") + readFile(t, "../../docs/clients.md")
+	bin := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", bin, "../../examples/...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	dir := runScript(t, shellBlocks(guides), bin)
 
 	if got := readFile(t, dir, "bakery/trade.txt"); got != "42 kWh at 7.25\n" {
 		t.Errorf("the bakery rebuilt %q", got)

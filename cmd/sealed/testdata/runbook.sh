@@ -1,0 +1,86 @@
+# The procedures of docs/runbook.md, on the ledger that docs/operators.md has just
+# started, while a member keeps saving trades. TestRunbook runs this.
+
+declare -A pid
+set -- $(jobs -p)
+for name in {north,east,south,west}-{1,2} gate-1; do pid[$name]=$1; shift; done
+
+home() { echo ${1%-*}/$1; }
+start() { sealed node --config $(home $1)/config.toml 2> $(home $1)/log & pid[$1]=$!; }
+stop() { kill ${pid[$1]}; wait ${pid[$1]}; }
+status() { sealed status --genesis public/genesis.json "$@"; }
+nodes() { status | awk -v role="$1," '$6 == role { print $1 }'; }
+await() { until "$@"; do sleep 0.2; done; }
+says() { [[ $(status "${@:2}") =~ $1 ]]; }
+ready() { await says "$1 [^"$'\n'"]*, ready"; }
+logged() { await grep -q "$2" $(home $1)/log; }
+
+head -c 30000 /dev/urandom > school/load
+(
+  set +x
+  for ((n = 1; ; n++)); do
+    await sealed submit --profile school --to bakery --ref $n school/load > /dev/null
+    [ ! -e enough ] || break
+  done
+  echo $n > saved
+) &
+load=$!
+dealers=($(nodes dealer))
+victim=${dealers[0]}
+
+: What to back up, and Lost disk
+tar -cf backup.tar $(home $victim)/{key,config.toml}
+stop $victim
+rm -r $(home $victim)
+await says 'dealer, silent'
+tar -xf backup.tar
+start $victim
+ready $victim
+
+: A damaged disk
+stop $victim
+printf damage | dd of=$(home $victim)/data/history/log/00000001.seg bs=1 seek=100 conv=notrunc
+start $victim
+logged $victim 'the disk has damaged records'
+ready $victim
+
+: Full disk, for which a limit on the size of files stands in
+stop $victim
+if (ulimit -f 200; exec sealed node --config $(home $victim)/config.toml 2> full.log); then exit 1; fi
+tail -n 1 full.log | grep 'file too large'
+mv $(home $victim)/data larger
+sed -i.old "s|^dir = .*|dir = '$PWD/larger'|" $(home $victim)/config.toml
+start $victim
+ready $victim
+
+: Lost site
+stop ${dealers[0]}
+stop ${dealers[1]}
+await says 'not ready.*2 of 4 within reach' --gateway gate-1
+sealed read --profile bakery $id | cmp school/trade.txt
+for name in ${dealers[@]:0:2}; do start $name; done
+await says 'gateway, ready'
+
+: A wrong key
+sed "s|^key = .*|key = '../operator.key'|; s|^dir = .*|dir = 'astray'|" $(home $victim)/config.toml > $(home $victim)/wrong.toml
+stop $victim
+sealed node --config $(home $victim)/wrong.toml 2> $(home $victim)/log & pid[$victim]=$!
+logged $victim 'key: the ledger lists no node with this key'
+stop $victim
+start $victim
+ready $victim
+
+: Upgrade
+for name in $(nodes standby) ${dealers[@]}; do
+  stop $name
+  start $name
+  ready $name
+done
+stop gate-1
+sealed gateway --config coop/gate-1/config.toml 2> coop/gate-1/log &
+
+: Each trade was saved once, and can be read
+touch enough
+wait $load
+test $(sealed settle --profile office | wc -l) = $(($(cat saved) + 1))
+sealed audit --genesis public/genesis.json --node 127.0.0.1:7401
