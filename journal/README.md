@@ -36,6 +36,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
 | [bugs](bugs.md) | Every bug found in code that had been thought finished, with its fix and test. |
 | **Around the ledger** | |
+| [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
 | [console](console.md) | Whom the console believes, and how often it asks. |
 | [typescript](typescript.md) | A second client, and what it showed the specification to lack. |

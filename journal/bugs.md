@@ -54,3 +54,10 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A controller that was killed while writing to its outbox left a temporary file for good, which may hold the trade | killing `sealed submit --ref` at random | c713e1b | `TestACrashLeavesNoTradeInTheOutboxForGood` |
 | `sealed settle` printed `null` for the data of a junk trade, where base64 is promised | using the commands | 144f633 | `TestJunkHasEmptyData` |
 | Liars who refused one trade each time that it was sent again got its member throttled | [reading](throttling.md#a-trade-that-comes-again) | c61aa42 | `TestLiarsFrameNobodyByATradeThatIsSentAgain` |
+| A node with a slow disk never caught up: it synced each block, and its pulls multiplied | [a full disk, on many machines](catch-up.md#a-slow-return) | bd95ed9 | `TestMissedBlocksShareTheirSyncs`, `TestPullsThatWaitForTheDiskShareASync` |
+| A winner that lacked columns hurried for them too late to offer keys, and a sitting dealer not at all | the same | bd95ed9 | `TestADealerThatIsDrawnAgainHurriesForItsColumns` |
+| A dealer that lagged blamed honest gateways for a flood | the same | bd95ed9 | none |
+| Damage on a disk was mended, and never logged | review | bd95ed9 | `TestRunbook` |
+| Genesis and rosters were accepted with text after their end | review | abd2185 | `TestNothingMayFollowGenesis`, `TestNothingMayFollowARoster` |
+| `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | "Test the alert rules" | `make test-alerts` |
+| A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | "Name the field and the next step" | `TestRunbook` |

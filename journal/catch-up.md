@@ -47,6 +47,42 @@ The storms found no bug, so we planted eleven, one at a time.
 Writing the safety check made the promise exact. A node votes at or after every block that its committee sealed before it started. It need not *hold* the last of them, since those who
 voted for a block may not have committed it yet.
 
+## A slow return
+
+In a run on many machines, the four nodes of one VM were still behind or short of columns 35 s after a full disk, and its two dealers missed their keys at the next handover.
+The full disk was not the cause. Three other VMs had the same fault and were back in 2 s. This one took 2.4 to 2.9 s to open a store where they took 0.3 to 0.9,
+and was the slowest of all 32 again after the blackout. Its logs do not say whether it lacked disk or CPU. They do show its dealers voting, and yet 81 blocks behind 50 s later,
+while its standbys closed gaps only as fast as new ones opened.
+
+So we slowed nodes on purpose. In one cluster of 128 nodes at 500 trades a second, we killed several pools for 13 s, and restarted each with its own build and handicap.
+All therefore met the same load and the same noise, on a 32-core Xeon that was heavily shared. A slow disk did one sync at a time, each after a sleep. The script was not kept;
+`go test ./internal/node -run 'Share.*Sync|DrawnAgain'` shows the same faults by counting.
+
+| Handicap | Build | Dealer's lag in blocks, about 10 s after the restart | About 50 s after | Blocks that it fetched, in MB |
+|---|---|---|---|---|
+| 50 ms a sync | before | 10 | 0 | 31 |
+| | bd95ed9 | 0 | 0 | 5 |
+| 100 ms a sync | before | 24 | 49, and growing | 146 |
+| | bd95ed9 | 2 | 1 | 14 |
+| 250 ms a sync | before | 40 | 110, and growing | 292 |
+| | the first two fixes below, alone (not committed) | 5 | 30, and growing | 86 |
+| | bd95ed9 | 6 | 3 | 30 |
+| A fifth of a core for the pool | before | 10 | 0 | 25 |
+| | bd95ed9 | 0 | 0 | 12 |
+
+There were four faults.
+
+- **One sync for each block.** A dealer's syncs also queue behind those for its batches, so at 100 ms each it added blocks more slowly than the committee made them. A reply's blocks now share a sync.
+- **Pulls never ended.** One should stop when another has moved the tip first. But all that waited for the same sync counted the block as theirs, so one more joined every 300 ms.
+- **A convoy.** With those two mended, a dump of the goroutines showed 25 pulls queued for the disk, each a block longer than the one before: one sync a block again. Now only the longest is added.
+  Its blocks are checked by then, so a liar cannot make the others yield to nothing.
+- **A winner did not hurry.** One that lacks old columns offers no keys, and has 7 s. A dealer that was drawn again never hurried for them. Any other winner began to only at its next page of 256 gaps, which had taken 6 s on that VM.
+
+The lagging dealers had also named honest gateways for a `flood`, since certificates piled up with them. That is no longer counted as an offence.
+
+We expected the repair of columns to be the fault, through hedges that bring in every source when the asker is the slow one. Bytes for each repair differed too little for that, and we left it.
+A lagging dealer is still avoided by its standbys, which then rebuild columns that it holds. And a node that is behind still keeps an epoch's secrets until 10 s after it has the block that ends it.
+
 ## Wrong guesses
 
 - We first treated a damaged record of votes like any failed read, and stopped. That node could then never start again. It now destroys its keys, so that it cannot

@@ -69,9 +69,6 @@ func (n *node) catchUp() {
 		if out.MayVote && !n.caughtUp.Swap(true) {
 			n.changed.raise()
 			n.Log.Info("caught up", "height", v.Tip.Height, "took_ms", time.Since(began).Milliseconds())
-			if v.seat < 0 {
-				n.Log.Warn("key: the ledger lists no node with this key; check the key file, or have the authority put this node in another's place", "key", n.self)
-			}
 			if _, _, listed := v.Registry.Node(n.self); !listed {
 				n.Log.Error("key: the ledger lists no node with this key, so it will never be drawn; check the key file, or have the authority apply replace-node", "key", n.self)
 			}

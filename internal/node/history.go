@@ -114,8 +114,8 @@ func (n *node) loadHistory(dir string) (err error) {
 	return nil
 }
 
-// reportLoss tells the operator what a log lacked when it was opened. The node
-// makes up for it unaided, but a disk that loses synced records wants replacing.
+// reportLoss tells the operator what a log was found to lack. The node makes up
+// for it unaided, but a disk that loses synced records wants replacing.
 func (n *node) reportLoss(log string, loss segment.Loss) {
 	if loss.Damaged > 0 {
 		n.Log.Warn("the disk has damaged records that were synced", "in", log, "stretches", loss.Damaged)

@@ -61,11 +61,12 @@ sealed read --profile bakery $id | cmp school/trade.txt
 for name in ${dealers[@]:0:2}; do start $name; done
 await says 'gateway, ready'
 
-: A wrong key
-sed "s|^key = .*|key = '../operator.key'|; s|^dir = .*|dir = 'astray'|" $(home $victim)/config.toml > $(home $victim)/wrong.toml
+: The wrong genesis
+sed 's/"tidewater"/"elsewhere"/' public/genesis.json > other.json
+sed "s|^genesis = .*|genesis = '$PWD/other.json'|; s|^dir = .*|dir = 'astray'|" $(home $victim)/config.toml > $(home $victim)/wrong.toml
 stop $victim
 sealed node --config $(home $victim)/wrong.toml 2> $(home $victim)/log & pid[$victim]=$!
-logged $victim 'key: the ledger lists no node with this key'
+logged $victim 'genesis: a dealer keeps another ledger'
 stop $victim
 start $victim
 ready $victim
