@@ -21,3 +21,6 @@ and held 91 MB (`ps -o cputimes,etimes,rss`; a 32-core Xeon, shared with other w
 trades though none was refused. It now counts with "told to retry".
 
 **Left.** The ledger's state forgets an attempt's seats when it closes, so a handover that is quicker than half a second shows only its outcome.
+
+**The README's picture** is of `sealed console` watching `sealed-lab run --nodes 128 --dir D` at 800 trades a second, with 5% cheaters, five dealers killed and
+two handovers, on a 32-core Xeon shared with other work. The first one showed a clipped row, because it was older than the style sheet.
