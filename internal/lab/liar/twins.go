@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -75,10 +76,24 @@ func copyLive(from, to string) error {
 		case entry.Name() == "lock":
 			return nil // closing it would drop the first node's lock
 		default:
-			data, err := os.ReadFile(path)
-			return errors.Join(err, os.WriteFile(target, data, 0o600))
+			return copyFile(path, target)
 		}
 	})
+}
+
+// copyFile streams, since a whole segment in memory would count as a dealer's.
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close())
 }
 
 func (t *twins) serve(ctx context.Context, r request) ([]byte, error) {
