@@ -132,6 +132,22 @@ func TestADuplicateGetsNoReceiptOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestARetiredCommitteeCannotIssueReceipts(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	retired, state, offer := l.Signers(), l.State, l.Offer(nil, l.Draft())
+	l.Handover()
+	v, closed := verifier(t, l), l.State.Tip.Height
+	l.State = state
+	for height, valid := range map[uint64]bool{closed: true, closed + 1: false} {
+		b, _ := l.Compose(offers(offer), retired)
+		b.Header.Height = height
+		l.Seal(b, retired)
+		if _, err := v.Receipt(receipt(l, b, 0, 0)); valid && err != nil || !valid && !errors.Is(err, code.BadReceipt) {
+			t.Errorf("block %d, of an epoch that closed at %d: %v", height, closed, err)
+		}
+	}
+}
+
 func TestARetiredCommitteeCannotExtendTheOrder(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	retired, state := l.Signers(), l.State

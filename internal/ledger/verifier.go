@@ -111,8 +111,7 @@ func (v *Verifier) Block(b *Block) error {
 	if err != nil {
 		return err
 	}
-	// Retired keys should be gone, but a follower need not count on that.
-	if next, err := v.Committee(c.Epoch + 1); err == nil && b.Header.Height >= next.First {
+	if v.outlives(&b.Header) {
 		return code.BadBlock.Errorf("epoch %d closed before block %d", c.Epoch, b.Header.Height)
 	}
 	if err := b.checkBody(); err != nil {
@@ -125,6 +124,14 @@ func (v *Verifier) Block(b *Block) error {
 		v.Restore(s)
 	}
 	return nil
+}
+
+// outlives reports whether h lies past the known end of its epoch. Retired keys
+// should be gone, but a verifier need not count on that.
+func (v *Verifier) outlives(h *Header) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return h.Epoch < uint64(len(v.successions)) && h.Height >= v.successions[h.Epoch].Next.First
 }
 
 func (v *Verifier) seal(c *committee.Committee, h *Header, s *seal.Seal) error {
@@ -143,6 +150,9 @@ func (v *Verifier) Receipt(data []byte) (*Receipt, error) {
 	c, err := v.Committee(h.Epoch)
 	if err != nil {
 		return nil, err
+	}
+	if v.outlives(&h.Header) {
+		return nil, code.BadReceipt.Errorf("epoch %d closed before block %d", h.Epoch, h.Height)
 	}
 	scope := v.Scope(c.Epoch)
 	checked := v.placements.get(e.placement, func() checkedPlacement {

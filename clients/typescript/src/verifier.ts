@@ -130,6 +130,7 @@ export class Verifier {
     const c = this.committees[epoch];
     ensure(c, "bad_block", `no proof of the committee of epoch ${epoch}`);
     ensure(height >= c.first, "bad_block", `block ${height} is not of epoch ${epoch}`);
+    ensure(height < (this.committees[epoch + 1]?.first ?? Infinity), "bad_block", `epoch ${epoch} closed before block ${height}`);
     const keys = c.seats.map((seat) => seat.signing);
     checkSeal(this.ledger, epoch, keys, height, encoded, seal);
     return keys;

@@ -144,6 +144,17 @@ for (const { name, failure, id, position, receipt } of ledger.receipts) {
 
 test("every byte of a receipt matters", () => everyByteMatters(valid, "bad_receipt", (changed) => verifier.receipt(parseProof(changed))));
 
+test("a retired committee cannot issue receipts", () => {
+  const proof = parseProof(valid);
+  const closingBefore = (first: number) => {
+    const v = verifierOf(ledger.successions);
+    v.committees.push({ ...v.latest, epoch: v.latest.epoch + 1, first });
+    return v;
+  };
+  closingBefore(proof.header.height + 1).receipt(proof);
+  assert.throws(() => closingBefore(proof.header.height).receipt(proof), { code: "bad_receipt", message: /closed before/ });
+});
+
 test("every byte of a succession matters", () => {
   const founded = verifierOf(ledger.successions.slice(0, 1));
   everyByteMatters(unhex(ledger.successions[1]), "bad_block", (changed) => founded.extend(1, changed));
