@@ -62,3 +62,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | "Test the alert rules" | `make test-alerts` |
 | A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | "Name the field and the next step" | `TestRunbook` |
 | Go and TypeScript clients that knew an epoch had closed still took receipts for later blocks, sealed with that epoch's keys | reading | "Refuse a receipt that a committee sealed after it is known to have retired" | `TestARetiredCommitteeCannotIssueReceipts` |
+| Any node or gateway could fill the queue for late openings, so that a cheated dealer had to wait for a refresh | reading | "Give each seat room of its own for late openings" | `TestNobodyCanCrowdOutALateOpening` |

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 )
@@ -79,9 +80,11 @@ type node struct {
 	terms     atomic.Pointer[[]*term]
 	attended  atomic.Uint64 // the first epoch that the terms do not yet reflect
 	early     earlyBallots
-	whispers  chan whisper
 	opening   *slots
 	questions *slots
+
+	whispers   chan whisper                  // has room for every seat's
+	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
 }
 
 // Run runs a node until ctx ends, which is no error, or until its state is in
@@ -93,7 +96,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		plan:      newPlan(c.Key.Public()),
 		repairing: make(chan struct{}, repairSlots),
 		damaged:   make(chan uint64, 64),
-		whispers:  make(chan whisper, 256),
+		whispers:  make(chan whisper, whispersPerSeat*quorum.MaxSeats),
 		opening:   newSlots(openingSlots()),
 		questions: newSlots(questionSlots()),
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -52,5 +53,26 @@ func TestEarlyBallotsAreHeldOnlyAmongDealers(t *testing.T) {
 		if n.ballot(t.Context(), c.from, message); len(n.early.release(func() {})) != c.held {
 			t.Errorf("from %v to %v, %d should be held", c.from, c.to, c.held)
 		}
+	}
+}
+
+// A cheated dealer has ten seconds in which to hear from its peers.
+func TestNobodyCanCrowdOutALateOpening(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	dealers := l.State.Committee.Seats
+	n := bare(l, dealers[0].Key)
+	n.whispers = make(chan whisper, 256)
+	for _, from := range []sign.PublicKey{{1}, l.Gateway.Public(), dealers[1].Key, dealers[2].Key} {
+		for range 1000 {
+			n.whisper(t.Context(), from, new(remote.Whispered))
+		}
+	}
+	close(n.whispers)
+	heard := make(map[sign.PublicKey]bool)
+	for w := range n.whispers {
+		heard[w.from] = true
+	}
+	if len(heard) != 2 || !heard[dealers[1].Key] || !heard[dealers[2].Key] {
+		t.Errorf("heard %v, want the two dealers", heard)
 	}
 }

@@ -27,7 +27,11 @@ const (
 	readyLag = 64
 )
 
+// whispersPerSeat leaves room for a peer's plea and its answer, and a repeat of each.
+const whispersPerSeat = 4
+
 type whisper struct {
+	seat    int
 	from    sign.PublicKey
 	message []byte
 }
@@ -66,11 +70,18 @@ func (n *node) loadSecrets() (*handover.Participant, error) {
 	return p, err
 }
 
+// whisper queues a sitting dealer's late opening. Each seat has room of its own,
+// and what does not fit will be sent again.
 func (n *node) whisper(_ context.Context, from sign.PublicKey, w *remote.Whispered) ([]byte, error) {
-	select {
-	case n.whispers <- whisper{from, *w}:
-	default: // it will be sent again
+	seat, seated := n.now().Committee.SeatOf(from)
+	if !seated {
+		return nil, nil
 	}
+	if n.whispering[seat].Add(1) > whispersPerSeat {
+		n.whispering[seat].Add(-1)
+		return nil, nil
+	}
+	n.whispers <- whisper{seat, from, *w}
 	return nil, nil
 }
 
@@ -100,6 +111,7 @@ func (n *node) attend(p *handover.Participant) {
 		case <-changed:
 		case <-tick.C:
 		case w := <-n.whispers:
+			n.whispering[w.seat].Add(-1)
 			out, err := p.Receive(v.Handover, w.from, w.message)
 			if err != nil && !errors.Is(err, code.Replayed) && !errors.Is(err, code.Unavailable) {
 				n.blame(w.from, "opening", err)
