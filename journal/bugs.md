@@ -63,3 +63,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | "Name the field and the next step" | `TestRunbook` |
 | Go and TypeScript clients that knew an epoch had closed still took receipts for later blocks, sealed with that epoch's keys | reading | "Refuse a receipt that a committee sealed after it is known to have retired" | `TestARetiredCommitteeCannotIssueReceipts` |
 | Any node or gateway could fill the queue for late openings, so that a cheated dealer had to wait for a refresh | reading | "Give each seat room of its own for late openings" | `TestNobodyCanCrowdOutALateOpening` |
+| A gateway could have a batch's key shares stored once for each of its trades, at no charge to its quota | reading | "Refuse a batch that comes again with other shares" | `TestABatchCannotBeDeliveredShareByShare` |

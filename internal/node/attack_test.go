@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -201,4 +203,34 @@ func TestANoteOutlastsAStall(t *testing.T) {
 	follow.Sleep(c.ctx, agenda.NoteLife+time.Second)
 	stalled.Store(false)
 	ok(t, c.Handover(c.ctx))
+}
+
+// A gateway pays for a batch once. If it could hand over one more good share each
+// time, a dealer would store all the batch's shares again for each of its trades.
+func TestABatchCannotBeDeliveredShareByShare(t *testing.T) {
+	c := newCluster(t, 4, 4).up()
+	liar, sitting := c.gateways()[0], c.Committee(c.ctx)
+	c.stop(liar)
+	scope := share.Scope{Ledger: c.Genesis.ID(), Epoch: sitting.Epoch, Size: sitting.Size()}
+	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.DeliveryKeys())
+	ok(t, err)
+	author := share.NewKeys([32]byte{1})
+	draft, err := share.NewDraft(author, scope.Ledger, author.Address(), []byte("x"), time.Now(), rand.Reader)
+	ok(t, err)
+	trade, err := batch.Prepare(scope, splitter.Split(draft))
+	ok(t, err)
+	b, _ := batch.Build(scope, liar.Key, []*batch.Prepared{trade})
+	var spoiled batch.Delivery
+	ok(t, wire.Unmarshal(b.Delivery(0), &spoiled))
+	spoiled.Sealed[0]++
+
+	dealer := remote.At(c.impersonate(liar, peer.Options{}), sitting.Seats[0].Node)
+	for range 2 {
+		if ack, err := dealer.Deliver(c.ctx, wire.Marshal(&spoiled)); err != nil || ack.Refused.Len() != 1 {
+			t.Fatalf("the same delivery should always get the same ack: %v", err)
+		}
+	}
+	if _, err := dealer.Deliver(c.ctx, b.Delivery(0)); !errors.Is(err, code.BadBatch) {
+		t.Errorf("with one more good share: %v", err)
+	}
 }

@@ -55,6 +55,9 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 		return nil, n.blame(from, "batch", err)
 	}
 	defer clear(keyShares)
+	if t.contradicts(id, refused) {
+		return nil, n.blame(from, "batch", code.BadBatch.Errorf("it was delivered before, with other shares"))
+	}
 
 	if err := n.keepDelivery(id, d); err != nil {
 		return nil, err
@@ -68,6 +71,14 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	n.metrics.refusedShares.Add(float64(refused.Len()))
 	ack := batch.NewAck(t.scope, id, t.keys.Seat, refused, t.keys.Signing)
 	return wire.Marshal(&ack), nil
+}
+
+// contradicts reports whether an earlier delivery of a batch had other bad shares.
+// Each that added a good one would have them all stored again, at no charge.
+func (t *term) contradicts(id batch.ID, refused batch.Bitmap) bool {
+	before, held, err := t.keyShares.Get(id)
+	clear(held)
+	return err == nil && !before.Equal(refused)
 }
 
 // keepDelivery stores the public part of a checked delivery.
