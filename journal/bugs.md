@@ -64,3 +64,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Go and TypeScript clients that knew an epoch had closed still took receipts for later blocks, sealed with that epoch's keys | reading | "Refuse a receipt that a committee sealed after it is known to have retired" | `TestARetiredCommitteeCannotIssueReceipts` |
 | Any node or gateway could fill the queue for late openings, so that a cheated dealer had to wait for a refresh | reading | "Give each seat room of its own for late openings" | `TestNobodyCanCrowdOutALateOpening` |
 | A gateway could have a batch's key shares stored once for each of its trades, at no charge to its quota | reading | "Refuse a batch that comes again with other shares" | `TestABatchCannotBeDeliveredShareByShare` |
+| A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | "Fetch the new seat's columns when a node comes back in another pool" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |

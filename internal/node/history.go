@@ -67,6 +67,18 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	return &view{s, tip, d}
 }
 
+// publish makes v the node's view. A node that was replaced may come back in
+// another pool, and must not take its old columns for that one's.
+func (n *node) publish(v *view) error {
+	if v.seat >= 0 {
+		if err := n.store.Reseat(v.seat); err != nil {
+			return err
+		}
+	}
+	n.view.Store(v)
+	return nil
+}
+
 // claimDir refuses a directory that another node or ledger has written to.
 func (n *node) claimDir() error {
 	if err := disk.MakeDir(n.FS, n.Dir); err != nil {
@@ -105,12 +117,14 @@ func (n *node) loadHistory(dir string) (err error) {
 		return err
 	}
 	s, err := n.replay()
+	if err == nil {
+		err = n.publish(n.newView(s, n.store.Tip(), nil))
+	}
 	if err != nil {
 		n.store.Close()
 		return err
 	}
 	n.reportLoss(HistoryDir, n.store.Loss())
-	n.view.Store(n.newView(s, n.store.Tip(), nil))
 	return nil
 }
 
@@ -206,8 +220,7 @@ func (n *node) append(before *view, run []link) error {
 			before = nil // the winners of a draw may have changed
 		}
 	}
-	n.view.Store(n.newView(s, run[len(run)-1].Block, before))
-	return nil
+	return n.publish(n.newView(s, run[len(run)-1].Block, before))
 }
 
 // write stores the block that follows s, unsynced, and fills in the state after it.

@@ -1,10 +1,16 @@
 package node
 
 import (
+	"errors"
+	"log/slog"
+	"slices"
 	"testing"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
@@ -31,4 +37,41 @@ func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
 	if err := n.repair(offer.Certificate.Batch, offer.Manifest); code.Of(err) != code.Unavailable {
 		t.Errorf("by itself, as in a hurry: %v", err)
 	}
+}
+
+// A node that was replaced may be brought back, into another pool.
+func TestANodeThatChangesPoolsFetchesItsNewColumns(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	standby := func(seat int) committee.Node {
+		pool := l.State.Registry.Pools[seat]
+		return pool[slices.IndexFunc(pool, func(n committee.Node) bool { return n.Key != l.State.Committee.Seats[seat].Key })]
+	}
+	mover, offer := standby(0), l.Offer(nil, l.Draft())
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	heir := committee.Node{Name: "heir", Operator: "heir", Address: "heir:1", Key: sign.NewKey().Public()}
+	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: mover.Key, Node: heir})}})
+	move := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: standby(1).Key, Node: mover})}})
+
+	n, id := bare(l, mover.Key), offer.Certificate.Batch
+	n.Config = Config{Genesis: l.Genesis, Dir: t.TempDir(), FS: disk.OS, Log: slog.New(slog.DiscardHandler)}
+	n.fail = func(err error) { t.Fatal(err) }
+	expect := func(when string, gaps int, errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil || len(n.store.Missing(9)) != gaps {
+			t.Fatalf("%s: %d gaps, want %d (%v)", when, len(n.store.Missing(9)), gaps, err)
+		}
+	}
+	column := func(seat int) error { return n.keepColumns(id, []batch.Column{{Seat: seat}}) }
+	expect("at the start", 0, n.openHistory(), n.keepManifest(id, offer.Manifest), column(0))
+	defer func() { n.store.Close() }()
+	for _, b := range l.Blocks[:len(l.Blocks)-1] {
+		_, err := n.extend(link{Block: b})
+		expect("in its first pool", 0, err)
+	}
+	_, err := n.extend(link{Block: move})
+	expect("after the move", 1, err)
+	expect("given its old column late", 1, column(0))
+	expect("after a restart", 1, n.store.Close(), n.openHistory())
+	expect("given its new column", 0, column(1))
+	expect("after another restart", 0, n.store.Close(), n.openHistory())
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math"
+	"math/bits"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/quorum"
@@ -88,6 +89,35 @@ func (s *Store) Columns(id batch.ID) ([]batch.Column, error) {
 		return nil, err
 	}
 	return set.columns, nil
+}
+
+// Reseat says whose columns the store is for. Those that do not serve that seat
+// count as absent from then on. Only a change of seat takes time.
+func (s *Store) Reseat(seat int) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seat == 1<<seat {
+		return nil
+	}
+	s.seat = 1 << seat
+	var failed error
+	err := s.index.each(columns.start(), columns.end(), func(key, value []byte) bool {
+		if !s.serves(numberIn(value[8:])) {
+			failed = errors.Join(s.index.delete(key), s.reviewGap(batch.ID(key[1:])))
+		}
+		return failed == nil
+	})
+	return errors.Join(err, failed, s.index.set(seated.start(), number(s.seat)))
+}
+
+// serves reports whether the columns of these seats are of use. Several are a
+// threshold, which does for any seat. s.mu is held.
+func (s *Store) serves(seats uint64) bool {
+	return s.seat == 0 || seats == s.seat || bits.OnesCount64(seats) > 1
 }
 
 // Has reports which parts of a batch are kept, without reading them. A store

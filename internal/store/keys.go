@@ -35,6 +35,9 @@ const (
 // progress has one key, which holds the latest checkpoint.
 const progress table = 'k'
 
+// seated has one key, which holds Store.seat.
+const seated table = 'q'
+
 func (t table) start() []byte            { return append(make([]byte, 0, 48), byte(t)) }
 func (t table) end() []byte              { return (t + 1).start() }
 func (t table) at(n uint64) []byte       { return binary.BigEndian.AppendUint64(t.start(), n) }

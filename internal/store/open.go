@@ -90,6 +90,11 @@ func (s *Store) recover() error {
 	} else if !errors.Is(err, ErrNotFound) {
 		return err
 	}
+	if value, err := s.index.get(seated.start()); err == nil {
+		s.seat = numberIn(value)
+	} else if !errors.Is(err, ErrNotFound) {
+		return err
+	}
 	if k.located > s.log.End() {
 		return s.index.condemn(errors.New("it is newer than the log"))
 	}

@@ -67,6 +67,7 @@ type Store struct {
 
 	mu          sync.Mutex // keeps the log and the index in the same order
 	gapFloor    uint64     // no gap is at a lower height
+	seat        uint64     // the set of the one seat whose columns are kept, or 0 for any
 	checkpoints checkpoints
 }
 
