@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -35,10 +36,20 @@ const (
 	maxLinksOfKey = 2 * int(lanes) // a peer may redial before its old links are seen to be dead
 )
 
+// Hundreds of peers may lie, so their allowances must not add up. Each time that
+// so many bytes have been answered, the replies that wait are cut back to a bound.
+const (
+	maxUnread   = 256 << 20
+	reviewEvery = 16 << 20
+)
+
 // replyLinger is time enough to answer the other calls that came in one packet.
 const replyLinger = 2 * time.Millisecond
 
-var errEvicted = errors.New("too many links of its kind")
+var (
+	errEvicted = errors.New("too many links of its kind")
+	errUnread  = errors.New("it asks and does not read the answers")
+)
 
 type service struct {
 	Method
@@ -54,6 +65,7 @@ type guest struct {
 	stranger atomic.Bool    // as of its last request
 	busy     atomic.Bool    // the reader is within a frame, and cannot see a ping
 	idle     atomic.Int32   // ticks since the last whole frame
+	drained  atomic.Int64   // Links.replied, when a reply last found none waiting
 
 	callsMu sync.Mutex
 	calls   map[uint32]context.CancelFunc
@@ -212,6 +224,7 @@ func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, requ
 	if last := g.end(h); !last {
 		f.linger = min(s.Linger, replyLinger)
 	}
+	l.account(g, f.weight())
 	switch {
 	case abandoned:
 	case err != nil:
@@ -226,10 +239,42 @@ func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, requ
 	}
 }
 
+// account counts a reply that is about to be queued. If too much is unread, the
+// links that have had a queue for longest are closed.
+func (l *Links) account(to *guest, bytes int) {
+	replied := l.replied.Add(int64(bytes))
+	if to.backlog() == 0 {
+		to.drained.Store(replied)
+	}
+	if replied/reviewEvery == (replied-int64(bytes))/reviewEvery {
+		return
+	}
+	type queue struct {
+		*guest
+		bytes int
+		since int64
+	}
+	var queues []queue
+	l.mu.RLock()
+	for _, g := range l.guests {
+		if bytes := g.backlog(); bytes > 0 && g.ctx.Err() == nil {
+			queues = append(queues, queue{g, bytes, g.drained.Load()})
+		}
+	}
+	l.mu.RUnlock()
+	slices.SortFunc(queues, func(a, b queue) int { return cmp.Compare(b.since, a.since) })
+	unread := 0
+	for _, q := range queues {
+		if unread += q.bytes; unread > maxUnread {
+			q.close(errUnread)
+		}
+	}
+}
+
 func (g *guest) refuse(h header, err error, allowed allowance) {
 	f := frame{kind: kindRefusal, call: h.call, payload: wire.Marshal(refusalOf(err))}
 	if !g.push(f, 2*allowed.replyBytes) {
-		g.close(errors.New("it asks and does not read the answers"))
+		g.close(errUnread)
 	}
 }
 

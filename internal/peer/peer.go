@@ -131,6 +131,7 @@ type Links struct {
 
 	services [256]atomic.Pointer[service]
 	admit    atomic.Pointer[func(sign.PublicKey) bool]
+	replied  atomic.Int64 // bytes, on all links
 
 	mu     sync.RWMutex
 	routes map[routeKey]*route

@@ -1,0 +1,55 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// Hundreds of standbys may lie. What each may leave unread is bounded, but
+// together it would be more than any machine has.
+func TestPeersThatReadNothingCannotFillMemory(t *testing.T) {
+	const liars, calls = 40, 32
+	client, server, to := pair(t)
+	reply := make([]byte, public.MaxReply)
+	var answered atomic.Int32
+	server.Handle(public, func(context.Context, sign.PublicKey, []byte) ([]byte, error) {
+		defer answered.Add(1)
+		return reply, nil
+	})
+	for i := range int32(liars) {
+		config := pin.Client(func(sign.PublicKey) bool { return true })
+		config.Certificates, config.NextProtos = pin.Server(sign.NewKey()).Certificates, []string{protocol}
+		conn, err := tls.Dial("tcp", to.Address, config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		var requests []byte
+		for call := range uint32(calls) {
+			requests = header{kind: kindCall, method: public.ID, call: call}.append(requests)
+		}
+		if _, err := conn.Write(requests); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, "the liar is answered", func() bool { return answered.Load() == (i+1)*(calls+1)-1 })
+		if _, err := client.Call(t.Context(), to, public, nil); err != nil {
+			t.Fatalf("one that reads its replies was turned away: %v", err)
+		}
+	}
+	waiting := 0
+	server.mu.RLock()
+	defer server.mu.RUnlock()
+	for _, g := range server.guests {
+		if g.ctx.Err() == nil {
+			waiting += g.backlog()
+		}
+	}
+	if waiting > 512<<20 {
+		t.Errorf("%d MiB of replies are waiting", waiting>>20)
+	}
+}
