@@ -66,3 +66,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A gateway could have a batch's key shares stored once for each of its trades, at no charge to its quota | reading | "Refuse a batch that comes again with other shares" | `TestABatchCannotBeDeliveredShareByShare` |
 | A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | "Fetch the new seat's columns when a node comes back in another pool" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
 | Each lying standby could leave 512 MiB of replies unread at a node, and nothing bounded the sum | reading | "Bound the replies that wait on all links together" | `TestPeersThatReadNothingCannotFillMemory` |
+| One standby could have a node read history for 4,096 calls at once, each with a thread and megabytes | reading | "Read history for few calls at once" | `TestHistoryIsReadForFewCallsAtOnce` |

@@ -77,11 +77,12 @@ type node struct {
 	repairing chan struct{}      // one slot for each
 	missing   atomic.Int64
 
-	terms     atomic.Pointer[[]*term]
-	attended  atomic.Uint64 // the first epoch that the terms do not yet reflect
-	early     earlyBallots
-	opening   *slots
-	questions *slots
+	terms       atomic.Pointer[[]*term]
+	attended    atomic.Uint64 // the first epoch that the terms do not yet reflect
+	early       earlyBallots
+	opening     *slots
+	questions   *slots
+	lookingBack *slots
 
 	whispers   chan whisper                  // has room for every seat's
 	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
@@ -91,14 +92,15 @@ type node struct {
 // doubt, as after a failed write. The caller should then exit.
 func Run(ctx context.Context, c Config) (err error) {
 	n := &node{
-		Config:    c,
-		self:      c.Key.Public(),
-		plan:      newPlan(c.Key.Public()),
-		repairing: make(chan struct{}, repairSlots),
-		damaged:   make(chan uint64, 64),
-		whispers:  make(chan whisper, whispersPerSeat*quorum.MaxSeats),
-		opening:   newSlots(openingSlots()),
-		questions: newSlots(questionSlots()),
+		Config:      c,
+		self:        c.Key.Public(),
+		plan:        newPlan(c.Key.Public()),
+		repairing:   make(chan struct{}, repairSlots),
+		damaged:     make(chan uint64, 64),
+		whispers:    make(chan whisper, whispersPerSeat*quorum.MaxSeats),
+		opening:     newSlots(openingSlots()),
+		questions:   newSlots(questionSlots()),
+		lookingBack: newSlots(lookBackSlots),
 	}
 	n.terms.Store(new([]*term))
 	n.ctx, n.fail = context.WithCancelCause(ctx)

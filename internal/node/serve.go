@@ -52,6 +52,18 @@ func handle[T any, P wire.Pointer[T]](n *node, m peer.Method, h func(context.Con
 	})
 }
 
+// lookBackSlots bounds the replies that are being read from disk. Each holds a
+// thread and megabytes, and one peer can have thousands of calls open.
+const lookBackSlots = 64
+
+// lookBack waits for a turn to read history. All strangers share one queue.
+func (n *node) lookBack(ctx context.Context, from sign.PublicKey) (release func(), err error) {
+	if n.now().names[from] == "" {
+		from = sign.PublicKey{}
+	}
+	return n.lookingBack.take(ctx, from)
+}
+
 func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusRequest) ([]byte, error) {
 	v := n.now()
 	s := remote.StatusReply{
@@ -102,6 +114,13 @@ func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.Blocks
 	}
 	await(ctx, &n.changed, time.Duration(r.WaitMs)*time.Millisecond, func() bool { return n.now().Tip.Height >= height })
 
+	if height < n.now().Tip.Height { // those who keep up wait for nobody
+		release, err := n.lookBack(ctx, from)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	reply := remote.BlocksReply{CaughtUp: n.answering.Load()}
 	v = n.now()
 	reply.Tip = v.Tip.Height
@@ -160,9 +179,14 @@ func (n *node) attach(reply *remote.BlocksReply, id batch.ID, withColumn bool) i
 	return size
 }
 
-func (n *node) successions(_ context.Context, _ sign.PublicKey, from *remote.Epoch) ([]byte, error) {
+func (n *node) successions(ctx context.Context, from sign.PublicKey, first *remote.Epoch) ([]byte, error) {
+	release, err := n.lookBack(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var list remote.SuccessionList
-	for epoch := uint64(*from); epoch < n.now().Committee.Epoch && len(list) < remote.MaxSuccessions; epoch++ {
+	for epoch := uint64(*first); epoch < n.now().Committee.Epoch && len(list) < remote.MaxSuccessions; epoch++ {
 		b, err := n.closingBlock(epoch)
 		if err != nil {
 			return nil, err
@@ -174,7 +198,12 @@ func (n *node) successions(_ context.Context, _ sign.PublicKey, from *remote.Epo
 
 var errNotHeld = code.Unavailable.Errorf("this node does not hold that")
 
-func (n *node) serveManifest(_ context.Context, _ sign.PublicKey, id *batch.ID) ([]byte, error) {
+func (n *node) serveManifest(ctx context.Context, from sign.PublicKey, id *batch.ID) ([]byte, error) {
+	release, err := n.lookBack(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	m, err := n.store.Manifest(*id)
 	if err != nil {
 		return nil, errNotHeld
@@ -182,7 +211,12 @@ func (n *node) serveManifest(_ context.Context, _ sign.PublicKey, id *batch.ID) 
 	return wire.Marshal(m), nil
 }
 
-func (n *node) serveColumns(_ context.Context, _ sign.PublicKey, id *batch.ID) ([]byte, error) {
+func (n *node) serveColumns(ctx context.Context, from sign.PublicKey, id *batch.ID) ([]byte, error) {
+	release, err := n.lookBack(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	columns, err := n.store.Columns(*id)
 	if err != nil {
 		return nil, errNotHeld

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A switchboard is a network that only remembers its handlers.
+type switchboard struct {
+	peer.Network
+	handlers map[peer.Method]peer.Handler
+}
+
+func (s switchboard) Handle(m peer.Method, h peer.Handler) { s.handlers[m] = h }
+func (s switchboard) Admit(func(sign.PublicKey) bool)      {}
+
+// A stuckDisk counts the reads of the log, and fails them once gate is closed.
+type stuckDisk struct {
+	disk.FS
+	gate  chan struct{} // nil while it works
+	reads atomic.Int32
+}
+
+func (d *stuckDisk) Open(name string, opts ...vfs.OpenOption) (disk.File, error) {
+	if !strings.HasSuffix(name, ".seg") || d.gate == nil {
+		return d.FS.Open(name, opts...)
+	}
+	d.reads.Add(1)
+	<-d.gate
+	return nil, errors.New("stuck")
+}
+
+// One standby can have 4,096 calls open. Each that reads history holds a thread
+// and megabytes, and the runtime ends a process that has 10,000 threads.
+func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
+	l, fs := ledgertest.New(t, 4), &stuckDisk{FS: disk.OS}
+	history, err := store.Open(fs, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer history.Close()
+	offer := l.Offer(nil, l.Draft())
+	id := offer.Certificate.Batch
+	err = errors.Join(history.PutManifest(id, offer.Manifest), history.PutColumns(id, make([]batch.Column, 1)))
+	for _, b := range l.Blocks {
+		err = errors.Join(err, history.Append(b))
+	}
+	for i := range byte(8) { // empties the cache
+		err = errors.Join(err, history.PutColumns(batch.ID{i}, []batch.Column{{Pieces: make([]byte, 1<<20)}}))
+	}
+	l.Handover()
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	liar := l.State.Committee.Seats[1].Key
+	for method, request := range map[peer.Method][]byte{
+		remote.Blocks: wire.Marshal(&remote.BlocksRequest{Height: 1}), remote.Manifest: id[:], remote.Columns: id[:],
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n, network := bare(l, l.State.Committee.Seats[0].Key), switchboard{handlers: make(map[peer.Method]peer.Handler)}
+			n.store, n.Network, fs.gate = history, network, make(chan struct{})
+			fs.reads.Store(0)
+			n.serve()
+			var calls sync.WaitGroup
+			for range 1000 {
+				calls.Go(func() { network.handlers[method](context.Background(), liar, request) })
+			}
+			synctest.Wait()
+			if reads := fs.reads.Load(); reads == 0 || reads > 100 {
+				t.Errorf("%s: %d reads at once", method.Name, reads)
+			}
+			close(fs.gate)
+			calls.Wait()
+		})
+	}
+}
