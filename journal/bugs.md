@@ -67,3 +67,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | "Fetch the new seat's columns when a node comes back in another pool" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
 | Each lying standby could leave 512 MiB of replies unread at a node, and nothing bounded the sum | reading | "Bound the replies that wait on all links together" | `TestPeersThatReadNothingCannotFillMemory` |
 | One standby could have a node read history for 4,096 calls at once, each with a thread and megabytes | reading | "Read history for few calls at once" | `TestHistoryIsReadForFewCallsAtOnce` |
+| `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | 57e43b0 | `make test-alerts` |
+| A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | edb76fe | `TestRunbook` |
