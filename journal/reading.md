@@ -88,7 +88,7 @@ suspects excluded outright, a receipt for another ID accepted, gaps between bloc
 failed a test. The test that tampers with every field of a receipt found a real one: without `successions`, a receipt passed at
 a verifier that already knew the committees (66ca209).
 
-## A refusal takes a quorum
+## A refusal takes a quorum (209d736)
 
 At first 22 denials were a refusal, since one of them is honest. But honest is not current. A grant issued for old trades is in force while 21 honest dealers may
 still lack its block, and a gateway chooses whom the reader hears. `TestLaggingDealersDoNotRefuseANewGrant` had the holder told `not_authorized` by the liars and one of those.

@@ -32,7 +32,7 @@ Secrecy had no such flaw: founders have no delivery keys, and the vault key is d
 
 The key has a file of its own, which the config names. In the data folder it would be lost with a disk before the founding, and the config folder is read-only under systemd.
 A node that is no founder could destroy its key at once, but waits for epoch 1 like the rest: one start on a draft of genesis would otherwise cost it the key that the real one needs.
-`genesis check` compares these keys too, or the assembler could vote in every founder's name. A ledger of version 1 keeps running, and keeps the weakness.
+`genesis check` compares these keys too, or the assembler could vote in every founder's name. A ledger of version 1 keeps running, and keeps the weakness. The change is b06492d.
 
 ## What a holder signs (bc3f17e)
 

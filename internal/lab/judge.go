@@ -141,7 +141,8 @@ func (e *Experiment) readAgain(ctx context.Context, r check.Readers, h *history.
 	if len(sitting)-unsound <= tolerated || !slices.ContainsFunc(e.Cluster.Genesis.Gateways, func(g client.Gateway) bool { return h.Sound(g.Name) }) {
 		return nil
 	}
-	r.KeyRoad = liars == 0 && unsound+forgetful <= tolerated
+	r.NoQuorum = unsound+forgetful > tolerated
+	r.KeyRoad = liars == 0 && !r.NoQuorum
 	if r.Ledger, err = client.Connect(e.Cluster.Genesis, client.Options{}); err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ type Readers struct {
 	// KeyRoad says that reads by key shares alone must work for the last epoch's
 	// trades. One liar can block them, since key shares carry no proof.
 	KeyRoad bool
+
+	// NoQuorum says that too few dealers may be left to prove a refusal.
+	NoQuorum bool
 }
 
 func (r *Readers) wrong(h *history.History, t *history.Trade, got *client.Trade) bool {
@@ -105,12 +108,12 @@ func (r *Readers) reread(ctx context.Context, h *history.History, t *history.Tra
 	for stranger == t.From || stranger == t.To {
 		stranger++
 	}
-	switch _, err := r.Ledger.Member(r.Members[stranger]).ReadReceipt(ctx, receipt); code.Of(err) {
-	case "":
+	switch _, err := r.Ledger.Member(r.Members[stranger]).ReadReceipt(ctx, receipt); {
+	case err == nil:
 		f.Add(leakedRead, "%x, by controller %d", t.ID, stranger)
-	case code.NotAuthorized:
+	case code.Of(err) == code.NotAuthorized:
 		f.Checked("strangers_refused", 1)
-	case code.Unconfirmed:
+	case code.Of(err) == code.Unconfirmed && r.NoQuorum:
 		f.Checked("strangers_unconfirmed", 1)
 	default:
 		f.Add(untestedRead, "%x: %v", t.ID, err)
