@@ -69,3 +69,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One standby could have a node read history for 4,096 calls at once, each with a thread and megabytes | reading | "Read history for few calls at once" | `TestHistoryIsReadForFewCallsAtOnce` |
 | `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | 57e43b0 | `make test-alerts` |
 | A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | edb76fe | `TestRunbook` |
+| The liars and one lagging dealer could refuse the holder of a new grant | [reading](reading.md#a-refusal-takes-a-quorum-209d736) | 209d736 | `TestLaggingDealersDoNotRefuseANewGrant` |
+| Dealers denied a grant that they had voted into force, until they committed its block | reading | 209d736 | `TestVotersDoNotDenyAGrantThatMayBeInForce` |
+| The founders' identity keys, stolen at any later time, forged a ledger for a new client | [review](setup.md#founding-keys) | b06492d | `TestKeysStolenAfterTheFoundingForgeNoLedger` |
