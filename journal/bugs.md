@@ -72,3 +72,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | The liars and one lagging dealer could refuse the holder of a new grant | [reading](reading.md#a-refusal-takes-a-quorum-209d736) | 209d736 | `TestLaggingDealersDoNotRefuseANewGrant` |
 | Dealers denied a grant that they had voted into force, until they committed its block | reading | 209d736 | `TestVotersDoNotDenyAGrantThatMayBeInForce` |
 | The founders' identity keys, stolen at any later time, forged a ledger for a new client | [review](setup.md#founding-keys) | b06492d | `TestKeysStolenAfterTheFoundingForgeNoLedger` |
+| Anyone could replay an old decree at each gateway, and so use up the allowance that a new one needed, such as the revocation of its own grant | reading | "Keep replays of old decrees from shutting out a new one" | `TestReplaysDoNotKeepANewDecreeOut` |

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
@@ -52,7 +51,7 @@ type gateway struct {
 	door     *door
 	recent   *recent
 	metrics  *metrics
-	posts    *rate.Limiter
+	posts    posts
 
 	sitting atomic.Pointer[epoch] // nil until the first block has been seen
 	started chan struct{}         // closed when it has
@@ -79,7 +78,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	}
 	g := &gateway{
 		Config: c, verifier: ledger.NewVerifier(c.Genesis),
-		posts: rate.NewLimiter(10, 20), recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
+		recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
 	}
 	g.members = &members{genesis: c.Genesis, path: c.Roster, log: c.Log, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
 	g.door = newDoor(g.members)

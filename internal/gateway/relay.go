@@ -3,7 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
@@ -222,12 +225,31 @@ func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostRespon
 	if err != nil {
 		return nil, err
 	}
-	// Anyone can replay a decree, and each copy goes to every dealer.
-	if !g.posts.Allow() {
+	if !g.posts.allow(note.Decree.Number) {
 		return nil, overloaded(time.Second)
 	}
 	for _, d := range e.dealers {
 		d.Post(r.Note)
 	}
 	return &api.PostResponse{}, nil
+}
+
+// posts limits the decrees relayed: anyone can replay one, and each copy goes to
+// every dealer. The newest has an allowance that replays of the others cannot use up.
+type posts struct {
+	mu            sync.Mutex
+	number        uint64 // of the newest
+	newest, older *rate.Limiter
+}
+
+func (p *posts) allow(number uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if number > p.number || p.newest == nil {
+		p.number, p.newest, p.older = number, rate.NewLimiter(10, 20), rate.NewLimiter(10, 20)
+	}
+	if number == p.number {
+		return p.newest.Allow()
+	}
+	return p.older.Allow()
 }

@@ -185,6 +185,24 @@ func TestOnlyDecreesArePosted(t *testing.T) {
 	}
 }
 
+// Old decrees are public, and a holder whose grant is to be revoked has a reason to replay them.
+func TestReplaysDoNotKeepANewDecreeOut(t *testing.T) {
+	r := newRig(t, 4)
+	post := func(number uint64) error {
+		d := &ledger.Decree{Number: number, Act: ledger.CallRound}
+		d.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, d.Digest(r.genesis.ID()))}
+		return r.client.Post(r.ctx, wire.Marshal(&ledger.Note{Decree: d}))
+	}
+	for range 10 { // the authority repeats itself until its decree is ordered
+		var err error
+		for err == nil {
+			err = post(1)
+		}
+		r.want(code.Overloaded, err)
+		r.must(post(2))
+	}
+}
+
 func TestTheRosterOnlyMovesForward(t *testing.T) {
 	r := newRig(t, 4)
 	r.fails(code.UnknownMember, r.submit(r.client, rigMembers, r.split(r.draft(rigMembers))))
