@@ -61,15 +61,16 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Genesis and rosters were accepted with text after their end | review | abd2185 | `TestNothingMayFollowGenesis`, `TestNothingMayFollowARoster` |
 | `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | "Test the alert rules" | `make test-alerts` |
 | A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | "Name the field and the next step" | `TestRunbook` |
-| Go and TypeScript clients that knew an epoch had closed still took receipts for later blocks, sealed with that epoch's keys | reading | "Refuse a receipt that a committee sealed after it is known to have retired" | `TestARetiredCommitteeCannotIssueReceipts` |
-| Any node or gateway could fill the queue for late openings, so that a cheated dealer had to wait for a refresh | reading | "Give each seat room of its own for late openings" | `TestNobodyCanCrowdOutALateOpening` |
-| A gateway could have a batch's key shares stored once for each of its trades, at no charge to its quota | reading | "Refuse a batch that comes again with other shares" | `TestABatchCannotBeDeliveredShareByShare` |
-| A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | "Fetch the new seat's columns when a node comes back in another pool" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
-| Each lying standby could leave 512 MiB of replies unread at a node, and nothing bounded the sum | reading | "Bound the replies that wait on all links together" | `TestPeersThatReadNothingCannotFillMemory` |
-| One standby could have a node read history for 4,096 calls at once, each with a thread and megabytes | reading | "Read history for few calls at once" | `TestHistoryIsReadForFewCallsAtOnce` |
+| Go and TypeScript clients that knew an epoch had closed still took receipts for later blocks, sealed with that epoch's keys | reading | 6deb22c | `TestARetiredCommitteeCannotIssueReceipts` |
+| Any node or gateway could fill the queue for late openings, so that a cheated dealer had to wait for a refresh | reading | 45e209e | `TestNobodyCanCrowdOutALateOpening` |
+| A gateway could have a batch's key shares stored once for each of its trades, at no charge to its quota | reading | 199e8e3 | `TestABatchCannotBeDeliveredShareByShare` |
+| A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | 9a054ff | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
+| Each lying standby could leave 512 MiB of replies unread at a node, and nothing bounded the sum | reading | 879ba87 | `TestPeersThatReadNothingCannotFillMemory` |
+| One standby could have a node read history for 4,096 calls at once, each with a thread and megabytes | reading | c225a59 | `TestHistoryIsReadForFewCallsAtOnce` |
 | `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | 57e43b0 | `make test-alerts` |
 | A node with the wrong genesis blamed its peers for their blocks, and never said that the ledgers differ | using the commands | edb76fe | `TestRunbook` |
 | The liars and one lagging dealer could refuse the holder of a new grant | [reading](reading.md#a-refusal-takes-a-quorum-209d736) | 209d736 | `TestLaggingDealersDoNotRefuseANewGrant` |
 | Dealers denied a grant that they had voted into force, until they committed its block | reading | 209d736 | `TestVotersDoNotDenyAGrantThatMayBeInForce` |
 | The founders' identity keys, stolen at any later time, forged a ledger for a new client | [review](setup.md#founding-keys) | b06492d | `TestKeysStolenAfterTheFoundingForgeNoLedger` |
-| Anyone could replay an old decree at each gateway, and so use up the allowance that a new one needed, such as the revocation of its own grant | reading | "Keep replays of old decrees from shutting out a new one" | `TestReplaysDoNotKeepANewDecreeOut` |
+| Anyone could replay an old decree at each gateway, and so use up the allowance that a new one needed, such as the revocation of its own grant | reading | 7305b4b | `TestReplaysDoNotKeepANewDecreeOut` |
+| A node that changed pools stopped serving its old columns at the closing block, when the new committee might still need them (brought in by 9a054ff) | reading | "Go on serving the old seat's columns after a change of pools" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |

@@ -70,6 +70,10 @@ func TestANodeThatChangesPoolsFetchesItsNewColumns(t *testing.T) {
 	}
 	_, err := n.extend(link{Block: move})
 	expect("after the move", 1, err)
+	// It may have been one of just f+1 honest dealers that hold the batch.
+	if old, err := n.store.Columns(id); err != nil || old[0].Seat != 0 {
+		t.Fatalf("it no longer serves its old column: %v", err)
+	}
 	expect("given its old column late", 1, column(0))
 	expect("after a restart", 1, n.store.Close(), n.openHistory())
 	expect("given its new column", 0, column(1))

@@ -91,8 +91,8 @@ func (s *Store) Columns(id batch.ID) ([]batch.Column, error) {
 	return set.columns, nil
 }
 
-// Reseat says whose columns the store is for. Those that do not serve that seat
-// count as absent from then on. Only a change of seat takes time.
+// Reseat says whose columns the store is for. Another seat's can still be read,
+// but leave a gap. Only a change of seat takes time.
 func (s *Store) Reseat(seat int) error {
 	if err := s.enter(); err != nil {
 		return err
@@ -100,24 +100,31 @@ func (s *Store) Reseat(seat int) error {
 	defer s.leave()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.seat == 1<<seat {
+	now := uint64(1) << seat
+	before := s.seat.Swap(now)
+	if before == now {
 		return nil
 	}
-	s.seat = 1 << seat
 	var failed error
 	err := s.index.each(columns.start(), columns.end(), func(key, value []byte) bool {
-		if !s.serves(numberIn(value[8:])) {
-			failed = errors.Join(s.index.delete(key), s.reviewGap(batch.ID(key[1:])))
+		if serves(value, before) != serves(value, now) {
+			failed = s.reviewGap(batch.ID(key[1:]))
 		}
 		return failed == nil
 	})
-	return errors.Join(err, failed, s.index.set(seated.start(), number(s.seat)))
+	return errors.Join(err, failed, s.index.set(seated.start(), number(now)))
 }
 
-// serves reports whether the columns of these seats are of use. Several are a
-// threshold, which does for any seat. s.mu is held.
-func (s *Store) serves(seats uint64) bool {
-	return s.seat == 0 || seats == s.seat || bits.OnesCount64(seats) > 1
+// serves reports whether the columns with this entry in the index do for a seat.
+// Several are a threshold, which does for any.
+func serves(entry []byte, seat uint64) bool {
+	seats := numberIn(entry[8:])
+	return seat == 0 || seats == seat || bits.OnesCount64(seats) > 1
+}
+
+func (s *Store) hasColumns(id batch.ID) bool {
+	entry, err := s.index.get(columns.of(id))
+	return err == nil && serves(entry, s.seat.Load())
 }
 
 // Has reports which parts of a batch are kept, without reading them. A store
@@ -127,7 +134,7 @@ func (s *Store) Has(id batch.ID) (manifest, cols bool) {
 		return false, false
 	}
 	defer s.leave()
-	return s.index.has(manifests.of(id)), s.index.has(columns.of(id))
+	return s.index.has(manifests.of(id)), s.hasColumns(id)
 }
 
 // A Gap is an ordered batch that lacks its columns or, after damage, its
@@ -189,7 +196,7 @@ func (s *Store) reviewGap(id batch.ID) error {
 	}
 	height := numberIn(value)
 	key := gapKey(height, id)
-	if !s.index.has(columns.of(id)) || !s.index.has(manifests.of(id)) {
+	if !s.hasColumns(id) || !s.index.has(manifests.of(id)) {
 		s.gapFloor = min(s.gapFloor, height)
 		return s.index.set(key, nil)
 	}

@@ -91,7 +91,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	if value, err := s.index.get(seated.start()); err == nil {
-		s.seat = numberIn(value)
+		s.seat.Store(numberIn(value))
 	} else if !errors.Is(err, ErrNotFound) {
 		return err
 	}

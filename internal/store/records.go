@@ -44,9 +44,6 @@ func (s *Store) locate(place segment.Place, kind segment.Kind, payload []byte) e
 	case (t == blocks || t == snapshots) && len(payload) >= 8:
 		return s.index.set(t.at(numberIn(payload)), value)
 	case t == columns && len(payload) >= idSize+8:
-		if !s.serves(numberIn(payload[idSize:])) {
-			return nil
-		}
 		value = append(value, payload[idSize:idSize+8]...)
 		fallthrough
 	case t == manifests && len(payload) >= idSize:

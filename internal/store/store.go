@@ -60,6 +60,7 @@ type Store struct {
 	fault  *fault
 
 	tip           atomic.Pointer[ledger.Block]
+	seat          atomic.Uint64 // the set of the one seat whose columns are wanted, or 0 for any
 	damaged, torn atomic.Int64
 
 	open   sync.RWMutex // read-held by each call, so that Close can wait for them
@@ -67,7 +68,6 @@ type Store struct {
 
 	mu          sync.Mutex // keeps the log and the index in the same order
 	gapFloor    uint64     // no gap is at a lower height
-	seat        uint64     // the set of the one seat whose columns are kept, or 0 for any
 	checkpoints checkpoints
 }
 
