@@ -282,7 +282,8 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 func (r *race) verdict(now time.Time) (refusal error) {
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		outOfReach := l.running && l.err == nil || faulty(l.err)
+		// Each has the whole grace to answer, or liars could use it up before an honest one is asked.
+		outOfReach := l.running && l.err == nil && now.Sub(l.began) >= r.grace || faulty(l.err)
 		if r.refuses(l.err) {
 			if refusal == nil || code.Of(l.err) == r.refusal {
 				refusal = l.err

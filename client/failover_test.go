@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/code"
 )
 
 const usual = 300 * time.Millisecond
@@ -83,4 +85,34 @@ func TestHedgesAddLittleToALedgerThatIsSlowForAll(t *testing.T) {
 	if extra > 20_000/callsPerHedge {
 		t.Errorf("%d hedges for 20,000 calls", extra)
 	}
+}
+
+// One liar denies a trade. Others use up the grace, and fail just as the honest gateway is asked.
+func TestLiarsCannotUseUpAnHonestGatewaysGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gateways, grace = 8, 5 * time.Second
+		l := &Ledger{options: Options{Patience: time.Second}}
+		l.paces[listing] = newPace(time.Second)
+		for range gateways {
+			l.gateways = append(l.gateways, new(gateway))
+		}
+		var asked atomic.Int64
+		honestAsked := make(chan struct{})
+		p := policy{duty: listing, refusal: code.UnknownID, grace: grace}
+		_, err := anyGateway(t.Context(), &Member{ledger: l}, p, func(context.Context, *gateway) (none struct{}, _ error) {
+			switch asked.Add(1) {
+			case 1:
+				return none, code.UnknownID
+			case gateways:
+				close(honestAsked)
+				time.Sleep(usual)
+				return none, nil
+			}
+			<-honestAsked
+			return none, code.Unavailable
+		})
+		if time.Sleep(usual); err != nil {
+			t.Errorf("a gateway had the trade, and the call ended with %v", err)
+		}
+	})
 }

@@ -74,3 +74,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | The founders' identity keys, stolen at any later time, forged a ledger for a new client | [review](setup.md#founding-keys) | b06492d | `TestKeysStolenAfterTheFoundingForgeNoLedger` |
 | Anyone could replay an old decree at each gateway, and so use up the allowance that a new one needed, such as the revocation of its own grant | reading | 7305b4b | `TestReplaysDoNotKeepANewDecreeOut` |
 | A node that changed pools stopped serving its old columns at the closing block, when the new committee might still need them (brought in by 9a054ff) | reading | "Go on serving the old seat's columns after a change of pools" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
+| Silent gateways could use up the wait before an honest one was asked, so that one liar's `unknown_id`, or its word that a stream had ended, was believed (Go and TypeScript) | reading | "Give every gateway the whole grace before believing a refusal" | `TestLiarsCannotUseUpAnHonestGatewaysGrace`, `failover.test.ts` |

@@ -48,7 +48,8 @@ export class Failover {
     const deadline = performance.now() + timeoutMs;
     const lanes = this.#lanes();
     const refuses = ({ error }: Lane) => !!error && !error.retryAfterMs && [policy.refusal, ...REFUSALS_OF_A_MEMBER].includes(error.code);
-    const outOfReach = ({ error }: Lane) => !error || FAULTS.includes(error.code);
+    // Each has the whole grace to answer, or liars could use it up before an honest one is asked.
+    const outOfReach = ({ error, began = Infinity }: Lane) => (error ? FAULTS.includes(error.code) : performance.now() - began >= graceMs);
     const ended = new AbortController();
     let graceEnds = Infinity;
     let timer: ReturnType<typeof setTimeout>;
