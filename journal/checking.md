@@ -99,6 +99,10 @@ Second readers found three, closed in 666101f.
   seat lies only if it deals before enough others have. The rest lie at every delivery or note, or lure nodes into asking them, and must now do so.
 - **Killing the dead took effect.** A `kill` must now find somebody alive. One dead victim among living ones is still excused, and is marked `was_down`: the dead are picked only when nobody else is left.
 
+With these checks, on 128 nodes at 200 trades a second and `--safety-only`, `siege` (7f756e6), `blackout` (c808b27) and `handover` (3c74fcc) passed, and no erasure took over 10.6 s.
+`handover` ran twice before that. At 7f756e6 it failed: two nodes vanished with no word in the log that we saw, and P4 and P12 both reported it. Another program on the machine was signalling stale
+process ids in those minutes, which is the likely cause and is not proved. At c808b27 a time limit of ours ended it before its check.
+
 ## Two tests that were changed after failing
 
 - **`TestRuns`, "moved borders", is as strict as meant.** It swaps the classes of a 100-byte and a 600-byte trade, which keeps the run's length. With the classes taken out of the
