@@ -29,7 +29,8 @@ type Trade[M comparable] struct {
 // refuse, an honest member's factor is at most 1 on average, and by Ville's
 // inequality its odds reach x with a chance of at most 1/x. That still holds if
 // up to half of the members compared point out their own trades to the liars.
-// It does not hold for a trade that its own counterparty points out.
+// It does not hold for a trade that is pointed out by its own counterparty, or by
+// a lying gateway that it went to first.
 //
 // Dealers know a trade that is sent again, and could refuse the same one each time.
 // So a trade that has counted against its member is staked no more.

@@ -118,6 +118,25 @@ func TestLiarsFrameNobodyByATradeThatIsSentAgain(t *testing.T) {
 	}
 }
 
+// This pins a limit. A lying gateway that drops a trade knows whose it is when it
+// comes through an honest one, and the acks are then just those of a cheat.
+func TestTradesThatArePointedOutFrameTheirMember(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 0))
+	var book Book[int]
+	for n := range 100 {
+		batch := make([]Trade[int], 40)
+		for i := range batch {
+			batch[i] = Trade[int]{Member: i, R: newR()}
+		}
+		batch[0].Refused.Add(0)
+		if shuffle(batch, r); book.Compare(batch, r, start) != nil {
+			t.Logf("one lying dealer had the member throttled for %v by %d trades", book.Wait(0, start).Round(time.Second), n+1)
+			return
+		}
+	}
+	t.Error("the limit is gone: take it out of the threat model")
+}
+
 // The liars spare their accomplices' trades, so that the others stand out.
 func TestAccomplicesFrameNobody(t *testing.T) {
 	r := rand.New(rand.NewPCG(2, 0))
