@@ -75,3 +75,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Anyone could replay an old decree at each gateway, and so use up the allowance that a new one needed, such as the revocation of its own grant | reading | 7305b4b | `TestReplaysDoNotKeepANewDecreeOut` |
 | A node that changed pools stopped serving its old columns at the closing block, when the new committee might still need them (brought in by 9a054ff) | reading | "Go on serving the old seat's columns after a change of pools" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
 | Silent gateways could use up the wait before an honest one was asked, so that one liar's `unknown_id`, or its word that a stream had ended, was believed (Go and TypeScript) | reading | "Give every gateway the whole grace before believing a refusal" | `TestLiarsCannotUseUpAnHonestGatewaysGrace`, `failover.test.ts` |
+| A run whose nodes served an empty log passed with nothing checked. Reads after the run, and attacks on trades, could be left out without a word | reading | "Fail a run on an empty ledger" | `TestAnEmptyLedgerIsAViolation`; none for the other two |

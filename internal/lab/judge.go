@@ -139,6 +139,7 @@ func (e *Experiment) readAgain(ctx context.Context, r check.Readers, h *history.
 	}
 	tolerated := check.Tolerated(len(sitting))
 	if len(sitting)-unsound <= tolerated || !slices.ContainsFunc(e.Cluster.Genesis.Gateways, func(g client.Gateway) bool { return h.Sound(g.Name) }) {
+		f.Skip("P3, P7 and P8, by reads after the run: too few sound dealers are left, or no sound gateway")
 		return nil
 	}
 	r.NoQuorum = unsound+forgetful > tolerated

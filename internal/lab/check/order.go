@@ -64,7 +64,8 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 			longest = &orders[i]
 		}
 	}
-	if len(longest.Blocks) == 0 {
+	if len(longest.Blocks) == 0 { // nothing else can be checked
+		f.Add(logUnreadable, "%s has no block", nodes[sample[0]].Name)
 		return longest
 	}
 	for i, o := range orders {

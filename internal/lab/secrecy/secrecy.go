@@ -78,7 +78,9 @@ func (r *Run) Check(ctx context.Context) error {
 	for i, t := range r.History.Trades {
 		r.honest[t.ID] = &r.History.Trades[i]
 	}
-	r.overhear()
+	if r.overhear(); len(r.targets) == 0 && len(r.Order.IDs) > 0 {
+		r.Skip("P10 and P11, by attacks on trades: the deliveries of none were overheard")
+	}
 	truth, err := r.collude()
 	if err != nil {
 		return err
