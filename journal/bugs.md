@@ -76,3 +76,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node that changed pools stopped serving its old columns at the closing block, when the new committee might still need them (brought in by 9a054ff) | reading | "Go on serving the old seat's columns after a change of pools" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
 | Silent gateways could use up the wait before an honest one was asked, so that one liar's `unknown_id`, or its word that a stream had ended, was believed (Go and TypeScript) | reading | "Give every gateway the whole grace before believing a refusal" | `TestLiarsCannotUseUpAnHonestGatewaysGrace`, `failover.test.ts` |
 | A run whose nodes served an empty log passed with nothing checked. Reads after the run, and attacks on trades, could be left out without a word | reading | "Fail a run on an empty ledger" | `TestAnEmptyLedgerIsAViolation`; none for the other two |
+| A partition of a random part of `all` failed the run if a victim talked only to other victims | every kind of fault with every `who` | "Observe the cut at a quiet victim" | `TestFaults` (cut off most) |
+| A pause could be reported as not in effect: a thread started while the others were being looked at, or another fault was reviving the victim. Neither is known to be the case that was seen | reading; the first then once in 11,000 stops of a program that churns threads | the same | none |

@@ -62,6 +62,7 @@ func TestFaults(t *testing.T) {
 		"cut off half":       {`{"at_s": 1, "for_s": 6, "kind": "partition", "who": "dealers", "count": 2}`, 2, true},
 		"cut off a gateway":  {`{"at_s": 1, "for_s": 6, "kind": "partition", "who": "gateways", "count": 1}`, 1, false},
 		"cut off everyone":   {`{"at_s": 1, "for_s": 6, "kind": "partition", "who": "all"}`, 10, true},
+		"cut off most":       {`{"at_s": 2, "for_s": 1, "kind": "partition", "who": "all", "count": 7}`, 7, false},
 		"black out":          {`{"at_s": 2, "for_s": 3, "kind": "power_loss", "who": "all"}`, 10, true},
 		"black out a handover": {`{"at_s": 4.5, "for_s": 1, "kind": "power_loss", "who": "all"},
 			{"at_s": 7, "for_s": 1, "kind": "power_loss", "who": "all"},` + handOver, 10, false},

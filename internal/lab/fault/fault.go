@@ -21,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/peer"
 )
 
 // handoverPatience outlasts both of the waits after which a handover lapses.
@@ -50,6 +51,7 @@ type fault struct {
 	victims []devnet.Process // as in Victims
 	picked  chan struct{}    // closed once those are known
 	active  bool
+	knocks  map[devnet.Process]peer.Addr // of a partition's quiet victims
 }
 
 // Prepare readies those of the processes that are down for a run, and clears what
@@ -148,7 +150,7 @@ func (d *Director) play(ctx context.Context, f, earlier *fault, over <-chan stru
 	if f.For > 0 && ctx.Err() == nil {
 		f.Ended = time.Since(d.start)
 		d.log.Info("fault over", "at", f.Ended.Round(time.Millisecond), "kind", f.Kind)
-		err = errors.Join(err, d.release(f))
+		err = errors.Join(err, d.release(ctx, f))
 	}
 	return err
 }

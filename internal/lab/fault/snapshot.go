@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -124,12 +125,20 @@ func size(dir string) (bytes int64) {
 }
 
 // stopped reports whether every thread of a process has stopped, and so left its last system call.
+// A thread may start another after they are listed and before it stops, so it looks twice.
 func stopped(pid int) bool {
-	threads, err := procfs.AllThreads(pid)
+	threads := stoppedThreads(pid)
+	return len(threads) > 0 && slices.Equal(threads, stoppedThreads(pid))
+}
+
+// stoppedThreads lists a process's threads, or none if one of them runs.
+func stoppedThreads(pid int) (ids []int) {
+	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
 		if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-			return false
+			return nil
 		}
+		ids = append(ids, thread.PID)
 	}
-	return err == nil
+	return ids
 }

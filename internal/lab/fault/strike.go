@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/puppet"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/peer"
 )
 
 // obeyPatience is how long a process may take to show that it has obeyed.
@@ -45,6 +47,7 @@ func (d *Director) wanted(p devnet.Process) (s state) {
 				}
 			}
 			s.Deaf = s.Deaf || i >= 0 && p.IsGateway()
+			s.Knock = cmp.Or(s.Knock, f.knocks[p])
 		case i < 0:
 		case f.Kind.Stops():
 			s.down = true
@@ -109,9 +112,11 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 	case f.Kind == workload.Pause:
 		err := c.Signal(syscall.SIGSTOP, victims...)
 		for _, p := range up { // now, since another fault may kill it before the end
-			err = errors.Join(err, until(ctx, obeyPatience, p.Name+" to stop", func() bool { return stopped(c.PID(p)) }))
+			err = errors.Join(err, d.awaitStop(ctx, p))
 		}
 		return func() error {
+			d.acting.Lock() // or another fault may be half way through reviving a victim
+			defer d.acting.Unlock()
 			return each(func(p devnet.Process) (uint64, error) {
 				switch {
 				case absent(p):
@@ -141,9 +146,39 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 			if enough && d.wanted(p).Liar.NeedsLuck() || absent(p) {
 				err = nil
 			}
+			if err != nil && f.Kind == workload.Partition && f.Who == workload.All {
+				return 0, d.knock(ctx, f, p, func() error { _, err := feels(p); return err })
+			}
 			return effect, err
 		})
 	}, d.giveAll()
+}
+
+// knock has a victim call across a cut that it has not met, until it does. A random
+// part of all may hold the few nodes that it talks to. What the knock meets shows that
+// the cut is real, and does not count as an effect: some other victim must have felt one.
+func (d *Director) knock(ctx context.Context, f *fault, p devnet.Process, met func() error) error {
+	rest := d.cluster.Where(func(q devnet.Process) bool { return !q.IsGateway() && !slices.Contains(f.victims, q) })
+	if s := d.wanted(p); len(rest) == 0 || s.down || s.paused {
+		return met()
+	}
+	d.acting.Lock()
+	d.mu.Lock()
+	if f.knocks == nil {
+		f.knocks = make(map[devnet.Process]peer.Addr)
+	}
+	f.knocks[p] = d.cluster.Remote(rest[0]).Addr
+	d.mu.Unlock()
+	err := give(d.cluster, p, d.wanted(p).orders)
+	d.acting.Unlock()
+	if err != nil {
+		return err
+	}
+	return until(ctx, obeyPatience, "its call to "+rest[0].Name+" to be blocked", func() bool { return met() == nil })
+}
+
+func (d *Director) awaitStop(ctx context.Context, p devnet.Process) error {
+	return until(ctx, obeyPatience, p.Name+" to stop", func() bool { return stopped(d.cluster.PID(p)) })
 }
 
 func (d *Director) note(f *fault, p devnet.Process, effect uint64, wasDown bool) {
@@ -196,7 +231,7 @@ func (d *Director) damage(f *fault, p devnet.Process) (uint64, error) {
 }
 
 // release ends a fault, for those victims that no other holds.
-func (d *Director) release(f *fault) error {
+func (d *Director) release(ctx context.Context, f *fault) error {
 	d.acting.Lock()
 	defer d.acting.Unlock()
 	d.setActive(f, false)
@@ -206,7 +241,7 @@ func (d *Director) release(f *fault) error {
 		case !d.isLocal(p) || s.down:
 		case f.Kind.Stops():
 			if err = errors.Join(err, d.cluster.Start(p)); s.paused {
-				err = errors.Join(err, d.cluster.Signal(syscall.SIGSTOP, p))
+				err = errors.Join(err, d.cluster.Signal(syscall.SIGSTOP, p), d.awaitStop(ctx, p))
 			}
 		case !s.paused:
 			err = errors.Join(err, d.cluster.Signal(syscall.SIGCONT, p))
@@ -226,7 +261,7 @@ func (d *Director) giveAll() (err error) {
 func give(c *devnet.Cluster, p devnet.Process, o orders) error {
 	strings := puppet.Strings(c.ConfigPath(p))
 	last := strings.Orders()
-	if o.Liar == last.Liar && o.Delay == last.Delay && o.Deaf == last.Deaf && slices.Equal(o.Unreachable, last.Unreachable) {
+	if o.Liar == last.Liar && o.Delay == last.Delay && o.Deaf == last.Deaf && o.Knock == last.Knock && slices.Equal(o.Unreachable, last.Unreachable) {
 		return nil
 	}
 	o.Serial = last.Serial + 1

@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/config"
@@ -22,6 +23,8 @@ import (
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/tap"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
 )
 
 // Poll is how often a process looks for new orders and reports their effect.
@@ -32,6 +35,8 @@ type Orders struct {
 	Serial uint64 `json:"serial"`
 	cable.Conditions
 	Liar liar.Name `json:"liar,omitempty"`
+	// Knock is a node that the process keeps calling over its own links, to show a cut.
+	Knock peer.Addr `json:"knock,omitzero"`
 }
 
 // An Effect counts what orders have done to a process, over all its lives.
@@ -109,7 +114,7 @@ func run(ctx context.Context, path string, c *config.Process, dir string, o daem
 		return err
 	}
 	p := &puppet{strings: Strings(path), panel: cable.NewPanel(), mask: liar.NewMask(self), log: o.Log}
-	o.Sockets, o.Network, o.Service = p.panel, p.mask.Network, p.mask.Service
+	o.Sockets, o.Network, o.Service = p.panel, p.network, p.mask.Service
 	if ctx, err = tap.Attach(ctx, path, &o); err != nil {
 		return err
 	}
@@ -134,9 +139,15 @@ type puppet struct {
 	panel   *cable.Panel
 	mask    *liar.Mask
 	log     io.Writer
+	links   atomic.Pointer[peer.Network] // once the process has them
 
 	orders   Orders
 	reported Effect
+}
+
+func (p *puppet) network(links peer.Network) peer.Network {
+	p.links.Store(&links)
+	return p.mask.Network(links)
 }
 
 func (p *puppet) obey(ctx context.Context) {
@@ -146,6 +157,11 @@ func (p *puppet) obey(ctx context.Context) {
 		}
 		p.panel.Set(next.Conditions)
 		p.orders = next
+	}
+	if links := p.links.Load(); links != nil && p.orders.Knock != (peer.Addr{}) {
+		ctx, cancel := context.WithTimeout(ctx, Poll)
+		_, _ = remote.Node{Network: *links, Addr: p.orders.Knock}.Status(ctx, remote.StatusRequest{}) // the panel counts what it met
+		cancel()
 	}
 	effect := Effect{p.orders.Serial, p.panel.Blocked.Load(), p.panel.Delayed.Load(), p.mask.Lies.Load()}
 	if effect == p.reported {
