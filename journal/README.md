@@ -27,6 +27,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [baseline](baseline.md) | The first version that worked, and its figures. |
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, and the search for the ceiling. |
+| [spells](spells.md) | Why a few trades waited for seconds, and how the SDK gets round a gateway that stalls. |
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |

@@ -47,7 +47,7 @@ With 128 nodes, `siege` then gave 4,760, 3,476 and 1,140 ms, at 98ac3ce, 05772c8
 - **Settlement lagged by 5 or 6 s, again and again,** after we replaced some VMs. We took it for a regression, but the gateways' counters showed every abandoned call at one of the six, a new one. The SDK gave
   a gateway that answers other calls 5 s before it tried another, and a stream waits behind each entry. An entry now gets 2 s (d4d9393), and on the same machines the lag was 2.7 s.
 - **Two misses were probably the load's own.** In `slow_dealer`'s first run the load began on trades up to 4.5 s late, with its five machines 60 to 70% busy and losing up to 12% to their hosts. We went to eight.
-  The next run's spike came before its first fault, on VMs of which four stopped answering minutes later. Neither cause is proved, and both runs are reported.
+  The next run's spike came before its first fault, on VMs of which four stopped answering minutes later. Neither cause is proved, and both runs are reported. [spells.md](spells.md) takes this further.
 
 ## The ceiling
 
