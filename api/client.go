@@ -40,7 +40,8 @@ func NewClient(a Audience, address string) *Client {
 			PingTimeout:      5 * time.Second,
 		},
 	}}
-	transport := connecthttp.NewTransport(p, "https://"+address, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxResponse))
+	transport := connecthttp.NewTransport(p, "https://"+address,
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxResponse), connecthttp.WithCodecs(newWaryCodec()))
 	return &Client{a, address, p, NewGatewayServiceClient(connect.NewClient(transport))}
 }
 
@@ -128,7 +129,11 @@ func (p *pool) Do(r *http.Request) (*http.Response, error) {
 		c.calls--
 		p.mu.Unlock()
 	}()
-	return c.RoundTrip(r)
+	response, err := c.RoundTrip(r)
+	if err == nil {
+		cutRefusal(response)
+	}
+	return response, err
 }
 
 func (p *pool) take() *connection {

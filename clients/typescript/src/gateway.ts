@@ -1,5 +1,7 @@
 // Calls to one gateway. Nothing here verifies or retries.
 
+import { type DescMessage, ScalarType } from "@bufbuild/protobuf";
+import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import { type Client, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { GatewayService, RefusalSchema } from "./generated/sealed/v1/gateway_pb.js";
@@ -9,6 +11,9 @@ import { base64, type Bytes, ensure, H, join, SealedError, u64, unhex, VERSION }
 
 const CALL_TIMEOUT_MS = 15_000;
 const MAX_RESPONSE_BYTES = 32 << 20;
+// An empty item takes two bytes in a response and a hundred in memory, so its size alone bounds too little.
+const MAX_FIELDS = 1 << 15;
+const MAX_REFUSAL_BYTES = 8 << 10;
 const MAX_RETRY_AFTER_MS = 30_000;
 
 /** How to reach a gateway. */
@@ -33,7 +38,7 @@ export class Gateway {
       baseUrl: route.url,
       useBinaryFormat: true,
       defaultTimeoutMs: CALL_TIMEOUT_MS,
-      fetch: async (url, init) => bounded(await (route.fetch ?? fetch)(url, { ...init, redirect: "error" })),
+      fetch: async (url, init) => bounded(String(url), await (route.fetch ?? fetch)(url, { ...init, redirect: "error" })),
     });
     this.#client = createClient(GatewayService, transport);
   }
@@ -70,13 +75,32 @@ function refuse(cause: unknown): never {
 }
 
 /** Keeps a gateway from filling the memory. */
-function bounded(response: Response): Response {
+async function bounded(url: string, response: Response): Promise<Response> {
+  const succeeded = response.status === 200;
   let size = 0;
   const limit = new TransformStream<Bytes, Bytes>({
     transform(chunk, out) {
-      ensure((size += chunk.length) <= MAX_RESPONSE_BYTES, "too_large", "the response has no end");
+      ensure((size += chunk.length) <= (succeeded ? MAX_RESPONSE_BYTES : MAX_REFUSAL_BYTES), "too_large", "the response has no end");
       out.enqueue(chunk);
     },
   });
-  return new Response(response.body?.pipeThrough(limit), response);
+  const body = new Uint8Array(await new Response(response.body?.pipeThrough(limit)).arrayBuffer());
+  const { output } = GatewayService.methods.find(({ name }) => url.endsWith(`/${name}`))!;
+  ensure(!succeeded || fields(body, output) <= MAX_FIELDS, "too_large", "the response has too many fields");
+  return new Response(body, response);
+}
+
+/** Counts those of a message and of all within it. */
+function fields(data: Bytes, of: DescMessage): number {
+  let count = 0;
+  for (const reader = new BinaryReader(data); reader.pos < reader.len && count <= MAX_FIELDS; count++) {
+    const [number, kind] = reader.tag();
+    const known = of.fields.find((field) => field.number === number);
+    // The decoder goes by a known field's type whatever its tag says, and would then see other fields than these.
+    const expected = known?.message || known?.scalar === ScalarType.BYTES ? WireType.LengthDelimited : WireType.Varint;
+    ensure(!known || kind === expected, "malformed", "a field is of the wrong type");
+    if (known?.message) count += fields(reader.bytes(), known.message);
+    else reader.skip(kind, number);
+  }
+  return count;
 }

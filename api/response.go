@@ -1,0 +1,69 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// An empty item takes two bytes in a response and a hundred in memory, so
+// MaxResponse alone would let a lying gateway cost a member gigabytes.
+const (
+	maxFields  = 1 << 15 // five times those of the fullest page of blocks
+	maxRefusal = 8 << 10 // Connect takes time by the square of an error's details
+)
+
+// cutRefusal bounds the body of an error, which is JSON and passes no codec.
+func cutRefusal(r *http.Response) {
+	if r.StatusCode != http.StatusOK {
+		r.Body = http.MaxBytesReader(nil, r.Body, maxRefusal)
+	}
+}
+
+// A waryCodec counts a response's fields before it makes anything of them.
+type waryCodec struct {
+	*connectproto.BinaryCodec
+	buffers sync.Pool
+}
+
+func newWaryCodec() *waryCodec {
+	return &waryCodec{connectproto.NewBinaryCodec(), sync.Pool{New: func() any { return new(bytes.Buffer) }}}
+}
+
+func (c *waryCodec) UnmarshalRead(_ context.Context, from io.Reader, response any) error {
+	buffer, m := c.buffers.Get().(*bytes.Buffer), response.(proto.Message)
+	defer c.buffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(from); err != nil {
+		return err
+	}
+	if fields(buffer.Bytes(), m.ProtoReflect().Descriptor()) > maxFields {
+		return errors.New("the response has too many fields")
+	}
+	return proto.Unmarshal(buffer.Bytes(), m)
+}
+
+// fields counts those of a message and of all within it, as far as they are well formed.
+func fields(data []byte, of protoreflect.MessageDescriptor) (count int) {
+	for ; count <= maxFields; count++ {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		if f := of.Fields().ByNumber(number); f != nil && f.Message() != nil && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data)
+			inner, _ := protowire.ConsumeBytes(data[tag:])
+			count += fields(inner, f.Message())
+		}
+		data = data[size:]
+	}
+	return count
+}

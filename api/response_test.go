@@ -1,0 +1,56 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/sign"
+)
+
+func TestALyingGatewayCannotFillAMembersMemory(t *testing.T) {
+	const size = 8 << 20
+	// The race detector allocates twice for each growth of a buffer, and empties pools.
+	build, _ := debug.ReadBuildInfo()
+	measurable := !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	for name, c := range map[string]struct {
+		status int
+		format string
+		body   []byte
+	}{
+		"empty blocks":    {200, "proto", bytes.Repeat([]byte{0x0a, 0}, size/2)},
+		"empty manifests": {200, "proto", protowire.AppendBytes([]byte{0x0a}, bytes.Repeat([]byte{0x12, 0}, size/2))},
+		"empty details":   {503, "json", slices.Concat([]byte(`{"details":[`), bytes.Repeat([]byte("{},"), size/3), []byte("{}]}"))},
+	} {
+		key := sign.NewKey()
+		liar := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/"+c.format)
+			w.WriteHeader(c.status)
+			w.Write(c.body)
+		}))
+		liar.TLS, liar.EnableHTTP2 = pin.Server(key), true
+		liar.StartTLS()
+		client := NewClient(Audience{Gateway: key.Public()}, liar.Listener.Addr().String())
+
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := client.Blocks(t.Context(), nil, &BlocksRequest{})
+		runtime.ReadMemStats(&after)
+		if times := (after.TotalAlloc - before.TotalAlloc) / size; !errors.Is(err, code.Unavailable) || measurable && times > 10 {
+			t.Errorf("%s: took %d times their size, and ended with %.200v", name, times, err)
+		} else {
+			t.Logf("%s: took %d times their size: %v", name, times, err)
+		}
+		client.Close()
+		liar.Close()
+	}
+}
