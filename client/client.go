@@ -124,6 +124,7 @@ type Member struct {
 	ledger     *Ledger
 	keys       *Keys
 	credential *api.Credential
+	line       *line
 	first      *gateway // or nil for any
 	road       Road
 	timeout    time.Duration // of each request, or zero for none
@@ -132,7 +133,7 @@ type Member struct {
 
 // Member returns the member with these keys.
 func (l *Ledger) Member(keys *Keys) *Member {
-	return &Member{ledger: l, keys: keys, credential: api.NewCredential(keys.Signer())}
+	return &Member{ledger: l, keys: keys, credential: api.NewCredential(keys.Signer()), line: new(line)}
 }
 
 // Open returns the member of a profile, on a Ledger of its own.

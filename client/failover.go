@@ -25,6 +25,9 @@ const (
 // errAgain ends an attempt that learned enough to be worth repeating at once.
 var errAgain = code.StaleEpoch.Errorf("the committee has changed")
 
+// errStoodBack ends a call that leaves the trying to another: see line.
+var errStoodBack = errors.New("another call is waiting for room")
+
 // A policy says when a call gives up before its deadline.
 type policy struct {
 	duty duty
@@ -35,6 +38,9 @@ type policy struct {
 
 	// grace, if set, is how long a refusal waits for gateways that are out of reach.
 	grace time.Duration
+
+	// standsBack, if set, says whether a call that is crowded out ends with errStoodBack.
+	standsBack func() bool
 }
 
 // favour is the longest that a call waits at one gateway alone. In settlement
@@ -78,6 +84,7 @@ type lane struct {
 	began    time.Time
 	err      error // of its last attempt
 	failures int
+	sheds    int // those of its failures that were for overload
 	resumeAt time.Time
 }
 
@@ -136,6 +143,9 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 				r.failed(o.lane, o.err, time.Now())
 				if p.duty == saving && m.setback != nil {
 					m.setback(o.lane.Name, o.err)
+				}
+				if p.standsBack != nil && r.crowdedOut() && p.standsBack() {
+					return none, errStoodBack
 				}
 			}
 		case <-timer.C:
@@ -274,8 +284,25 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 		r.refused = now
 	}
 	wait := max(min(firstBackoff<<min(l.failures, 10), maxBackoff), retryAfter(err))
+	// Questions yield to trades for as long as those are too many, so asking often is no use.
+	if errors.Is(err, code.Overloaded) && (r.duty == listing || r.duty == reading) {
+		wait = min(wait<<min(l.sheds, 10), maxRetryWait)
+		l.sheds++
+	}
 	l.resumeAt = now.Add(wait + rand.N(wait/2))
 	l.failures++
+}
+
+// crowdedOut reports whether every gateway has failed the call, and some for overload.
+func (r *race) crowdedOut() (out bool) {
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if l.running || l.resumeAt.IsZero() {
+			return false
+		}
+		out = out || errors.Is(l.err, code.Overloaded)
+	}
+	return out
 }
 
 // verdict returns the refusal that ends the race, if no gateway is left to gainsay it.

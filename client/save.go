@@ -61,6 +61,10 @@ func (e *PendingError) Unwrap() error { return e.Err }
 // Save saves a draft, unless it is saved already, and returns its one receipt.
 // If it cannot tell whether the trade was saved, the error is a *PendingError.
 func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
+	turn := &turn{line: m.line}
+	if err := turn.wait(ctx); err != nil {
+		return nil, &PendingError{ID: d.ID(), Draft: d, Err: err}
+	}
 	var (
 		mu      sync.Mutex // attempts may overlap
 		madeBy  *Splitter
@@ -83,8 +87,8 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 	}
 
 	// Our splits are sound, so bad_share is a lie or bad luck, and not a refusal.
-	id, p := d.ID(), policy{duty: saving, refusal: code.Malformed}
-	receipt, err := anyGateway(ctx, m, p, func(ctx context.Context, g *gateway) (*Receipt, error) {
+	id, p := d.ID(), policy{duty: saving, refusal: code.Malformed, standsBack: turn.standsBack}
+	attempt := func(ctx context.Context, g *gateway) (*Receipt, error) {
 		sp, err := m.ledger.splitterFrom(ctx, g)
 		if err != nil {
 			return nil, err
@@ -97,7 +101,14 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 			err = m.ledger.moveOn(ctx, g, sp.Scope().Epoch, err)
 		}
 		return receipt, err
-	})
+	}
+	receipt, err := anyGateway(ctx, m, p, attempt)
+	for ; err == errStoodBack; receipt, err = anyGateway(ctx, m, p, attempt) {
+		if err := turn.wait(ctx); err != nil {
+			return nil, &PendingError{ID: id, Draft: d, Err: err}
+		}
+	}
+	turn.end()
 	if err != nil && (ctx.Err() != nil || inDoubt.Load() > 0) {
 		return nil, &PendingError{ID: id, Draft: d, Err: err}
 	}

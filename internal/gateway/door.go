@@ -207,6 +207,13 @@ func (d *door) adjust(quorate bool, now time.Time) (crowded bool) {
 	return d.trades.Crowded(now) || d.window.Delay() > admission.Target
 }
 
+// narrow takes effect at the end of the tick.
+func (d *door) narrow() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.window.Narrow()
+}
+
 func (d *door) offend(member *account) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

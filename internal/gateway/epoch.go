@@ -134,6 +134,12 @@ func (e *epoch) step() (next time.Time) {
 	return out.Wake
 }
 
+func (e *epoch) slow() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.pipeline.Slow()
+}
+
 // enqueue sees to it that the ticket gets an outcome.
 func (e *epoch) enqueue(t *ticket) {
 	t.visit.holders.Add(1)

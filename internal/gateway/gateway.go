@@ -153,11 +153,15 @@ func (g *gateway) keepHouse(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case now := <-ticks.C:
+			e := g.sitting.Load()
+			if e != nil && e.slow() {
+				g.door.narrow()
+			}
 			crowded := g.door.adjust(g.ready.Load(), now)
 			g.metrics.readWindow.Set(float64(g.door.desks[readingOne].Places()))
 			g.metrics.unsaved.Set(float64(g.door.trades.Taken()))
 			g.metrics.window.Set(float64(g.door.trades.Places()))
-			if e := g.sitting.Load(); e != nil {
+			if e != nil {
 				e.update(func() { e.pipeline.SetCrowded(crowded) })
 				g.setReady(e.survey())
 			}

@@ -49,6 +49,12 @@ func (w *Window) Saved(places int, delay time.Duration) {
 	w.waited += time.Duration(places) * delay
 }
 
+// Narrow is for when the dealers are known to be behind, though delays have yet to
+// show it. The window closes at once to a little more than it would settle at.
+func (w *Window) Narrow() {
+	w.places = min(w.places, max(1.5*w.rate*Target.Seconds(), 2*w.least))
+}
+
 // Adjust ends a tick, given the places now taken, and returns the new size.
 func (w *Window) Adjust(taken int) int {
 	w.rate += (float64(w.saved)/Tick.Seconds() - w.rate) / 8

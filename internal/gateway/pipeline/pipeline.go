@@ -89,6 +89,7 @@ type Pipeline[T any] struct {
 	lastCut  time.Time
 	ackDelay time.Duration // to a quorum; a running mean
 	lastAck  time.Duration // how long the latest quorum of acks took
+	slow     bool          // that one, or one still awaited, took over slowAck
 	building int
 	crowded  bool
 	flights  []*flight[T] // oldest first
@@ -115,6 +116,10 @@ func (p *Pipeline[T]) Add(t Trade[T], now time.Time) (step bool) {
 
 // SetCrowded says whether members are being turned away for want of capacity.
 func (p *Pipeline[T]) SetCrowded(crowded bool) { p.crowded = crowded }
+
+// Slow reports whether the dealers are behind with their acks. That is the first
+// sign of an overload, seconds before any trade is saved late.
+func (p *Pipeline[T]) Slow() bool { return p.slow }
 
 // Built takes what batch.Build made of some trades from Output.Build. The driver
 // then delivers the batch, if there is one.
@@ -202,7 +207,7 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 		p.shift(1)
 	}
 	mostUnacked := maxUnacked
-	if slow || p.lastAck > slowAck {
+	if p.slow = slow || p.lastAck > slowAck; p.slow {
 		mostUnacked = slowUnacked
 	}
 	for ; len(p.queue) > 0 && unacked < mostUnacked && unordered < maxUnordered; unacked++ {
