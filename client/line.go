@@ -10,17 +10,21 @@ import (
 )
 
 // A line holds back a member's trades while one of them is crowded out: every
-// gateway has turned it away, and not just for a moment. The rest would fare no
-// better, and each refusal takes time from a ledger that has none to spare. So
-// that one trade, the scout, keeps trying for them all.
+// gateway has turned it away. The rest would fare no better, and each refusal takes
+// time from a ledger that has none to spare. So that one trade, the scout, keeps
+// trying for them all.
 //
 // The line moves as TCP starts: each trade that ends lets two more go. It belongs
 // to a member, and not to a process, so that one member's excess never holds up another.
 type line struct {
 	mu      sync.Mutex
 	scout   *turn
+	ended   uint
 	waiting list.List // of chan struct{}, each closed when its trade may go
 }
+
+// creep is how many trades must end, while the scout has not, for one more to be under way.
+const creep = 8
 
 // A turn is one trade's way through a line.
 type turn struct {
@@ -82,7 +86,11 @@ func (t *turn) end() {
 	if l.scout == t {
 		l.scout = nil
 	}
-	l.call(2)
+	n := 2
+	if l.ended++; l.scout != nil && l.ended%creep != 0 {
+		n = 1
+	}
+	l.call(n)
 }
 
 func (l *line) call(n int) {

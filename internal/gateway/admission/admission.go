@@ -70,8 +70,10 @@ func (r *Room) Crowded(now time.Time) bool { return r.booked.Load() > now.UnixNa
 // Book returns when one who is turned away should come back. Each gets the
 // moment after the last one's, a roomful a second, so that a crowd returns as a
 // trickle however large it is.
-func (r *Room) Book(now time.Time) time.Duration {
-	for gap := time.Second / time.Duration(max(r.Places(), minTrickle)); ; {
+func (r *Room) Book(now time.Time) time.Duration { return r.book(now, max(r.Places(), minTrickle)) }
+
+func (r *Room) book(now time.Time, perSecond int) time.Duration {
+	for gap := time.Second / time.Duration(perSecond); ; {
 		booked := r.booked.Load()
 		retry := max(minRetry, time.Duration(booked-now.UnixNano())+gap)
 		if retry > horizon {

@@ -13,6 +13,9 @@ const (
 	// tradesPerQuestion is how many unsaved trades earn a Desk a place under strain.
 	// A read is over in a fraction of a trade's wait, and costs several trades' work.
 	tradesPerQuestion = 64
+
+	// turnover is how many questions a place serves in a second, when all is well.
+	turnover = 10
 )
 
 // A Desk is a Room for questions that cost the dealers work. Like the room for
@@ -31,6 +34,10 @@ func NewDesk() *Desk {
 	d.Resize(MaxDesk)
 	return d
 }
+
+// Book is that of a Room, but a desk that has all but closed calls few back: they
+// would only be turned away again, at the cost of the trades that it yields to.
+func (d *Desk) Book(now time.Time) time.Duration { return d.book(now, turnover*d.Places()) }
 
 // Answered notes that a question of so many places has ended, well or not.
 func (d *Desk) Answered(places int, delay time.Duration) {
