@@ -10,7 +10,7 @@ import (
 // How much garbage may pile up between two collections.
 const (
 	nodeGarbage    = 96 << 20
-	gatewayGarbage = 384 << 20
+	gatewayGarbage = 256 << 20
 )
 
 var pacing sync.Once
