@@ -10,6 +10,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -190,6 +191,14 @@ func (m *Member) WithTimeout(d time.Duration) *Member {
 	timed := *m
 	timed.timeout = d
 	return &timed
+}
+
+// timed applies the member's timeout, if it has one.
+func (m *Member) timed(ctx context.Context) (context.Context, context.CancelFunc) {
+	if m.timeout <= 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, m.timeout)
 }
 
 // By returns a copy of m that reads by one road only.

@@ -97,11 +97,8 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 		value T
 		err   error
 	}
-	if m.timeout > 0 {
-		var stop context.CancelFunc
-		ctx, stop = context.WithTimeout(ctx, m.timeout)
-		defer stop()
-	}
+	ctx, stop := m.timed(ctx)
+	defer stop()
 	var none T
 	r := m.newRace(p, time.Now())
 	outcomes := make(chan outcome, len(r.lanes))

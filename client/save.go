@@ -60,7 +60,12 @@ func (e *PendingError) Unwrap() error { return e.Err }
 
 // Save saves a draft, unless it is saved already, and returns its one receipt.
 // If it cannot tell whether the trade was saved, the error is a *PendingError.
+//
+// While no gateway has room for one of a member's trades, its others wait unsent.
+// So use one Member for all of them, or copies of it.
 func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
+	ctx, stop := m.timed(ctx) // the wait in line counts too
+	defer stop()
 	turn := &turn{line: m.line}
 	if err := turn.wait(ctx); err != nil {
 		return nil, &PendingError{ID: d.ID(), Draft: d, Err: err}

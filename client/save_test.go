@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -183,6 +184,43 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	if took := time.Since(began); took < wait {
 		t.Errorf("came back after %v", took)
 	}
+}
+
+func TestACrowdedOutMemberSendsOneTradeForAll(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	full := refusingOnly(submits, 1<<30, code.Overloaded.After(time.Millisecond, "full"))
+	s.bad.set(full)
+	s.good.set(full)
+	var firstSetbacks, laterSetbacks atomic.Int32
+	m := s.as(readtest.Author)
+	first := m.OnSetback(func(string, error) { firstSetbacks.Add(1) })
+	later := m.OnSetback(func(string, error) { laterSetbacks.Add(1) })
+	var saves sync.WaitGroup
+	save := func(m *client.Member) {
+		saves.Go(func() {
+			if _, err := m.Submit(within(t, ample), counterparty, body); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	// By its third refusal it has been to both gateways, and has become the scout.
+	for save(first); firstSetbacks.Load() < 4 && !t.Failed(); {
+		time.Sleep(time.Millisecond)
+	}
+	for range 20 {
+		save(later)
+	}
+	_, err := later.WithTimeout(patience).Submit(t.Context(), counterparty, body)
+	if _, pending := errors.AsType[*client.PendingError](err); !pending || client.CodeOf(err) != client.ErrOverloaded {
+		t.Errorf("out of time in the line: %v", err)
+	}
+
+	if n := laterSetbacks.Load(); n > 0 {
+		t.Errorf("later trades were refused %d times", n)
+	}
+	s.good.set(vice{}) // one gateway that stays full holds nobody back
+	saves.Wait()
 }
 
 func TestAfterADeadlineTheTradeCanBeTraced(t *testing.T) {

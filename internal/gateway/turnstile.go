@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	backlogPerThread = 64 // goroutines that may wait to run before newcomers must
+	backlogPerThread = 8 // goroutines that may wait to run before newcomers must
 	turnstileNap     = 2 * time.Millisecond
 	turnstileNaps    = 50 // at most, for each connection: nobody is shut out
 )

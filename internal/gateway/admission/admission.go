@@ -68,9 +68,9 @@ func (r *Room) Leave(s *Share, places int) {
 func (r *Room) Crowded(now time.Time) bool { return r.booked.Load() > now.UnixNano() }
 
 // Book returns when one who is turned away should come back. Each gets the
-// moment after the last one's, a roomful a second, so that a crowd returns as a
-// trickle however large it is.
-func (r *Room) Book(now time.Time) time.Duration { return r.book(now, max(r.Places(), minTrickle)) }
+// moment after the last one's, half a roomful a second, so that a crowd returns
+// about as fast as a full room empties, however large it is.
+func (r *Room) Book(now time.Time) time.Duration { return r.book(now, max(r.Places()/2, minTrickle)) }
 
 func (r *Room) book(now time.Time, perSecond int) time.Duration {
 	for gap := time.Second / time.Duration(perSecond); ; {

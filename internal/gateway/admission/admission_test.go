@@ -156,3 +156,39 @@ func TestACrowdReturnsAsATrickle(t *testing.T) {
 		}
 	}
 }
+
+func TestNarrowingLeavesWhatTheLedgerHasBeenSaving(t *testing.T) {
+	for rate, want := range map[int]int{0: 3 * MinWindow, 5000: 15_000} {
+		m := newModel(20_000, 1200*time.Millisecond)
+		m.run(rate, 20*time.Second)
+		m.window.Narrow()
+		if got := int(m.window.places); got < want*9/10 || got > want*11/10 {
+			t.Errorf("at %d a second it left %d places, not about %d", rate, got, want)
+		}
+	}
+}
+
+func TestDealersThatAreBehindGetTwoFullBatchesForAWhile(t *testing.T) {
+	m := newModel(300, 400*time.Millisecond)
+	m.run(1500, time.Minute)
+	m.window.Narrow()
+	for _, want := range []int{2 * MinWindow, MinWindow} {
+		if m.run(1500, 9*time.Second); m.room.Places() != want {
+			t.Errorf("%d places, not %d", m.room.Places(), want)
+		}
+	}
+}
+
+func TestAClosedDeskCallsFewBack(t *testing.T) {
+	d := NewDesk()
+	d.Adjust(MinDesk)
+	soon := 0
+	for range 1000 {
+		if d.Book(start) <= time.Second {
+			soon++
+		}
+	}
+	if soon == 0 || soon > turnover*MinDesk {
+		t.Errorf("%d are to return within a second", soon)
+	}
+}

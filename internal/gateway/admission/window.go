@@ -14,6 +14,8 @@ const (
 	// Target is the delay that a Window settles at under overload. It is well
 	// above the delay of a healthy ledger, and of one that waits out a dead proposer.
 	Target = 2 * time.Second
+
+	strainTicks = int(10 * time.Second / Tick)
 )
 
 // A Window says how many trades may be unsaved at once. It stands wide open
@@ -32,6 +34,8 @@ type Window struct {
 	waited time.Duration // summed over places
 	// For how long trades have been waiting with none saved.
 	stalled time.Duration
+	// For how many more ticks the dealers count as short of CPU.
+	strained int
 }
 
 // NewWindow returns an open window for trades.
@@ -51,8 +55,13 @@ func (w *Window) Saved(places int, delay time.Duration) {
 
 // Narrow is for when the dealers are known to be behind, though delays have yet to
 // show it. The window closes at once to a little more than it would settle at.
+//
+// But for a while it keeps room for two full batches, even if that means delays past
+// the Target. Dealers short of CPU spend much of it on batches and blocks as such: a
+// smaller window would save fewer trades, and so shrink again.
 func (w *Window) Narrow() {
-	w.places = min(w.places, max(1.5*w.rate*Target.Seconds(), 2*w.least))
+	w.places = min(w.places, max(1.5*w.rate*Target.Seconds(), 3*w.least))
+	w.strained = strainTicks
 }
 
 // Adjust ends a tick, given the places now taken, and returns the new size.
@@ -76,7 +85,11 @@ func (w *Window) Adjust(taken int) int {
 	default:
 		w.places *= 1.25
 	}
-	w.places = min(max(w.places, w.least), w.most)
+	least := w.least
+	if w.strained > 0 {
+		least, w.strained = 2*least, w.strained-1
+	}
+	w.places = min(max(w.places, least), w.most)
 	w.saved, w.waited = 0, 0
 	return int(w.places)
 }

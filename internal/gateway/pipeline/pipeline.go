@@ -89,7 +89,7 @@ type Pipeline[T any] struct {
 	lastCut  time.Time
 	ackDelay time.Duration // to a quorum; a running mean
 	lastAck  time.Duration // how long the latest quorum of acks took
-	slow     bool          // that one, or one still awaited, took over slowAck
+	slow     bool          // a quorum has been awaited for over slowAck
 	building int
 	crowded  bool
 	flights  []*flight[T] // oldest first
@@ -207,7 +207,7 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 		p.shift(1)
 	}
 	mostUnacked := maxUnacked
-	if p.slow = slow || p.lastAck > slowAck; p.slow {
+	if p.slow = slow; slow || p.lastAck > slowAck {
 		mostUnacked = slowUnacked
 	}
 	for ; len(p.queue) > 0 && unacked < mostUnacked && unordered < maxUnordered; unacked++ {
