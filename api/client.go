@@ -2,13 +2,17 @@ package api
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
@@ -26,7 +30,7 @@ type Client struct {
 
 // NewClient connects when it is first used.
 func NewClient(a Audience, address string) *Client {
-	p := &pool{template: &http.Transport{
+	p := newPool(&http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		TLSClientConfig:     pin.Client(func(key sign.PublicKey) bool { return key == a.Gateway }),
 		TLSHandshakeTimeout: 10 * time.Second,
@@ -39,7 +43,7 @@ func NewClient(a Audience, address string) *Client {
 			SendPingTimeout:  10 * time.Second,
 			PingTimeout:      5 * time.Second,
 		},
-	}}
+	})
 	transport := connecthttp.NewTransport(p, "https://"+address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxResponse), connecthttp.WithCodecs(newWaryCodec()))
 	return &Client{a, address, p, NewGatewayServiceClient(connect.NewClient(transport))}
@@ -108,10 +112,15 @@ func call[Request, Response any](ctx context.Context, c *Client, as *Credential,
 // to find the next frame to write.
 const callsPerConnection = 100
 
+// maxDials is how many of a pool's connections may be new to the gateway. One that
+// is swamped takes them slowly, and calls do better to wait for room on an open one.
+const maxDials = 16
+
 // A pool opens one more connection for each callsPerConnection calls in flight.
 // Left to itself, net/http would dial once for every call of a burst.
 type pool struct {
 	template *http.Transport
+	room     *semaphore.Weighted // for calls: on each connection that has opened, and maxDials more
 
 	mu          sync.Mutex
 	connections []*connection
@@ -119,11 +128,29 @@ type pool struct {
 
 type connection struct {
 	*http.Transport
-	calls int
+	calls  int
+	opened atomic.Bool
+}
+
+func newPool(template *http.Transport) *pool {
+	p := &pool{template: template, room: semaphore.NewWeighted(math.MaxInt64)}
+	p.room.TryAcquire(math.MaxInt64 - maxDials*callsPerConnection) // released as connections open
+	return p
 }
 
 func (p *pool) Do(r *http.Request) (*http.Response, error) {
+	if err := p.room.Acquire(r.Context(), 1); err != nil {
+		return nil, err
+	}
+	defer p.room.Release(1)
 	c := p.take()
+	if !c.opened.Load() {
+		r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+			if !c.opened.Swap(true) {
+				p.room.Release(callsPerConnection)
+			}
+		}}))
+	}
 	defer func() {
 		p.mu.Lock()
 		c.calls--
@@ -145,7 +172,7 @@ func (p *pool) take() *connection {
 			return c
 		}
 	}
-	c := &connection{p.template.Clone(), 1}
+	c := &connection{Transport: p.template.Clone(), calls: 1}
 	p.connections = append(p.connections, c)
 	return c
 }

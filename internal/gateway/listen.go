@@ -32,7 +32,7 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 		context.AfterFunc(ctx, func() { server.Close() })
 		g.Log.Info("serving "+whom, "address", listener.Addr().String())
 		servers.Go(func() error {
-			if err := serve(newTurnstile(listener)); ctx.Err() == nil {
+			if err := serve(newTurnstile(listener, &g.door.trades)); ctx.Err() == nil {
 				return fmt.Errorf("serving %s: %w", whom, err)
 			}
 			return nil

@@ -5,12 +5,17 @@ import (
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"tidewater.example/sealed/internal/gateway/admission"
 )
 
 const (
-	backlogPerThread = 8 // goroutines that may wait to run before newcomers must
-	turnstileNap     = 2 * time.Millisecond
-	turnstileNaps    = 50 // at most, for each connection: nobody is shut out
+	// Goroutines that may wait for each thread before newcomers must: when all is
+	// well, and when the window for trades has begun to close.
+	usualBacklog, strainedBacklog = 64, 8
+
+	turnstileNap  = 2 * time.Millisecond
+	turnstileWait = 100 * time.Millisecond // at most, for each connection: nobody is shut out
 )
 
 // A turnstile is a listener that takes no new connection while the gateway is
@@ -25,9 +30,13 @@ type turnstile struct {
 	swamped func() bool
 }
 
-func newTurnstile(l net.Listener) turnstile {
-	most := backlogPerThread * uint64(runtime.GOMAXPROCS(0))
+func newTurnstile(l net.Listener, trades *admission.Room) turnstile {
+	threads := uint64(runtime.GOMAXPROCS(0))
 	return turnstile{l, func() bool {
+		most := usualBacklog * threads
+		if trades.Places() < admission.MaxWindow {
+			most = strainedBacklog * threads
+		}
 		runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 		runtimemetrics.Read(runnable)
 		return runnable[0].Value.Uint64() > most
@@ -36,7 +45,7 @@ func newTurnstile(l net.Listener) turnstile {
 
 func (t turnstile) Accept() (net.Conn, error) {
 	c, err := t.Listener.Accept()
-	for naps := 0; err == nil && naps < turnstileNaps && t.swamped(); naps++ {
+	for began := time.Now(); err == nil && time.Since(began) < turnstileWait && t.swamped(); {
 		time.Sleep(turnstileNap)
 	}
 	return c, err
