@@ -15,7 +15,10 @@ const (
 	usualBacklog, strainedBacklog = 64, 8
 
 	turnstileNap  = 2 * time.Millisecond
-	turnstileWait = 100 * time.Millisecond // at most, for each connection: nobody is shut out
+	turnstileWait = 100 * time.Millisecond // at most, for each connection
+	// A gateway that has had no respite for this long takes all comers again, or those
+	// who are connected could keep the rest out for good.
+	turnstileLimit = 8 * time.Second
 )
 
 // A turnstile is a listener that takes no new connection while the gateway is
@@ -28,11 +31,12 @@ const (
 type turnstile struct {
 	net.Listener
 	swamped func() bool
+	held    time.Duration // since it last found the gateway not swamped
 }
 
-func newTurnstile(l net.Listener, trades *admission.Room) turnstile {
+func newTurnstile(l net.Listener, trades *admission.Room) *turnstile {
 	threads := uint64(runtime.GOMAXPROCS(0))
-	return turnstile{l, func() bool {
+	return &turnstile{Listener: l, swamped: func() bool {
 		most := usualBacklog * threads
 		if trades.Places() < admission.MaxWindow {
 			most = strainedBacklog * threads
@@ -43,10 +47,18 @@ func newTurnstile(l net.Listener, trades *admission.Room) turnstile {
 	}}
 }
 
-func (t turnstile) Accept() (net.Conn, error) {
+// Accept is for one goroutine to call.
+func (t *turnstile) Accept() (net.Conn, error) {
 	c, err := t.Listener.Accept()
-	for began := time.Now(); err == nil && time.Since(began) < turnstileWait && t.swamped(); {
-		time.Sleep(turnstileNap)
+	if err != nil {
+		return nil, err
 	}
-	return c, err
+	for began := time.Now(); t.swamped(); time.Sleep(turnstileNap) {
+		if waited := time.Since(began); waited >= turnstileWait || t.held >= turnstileLimit {
+			t.held += waited
+			return c, nil
+		}
+	}
+	t.held = 0
+	return c, nil
 }
