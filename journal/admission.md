@@ -13,7 +13,7 @@ Every run below was made once, on a 32-core Xeon shared with other work (load av
 - **A short pipeline.** At most 6 batches lack a quorum. The excess waits in the gateway, where it makes batches larger and so cheaper, and
   is refused after 3 s. That bounds the first seconds of an overload, before the window has seen anything.
 - **Shares that bite only when the room is nearly full.** A member may hold twice what is free. One with 9% of the trades is not limited until the room is 96% full, and a lone hog stops at two thirds.
-- **Appointments.** Each refusal names the moment after the last one's, so a refused crowd returns at a roomful a second. The refusal comes before the body is read.
+- **Appointments.** Each refusal names the moment after the last one's, so a refused crowd returns at a roomful a second (half that since dea709c). The refusal comes before the body is read.
 
 In a model with one queue (`go test ./internal/gateway/admission -v`), at five times capacity:
 
@@ -105,10 +105,92 @@ was HTTP/2, TLS and Connect. That is with a full room refusing before it checks 
 The SDK tries every gateway on its own clock, so retries grow with the number of gateways. Making it wait that many times longer is untried, because it would
 slow the recovery from a stall. An SDK that held back a whole process's calls would pass this test and prove nothing, since real controllers share no process.
 
+## Five times too much
+
+On an idle machine `TestOverload` saved 62% of its best, and a gateway took 2.3 GB. It now saves [70 to 79.6%, in under 900 MB](../docs/reports/shown.md#overload). **80% is still missed.**
+Figures here are from idle 32-core EPYC virtual machines, a fresh one for each table and up to a fifth apart in speed. Each is one run.
+Settings were varied through the environment, in builds that were not kept.
+
+**What a profile and the gateways' metrics showed.** Three things, of which we had guessed only the first.
+
+1. A refusal costs about 100 µs, nearly all HTTP/2 and Connect, and there were 8,000 a second. It already came before the body was read, so there had to be fewer.
+2. At the onset a gateway with two threads made a goroutine of every call. Acks, blocks and its own ticks queued behind them, and it answered no request for
+   metrics for up to 20 s. That was the memory.
+3. The window shrank itself. The nodes took 6.5 of their 8 cores whether they saved 300 a second or 1,400, since so much goes on blocks and batches as such. So
+   the delay stayed over 2 s however small the window, and a smaller window made smaller batches.
+
+**What was kept.**
+
+- **A line for each member** (f34ae78, 223ae42). Once every gateway has refused a trade, it scouts for its member, whose other trades wait, the new ones unsplit.
+- **Narrowing on slow acks** (f34ae78, dea709c), which come seconds before late saves. For 10 s the window then also keeps room for two full batches, at a delay of about 3 s.
+- **Fewer called back** (223ae42, dea709c): half a roomful of trades a second, and ten questions for each place at a desk in place of 1,000. A question doubles its wait when it is shed again.
+- **A turnstile** (d06abd7, 5be602e). A gateway with a long run queue is slow to accept connections. Its garbage is capped at 256 MB, down from 384.
+- **At most 16 connections that have yet to open** (5b23f86). Without that the SDK dialled on, and 11 and 18% of failed attempts were `unavailable`.
+
+The first try held back only new trades, and narrowed only on a long queue. It was not enough, since the tens of thousands sent at the onset went on retrying.
+
+| First try, whole test | Of the best | Gateway, MB |
+|---|---|---|
+| A line for each member | 56% | 1,055 |
+| One line for the whole process | 65% | 2,405 |
+| For each member, and a target delay of 3.5 s | 67% | 1,212 |
+
+The later trials skip the ramp, and offer 6,900 a second. They give trades saved a second in each 5 s.
+
+| Pacing every read from a member's connection (f34ae78) | Saved | Trades in a batch |
+|---|---|---|
+| A line for each member | 304, 390, 86, 235, 216, 233 | 30 to 160 |
+| The same, with a target of 3 s | 484, 624, 542, 495, 646, 450 | 60 to 360 |
+| One line for the process | 539, 614, 615, 456, 498, 333 | 100 to 170 |
+| The same, paced harder | 684, 517, 582, 586, 551, 393 | 80 to 210 |
+| The same, with a target of 3 s | 670, 644, 792, 165, 178, 321 | 70 to 210 |
+| The same, not paced | 359, 807, 932, 1,271, 1,197, 1,388 | 150 to 550 |
+
+That was our wrong guess. It kept the gateway responsive and made all else worse, probably because a call takes its place on its headers and then waited for its body.
+
+| Not paced (223ae42) | Least window | Saved | Gateway, MB |
+|---|---|---|---|
+| A line for each member | 1,024 | 271, 338, 911, 1,203, 894, 1,055, 957 | 981 |
+| | 2,048 | 303, 870, 1,082, 1,662, 1,318, 1,443, 1,413 | 857 |
+| One line for the process | 1,024 | 227, 1,210, 1,306, 1,485, 1,335, 988, 1,514 | 1,576 |
+| | 2,048 | 482, 1,429, 1,136, 1,570, 1,083, 1,376, 1,507 | 1,105 |
+| And a target of 3 s | 3,072 | 738, 1,235, 1,146, 1,651, 1,545, 1,244, 1,528 | 986 |
+| And one unfull batch on its way, not two | 2,048 | 353, 987, 1,598, 1,460, 1,388, 1,512, 1,528 | 884 |
+
+One line for the process has the better onset, and might pass the test. We kept a line for each member: real controllers share no process, and one member's
+excess should not hold up another. A least window of 2,048 at all times failed the model's test, with a delay of 4.1 s at 500 a second. So it holds only while acks are
+slow. That test has no slow acks, and a real cluster so small would see that delay.
+
+| Pacing new connections (d06abd7) | Runnable for each thread | Least window | Saved | Gateway, MB |
+|---|---|---|---|---|
+| A line for each member | no limit | 3,072 | 264, 909, 1,354, 1,260 | 1,594 |
+| | 64 | 2,048 | 170, 545, 552, 851 | 871 |
+| | 64 | 3,072 | 203, 435, 888, 1,206 | 1,017 |
+| | 64 | 4,096 | 480, 1,047, 1,001, 1,221 | 1,017 |
+| | 8 | 3,072 | 521, 1,151, 935, 1,184 | 724 |
+| One line for the process | 64 | 3,072 | 685, 1,108, 1,144, 1,129 | 749 |
+
+The limit is 8 once the window has begun to close, and 64 before. It can slow members who are not yet connected to ten a second, so it lapses after 8 s without respite.
+That was added on reading the code: the lab's members share connections, and no run has had 40,000.
+
+**What it costs elsewhere.** `sealed-lab run --nodes 64`, once each, before the changes (3d78321) and at dea709c, where the limit was always 8.
+
+| | p99 before | After | Gateways' CPU a trade, µs | Gateway, MB |
+|---|---|---|---|---|
+| `peak` at 0.16, worst window | 783 ms | 971 ms | 830, 834 | 704, 582 |
+| `burst` at 0.16 | 2,025 ms | 2,068 ms | 844, 773 | 640, 535 |
+| `burst` at 0.32 | 3,755 ms | 3,813 ms | 708, 789 | 732, 626 |
+
+The host was busier during the second set, but the turnstile may have cost `peak` its 190 ms, which is why the limit is now 64 while all is well. The one later run of `peak` on
+such a machine had a starved host, and was cut off unfinished after about 135 s. One on a Xeon at a load average of 250 saved all 209,345 with no violation, but with a p99 of 30 s.
+It has not been shown that these changes cost `peak` nothing.
+
 ## What is left
 
-- **Memory at the onset.** An unsaved trade holds a goroutine, HTTP state, its split and its prepared pieces. A full window peaked at 2.5 to 3.2 GB with `GOGC=300`. Preparing a
-  trade only when its batch is cut would save perhaps a third.
+- **The onset.** The first 10 s save about half of the best. Every busy member must be refused by every gateway before its line forms, and a trade that already waits for a
+  connection does not learn of that. Preparing a trade only when its batch is cut, and refusing before Connect sees the call, are untried.
+- **Blocks.** Dealers short of CPU still make two a second. Fewer would leave more for trades.
+- **The TypeScript client** has no line.
 - **Refusing is not free.** A gateway on one core with 10,000 a second offered saved 400 to 900 a second while the offer lasted, against about 3,000 afterwards. Only more gateways cure that.
   With 64 dealers and both gateways all on two busy cores nothing was saved, before the locks went; that run has not been repeated.
 - **One stream for many members' trades** would avoid most of the 190 µs wherever one process speaks for many controllers. It was not tried, because a lone controller would gain nothing.

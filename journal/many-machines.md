@@ -41,7 +41,7 @@ With 128 nodes, `siege` then gave 4,760, 3,476 and 1,140 ms, at 98ac3ce, 05772c8
 ## Smaller things
 
 - **Memory followed bursts.** With GOGC at 300, a dealer reached 805 MB and a gateway 2.2 GB around handovers, though a heap profile showed about 30 MB live in a node. Garbage is now capped in
-  bytes (d1b9256): 96 MB for a node, 384 for a gateway. In the next runs with 64 nodes the peaks were 181 to 244 MB and under 900 MB.
+  bytes (d1b9256): 96 MB for a node, 384 for a gateway (256 since d06abd7). In the next runs with 64 nodes the peaks were 181 to 244 MB and under 900 MB.
 - **Settlement fell 10 s behind in the storm** while using 1.3 of its 8 cores. An entry with a cheater's trade takes several round trips, and only 64 entries were in hand. With 256,
   bounded in bytes (106fe18), the lag was 0.7 s.
 - **Settlement lagged by 5 or 6 s, again and again,** after we replaced some VMs. We took it for a regression, but the gateways' counters showed every abandoned call at one of the six, a new one. The SDK gave
