@@ -84,7 +84,7 @@ it timed only the last handover, and from when the checker had finished reading 
 | The node's log or status | That is the word of the code under test. |
 | A goroutine of the tap, reading the files | Built. It runs exactly when the node does, so down time needs no rule, and its journal travels with the disk. It would excuse a node whose whole process froze. |
 
-The limit stays at 15 s, since the node only begins at 10. In `docs/reports/verification/liars.workload.json` at `--scale 0.3 --nodes 128 --gateways 6 --safety-only` (666101f, load average about 150), it timed 310
+The limit stays at 15 s, since the node only begins at 10. In the workload `git show 79b591b:docs/reports/verification/liars.workload.json`, at `--scale 0.3 --nodes 128 --gateways 6 --safety-only` (666101f, load average about 150), it timed 310
 erasures over six changes of committee. The slowest of each took 10.8 to 12.3 s. With the grace planted at 18 s, it reported 17.1 s of running on all seven dealers, who had been down for
 a second, and the old check reported nothing.
 

@@ -1,97 +1,222 @@
 #!/usr/bin/env python3
-"""A second check of a lab run, which shares no code with the lab: it uses only the `sealed` command.
+"""A second check of a run, which shares no code with the lab or the system. It holds what members.py and watch.py recorded against the promises.
 
-  crosscheck.py submit SEALED CLUSTER WORK START WORKLOAD   beside the load
-  crosscheck.py logs   SEALED CLUSTER HOST > WORK/HOST.logs on each machine, after the load
-  crosscheck.py check  SEALED CLUSTER WORK                  with every machine's data and logs in CLUSTER
+  crosscheck.py ask   SEALED CLUSTER WORK            after the load, while the cluster runs
+  crosscheck.py few   SEALED CLUSTER WORK DEALERS    when only that many dealers are left alive
+  crosscheck.py judge WORK TIMETABLE LAB_REPORT      prints the verdict, and exits with 1 if anything failed
+
+WORK holds members.json, and each machine's HOST.seen and HOST.end. The limits in `judge` were fixed before the runs.
 """
-import collections, glob, hashlib, json, os, subprocess, sys, time
+import base64, collections, glob, hashlib, json, os, socket, subprocess, sys
 from concurrent.futures import ThreadPoolExecutor
 
-step, sealed, cluster, *rest = sys.argv[1:]
-genesis = f"{cluster}/genesis.json"
-processes = json.load(open(f"{cluster}/cluster.json"))["processes"]
-MARK = "price-and-amount-in-the-clear"
+load = lambda path: json.load(open(path))
+GRACE_LIMIT, PARTITION_LIMIT, BLACKOUT_LIMIT = 15, 10, 60  # seconds
 
 
-def run(*args, stdin=None):
-    return subprocess.run([sealed, *args], input=stdin, capture_output=True)
+class Cluster:
+    def __init__(self, sealed, folder, work):
+        self.sealed, self.folder, self.genesis = sealed, folder, f"--genesis={folder}/genesis.json"
+        self.members = load(f"{work}/members.json")
+        self.trades = [t for t in self.members["trades"] if "receipt" in t]
 
+    def run(self, *args, stdin=None):
+        return subprocess.run([self.sealed, *args], input=stdin, capture_output=True, text=True)
 
-def profile(member):
-    return f"--profile={cluster}/members/{member}"
+    def read(self, member, trade, timeout="30s"):
+        return self.run("read", f"--profile={self.folder}/ours/{member}", "--timeout", timeout, trade["id"])
+
+    def settle(self):
+        """Rebuilds every trade. Returns the order as `sealed log` prints it, a hash of all contents, and how many of our own are right."""
+        ours, order, contents, right = {t["id"]: t["body"].encode() for t in self.trades}, [], hashlib.sha256(), 0
+        for line in subprocess.Popen(["timeout", "240", self.sealed, "settle", f"--profile={self.folder}/members/settlement"], stdout=subprocess.PIPE).stdout:
+            t = json.loads(line)
+            order.append(f"{t['position']} {t['id']}\n")
+            contents.update(line)
+            right += t["id"] in ours and base64.b64decode(t["data"]) == ours[t["id"]]
+        return order, contents.hexdigest(), right
 
 
 def each(do, items):
-    with ThreadPoolExecutor(6) as pool:
+    with ThreadPoolExecutor(24) as pool:
         return list(pool.map(do, items))
 
 
-def submit(work, start, workload):
-    start = int(start)
-    end = start + sum(p["seconds"] for p in json.load(open(workload))["phases"])
-
-    def member(m):
-        time.sleep(max(0, start + 2 + m / 2 - time.time()))  # after the lab's first trade
-        trades = []
-        while time.time() < end:
-            t = dict(author=f"m{m}", to=f"m{m + 4}", body=(MARK + os.urandom(16).hex()) * 33, tries=0)
-            while "receipt" not in t and time.time() < end + 30:
-                t["tries"] += 1  # a short timeout, so that many are left in doubt and sent again
-                r = run("submit", profile(t["author"]), "--to", t["to"], "--ref", str(len(trades)), "--timeout=4s", "-", stdin=t["body"].encode())
-                if r.returncode == 0:
-                    t["receipt"] = r.stdout.decode()
-            trades.append(t)
-            time.sleep(2)
-        return trades
-
-    json.dump(sum(each(member, range(4)), []), open(f"{work}/trades.json", "w"))
-
-
-def logs(host):
-    def node(p):
-        log = run("log", "--genesis", genesis, "--node", p["address"])
-        found = dict(node=p["name"], lines=log.stdout.count(b"\n"), sha256=hashlib.sha256(log.stdout).hexdigest(), error=log.stderr.decode()[:200])
-        if int(p["name"][1:]) < 32:
-            audit = run("audit", "--genesis", genesis, "--node", p["address"])
-            found["audit"] = "ok" if audit.returncode == 0 else audit.stderr.decode()[:200]
-        return found
-
-    print(json.dumps(each(node, [p for p in processes if p["host"] == host and p["seat"] >= 0])))
-
-
-def check(work):
-    trades = json.load(open(f"{work}/trades.json"))
-    nodes = [n for f in glob.glob(f"{work}/*.logs") for n in json.load(open(f))]
-    usual, agreeing = collections.Counter(n["sha256"] for n in nodes).most_common(1)[0]
-    for name in (n["node"] for n in nodes if n["sha256"] == usual):
-        log = run("log", "--genesis", genesis, "--node", next(p["address"] for p in processes if p["name"] == name)).stdout
-        if hashlib.sha256(log).hexdigest() == usual:
-            break
-    order = dict(line.split()[:2] for line in log.decode().splitlines())
+def ask(sealed, folder, work):
+    c = Cluster(sealed, folder, work)
+    order, contents, right = c.settle()
 
     def trade(t):
-        receipt = json.loads(t["receipt"])
-        read = lambda member: run("read", profile(member), receipt["id"])
-        stranger = read(f"m{(int(t['author'][1:]) + 1) % 4}")
+        stranger = c.read(f"b{(int(t['author'][1:]) + 1) % 4}", t)
+        forged = json.dumps(dict(json.loads(t["receipt"]), position=t["position"] + 1))
         return dict(
-            receipts_verified=run("verify", "--genesis", genesis, "-", stdin=t["receipt"].encode()).returncode == 0,
-            at_their_position=order.get(str(receipt["position"])) == receipt["id"],
-            read_by_author=read(t["author"]).stdout.decode() == t["body"],
-            read_by_counterparty=read(t["to"]).stdout.decode() == t["body"],
-            refused_to_a_stranger=not stranger.stdout and b"not_authorized" in stranger.stderr)
+            receipts_verified=c.run("verify", c.genesis, "-", stdin=t["receipt"]).returncode == 0,
+            forged_receipts_refused=c.run("verify", c.genesis, "-", stdin=forged).returncode == 1,
+            at_their_position=order[t["position"] - 1:t["position"]] == [f"{t['position']} {t['id']}\n"],
+            read_by_author=c.read(t["author"], t).stdout == t["body"],
+            read_by_counterparty=c.read(t["to"], t).stdout == t["body"],
+            refused_to_a_stranger=not stranger.stdout and "not_authorized" in stranger.stderr)
 
-    results = each(trade, [t for t in trades if "receipt" in t])
-    grep = lambda *args: subprocess.run(["grep", "-rl", *args], capture_output=True, text=True, env={"LC_ALL": "C", "PATH": os.environ["PATH"]}).stdout.split()
-    printed = glob.glob(f"{cluster}/processes/*/log")
-    print(json.dumps(dict(
-        trades=len(trades), sent_more_than_once=sum(t["tries"] > 1 for t in trades), receipts=len(results),
-        **{k: sum(r[k] for r in results) for k in results[0]},
-        positions=len(order), distinct_ids=len(set(order.values())),
-        logs=len(nodes), logs_identical=agreeing, other_logs=[n for n in nodes if n["sha256"] != usual],
-        audits_passed=sum(n.get("audit") == "ok" for n in nodes), audits_failed={n["node"]: n["audit"] for n in nodes if n.get("audit", "ok") != "ok"},
-        files_with_a_trades_text=grep("-F", MARK, f"{cluster}/data/", *printed), control_found_the_text=bool(grep("-F", MARK, f"{work}/trades.json")),
-        logs_with_a_panic=grep("-E", "^(panic|fatal error): ", *printed)), indent=1))
+    results, sha = each(trade, c.trades), lambda text: hashlib.sha256(text.encode()).hexdigest()
+    json.dump(dict(
+        trades=dict({k: sum(r[k] for r in results) for k in results[0]}, right_in_settlement=right),
+        positions=len(order), distinct_ids=len({line.split()[1] for line in order}), log=sha("".join(order)), contents=contents,
+        gapless=all(line.startswith(f"{i + 1} ") for i, line in enumerate(order)),
+        newcomers=[sha(c.run("log", c.genesis, "--node", n["address"]).stdout) for n in c.members["replaced"].values()],
+        status=json.loads(c.run("status", c.genesis, "--json").stdout)), open(f"{work}/asked.json", "w"))
 
 
-dict(submit=submit, logs=logs, check=check)[step](*rest)
+def few(sealed, folder, work, dealers):
+    c = Cluster(sealed, folder, work)
+    nodes = [p for p in load(f"{folder}/cluster.json")["processes"] if p["seat"] >= 0]
+    enough = int(dealers) > (len({p["seat"] for p in nodes}) - 1) // 3
+
+    def listens(address):
+        host, port = address.rsplit(":", 1)
+        with socket.socket() as s:
+            return s.connect_ex((host, int(port))) == 0
+
+    alive = sum(listens(n["address"]) for n in nodes + list(c.members["replaced"].values()))
+    assert alive == int(dealers), f"{alive} nodes are alive"
+    trades = c.trades if enough else c.trades[::len(c.trades) // 7][:8]
+    reads = each(lambda t: c.read(t["to"], t, "30s" if enough else "8s").stdout, trades)
+    json.dump(dict(
+        enough=enough, nodes_alive=alive, tried=len(trades), answered=sum(map(bool, reads)),
+        right=sum(r == t["body"] for r, t in zip(reads, trades)), contents=c.settle()[1] if enough else None), open(f"{work}/few{dealers}.json", "w"))
+
+
+def judge(work, timetable, report):
+    timetable, lab, members, asked = load(timetable), load(report), load(f"{work}/members.json"), load(f"{work}/asked.json")
+    name = lambda path: os.path.basename(path).rsplit(".", 1)[0]
+    seen = {name(f): [json.loads(line) for line in open(f) if line.endswith("}\n")] for f in glob.glob(f"{work}/*.seen")}
+    ends = [load(f) for f in glob.glob(f"{work}/*.end")]
+    processes = {p["name"]: p for e in ends for p in e["processes"]}
+    honest = {n: p for n, p in processes.items() if "log" in p}
+    machines = [seen[h] for h in sorted(seen, key=lambda h: min(int(n[1:]) for n in seen[h][0]["nodes"]))]
+    failed, out = [], {}
+
+    def hold(promise, ok, **figures):
+        out.setdefault(promise, {}).update(figures)
+        if not ok:
+            failed.append(f"{promise}: {json.dumps(figures)[:600]}")
+
+    hold("the lab's check", not lab["violations"] and not lab["unmet"] and lab["saved"] == lab["due"], violations=lab["violations"], unmet=lab["unmet"], due=lab["due"], saved=lab["saved"])
+    absent = [k for k in timetable["lab_must_check"] if not lab["checked"].get(k)]
+    hold("the lab's check", not absent, checks_that_did_not_run=absent)
+    if not timetable["gateways_lie"]:
+        hold("P17 no honest member is blamed", lab["honest_refused"] + lab["honest_throttled"] == 0, refused=lab["honest_refused"], throttled=lab["honest_throttled"])
+
+    trades = members["trades"]
+    hold("P1 P3 P7 P8 the members' trades", not members["errors"] and set(asked["trades"].values()) == {len(trades)},
+         sent=len(trades), sent_more_than_once=sum(t["tries"] > 1 for t in trades), errors=members["errors"], **asked["trades"])
+    hold("P5 one position", asked["gapless"] and asked["positions"] == asked["distinct_ids"] == lab["checked"]["positions"], positions=asked["positions"], distinct_ids=asked["distinct_ids"])
+    liars = [n for n, p in processes.items() if p["liar"] and n.startswith("n")]
+    others = [n for n, p in honest.items() if p["log"] != asked["log"]]
+    audits = [p["audit"] for p in honest.values() if "audit" in p]
+    hold("P4 one order", not others and len(honest) + len(liars) + timetable["dead"] == lab["nodes"], identical_logs=len(honest) - len(others), other_logs=others, liars=len(liars))
+    hold("P4 one order", set(audits) == {"ok"}, audits=collections.Counter(audits))
+    dead, panics = [n for n, p in processes.items() if not p["alive"]], [n for n, p in processes.items() if p["panics"]]
+    hold("P19 nothing crashes", len(dead) == timetable["dead"] and not panics, dead=dead, panics=panics)
+    text = [f for e in ends for f in e["files_with_text"]] + [n for n, p in processes.items() if p["text_in_log"]]
+    hold("P10 no text in the open", not text, files=text)
+
+    # Reads during the faults. No answer is allowed, but not a wrong one.
+    silence, decrees = {"unavailable", "overloaded"}, {d["act"]: d for d in members["decrees"]}
+    tally = lambda reads: collections.Counter(r["got"] for r in reads)
+    got = tally(r for r in members["reads"] if r["party"])
+    hold("P6 P7 reads right after a receipt", got["right"] and set(got) <= silence | {"right"}, got=got)
+    if "issue-grant" in decrees:
+        issue, revoke, (first, last) = decrees["issue-grant"], decrees["revoke-grant"], members["grant"]
+        inside = [r for r in members["reads"] if not r["party"] and first <= r["position"] <= last]
+        for when, answer, reads in [
+            ("before", "not_authorized", [r for r in inside if r["ended"] < issue["began"]]),
+            ("in_force", "right", [r for r in inside if issue["ended"] < r["began"] and r["ended"] < revoke["began"]]),
+            ("revoked", "not_authorized", [r for r in inside if revoke["ended"] + 2 < r["began"]]),
+            ("outside_its_range", "not_authorized", [r for r in members["reads"] if not r["party"] and not first <= r["position"] <= last]),
+        ]:
+            unproved = {"unconfirmed"} if answer == "not_authorized" else set()  # a refusal takes a quorum
+            hold("P8 a grant", tally(reads)[answer] and set(tally(reads)) <= silence | unproved | {answer}, **{when: tally(reads)})
+    hold("P24 decrees", all("ended" in d and d["refused_with_one_signature"] for d in members["decrees"]), decrees=[(d["act"], d["began"], d.get("ended")) for d in members["decrees"]])
+    if "replace-node" in decrees:
+        states = {p["name"]: p["state"] for p in asked["status"]["processes"]}
+        new = {n["name"]: states.get(n["name"], "") for n in members["replaced"].values()}
+        hold("P24 replaced nodes", not set(members["replaced"]) & set(states) and all(s.endswith(", ready") for s in new.values()) and set(asked["newcomers"]) == {asked["log"]}, newcomers=new)
+
+    # A round's handover lasts from when an honest node is first seen at it until one is in that round.
+    views = [(s["t"], v) for m in machines for s in m for n, v in s["nodes"].items() if n in honest and "round" in v]
+    calls = sorted([f["began_ms"] / 1000 for f in lab.get("faults") or [] if f["kind"] == "handover"] + [d["began"] for d in members["decrees"] if d["act"] == "call-round"])
+    handovers = [(round(call, 1), min((t for t, v in views if v["round"] > i + 1), default=None)) for i, call in enumerate(calls)]
+    hold("P13 handovers finish", all(end and end - call < 100 for call, end in handovers))
+    handovers = [(min((t for t, v in views if call < t and not v["idle"]), default=call), end) for call, end in handovers]
+    hold("P13 handovers finish", True, begun_and_closed=handovers, epochs=asked["status"]["epoch"])
+
+    # The grace runs while a node is running, has a later committee's block, and still keeps the secrets.
+    closed, kept = {int(e): h for p in honest.values() for e, h in p["closed"].items()}, collections.Counter()
+    for m in machines:
+        for n in m[0]["nodes"].keys() & honest.keys():
+            spent = {}
+            for before, s in zip(m, m[1:]):
+                v, w = before["nodes"][n], s["nodes"][n]
+                if "height" in v and w["alive"]:
+                    step = s["t"] - before["t"]
+                    spent = {e: spent.get(e, 0) + (step if step < 3 else 0) for e in w["secrets"] if v["height"] > closed.get(e, float("inf"))}
+                    for e in spent:
+                        kept[n, e] = max(kept[n, e], spent[e])
+    longest = [(n, e, round(s, 1)) for (n, e), s in kept.most_common(3)]
+    hold("P12 erasure", longest and 8 < longest[0][2] <= GRACE_LIMIT, erasures_timed=len(kept), longest=longest)
+    epoch = asked["status"]["epoch"]
+    left = [n for n, p in honest.items() if any(e < epoch for e in p["keys_on_disk"])]
+    hold("P12 erasure", not left and any(p["keys_on_disk"] for p in honest.values()), retired_keys_searched_for=sum(e < epoch for p in honest.values() for e in p["keys_seen"]), found_on=left)
+
+    # Each fault from outside must show in the watchers' records.
+    rate, effects = lab["due"] / timetable["seconds"], []
+    resumed = lambda t: next((round(i + 1 - t, 1) for i, s in enumerate(lab["seconds"]) if i >= int(t) and s["saved"] > rate / 4), None)
+    for f in timetable["faults"]:
+        kind, a, b = f["kind"], f["at_s"], f["at_s"] + f["for_s"]
+        struck = [[s for s in machines[i] if a - 14 < s["t"] < b + 12] for i in f.get("machines", range(len(machines)))]
+        gaps = [max(((y["t"] - x["t"], x, y) for x, y in zip(m, m[1:]) if x["t"] < b and y["t"] > a), key=lambda g: g[0]) for m in struck]
+        e, limit = dict(kind=kind, at_s=a, amid_a_handover=any(begun < b and a < (end or b) for begun, end in handovers)), None
+        if kind in ("power_loss", "blackout", "pause"):
+            new = [all(v["pid"] != x["nodes"][n]["pid"] for n, v in m[-1]["nodes"].items()) for (_, x, _), m in zip(gaps, struck)]
+            back = [all(v["pid"] == x["nodes"][n]["pid"] for n, v in y["nodes"].items()) for _, x, y in gaps]
+            e.update(took_effect=all(back if kind == "pause" else new) and min(g[0] for g in gaps) > 1, until=max(y["t"] for _, _, y in gaps))
+            if kind == "blackout":
+                e["resumed_after_s"], limit = resumed(e["until"]), BLACKOUT_LIMIT
+        elif kind.endswith("partition"):
+            deaf = [s["t"] for m in struck for s in m if s["deaf"] >= len(machines) * 3 / 8 and a < s["t"] < b + 4] or [a]
+            e.update(took_effect=max(deaf) - min(deaf) > f["for_s"] / 2, until=max(deaf), resumed_after_s=resumed(max(deaf)))
+            limit = PARTITION_LIMIT
+        elif kind == "full_disk":
+            victims = [n for m in struck for n in m[0]["nodes"]]
+            e["took_effect"] = all(any(s["free"] < 1 << 20 for s in m) for m in struck)
+            stopped = [n for m in struck for n in m[0]["nodes"] if any(not s["nodes"][n]["alive"] for s in m if a < s["t"])]
+            hold("P19 a full disk stops a node", stopped == victims, victims=len(victims), stopped=len(stopped), with_that_error=sum(processes[n]["stopped_for_space"] > 0 for n in victims))
+        elif kind == "slow_disk":
+            spans = [[s for s in m if a + 3 < s["t"] < b - 1] for m in struck]
+            e["writes_a_second"] = [round((m[-1]["writes"] - m[0]["writes"]) / (m[-1]["t"] - m[0]["t"])) for m in spans]
+            e["took_effect"] = max(e["writes_a_second"]) <= 50
+        elif kind == "clock":
+            e["by_s"] = f["by_s"]
+            e["took_effect"] = all(any(abs(s["wall"] - whole[0]["wall"] - f["by_s"]) < 1 for s in m) for m, whole in zip(struck, (machines[i] for i in f["machines"])))
+        effects.append(e)
+        hold("faults took effect", e.get("took_effect", True) and e["amid_a_handover"] >= f.get("amid", False), last=e)
+        if limit:
+            hold("P18 saving resumes", e["resumed_after_s"] is not None and e["resumed_after_s"] <= limit, **{f"{kind} at {a}": e["resumed_after_s"]})
+    out["faults took effect"] = effects
+    blackout = [f["at_s"] for f in timetable["faults"] if f["kind"] == "blackout"]
+    if liars and blackout:
+        since = {n: m[-1]["nodes"][n]["lies"] - [s for s in m if s["t"] < blackout[0]][-1]["nodes"][n]["lies"] for m in machines for n in m[0]["nodes"] if n in liars}
+        hold("liars went on after the blackout", any(since.values()), liars=len(since), lied=sum(map(bool, since.values())))
+
+    rounds = [load(path) for path in sorted(glob.glob(f"{work}/few*.json"))]
+    if timetable["few"]:
+        hold("P7 a bare threshold of dealers", len(rounds) == 2)
+    for f in rounds:
+        same = f.pop("contents") == asked["contents"]
+        hold("P7 a bare threshold of dealers", f["right"] == f["tried"] and same if f["enough"] else not f["answered"], **{f"{f.pop('nodes_alive')} nodes alive": dict(f, settlement_identical=same)})
+
+    print(json.dumps(dict(run=lab["workload"], failed=failed, **out), indent=1))
+    sys.exit(bool(failed))
+
+
+dict(ask=ask, few=few, judge=judge)[sys.argv[1]](*sys.argv[2:])
