@@ -47,8 +47,8 @@ func (n *node) fillColumns() {
 		for len(marks) > 1 && time.Since(marks[1].at) > lateDelivery {
 			marks = marks[1:]
 		}
-		ripe := marks[0].height
-		if n.hurried(v) {
+		ripe, hurried := marks[0].height, n.hurried(v)
+		if hurried {
 			ripe = v.Tip.Height
 		}
 		gaps := n.store.Missing(fillPage)
@@ -58,7 +58,7 @@ func (n *node) fillColumns() {
 			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)
 			reported = time.Now()
 		}
-		if n.fillAll(gaps) {
+		if hurried && n.fillAll(gaps) || !hurried && n.fillUntilHurried(gaps) {
 			continue
 		}
 		select {
@@ -83,6 +83,30 @@ func (n *node) hurried(v *view) bool {
 // stocked reports whether the node holds enough of its columns to offer keys.
 func (n *node) stocked(v *view) bool {
 	return !n.store.MissingUpTo(max(v.Tip.Height, readyLag) - readyLag)
+}
+
+// fillUntilHurried is fillAll, but leaves these gaps to close by themselves if the node
+// comes to be hurried: a few that nobody answers for would keep it from all the others.
+// It reports whether to look for more at once.
+func (n *node) fillUntilHurried(gaps []store.Gap) bool {
+	if len(gaps) == 0 {
+		return false
+	}
+	done := make(chan bool, 1)
+	n.running.Go(func() { done <- n.fillAll(gaps) })
+	for {
+		changed := n.changed.next()
+		if n.hurried(n.now()) {
+			return true
+		}
+		select {
+		case closed := <-done:
+			return closed
+		case <-changed:
+		case <-n.ctx.Done():
+			return false
+		}
+	}
 }
 
 // fillAll reports whether it closed any gap.

@@ -108,7 +108,8 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
 		if g.gather(id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
-			if err := g.gather(id, 2*callTimeout, follow.Search{Sources: n.sources(v, 0), Width: m.Size().Threshold(), Hedge: fillHedge}); err != nil {
+			others := follow.Search{Sources: n.sources(v, 0), Width: m.Size().Threshold(), Hedge: fillHedge, BackOff: true}
+			if err := g.gather(id, 2*callTimeout, others); err != nil {
 				return nil, err
 			}
 		}

@@ -96,7 +96,13 @@ func syncsHistory(op, path string) bool {
 
 // A winner that lacks old columns offers no keys, so it must fetch them before the
 // handover ends, even if it holds the seat already.
-func TestADealerThatIsDrawnAgainHurriesForItsColumns(t *testing.T) {
+func TestADealerThatIsDrawnAgainHurriesForItsColumns(t *testing.T) { hurriesForItsColumns(t, 0) }
+
+// The draw may find the node waiting on a few gaps that nobody answers for.
+func TestAWinnerDoesNotWaitForTheGapsInHand(t *testing.T) { hurriesForItsColumns(t, 6) }
+
+// If inHand is not zero, only so many gaps are ripe when the node first gets stuck.
+func hurriesForItsColumns(t *testing.T, inHand int) {
 	c := newCluster(t, 4, 4)
 	victim, source := c.Nodes()[0], c.Nodes()[1]
 	const unhurried = 4 // batches at once
@@ -129,8 +135,10 @@ func TestADealerThatIsDrawnAgainHurriesForItsColumns(t *testing.T) {
 		}}
 	}
 	c.up()
-	for range 68 { // more blocks than a winner may lack the columns of
-		c.save(1)
+	for i := range 68 { // more blocks than a winner may lack the columns of
+		if c.save(1); i+1 == inHand {
+			c.until(victim, "asked for a column", func(*remote.StatusReply) bool { return waiting.Load() > 0 })
+		}
 	}
 	epoch := c.Committee(c.ctx).Epoch
 	ok(t, c.CallRound(c.ctx, 1))
@@ -140,4 +148,56 @@ func TestADealerThatIsDrawnAgainHurriesForItsColumns(t *testing.T) {
 		}
 		return hurried.Load()
 	})
+}
+
+// Every node that is asked sends a column, so asking more makes a slow link slower.
+func TestARepairOverASlowLinkDoesNotAskEveryNode(t *testing.T) {
+	const nodes = 28
+	c := newCluster(t, 4, nodes)
+	var mu sync.Mutex
+	var victim sign.PublicKey
+	asked := make(map[context.Context]int) // by search
+	widest := make(chan int, 1)
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		isVictim := func() bool { mu.Lock(); defer mu.Unlock(); return p.Key == victim }
+		return meddler{n, func(_ context.Context, m peer.Method, _ sign.PublicKey) error {
+			if m == remote.Deliver && isVictim() {
+				return code.Unavailable
+			}
+			return nil
+		}, func(ctx context.Context, m peer.Method, _ sign.PublicKey) error {
+			if m != remote.Columns && m != remote.Repair || !isVictim() {
+				return nil
+			}
+			if m == remote.Repair {
+				return code.Unavailable
+			}
+			deadline, _ := ctx.Deadline()
+			wide := time.Until(deadline) > 5*time.Second // not the short search of its own pool
+			mu.Lock()
+			asked[ctx]++
+			mu.Unlock()
+			<-ctx.Done()
+			mu.Lock()
+			defer mu.Unlock()
+			if wide && len(widest) == 0 {
+				widest <- asked[ctx]
+			}
+			return ctx.Err()
+		}}
+	}
+	c.up()
+	dealer := c.Committee(c.ctx).Seats[0].Key
+	mu.Lock()
+	victim = dealer
+	mu.Unlock()
+	c.save(1)
+	select {
+	case n := <-widest:
+		if n < 4 || n > 20 {
+			t.Errorf("one repair asked %d of %d nodes", n, nodes)
+		}
+	case <-c.ctx.Done():
+		t.Fatal("the dealer never tried a repair")
+	}
 }
