@@ -183,7 +183,18 @@ That was added on reading the code: the lab's members share connections, and no 
 
 The host was busier during the second set, but the turnstile may have cost `peak` its 190 ms, which is why the limit is now 64 while all is well. The one later run of `peak` on
 such a machine had a starved host, and was cut off unfinished after about 135 s. One on a Xeon at a load average of 250 saved all 209,345 with no violation, but with a p99 of 30 s.
-It has not been shown that these changes cost `peak` nothing.
+
+So we went on, with 3206644 for before and 5be602e for after. On a third EPYC, whose host was starved, `peak` at 0.16 missed 1 s in all six alternating runs against 4e4e264, and two of the three new ones saved under
+half. But those two had lost four to eighteen times as much to the host as the old ones. To starve both alike, we ran them side by side on a Xeon, each held to some of its cores with `taskset`:
+
+| Cores, and `--scale` | Before | After |
+|---|---|---|
+| 14, 0.16: worst p99 in three pairs, all saved | 15.4, 12.0, 24.1 s | 21.7, 13.0, 9.4 s |
+| 7, 0.16: saved of 209,345 | 67,763 | 76,619 |
+| 7, 0.08: saved of 104,976 | 70,718 | 75,163 |
+
+There is no sign of a collapse that the old code lacked. On 64 VMs `peak` gave 478 ms, against 495 earlier. In `burst` on one set of VMs the slowest trade took 1,805 ms before, and 3,042 and 1,840 after,
+while a gateway's peak fell from 1,446 MB to 862 and 802. `two_handovers` gave 2,211 ms with no control on those machines, so the changes are not cleared of that.
 
 ## What is left
 

@@ -79,3 +79,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A partition of a random part of `all` failed the run if a victim talked only to other victims | every kind of fault with every `who` | "Observe the cut at a quiet victim" | `TestFaults` (cut off most) |
 | A pause could be reported as not in effect: a thread started while the others were being looked at, or another fault was reviving the victim. Neither is known to be the case that was seen | reading; the first then once in 11,000 stops of a program that churns threads | the same | none |
 | A lying gateway could answer with millions of empty items: one response of 30 MiB took the TypeScript client 2.7 GB, and Go took 80 times a response's size. One error of 8 MiB kept a Go call computing for the 10 minutes that it was given | reading, and a hostile server | "Bound the fields of a gateway's response" | `TestALyingGatewayCannotFillAMembersMemory`, `gateway.test.ts` |
+| A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestAWinnerDoesNotWaitForTheGapsInHand` |
+| A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestARepairOverASlowLinkDoesNotAskEveryNode` |

@@ -83,6 +83,29 @@ The lagging dealers had also named honest gateways for a `flood`, since certific
 We expected the repair of columns to be the fault, through hedges that bring in every source when the asker is the slow one. Bytes for each repair differed too little for that, and we left it.
 A lagging dealer is still avoided by its standbys, which then rebuild columns that it holds. And a node that is behind still keeps an epoch's secrets until 10 s after it has the block that ends it.
 
+## A winner that still waited
+
+`TestADealerThatIsDrawnAgainHurriesForItsColumns` failed when `make test` was held to two cores, and then in 1 of 48 runs on crowded cores. The test was right. Gaps are filled a page at a time,
+and a draw released only those of the page in hand. If that held a few that nobody answered for, the winner waited out their 10 s, and the handover ended without its keys. Now it leaves them and starts
+a new page (a71d42f). `TestAWinnerDoesNotWaitForTheGapsInHand` sets the moment up: it failed 16 runs of 16 before, and none after.
+
+## Eight nodes that stayed behind
+
+`siege` at the full rate with 600 nodes ([report](../docs/reports/many-machines/siege-600-3.json), 5be602e) saved every trade, and 585 logs were the same. But eight nodes gained no block for a minute after the load,
+and that fails P4's check. The one that the report names shares a VM with seven others that their logs show three epochs behind. That VM lost about one of its four cores to its host throughout, and by the end resent
+about 900 segments a second. The logs that we kept end before the check, so **the cause is not proved.**
+
+The suspect is the one that we had dismissed above. A repair asked 22 more nodes every 250 ms for as long as it lacked columns. With 600 nodes to ask, and four repairs at each of nine nodes,
+that comes by arithmetic to 3,000 columns a second for one machine, whether or not there are new trades. A pull that shares that link has 5 s.
+
+| Option | Outcome |
+|---|---|
+| Each wait of a repair is half as long again, as a manifest's already was | Kept (a71d42f). In `TestARepairOverASlowLinkDoesNotAskEveryNode` one repair asked all 27 others before, and at most 20 now. The cost is a few hundred milliseconds more when it meets silent dealers twice running. |
+| A pull gets longer after each that timed out | Not built. A partition looks the same, and the node would be slow to notice its end. |
+| A pull asks for less after one that timed out | Not built. At the peak one block is about half of a full reply already. |
+
+The run was not repeated after the change. Pulls still overlap and still have a fixed 5 s, so by reading, a node whose link cannot carry a few megabytes in that time does not catch up on a busy stretch.
+
 ## Wrong guesses
 
 - We first treated a damaged record of votes like any failed read, and stopped. That node could then never start again. It now destroys its keys, so that it cannot
