@@ -185,7 +185,7 @@ The host was busier during the second set, but the turnstile may have cost `peak
 such a machine had a starved host, and was cut off unfinished after about 135 s. One on a Xeon at a load average of 250 saved all 209,345 with no violation, but with a p99 of 30 s.
 
 So we went on, with 3206644 for before and 5be602e for after. On a third EPYC, whose host was starved, `peak` at 0.16 missed 1 s in all six alternating runs against 4e4e264, and two of the three new ones saved under
-half. But those two had lost four to eighteen times as much to the host as the old ones. To starve both alike, we ran them side by side on a Xeon, each held to some of its cores with `taskset`:
+half. But those two had lost three to eighteen times as much to the host as the old ones. To starve both alike, we ran them side by side on a Xeon, each held to some of its cores with `taskset`:
 
 | Cores, and `--scale` | Before | After |
 |---|---|---|
