@@ -319,16 +319,20 @@ func (r *race) verdict(now time.Time) (refusal error) {
 	return refusal
 }
 
-// excuse sums up why no gateway succeeded in time.
+// excuse sums up why no gateway succeeded in time. Throttled blames the member,
+// so it takes the word of all.
 func (r *race) excuse() error {
 	c := code.Unavailable
+	if !slices.ContainsFunc(r.lanes, func(l lane) bool { return !errors.Is(l.err, code.Throttled) }) {
+		c = code.Throttled
+	}
 	var words []string
 	for i := range r.lanes {
 		switch l := &r.lanes[i]; {
 		case l.err != nil:
 			words = append(words, fmt.Sprintf("%s: %v", l.Name, l.err))
-			if shed := code.Of(l.err); shed == code.Overloaded || shed == code.Throttled {
-				c = shed
+			if code.Of(l.err) == code.Overloaded {
+				c = code.Overloaded
 			}
 		case l.running:
 			words = append(words, l.Name+": no answer")

@@ -116,3 +116,17 @@ func TestLiarsCannotUseUpAnHonestGatewaysGrace(t *testing.T) {
 		}
 	})
 }
+
+// Throttled blames the member, so one gateway's word is not enough, even at the deadline.
+func TestOneGatewayCannotCallATimedOutMemberThrottled(t *testing.T) {
+	throttled := code.Throttled.After(time.Minute, "calm down")
+	for _, c := range []struct {
+		other error
+		want  code.Code
+	}{{nil, code.Unavailable}, {code.Unavailable, code.Unavailable}, {code.Overloaded, code.Overloaded}, {throttled, code.Throttled}} {
+		r := race{lanes: []lane{{gateway: new(gateway), err: c.other, running: c.other == nil}, {gateway: new(gateway), err: throttled}}}
+		if got := code.Of(r.excuse()); got != c.want {
+			t.Errorf("beside %v: got %v, want %v", c.other, got, c.want)
+		}
+	}
+}

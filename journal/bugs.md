@@ -81,3 +81,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A lying gateway could answer with millions of empty items: one response of 30 MiB took the TypeScript client 2.7 GB, and Go took 80 times a response's size. One error of 8 MiB kept a Go call computing for the 10 minutes that it was given | reading, and a hostile server | "Bound the fields of a gateway's response" | `TestALyingGatewayCannotFillAMembersMemory`, `gateway.test.ts` |
 | A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestAWinnerDoesNotWaitForTheGapsInHand` |
 | A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestARepairOverASlowLinkDoesNotAskEveryNode` |
+| One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](../docs/verification.md) | "Call a member throttled only on every gateway's word" | `TestOneGatewayCannotCallATimedOutMemberThrottled`; none in TypeScript |

@@ -112,7 +112,9 @@ export class Failover {
 }
 
 function excuse(lanes: Lane[]): SealedError {
-  const shed = lanes.find(({ error }) => error?.code === "overloaded" || error?.code === "throttled")?.error;
+  // Throttled blames the member, so it takes the word of all.
+  const throttled = lanes.every(({ error }) => error?.code === "throttled");
+  const shed = lanes.find(({ error }) => throttled || error?.code === "overloaded")?.error;
   const words = lanes.map(({ gateway, error }) => `${gateway.name}: ${error?.message ?? "no answer"}`);
   return new SealedError(shed?.code ?? "unavailable", `no gateway served the call in time [${words.join("; ")}]`, shed?.retryAfterMs);
 }
