@@ -36,7 +36,7 @@ type policy struct {
 	// those that refuse the member. No refusal carries a proof.
 	refusal code.Code
 
-	// grace, if set, is how long a refusal waits for gateways that are out of reach.
+	// grace, if set, is how long that refusal waits for gateways that are out of reach.
 	grace time.Duration
 
 	// standsBack, if set, says whether a call that is crowded out ends with errStoodBack.
@@ -57,7 +57,7 @@ func (p *policy) refuses(err error) bool {
 		return false
 	}
 	c := code.Of(err)
-	return c != "" && c == p.refusal || c == code.UnknownMember || c == code.Unauthenticated || c == code.Throttled
+	return c != "" && c == p.refusal || c == code.UnknownMember || c == code.Unauthenticated
 }
 
 func retryAfter(err error) time.Duration {
@@ -303,27 +303,37 @@ func (r *race) crowdedOut() (out bool) {
 }
 
 // verdict returns the refusal that ends the race, if no gateway is left to gainsay it.
-func (r *race) verdict(now time.Time) (refusal error) {
+// To refuse the member takes them all. Gateways that do so say nothing of the
+// question, so the policy's refusal must not be the word of fewer.
+func (r *race) verdict(now time.Time) error {
+	var ofCall, ofMember []error
 	for i := range r.lanes {
 		l := &r.lanes[i]
 		// Each has the whole grace to answer, or liars could use it up before an honest one is asked.
 		outOfReach := l.running && l.err == nil && now.Sub(l.began) >= r.grace || faulty(l.err)
-		if r.refuses(l.err) {
-			if refusal == nil || code.Of(l.err) == r.refusal {
-				refusal = l.err
-			}
-		} else if r.grace == 0 || !outOfReach || now.Sub(r.refused) < r.grace {
+		switch refuses := r.refuses(l.err); {
+		case refuses && code.Of(l.err) == r.refusal:
+			ofCall = append(ofCall, l.err)
+		case refuses:
+			ofMember = append(ofMember, l.err)
+		case r.grace == 0 || !outOfReach || now.Sub(r.refused) < r.grace:
 			return nil
 		}
 	}
-	return refusal
+	switch {
+	case len(ofMember) == len(r.lanes):
+		return ofMember[0]
+	case len(ofCall) >= max(len(ofMember), 1):
+		return ofCall[0]
+	}
+	return nil
 }
 
 // excuse sums up why no gateway succeeded in time. Throttled blames the member,
-// so it takes the word of all.
+// so it takes the word of all, and no honest gateway says it of a question.
 func (r *race) excuse() error {
 	c := code.Unavailable
-	if !slices.ContainsFunc(r.lanes, func(l lane) bool { return !errors.Is(l.err, code.Throttled) }) {
+	if r.duty == saving && !slices.ContainsFunc(r.lanes, func(l lane) bool { return !errors.Is(l.err, code.Throttled) }) {
 		c = code.Throttled
 	}
 	var words []string

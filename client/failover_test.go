@@ -117,16 +117,49 @@ func TestLiarsCannotUseUpAnHonestGatewaysGrace(t *testing.T) {
 	})
 }
 
-// Throttled blames the member, so one gateway's word is not enough, even at the deadline.
-func TestOneGatewayCannotCallATimedOutMemberThrottled(t *testing.T) {
+// What one liar says is first. The call has a lookup's grace, and ten seconds.
+func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 	throttled := code.Throttled.After(time.Minute, "calm down")
+	const down, unknown, token = code.Unavailable, code.UnknownID, code.Unauthenticated
 	for _, c := range []struct {
-		other error
+		duty  duty
+		words []error // nil for silence
 		want  code.Code
-	}{{nil, code.Unavailable}, {code.Unavailable, code.Unavailable}, {code.Overloaded, code.Overloaded}, {throttled, code.Throttled}} {
-		r := race{lanes: []lane{{gateway: new(gateway), err: c.other, running: c.other == nil}, {gateway: new(gateway), err: throttled}}}
-		if got := code.Of(r.excuse()); got != c.want {
-			t.Errorf("beside %v: got %v, want %v", c.other, got, c.want)
+	}{
+		{saving, []error{throttled, nil}, down},
+		{saving, []error{throttled, down}, down},
+		{saving, []error{throttled, code.Overloaded}, code.Overloaded},
+		{saving, []error{throttled, throttled}, code.Throttled},
+		{listing, []error{throttled, throttled}, down}, // only trades are ever throttled
+		{listing, []error{code.Throttled, down, down}, down},
+		{listing, []error{code.UnknownMember, down, nil}, down},
+		{listing, []error{token, down, down}, down},
+		{listing, []error{unknown, token, token}, down},
+		{listing, []error{token, unknown, unknown}, unknown},
+		{listing, []error{token, token, token}, token},
+		{listing, []error{unknown, down, nil}, unknown}, // a limit, which docs/threat-model.md states
+	} {
+		var err error
+		synctest.Test(t, func(t *testing.T) {
+			l := &Ledger{options: Options{Patience: time.Second}}
+			l.paces[c.duty] = newPace(time.Second)
+			says := make(map[*gateway]error)
+			for i, word := range c.words {
+				l.gateways = append(l.gateways, new(gateway))
+				says[l.gateways[i]] = word
+			}
+			m := &Member{ledger: l, first: l.gateways[0], timeout: 10 * time.Second}
+			p := policy{duty: c.duty, refusal: unknown, grace: lookupGrace}
+			_, err = anyGateway(t.Context(), m, p, func(ctx context.Context, g *gateway) (none struct{}, _ error) {
+				if says[g] == nil {
+					<-ctx.Done()
+					return none, ctx.Err()
+				}
+				return none, says[g]
+			})
+		})
+		if code.Of(err) != c.want {
+			t.Errorf("%v: got %v, want %v", c.words, code.Of(err), c.want)
 		}
 	}
 }

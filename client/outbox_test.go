@@ -131,3 +131,18 @@ func TestACrashLeavesNoTradeInTheOutboxForGood(t *testing.T) {
 		t.Errorf("the folder holds %q", left)
 	}
 }
+
+func TestOneGatewayCannotDenyAnOutboxItsSavedTrade(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	o := s.restart(t, t.TempDir())
+	if _, err := o.Submit(within(t, ample), "order", counterparty, body); err != nil {
+		t.Fatal(err)
+	}
+	s.good.stop()
+	s.bad.set(refusing(client.ErrUnknownID))
+	const pastTheGrace = 7 * time.Second
+	if _, err := o.Submit(within(t, pastTheGrace), "order", counterparty, body); client.CodeOf(err) != client.ErrUnavailable {
+		t.Error(err)
+	}
+}

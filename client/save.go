@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -16,7 +15,8 @@ import (
 )
 
 // Submit saves a new trade with a counterparty, and returns its verified receipt.
-// If it cannot tell whether the trade was saved, the error is a *PendingError.
+// It is Prepare and then Save. After a *PendingError, save its Draft: to submit
+// again could make two trades.
 func (m *Member) Submit(ctx context.Context, to Address, body []byte) (*Receipt, error) {
 	d, err := m.Prepare(to, body)
 	if err != nil {
@@ -59,7 +59,8 @@ func (e *PendingError) Error() string {
 func (e *PendingError) Unwrap() error { return e.Err }
 
 // Save saves a draft, unless it is saved already, and returns its one receipt.
-// If it cannot tell whether the trade was saved, the error is a *PendingError.
+// Every error is a *PendingError, even a refusal by all: a gateway that has seen
+// the split can save it, whatever it says.
 //
 // While no gateway has room for one of a member's trades, its others wait unsent.
 // So use one Member for all of them, or copies of it.
@@ -71,10 +72,9 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 		return nil, &PendingError{ID: d.ID(), Draft: d, Err: err}
 	}
 	var (
-		mu      sync.Mutex // attempts may overlap
-		madeBy  *Splitter
-		split   []byte
-		inDoubt atomic.Int32 // attempts that were not plainly turned away
+		mu     sync.Mutex // attempts may overlap
+		madeBy *Splitter
+		split  []byte
 	)
 	splitBy := func(sp *Splitter) []byte {
 		mu.Lock()
@@ -98,11 +98,8 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 		if err != nil {
 			return nil, err
 		}
-		inDoubt.Add(1)
 		receipt, err := m.send(ctx, g, id, splitBy(sp))
-		if p.refuses(err) {
-			inDoubt.Add(-1)
-		} else if errors.Is(err, code.StaleEpoch) {
+		if errors.Is(err, code.StaleEpoch) {
 			err = m.ledger.moveOn(ctx, g, sp.Scope().Epoch, err)
 		}
 		return receipt, err
@@ -114,10 +111,10 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 		}
 	}
 	turn.end()
-	if err != nil && (ctx.Err() != nil || inDoubt.Load() > 0) {
+	if err != nil {
 		return nil, &PendingError{ID: id, Draft: d, Err: err}
 	}
-	return receipt, err
+	return receipt, nil
 }
 
 func encodeSplit(s *Split) []byte {

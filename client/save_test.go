@@ -154,7 +154,7 @@ func TestRefusals(t *testing.T) {
 	s.bad.set(unknown)
 	s.good.set(unknown)
 	_, err := m.Submit(within(t, ample), counterparty, body)
-	if _, pending := errors.AsType[*client.PendingError](err); pending || client.CodeOf(err) != client.ErrUnknownMember {
+	if client.CodeOf(err) != client.ErrUnknownMember {
 		t.Errorf("refused by all: %v", err)
 	}
 
@@ -170,6 +170,22 @@ func TestRefusals(t *testing.T) {
 	}
 	if _, err := m.Lookup(within(t, ample), client.ID{1}); client.CodeOf(err) != client.ErrUnknownID {
 		t.Errorf("looking up with a gateway gone for good: %v", err)
+	}
+}
+
+// A caller that took the refusal as final would set its clock, submit again, and have traded twice.
+func TestAGatewayMaySaveWhatItRefuses(t *testing.T) {
+	s := newSite(t, 4)
+	s.good.set(refusingOnly(submits, 1<<30, code.Unauthenticated))
+	s.bad.set(vice{receipt: func([]byte) ([]byte, error) { return nil, code.Unauthenticated }})
+	m := s.as(readtest.Author)
+	_, err := m.Submit(within(t, ample), counterparty, body)
+	pending, ok := errors.AsType[*client.PendingError](err)
+	if !ok || client.CodeOf(err) != client.ErrUnauthenticated {
+		t.Fatal(err)
+	}
+	if _, err := m.Lookup(within(t, ample), pending.ID); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -72,7 +72,7 @@ const (
 	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
 	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant
 	ErrStaleEpoch      = code.StaleEpoch      // a Split is for a committee that no longer sits
-	ErrThrottled       = code.Throttled       // the member sent bad shares
+	ErrThrottled       = code.Throttled       // every gateway says that the member sent bad shares
 	ErrOverloaded      = code.Overloaded      // the gateways shed the call until its deadline
 	ErrUnavailable     = code.Unavailable     // the call could not be served by its deadline
 )

@@ -299,9 +299,9 @@ func TestTypeScriptRefusals(t *testing.T) {
 	s.Break(readtest.Faults{Down: inARow(0, 3), Liars: inARow(3, 2), Lie: readtest.Liars["denies"]})
 	ts.expect(code.Unavailable, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id, TimeoutMs: brief.Milliseconds()})
 
-	s.bad.set(refusing(code.UnknownMember.Errorf("who?")))
-	if got := ts.expect(code.UnknownMember, request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}); got.Draft != nil {
-		t.Error("a trade that was turned away is called pending")
+	s.bad.set(vice{receipt: func([]byte) ([]byte, error) { return nil, code.UnknownMember.Errorf("who?") }})
+	if got := ts.expect(code.UnknownMember, request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}); got.Draft == nil {
+		t.Error("a trade that a gateway saved and then refused is not called pending")
 	}
 
 	profile := s.profile(t, ann, s.good)

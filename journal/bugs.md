@@ -81,4 +81,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A lying gateway could answer with millions of empty items: one response of 30 MiB took the TypeScript client 2.7 GB, and Go took 80 times a response's size. One error of 8 MiB kept a Go call computing for the 10 minutes that it was given | reading, and a hostile server | "Bound the fields of a gateway's response" | `TestALyingGatewayCannotFillAMembersMemory`, `gateway.test.ts` |
 | A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestAWinnerDoesNotWaitForTheGapsInHand` |
 | A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestARepairOverASlowLinkDoesNotAskEveryNode` |
-| One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](../docs/verification.md) | "Call a member throttled only on every gateway's word" | `TestOneGatewayCannotCallATimedOutMemberThrottled`; none in TypeScript |
+| One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](../docs/verification.md) | 9db3830 | `TestOneGatewayCannotChooseACallsCode`, `failover.test.ts` |
+| While the others were out of reach, one gateway could still end a lookup or a following stream with `throttled`, `unknown_member` or `unauthenticated`. While they refused the member's token, it could deny a saved trade, or end a settlement early and without error | reading that fix | "Let no single gateway choose why a call failed" | the same |
+| A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
+| In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |

@@ -14,12 +14,14 @@ interface Policy extends CallOptions {
   refusal?: string;
   /** How long such a refusal waits for gateways that are out of reach. The default is to the end. */
   graceMs?: number;
+  /** Whether an honest gateway may throttle the call, as it does only to trades. */
+  throttles?: boolean;
 }
 
 /** Ends an attempt that learned enough to be worth repeating at once. */
 export const AGAIN = new SealedError("stale_epoch", "the committee has changed");
 
-const REFUSALS_OF_A_MEMBER = ["unknown_member", "unauthenticated", "throttled"];
+const REFUSALS_OF_A_MEMBER = ["unknown_member", "unauthenticated"];
 const FAULTS = ["unavailable", "internal", "bad_receipt", "bad_block", "bad_batch"];
 const SHUN_MS = 60_000;
 
@@ -62,8 +64,10 @@ export class Failover {
           lanes.filter((other) => (other.began ?? Infinity) < began).forEach((other) => this.#shun(other));
           resolve(value);
         };
-        const fail = (error: unknown) => {
-          if (ended.signal.aborted || !(error instanceof SealedError)) return reject(error);
+        const fail = (cause: unknown) => {
+          if (ended.signal.aborted) return;
+          // Whatever one gateway's answer has set off, it must not end the call.
+          const error = cause instanceof SealedError ? cause : new SealedError("internal", String(cause));
           [lane.began, lane.error] = [undefined, error];
           if (outOfReach(lane)) this.#shun(lane);
           if (refuses(lane)) graceEnds = Math.min(graceEnds, performance.now() + graceMs);
@@ -77,11 +81,11 @@ export class Failover {
       const step = (): void => {
         clearTimeout(timer);
         const now = performance.now();
-        const refusals = lanes.filter(refuses).map((lane) => lane.error!);
-        if (lanes.every((lane) => refuses(lane) || (now >= graceEnds && outOfReach(lane))) && refusals.length > 0) {
-          return reject(refusals.find((error) => error.code === policy.refusal) ?? refusals[0]);
+        if (lanes.every((lane) => refuses(lane) || (now >= graceEnds && outOfReach(lane)))) {
+          const refusal = verdict(lanes.filter(refuses), lanes.length, policy);
+          if (refusal) return reject(refusal);
         }
-        if (now >= deadline || signal?.aborted) return reject(excuse(lanes));
+        if (now >= deadline || signal?.aborted) return reject(excuse(lanes, policy));
 
         const [next] = lanes.filter((lane) => lane.began === undefined).sort((a, b) => a.resumeAt - b.resumeAt);
         const overdue = lanes.map((lane) => (lane.began === undefined ? 0 : lane.began + this.patienceMs));
@@ -111,10 +115,21 @@ export class Failover {
   }
 }
 
-function excuse(lanes: Lane[]): SealedError {
-  // Throttled blames the member, so it takes the word of all.
-  const throttled = lanes.every(({ error }) => error?.code === "throttled");
-  const shed = lanes.find(({ error }) => throttled || error?.code === "overloaded")?.error;
+/** To refuse the member takes every gateway. Those that do so say nothing of the question, so its refusal must not be the word of fewer. */
+function verdict(refusing: Lane[], gateways: number, { refusal }: Policy): SealedError | undefined {
+  const ofCall = refusing.filter(({ error }) => error?.code === refusal);
+  if (ofCall.length === 0 && refusing.length === gateways) return refusing[0].error;
+  return 2 * ofCall.length >= refusing.length ? ofCall[0]?.error : undefined;
+}
+
+/** Sums up why no gateway succeeded in time. Throttled blames the member, so it takes the word of all, and so does a wait. */
+function excuse(lanes: Lane[], { throttles }: Policy): SealedError {
+  const codes = lanes.map(({ error }) => error?.code);
+  const throttled = throttles && codes.every((code) => code === "throttled");
   const words = lanes.map(({ gateway, error }) => `${gateway.name}: ${error?.message ?? "no answer"}`);
-  return new SealedError(shed?.code ?? "unavailable", `no gateway served the call in time [${words.join("; ")}]`, shed?.retryAfterMs);
+  return new SealedError(
+    throttled ? "throttled" : codes.includes("overloaded") ? "overloaded" : "unavailable",
+    `no gateway served the call in time [${words.join("; ")}]`,
+    Math.min(...lanes.map(({ error }) => error?.retryAfterMs ?? 0)),
+  );
 }

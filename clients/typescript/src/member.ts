@@ -94,15 +94,17 @@ export class Member {
     return this.#keys.draft(this.#verifier.ledger, to, body);
   }
 
-  /** Saves a draft, unless it is saved already, and returns its one receipt. If it cannot tell, it throws a PendingError. */
+  /**
+   * Saves a sound draft, unless it is saved already, and returns its one receipt. Otherwise it throws a PendingError,
+   * even for a refusal by all: a gateway that has seen the split can save it, whatever it says.
+   */
   async save(encodedDraft: Bytes, options?: CallOptions): Promise<Receipt> {
     const draft = parseDraft(this.#verifier.ledger, encodedDraft);
     const id = hex(tradeId(draft));
     const splits = new Map<number, Bytes>();
-    let inDoubt = 0; // attempts that were not plainly turned away
 
     // Our splits are sound, so bad_share is a lie or bad luck, and no refusal.
-    const saving = this.#call("saving", { ...options, refusal: "malformed" }, async (service) => {
+    const saving = this.#call("saving", { ...options, refusal: "malformed", throttles: true }, async (service) => {
       const { epoch, vault, seats } = this.#verifier.latest;
       if (!splits.has(epoch)) {
         splits.set(
@@ -115,15 +117,11 @@ export class Member {
           ),
         );
       }
-      inDoubt++;
-      const { receipt } = await service.submit({ split: splits.get(epoch) }).catch((err: SealedError) => {
-        if (["unknown_member", "unauthenticated", "malformed"].includes(err.code)) inDoubt--;
-        throw err;
-      });
+      const { receipt } = await service.submit({ split: splits.get(epoch) });
       return this.#receipt(service, id, receipt);
     });
-    return saving.catch((err) => {
-      throw err instanceof SealedError && (inDoubt > 0 || err.code === "unavailable") ? new PendingError(err, id, encodedDraft) : err;
+    return saving.catch((err: SealedError) => {
+      throw new PendingError(err, id, encodedDraft);
     });
   }
 
