@@ -103,14 +103,14 @@ func TestDelayWinsNoSeatAndNoSecondThrow(t *testing.T) {
 	if got, want := m.head().Status().Lapse, "round 2 lapsed: only 4 of the 5 needed winners posted keys"; got != want {
 		t.Fatalf("got %q, want %q", got, want)
 	}
-	m.run(GraceMs + 1_000)
+	m.run(11_000)
 	for _, nd := range m.nodes {
 		if slices.ContainsFunc(secretsOn(t, nd.disk()), func(k *Secrets) bool { return k.Epoch != 1 }) {
 			t.Fatalf("%s keeps the keys of a lapsed attempt", nd.Name)
 		}
 	}
 	m.hold = nil
-	if m.run(roundMs - GraceMs - 2_000); m.head().sitting != sitting || !m.whole() || m.head().phase != Idle {
+	if m.run(roundMs - 12_000); m.head().sitting != sitting || !m.whole() || m.head().phase != Idle {
 		t.Fatal("the sitting committee should serve until the next draw is due")
 	}
 	if m.untilEpoch(2, 4_000); m.head().sitting.Round != 3 || m.head().sitting.Seed == sitting.Seed {
@@ -122,7 +122,7 @@ func TestUnacceptedResharingsLapse(t *testing.T) {
 	m := founded(t, 4, 2)
 	m.hold = func(_ *node, n *Note) bool { return n.Seat < 2 && n.Body.kind() == kindAccept }
 	m.call = true
-	m.run(LapseMs + GraceMs + 5_000)
+	m.run(LapseMs + 15_000)
 	if s := m.head().Status(); m.epoch() != 1 || !m.whole() || !strings.Contains(s.Lapse, "only 2 of the 3 needed winners accepted") {
 		t.Fatalf("%+v", s)
 	}
@@ -359,50 +359,36 @@ func TestOldSecretsAreDestroyed(t *testing.T) {
 	m.call = true
 	m.untilEpoch(2, 2_000)
 	m.halted = true
-	if m.run(5 * GraceMs); found() != len(needles) {
+	if m.run(50_000); found() != len(needles) {
 		t.Fatal("secrets were destroyed before the next committee signed a block")
 	}
+	m.crash(restless, 0)
 	m.halted = false
-	for range GraceMs/1_000 - 1 {
-		m.run(1_000)
-		m.crash(restless, 0)
-	}
-	if found() != len(needles) || ex.p.Keys(1) == nil {
-		t.Fatal("secrets were destroyed within the grace")
-	}
-	m.run(1_500)
+	m.run(1_000)
 	if found() != 0 || ex.p.Keys(1) != nil || slices.Contains(ex.p.Epochs(), 1) || *live[0] != (Secrets{}) || *shares != (Pair{}) {
-		t.Fatalf("%d secrets are left on disk after the grace, or some in memory", found())
+		t.Fatalf("%d secrets are left on disk after the next committee signed a block, or some in memory", found())
 	}
 }
 
-func TestAClockThatGoesBackDoesNotLengthenTheGrace(t *testing.T) {
+func TestNoClockOrRestartDelaysAnErasure(t *testing.T) {
 	m := founded(t, 4, 2)
 	ex := m.dealer(0)
 	m.call = true
 	m.untilEpoch(2, 2_000)
+	m.halted = true
 	m.run(1_000)
-	for _, backMs := range []uint64{4_000, 60_000} {
+	for _, backMs := range []uint64{0, 4_000, 60_000} {
 		for _, restart := range []bool{false, true} {
-			if restart && backMs < GraceMs {
-				continue // nothing tells this from a restart that took no time
+			p := m.restart(ex, ex.disk())
+			if p.Step(m.head(), Input{NowMs: m.nowMs, Tip: 1}); p.Keys(1) == nil {
+				t.Fatal("the secrets should be there until the next committee signs")
 			}
-			p, in := m.restart(ex, ex.disk()), Input{NowMs: m.nowMs, Tip: 2}
-			if p.Step(m.head(), in); p.Keys(1) == nil {
-				t.Fatal("the grace should have begun, and not ended")
+			if restart {
+				p = m.restart(ex, ex.disk())
 			}
-			for second := range GraceMs / 1_000 {
-				if second == 5 {
-					if in.NowMs -= backMs; restart {
-						p = m.restart(ex, ex.disk())
-					}
-					p.Step(m.head(), in)
-				}
-				in.NowMs += 1_000
-				p.Step(m.head(), in)
-			}
-			if p.Keys(1) != nil {
-				t.Errorf("secrets outlived the grace when the clock went back %d ms (restart: %v)", backMs, restart)
+			out := p.Step(m.head(), Input{NowMs: m.nowMs - backMs, Tip: 2})
+			if p.Keys(1) != nil || out.Save == nil || slices.ContainsFunc(secretsOn(t, out.Save), func(k *Secrets) bool { return k.Epoch == 1 }) {
+				t.Errorf("secrets outlived their epoch when the clock went back %d ms (restart: %v)", backMs, restart)
 			}
 		}
 	}

@@ -22,7 +22,7 @@
 // Secrecy assumes nothing about timing: no sub-share of an honest dealer's is ever
 // revealed, and silence is never taken for a complaint. It assumes that at most f
 // dealers of each committee that reaches Dealing are bad, counting those who keep
-// their secrets after the grace. With f+1, both keys are lost for good. As in every
+// their secrets when they should not. With f+1, both keys are lost for good. As in every
 // joint Feldman generation, founders can bias the public keys a little (Gennaro,
 // Jarecki, Krawczyk and Rabin, 1999), which helps them compute no x·R.
 //

@@ -11,9 +11,6 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// GraceMs is how long an epoch's secrets outlive the next committee's first block.
-const GraceMs = 10_000
-
 // Input is what a node knows about itself.
 type Input struct {
 	NowMs    uint64 // its own clock
@@ -49,7 +46,6 @@ type Participant struct {
 	rand     io.Reader
 	saved    Saved
 
-	nowMs uint64 // of the last Step
 	dirty bool   // saved is ahead of the disk
 	out   Output // being gathered
 
@@ -109,7 +105,8 @@ func (p *Participant) Step(s *State, in Input) Output {
 		}
 		p.tenure.answers.renew(in.NowMs)
 	}
-	p.retire(in)
+	// Once a later committee has signed, nothing that is saved depends on these.
+	p.destroy(func(k *Secrets) bool { return k.Epoch < in.Tip })
 	return p.flush()
 }
 
@@ -162,26 +159,6 @@ func (p *Participant) dropUnused(s *State) {
 	if len(p.saved.Reshared) > 0 && (wire.Unmarshal(p.saved.Reshared, &n) != nil || !running(n.Attempt)) {
 		p.saved.Reshared, p.dirty = nil, true
 	}
-}
-
-// retire destroys the secrets of past epochs. The deadline is saved, so that a node
-// that keeps restarting still meets it. If the clock goes back the deadline goes
-// with it. If that happened while the node was down, so that more than a grace
-// seems to be left, the grace is over: ending it early costs readers only time.
-func (p *Participant) retire(in Input) {
-	backMs := max(p.nowMs, in.NowMs) - in.NowMs
-	p.nowMs = in.NowMs
-	for _, k := range p.saved.Secrets {
-		switch {
-		case k.EraseMs == 0 && k.Epoch < in.Tip:
-			k.EraseMs, p.dirty = in.NowMs+GraceMs, true
-		case k.EraseMs != 0 && backMs > 0:
-			k.EraseMs, p.dirty = k.EraseMs-min(backMs, k.EraseMs-1), true
-		}
-	}
-	p.destroy(func(k *Secrets) bool {
-		return k.EraseMs != 0 && in.NowMs >= k.EraseMs || k.EraseMs > in.NowMs+GraceMs
-	})
 }
 
 func (p *Participant) destroy(doomed func(*Secrets) bool) {

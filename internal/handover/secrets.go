@@ -37,8 +37,7 @@ type Secrets struct {
 	Epoch   uint64 // in which they serve
 	Attempt uint64 // for which they were made
 	Seat    int
-	Seated  bool   // that attempt closed, with these keys
-	EraseMs uint64 // by the node's clock; 0 until a later committee has signed a block
+	Seated  bool // that attempt closed, with these keys
 
 	Signing, Storage [32]byte
 	// Resharing stays for the whole epoch, to serve late openings. With the ledger
@@ -85,7 +84,7 @@ type Saved struct {
 }
 
 const (
-	maxSecrets  = 1024 // far more than there can be epochs in one grace
+	maxSecrets  = 1024 // far more than a node holds at once
 	secretsSize = 256  // bounds one encoded Secrets
 )
 
@@ -113,7 +112,7 @@ func (k *Secrets) Code(c *wire.Codec) {
 	c.U64(&k.Attempt)
 	c.Int(&k.Seat, lastSeat)
 	c.Bool(&k.Seated)
-	c.U64(&k.EraseMs)
+	c.U64(new(uint64)) // reserved: earlier builds kept a deadline here
 	c.Fixed(k.Signing[:])
 	c.Fixed(k.Storage[:])
 	k.Delivery.Code(c)

@@ -56,7 +56,7 @@ func storm(t testing.TB, seed uint64, n quorum.Size) *sim {
 			}
 		}
 	}
-	m.run(GraceMs + 16_000) // crashed nodes are back within 15 s
+	m.run(26_000) // crashed nodes are back within 15 s
 	for _, nd := range m.nodes {
 		for _, k := range secretsOn(t, nd.disk()) {
 			if k.Epoch < c.Epoch {

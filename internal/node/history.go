@@ -202,6 +202,7 @@ func (n *node) extend(run ...link) (moved bool, err error) {
 }
 
 func (n *node) append(before *view, run []link) error {
+	n.beginGrace(run[0].Header.Epoch)
 	s := before.State
 	for i := range run {
 		if err := n.write(s, &run[i]); err != nil {

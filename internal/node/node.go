@@ -6,7 +6,7 @@
 // others (serve.go). It takes its part in handovers (seat.go), and while it sits
 // as a dealer it has a term (term.go), in which it acknowledges batches
 // (deliver.go, reserve.go), votes (vote.go, ballots.go) and answers readers
-// (reads.go).
+// (reads.go), whom it serves a little longer (grace.go).
 package node
 
 import (
@@ -77,7 +77,7 @@ type node struct {
 	repairing chan struct{}      // one slot for each
 	missing   atomic.Int64
 
-	terms       atomic.Pointer[[]*term]
+	terms       terms
 	attended    atomic.Uint64 // the first epoch that the terms do not yet reflect
 	early       earlyBallots
 	opening     *slots
@@ -102,7 +102,6 @@ func Run(ctx context.Context, c Config) (err error) {
 		questions:   newSlots(questionSlots()),
 		lookingBack: newSlots(lookBackSlots),
 	}
-	n.terms.Store(new([]*term))
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
 	if err := n.claimDir(); err != nil {
@@ -130,8 +129,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		n.must(n.store.Err(), "keeping history")
 	}
 	n.running.Close()
-	for _, t := range *n.terms.Load() {
-		t.close()
+	for _, t := range n.terms.all() {
+		t.forget()
+		n.must(t.keyShares.Close(), "closing key shares")
 	}
 	if cause := context.Cause(n.ctx); cause != context.Cause(ctx) {
 		return cause

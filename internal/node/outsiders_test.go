@@ -16,7 +16,6 @@ import (
 // bare returns a node that has a view of l, and no disk, network or term.
 func bare(l *ledgertest.Ledger, self sign.PublicKey) *node {
 	n := &node{self: self, plan: newPlan(self), lookingBack: newSlots(lookBackSlots)}
-	n.terms.Store(new([]*term))
 	n.view.Store(n.newView(l.State, nil, nil))
 	return n
 }
@@ -28,7 +27,7 @@ func TestOutsidersNotesStayOffTheAgenda(t *testing.T) {
 	dealers := l.State.Committee.Seats
 	n := bare(l, dealers[0].Key)
 	own := &term{node: n, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)}
-	n.terms.Store(&[]*term{own})
+	n.terms.add(own)
 
 	next := l.State.Handover.Scope()
 	next.Attempt++

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -124,16 +123,21 @@ func (n *node) attend(p *handover.Participant) {
 }
 
 // act carries out a participant's output. Secrets reach the disk before anything
-// that depends on them leaves.
+// that depends on them leaves, and nothing that is to be destroyed waits for that.
 func (n *node) act(p *handover.Participant, v *view, out handover.Output) error {
+	defer clear(out.Save)
+	if out.KeysChanged {
+		if err := n.endTerms(p, v); err != nil {
+			return err
+		}
+	}
 	if out.Save != nil {
-		defer clear(out.Save)
 		if err := disk.Replace(n.FS, n.FS.PathJoin(n.Dir, SecretsFile), out.Save); err != nil {
 			return err
 		}
 	}
 	if out.KeysChanged {
-		if err := n.matchTerms(p, v); err != nil {
+		if err := n.beginTerms(p, v); err != nil {
 			return err
 		}
 	}
@@ -167,18 +171,9 @@ func (n *node) act(p *handover.Participant, v *view, out handover.Output) error 
 
 func (n *node) is(other committee.Node) bool { return other.Key == n.self }
 
-// matchTerms leaves a term for each epoch that the node has keys for, and
-// nothing in memory or on disk of any other.
-func (n *node) matchTerms(p *handover.Participant, v *view) error {
-	if v.Committee.Epoch > 0 {
-		if err := n.destroyFoundingKey(); err != nil {
-			return err
-		}
-	}
-	held := p.Epochs()
-	before := *n.terms.Load()
-	var terms []*term
-	for _, epoch := range held {
+// beginTerms opens a term for each epoch that the node has keys for.
+func (n *node) beginTerms(p *handover.Participant, v *view) error {
+	for _, epoch := range p.Epochs() {
 		if epoch > v.Committee.Epoch {
 			continue // the history is behind the secrets
 		}
@@ -188,7 +183,6 @@ func (n *node) matchTerms(p *handover.Participant, v *view) error {
 				keys.Vault = nil
 			}
 			keys.Erase()
-			terms = append(terms, t)
 			continue
 		}
 		c, err := v.Committee, error(nil)
@@ -200,25 +194,10 @@ func (n *node) matchTerms(p *handover.Participant, v *view) error {
 		if t, err = n.openTerm(c, keys); err != nil {
 			return err
 		}
-		terms = append(terms, t)
+		n.terms.add(t)
 	}
-	n.terms.Store(&terms)
 	n.attended.Store(v.Committee.Epoch + 1)
 	n.changed.raise()
-	var ended []uint64
-	for _, t := range before {
-		if !slices.Contains(terms, t) {
-			t.close()
-			ended = append(ended, t.scope.Epoch)
-		}
-	}
-	keep := func(epoch uint64) bool { return slices.Contains(held, epoch) || epoch >= v.Committee.Epoch }
-	if err := store.DestroyKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), keep); err != nil {
-		return err
-	}
-	for _, epoch := range ended {
-		n.Log.Info("destroyed the secrets of an epoch", "epoch", epoch)
-	}
 	return nil
 }
 
@@ -233,7 +212,7 @@ func (n *node) matchVoting(v *view) error {
 		}
 		n.Log.Info("voting", "epoch", t.scope.Epoch, "seat", t.keys.Seat)
 	}
-	for _, other := range *n.terms.Load() {
+	for _, other := range n.terms.all() {
 		if other != t {
 			other.stopVoting()
 		} else if e := t.engine.Load(); e != nil && t.HasWork() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,8 @@ import (
 	"tidewater.example/sealed/internal/vault"
 )
 
-// A term is a node's time as a dealer in one epoch. It lasts as long as the
-// epoch's keys, so it outlives the epoch by the grace in which readers finish.
+// A term is a node's time as a dealer in one epoch, and the grace after it. It has
+// its own copy of the epoch's keys.
 type term struct {
 	node      *node
 	committee *committee.Committee
@@ -40,6 +41,9 @@ type term struct {
 	retire   context.CancelFunc
 	running  tasks
 	awaiting chan struct{} // one slot for each certificate that waits for its manifest
+
+	graceEnd func() time.Time // the first call begins the grace
+	ending   bool             // only attend touches it
 
 	engine atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
 
@@ -62,6 +66,7 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 		node: n, committee: c, scope: n.now().Scope(c.Epoch), dealers: remote.Dealers(n.Network, c), signers: c.SigningKeys(),
 		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
 		agenda: agenda.New(c.Size()), verified: make(map[digest.Hash]bool),
+		graceEnd: sync.OnceValue(func() time.Time { return time.Now().Add(grace) }),
 	}
 	if t.vault.Store(keys.Vault); keys.Delivery != nil {
 		t.delivery = group.NewMultiplier(keys.Delivery)
@@ -71,20 +76,44 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 	return t, nil
 }
 
-// close waits for the term's work to end, and erases its secrets from memory.
-func (t *term) close() {
+// forget waits for the term's work to end, and erases its keys from memory.
+func (t *term) forget() {
 	t.stopVoting()
 	t.running.Close()
-	t.node.must(t.keyShares.Close(), "closing key shares")
 	if share := t.vault.Load(); share != nil {
 		*share = vault.Share{}
 	}
 	t.keys.Erase()
 }
 
+// terms is a list that is read for every message, and changed at a handover.
+type terms struct {
+	changing sync.Mutex
+	list     atomic.Pointer[[]*term]
+}
+
+func (ts *terms) all() []*term {
+	if list := ts.list.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+func (ts *terms) add(t *term) {
+	ts.changing.Lock()
+	defer ts.changing.Unlock()
+	ts.list.Store(new(append(slices.Clone(ts.all()), t)))
+}
+
+func (ts *terms) remove(t *term) {
+	ts.changing.Lock()
+	defer ts.changing.Unlock()
+	ts.list.Store(new(slices.DeleteFunc(slices.Clone(ts.all()), func(other *term) bool { return other == t })))
+}
+
 // term returns the node's term in an epoch, or nil.
 func (n *node) term(epoch uint64) *term {
-	for _, t := range *n.terms.Load() {
+	for _, t := range n.terms.all() {
 		if t.scope.Epoch == epoch {
 			return t
 		}

@@ -30,6 +30,8 @@ const (
 // forgetting the key. It is safe for concurrent use, and a failed write or sync
 // fails every later Put.
 type KeyShares struct {
+	fs   disk.FS
+	dir  string
 	log  *segment.Log
 	loss segment.Loss
 
@@ -51,12 +53,12 @@ func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeySh
 	if err != nil {
 		return nil, err
 	}
-	k := &KeyShares{records: hints{seed: maphash.MakeSeed()}}
+	dir = fsys.PathJoin(dir, epochPrefix+strconv.FormatUint(epoch, 10))
+	k := &KeyShares{fs: fsys, dir: dir, records: hints{seed: maphash.MakeSeed()}}
 	// Random nonces, because a counter would repeat on a disk that was rolled back.
 	if k.aead, err = cipher.NewGCMWithRandomNonce(block); err != nil {
 		return nil, err
 	}
-	dir = fsys.PathJoin(dir, epochPrefix+strconv.FormatUint(epoch, 10))
 	if k.log, err = segment.Open(fsys, dir, segment.Marker(marker[:]), defaultLimits.segmentBytes); err != nil {
 		return nil, err
 	}
@@ -190,18 +192,30 @@ func (k *KeyShares) Loss() segment.Loss { return k.loss }
 
 // Close lets go of the key. Later calls fail.
 func (k *KeyShares) Close() error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.aead == nil {
+	if !k.dropKey() {
 		return nil
 	}
-	k.aead, k.records = nil, hints{}
-	k.forget(func(batch.ID) bool { return true })
 	return k.log.Close()
 }
 
+// Destroy closes the key shares and durably removes them. No sync comes before the removal.
+func (k *KeyShares) Destroy() error {
+	if !k.dropKey() {
+		return fmt.Errorf("key shares: %w", fs.ErrClosed)
+	}
+	return errors.Join(k.fs.RemoveAll(k.dir), k.log.Close(), disk.SyncDir(k.fs, k.fs.PathDir(k.dir)))
+}
+
+func (k *KeyShares) dropKey() (had bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	had, k.aead, k.records = k.aead != nil, nil, hints{}
+	k.forget(func(batch.ID) bool { return true })
+	return had
+}
+
 // DestroyKeyShares durably removes the key shares under dir of every epoch that
-// keep does not want. They should be closed first.
+// keep does not want. None of those may be open.
 func DestroyKeyShares(fsys disk.FS, dir string, keep func(epoch uint64) bool) error {
 	names, err := fsys.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -212,10 +226,10 @@ func DestroyKeyShares(fsys disk.FS, dir string, keep func(epoch uint64) bool) er
 	for _, name := range names {
 		digits, ok := strings.CutPrefix(name, epochPrefix)
 		if epoch, err := strconv.ParseUint(digits, 10, 64); ok && err == nil && !keep(epoch) {
-			if err := fsys.RemoveAll(fsys.PathJoin(dir, name)); err != nil {
+			if err := errors.Join(fsys.RemoveAll(fsys.PathJoin(dir, name)), disk.SyncDir(fsys, dir)); err != nil {
 				return fmt.Errorf("destroying the key shares of epoch %d: %w", epoch, err)
 			}
 		}
 	}
-	return disk.SyncDir(fsys, dir)
+	return nil
 }

@@ -155,6 +155,12 @@ func TestKeySharesNeedTheirKeyAndCanBeDestroyed(t *testing.T) {
 	if left, _ := mem.Crash().List("/shares"); !slices.Equal(left, []string{"epoch-2"}) || !holds(t, openShares(t, mem, 2), 1) {
 		t.Errorf("left %v", left)
 	}
+
+	last := openShares(t, mem, 2)
+	must(t, errors.Join(last.Put(batchNumber(2), nil, sharesOf(2)), last.Destroy()))
+	if left, _ := mem.Crash().List("/shares"); len(left) > 0 || last.Put(batchNumber(3), nil, sharesOf(3)) == nil {
+		t.Errorf("left %v, or Put worked after Destroy", left)
+	}
 }
 
 func TestHintsFindEveryPlaceNewestFirst(t *testing.T) {

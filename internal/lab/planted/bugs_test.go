@@ -41,15 +41,17 @@ var bugs = []bug{
 	}, []string{"P9: an invalid share is stored", "P9: an honest dealer accepted"}},
 
 	{"old secrets are not erased", []edit{
-		{"internal/handover/participant.go", "in.NowMs >= k.EraseMs", "false"},
+		{"internal/handover/participant.go", "k.Epoch < in.Tip", "false"},
 	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
 
 	{"old secrets are erased late", []edit{
-		{"internal/handover/participant.go", "GraceMs = 10_000", "GraceMs = 20_000"},
+		{"internal/handover/participant.go", "k.Epoch < in.Tip", "k.Epoch < in.Tip && p.late.elapsedMs(in.NowMs) >= 20_000"},
+		{"internal/handover/participant.go", "duties duties\n", "duties duties\nlate timer\n"},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"old key shares are not removed", []edit{
 		{"internal/store/keyshares.go", "ok && err == nil && !keep(epoch)", "ok && err == nil && !keep(epoch) && false"},
+		{"internal/store/keyshares.go", "k.fs.RemoveAll(k.dir), ", ""},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"founding keys are kept", []edit{
@@ -113,3 +115,8 @@ var bugs = []bug{
 			list, err := r.gateway.api.Read(`},
 	}, []string{"P11: a node saw who a member is"}},
 }
+
+// longGrace needs a trial of its own, since the usual one's loss of power ends every grace.
+var longGrace = bug{"the grace is too long", []edit{
+	{"internal/node/grace.go", "grace = 10 * time.Second", "grace = 20 * time.Second"},
+}, []string{"P12: a retired epoch's secrets outlived"}}

@@ -45,7 +45,7 @@ type report struct {
 	Checked    map[string]int
 }
 
-func run(t *testing.T, edits []edit) (r report, passed bool) {
+func run(t *testing.T, trial string, edits []edit) (r report, passed bool) {
 	t.Parallel()
 	dir := t.TempDir()
 	lab := filepath.Join(dir, "sealed-lab")
@@ -53,7 +53,7 @@ func run(t *testing.T, edits []edit) (r report, passed bool) {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
 	var log bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), lab, "run", "--workload", "testdata/trial.json", "--dealers", "7", "--nodes", "10", "--dir", filepath.Join(dir, "cluster"), "--json")
+	cmd := exec.CommandContext(t.Context(), lab, "run", "--workload", "testdata/"+trial+".json", "--dealers", "7", "--nodes", "10", "--dir", filepath.Join(dir, "cluster"), "--json")
 	cmd.Stderr = &log
 	out, err := cmd.Output()
 	if json.Unmarshal(out, &r) != nil {
@@ -64,7 +64,7 @@ func run(t *testing.T, edits []edit) (r report, passed bool) {
 }
 
 func TestEveryBugHasItsPlace(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range append(bugs, longGrace) {
 		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
 	}
 }
@@ -74,7 +74,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 		t.Skip("run `make test-planted`")
 	}
 	t.Run("none", func(t *testing.T) {
-		r, passed := run(t, nil)
+		r, passed := run(t, "trial", nil)
 		if !passed {
 			t.Error("the run failed with no bug planted")
 		}
@@ -90,15 +90,20 @@ func TestEveryBugIsCaught(t *testing.T) {
 		}
 	})
 	for _, b := range bugs {
-		t.Run(b.name, func(t *testing.T) {
-			r, passed := run(t, b.edits)
-			for _, want := range b.want {
-				if passed || !slices.ContainsFunc(r.Violations, func(v string) bool { return strings.HasPrefix(v, want) }) {
-					t.Errorf("the run did not fail with %q", want)
-				}
-			}
-		})
+		b.isCaught(t, "trial")
 	}
+	longGrace.isCaught(t, "calm")
+}
+
+func (b bug) isCaught(t *testing.T, trial string) {
+	t.Run(b.name, func(t *testing.T) {
+		r, passed := run(t, trial, b.edits)
+		for _, want := range b.want {
+			if passed || !slices.ContainsFunc(r.Violations, func(v string) bool { return strings.HasPrefix(v, want) }) {
+				t.Errorf("the run did not fail with %q", want)
+			}
+		}
+	})
 }
 
 func must(t *testing.T, err error) {

@@ -40,8 +40,10 @@ import (
 )
 
 const (
-	// Keys last for a grace of 10 s at least, so none comes and goes unseen.
+	// Key shares last for a grace of 10 s at least, so none comes and goes unseen.
 	lookEvery = time.Second
+	// Secrets last only for their epoch, which may be a few blocks.
+	glanceEvery = 50 * time.Millisecond
 
 	// How many bytes of one method a life keeps.
 	nodeBudget    = 4 << 20
@@ -150,7 +152,8 @@ func Attach(ctx context.Context, configPath string, o *daemon.Options) (context.
 
 func (t *tap) watchKeys(ctx context.Context) {
 	var last []byte
-	for ok := true; ok; ok = follow.Sleep(ctx, lookEvery) {
+	for ctx.Err() == nil {
+		file := t.secretsFile()
 		if secrets := loadSecrets(t.Data); secrets != nil && !bytes.Equal(secrets, last) {
 			last = secrets
 			t.write(entry{Secrets: secrets})
@@ -158,7 +161,15 @@ func (t *tap) watchKeys(ctx context.Context) {
 		if err := link(t.Data, filepath.Join(t.life, heldDir), node.KeySharesDir); err != nil {
 			t.fail(err)
 		}
+		for began := time.Now(); time.Since(began) < lookEvery && bytes.Equal(file, t.secretsFile()) && follow.Sleep(ctx, glanceEvery); {
+		}
 	}
+}
+
+// secretsFile returns whatever is in it now, without waiting for a sync.
+func (t *tap) secretsFile() []byte {
+	data, _ := os.ReadFile(filepath.Join(t.Data, node.SecretsFile))
+	return data
 }
 
 func (t *tap) write(e entry) {

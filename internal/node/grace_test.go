@@ -1,0 +1,140 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A retiree is a dealer, and what it holds of the epoch that is about to end.
+type retiree struct {
+	devnet.Process
+	c          *cluster
+	epoch      uint64
+	storageKey []byte
+}
+
+// retiree takes note of a dealer's secrets, and saves a trade under them.
+func (c *cluster) retiree(p devnet.Process) retiree {
+	c.save(1)
+	r := retiree{Process: p, c: c, epoch: c.Committee(c.ctx).Epoch}
+	data, err := disk.Load(disk.OS, filepath.Join(c.DataDir(p), node.SecretsFile))
+	ok(c.t, err)
+	var saved handover.Saved
+	ok(c.t, wire.Unmarshal(data, &saved))
+	r.storageKey = saved.Secrets[slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == r.epoch })].Storage[:]
+	if !r.hasSecrets() || !r.hasKeyShares() {
+		c.t.Fatal("a sitting dealer has no secrets or key shares on its disk")
+	}
+	return r
+}
+
+func (r retiree) retire() {
+	ok(r.c.t, r.c.CallRound(r.c.ctx, 1))
+	r.c.until(r.Process, "saw the next committee sign", func(s *remote.StatusReply) bool { return s.TipEpoch > r.epoch })
+}
+
+func (r retiree) hasSecrets() bool {
+	data, err := os.ReadFile(filepath.Join(r.c.DataDir(r.Process), node.SecretsFile))
+	ok(r.c.t, err)
+	return bytes.Contains(data, r.storageKey)
+}
+
+func (r retiree) hasKeyShares() bool {
+	_, err := os.Stat(filepath.Join(r.c.DataDir(r.Process), node.KeySharesDir, fmt.Sprint("epoch-", r.epoch)))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (r retiree) loses(what string, has func() bool) {
+	for r.c.t.Helper(); has(); {
+		if !follow.Sleep(r.c.ctx, 20*time.Millisecond) {
+			r.c.t.Fatalf("%s keeps the %s of epoch %d", r.Name, what, r.epoch)
+		}
+	}
+}
+
+// All the disk's work is done at the start of the grace, so that none is due at its end.
+func TestTheGraceNeedsNoSyncToEnd(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var stuck sync.RWMutex
+	c.fs = func(p devnet.Process) disk.FS {
+		return disktest.Intercept(disk.OS, func(op, _ string, do func() error) error {
+			if p == victim && op == "sync" {
+				stuck.RLock()
+				defer stuck.RUnlock()
+			}
+			return do()
+		})
+	}
+	r := c.up().retiree(victim)
+	r.retire()
+	r.loses("secrets", r.hasSecrets)
+	if !r.hasKeyShares() {
+		t.Fatal("the secrets stayed on the disk for as long as the key shares")
+	}
+	stuck.Lock()
+	defer stuck.Unlock()
+	ok(t, c.CallRound(c.ctx, 1)) // so that the node is stuck in some other write
+	r.loses("key shares", r.hasKeyShares)
+}
+
+func TestReadersFinishInTheGrace(t *testing.T) {
+	c := newCluster(t, 4, 4).up()
+	var retirees []retiree
+	for _, p := range c.Nodes() {
+		retirees = append(retirees, c.retiree(p))
+	}
+	retirees[0].retire()
+	for _, r := range retirees {
+		r.loses("secrets", r.hasSecrets)
+	}
+	c.readAll(client.KeyRoad)
+	for _, r := range retirees {
+		r.loses("key shares", r.hasKeyShares)
+	}
+	brief, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := c.recipient.By(client.KeyRoad).Read(brief, c.saved[0].ID); err == nil {
+		t.Error("key shares were served after the grace")
+	}
+	c.readAll(client.AnyRoad)
+}
+
+func TestARestartEndsTheGrace(t *testing.T) {
+	c := newCluster(t, 4, 4).up()
+	r := c.retiree(c.Nodes()[0])
+	r.retire()
+	// As after a crash, which gives the node no chance to remove them.
+	keyShares, kept := filepath.Join(c.DataDir(r.Process), node.KeySharesDir), filepath.Join(t.TempDir(), "kept")
+	ok(t, os.CopyFS(kept, os.DirFS(keyShares)))
+	c.stop(c.Nodes()...)
+	ok(t, errors.Join(os.RemoveAll(keyShares), os.Rename(kept, keyShares)))
+	if !r.hasKeyShares() {
+		t.Fatal("the grace was over before the restart")
+	}
+	c.start(c.Nodes()...)
+	c.until(r.Process, "dealt again", func(s *remote.StatusReply) bool { return s.Dealing })
+	if r.hasSecrets() || r.hasKeyShares() {
+		t.Error("a dealer came back with something of a past epoch")
+	}
+	c.readAll(client.AnyRoad)
+}
