@@ -16,7 +16,7 @@ type Input struct {
 	NowMs    uint64 // its own clock
 	CaughtUp bool   // the State is at the ledger's head, as far as it can tell
 	Ready    bool   // it is caught up and holds its seat's columns; implies CaughtUp
-	Tip      uint64 // the epoch of its last block
+	Tip      uint64 // the epoch of the last sealed block that it has seen; at most the State's
 }
 
 // Output is what a node must do, in this order.

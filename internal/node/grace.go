@@ -15,13 +15,23 @@ import (
 // and no date that could be wrong. A restart ends it early, which costs readers only time.
 const grace = 10 * time.Second
 
-// beginGrace is told the epoch of each sealed block, before that waits for the disk.
+// beginGrace is told the epoch of each sealed block, before that waits for the disk:
+// the seal is proof enough, and the close of the epoch before is durable.
 func (n *node) beginGrace(signed uint64) {
+	if n.signed.Swap(signed) == signed {
+		return
+	}
 	for _, t := range n.terms.all() {
 		if t.scope.Epoch < signed {
 			t.graceEnd()
 		}
 	}
+	n.changed.raise()
+}
+
+// erasureDue reports whether the participant's next step will give up an epoch's keys.
+func (n *node) erasureDue(p *handover.Participant) bool {
+	return slices.ContainsFunc(p.Epochs(), func(epoch uint64) bool { return epoch < n.signed.Load() })
 }
 
 // endTerms sees off the terms whose secrets the participant has destroyed, and

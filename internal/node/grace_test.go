@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,6 +97,43 @@ func TestTheGraceNeedsNoSyncToEnd(t *testing.T) {
 	defer stuck.Unlock()
 	ok(t, c.CallRound(c.ctx, 1)) // so that the node is stuck in some other write
 	r.loses("key shares", r.hasKeyShares)
+}
+
+// A dealer that sits again has a term and an engine to set up, each with several syncs.
+func TestAnErasureGoesBeforeTheNewTerm(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var ending atomic.Uint64
+	var late atomic.Bool
+	var stuck sync.RWMutex
+	c.fs = func(p devnet.Process) disk.FS {
+		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
+			switch epoch := ending.Load(); {
+			case p != victim || op != "sync" || epoch == 0:
+			case strings.Contains(path, node.SecretsFile):
+				// The save of its new shares lasts until the others have signed a block.
+				for follow.Sleep(c.ctx, 10*time.Millisecond) {
+					s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{})
+					if err != nil || s.Epoch == epoch {
+						break
+					}
+					if late.Store(true); s.TipEpoch > epoch {
+						break
+					}
+				}
+			case late.Load() && (filepath.Base(path) == node.KeySharesDir || strings.Contains(path, node.EngineDir)):
+				stuck.RLock()
+				defer stuck.RUnlock()
+			}
+			return do()
+		})
+	}
+	r := c.up().retiree(victim)
+	stuck.Lock()
+	defer stuck.Unlock()
+	ending.Store(r.epoch)
+	r.retire()
+	r.loses("secrets", r.hasSecrets)
 }
 
 func TestReadersFinishInTheGrace(t *testing.T) {

@@ -64,6 +64,7 @@ type node struct {
 
 	extending sync.Mutex    // held while the tip moves, and by those who need it still
 	checked   atomic.Uint64 // the highest block that a pull has brought to extending
+	signed    atomic.Uint64 // the epoch of the last block that was given to the disk
 	view      atomic.Pointer[view]
 	changed   signal // the tip moved, a term began, or the node caught up
 	arrived   signal // a manifest was stored

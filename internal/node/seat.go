@@ -92,8 +92,9 @@ func (n *node) attend(p *handover.Participant) {
 	var told string
 	for first := true; ; first = false {
 		changed := n.changed.next()
+		signed := n.signed.Load() // before the view, which then has the close of every earlier epoch
 		v := n.now()
-		in := handover.Input{NowMs: nowMs(), CaughtUp: n.caughtUp.Load(), Tip: v.Tip.Epoch}
+		in := handover.Input{NowMs: nowMs(), CaughtUp: n.caughtUp.Load(), Tip: max(signed, v.Tip.Epoch)}
 		in.Ready = in.CaughtUp && n.stocked(v)
 		out := p.Step(v.Handover, in)
 		out.KeysChanged = out.KeysChanged || first
@@ -136,13 +137,16 @@ func (n *node) act(p *handover.Participant, v *view, out handover.Output) error 
 			return err
 		}
 	}
-	if out.KeysChanged {
+	// These two take several syncs each. An erasure goes first, and changes the keys again.
+	if out.KeysChanged && !n.erasureDue(p) {
 		if err := n.beginTerms(p, v); err != nil {
 			return err
 		}
 	}
-	if err := n.matchVoting(v); err != nil {
-		return err
+	if !n.erasureDue(p) {
+		if err := n.matchVoting(v); err != nil {
+			return err
+		}
 	}
 	for _, message := range out.Notes {
 		note := &ledger.Note{Handover: message}
