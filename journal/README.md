@@ -16,6 +16,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Committees** | |
 | [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
 | [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |
+| [erasure](erasure.md) | Destroying an epoch's secrets on time, on a disk that is slow. |
 | [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |
 | **Disks** | |
 | [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |

@@ -37,7 +37,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node panicked if the decree that replaced it came while it was repairing a column | reading | ed86bbc | `TestANodeThatLosesItsPoolGivesUpItsGaps` |
 | A secrets file with a wrong checksum was ignored but not erased, and a standby might keep it for ever | reading | 206b2c2 | `TestADamagedSecretsFileIsErased` |
 | In a data directory that the operator had made, any user could read the secrets file | reading | 1bde678 | `TestFilesArePrivateInAnOpenDirectory` |
-| A clock that went back lengthened the grace, so secrets were erased late | [the check of the promises](../docs/verification.md), by reading | 6b5ed77 | `TestAClockThatGoesBackDoesNotLengthenTheGrace` |
+| A clock that went back lengthened the grace, so secrets were erased late | [the check of the promises](../docs/verification.md), by reading | 6b5ed77 | `TestNoClockOrRestartDelaysAnErasure` |
 | A follower that knew an epoch had closed still took later blocks sealed with that epoch's keys | reading | b127803 | `TestARetiredCommitteeCannotExtendTheOrder` |
 | Lying standbys could fill a dealer's agenda with early notes. With 200 of them, each look through it held the term's lock for about 175 ms (a 32-core Xeon, shared with other work) | reading | 0b28cda | `TestOutsidersNotesStayOffTheAgenda`, `TestEarlyNotesAreNotDecodedAgainUntilTheHandoverMoves` |
 | A standby held up to 640 KB of early votes from each node, for an engine that it would never start | reading | 0b28cda | `TestEarlyBallotsAreHeldOnlyAmongDealers` |
@@ -85,3 +85,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | While the others were out of reach, one gateway could still end a lookup or a following stream with `throttled`, `unknown_member` or `unauthenticated`. While they refused the member's token, it could deny a saved trade, or end a settlement early and without error | reading that fix | "Let no single gateway choose why a call failed" | the same |
 | A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
 | In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |
+| On a slow disk a dealer kept old secrets past the deadline | [the check on separate machines](erasure.md) | af33c99, edab7e0 | `TestTheGraceNeedsNoSyncToEnd`, `TestAnErasureGoesBeforeTheNewTerm` |

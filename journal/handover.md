@@ -87,9 +87,4 @@ key, false complaints let through, 42 acceptors, no erasure, and unchecked late 
 worst: sealing sub-shares to a seat with no key, whose pad anyone can compute. With 21 liars, that is the 22nd share. The code was right, but no test
 would have noticed a change. 5b811ed adds one.
 
-## Open: erasure waits for the disk
-
-On disks held to 40 operations a second, the slowest erasure took 14.4 s at 5be602e and 16.3 s at a71d42f, which [fails the check's 15 s](../docs/verification.md). We had called the first a close call and gone on,
-which was wrong: it left no slack. By reading, a node begins only at 10 s, and then replaces its secrets file, closes the term and removes the key shares, one after another and with several syncs.
-
-Neither remedy has been built or measured: to remove the key shares without waiting for the file, or to begin sooner, which shortens the time for which the old committee serves reads.
+When and how the old secrets go has [an entry of its own](erasure.md).
