@@ -165,8 +165,8 @@ func (f *fakeDealers) order(certificate []byte) {
 	}
 }
 
-func (f *fakeDealers) Handle(peer.Method, peer.Handler) {}
-func (f *fakeDealers) Admit(func(sign.PublicKey) bool)  {}
+func (f *fakeDealers) Handle(peer.Method, peer.Handler)         {}
+func (f *fakeDealers) Admit(func(sign.PublicKey) peer.Standing) {}
 
 func (f *fakeDealers) Up(to peer.Addr) bool {
 	f.mu.Lock()

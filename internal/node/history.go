@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/store/segment"
@@ -24,12 +25,13 @@ type view struct {
 	*directory
 }
 
-// A directory says who is who. It changes only with a decree or an epoch.
+// A directory says who is who. It changes only with a note or an epoch.
 type directory struct {
-	names    map[sign.PublicKey]string // of every node and gateway
-	gateways map[sign.PublicKey]bool
-	seat     int // of this node's pool, or -1 until the ledger lists it
-	dealer   bool
+	names     map[sign.PublicKey]string // of every node and gateway
+	gateways  map[sign.PublicKey]bool
+	standings map[sign.PublicKey]peer.Standing
+	seat      int // of this node's pool, or -1 until the ledger lists it
+	dealer    bool
 }
 
 func (n *node) now() *view { return n.view.Load() }
@@ -44,9 +46,13 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	if before != nil && before.Registry == s.Registry && before.Committee == s.Committee {
 		return &view{s, tip, before.directory}
 	}
-	d := &directory{names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool), seat: -1}
+	d := &directory{
+		names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool),
+		standings: make(map[sign.PublicKey]peer.Standing), seat: -1,
+	}
 	for seat, pool := range s.Registry.Pools {
 		for _, member := range pool {
+			d.standings[member.Key] = peer.Outsider
 			if d.names[member.Key] = member.Name; member.Key == n.self {
 				d.seat = seat
 			}
@@ -54,15 +60,16 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	}
 	// A node that was replaced after it was drawn still serves its round.
 	for seat, dealer := range s.Committee.Seats {
+		d.standings[dealer.Key] = peer.Insider
 		if d.names[dealer.Key] = dealer.Name; dealer.Key == n.self {
 			d.seat, d.dealer = seat, true
 		}
 	}
 	for _, dealer := range s.Handover.Incoming() {
-		d.names[dealer.Key] = dealer.Name
+		d.names[dealer.Key], d.standings[dealer.Key] = dealer.Name, peer.Insider
 	}
 	for _, g := range s.Registry.Gateways {
-		d.names[g.Key], d.gateways[g.Key] = g.Name, true
+		d.names[g.Key], d.gateways[g.Key], d.standings[g.Key] = g.Name, true, peer.Insider
 	}
 	return &view{s, tip, d}
 }

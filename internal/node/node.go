@@ -83,26 +83,37 @@ type node struct {
 	early       earlyBallots
 	opening     *slots
 	questions   *slots
-	lookingBack *slots
+	lookingBack *slots // for dealers and gateways that read history
+	trailing    *slots // for others that do
+	following   *slots // for others that ask for the tip
+	mending     *slots // for pool mates that wait on a repair
 
 	whispers   chan whisper                  // has room for every seat's
 	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
 }
 
-// Run runs a node until ctx ends, which is no error, or until its state is in
-// doubt, as after a failed write. The caller should then exit.
-func Run(ctx context.Context, c Config) (err error) {
+func newNode(self sign.PublicKey) *node {
 	n := &node{
-		Config:      c,
-		self:        c.Key.Public(),
-		plan:        newPlan(c.Key.Public()),
+		self:        self,
+		plan:        newPlan(self),
 		repairing:   make(chan struct{}, repairSlots),
 		damaged:     make(chan uint64, 64),
 		whispers:    make(chan whisper, whispersPerSeat*quorum.MaxSeats),
 		opening:     newSlots(openingSlots()),
 		questions:   newSlots(questionSlots()),
 		lookingBack: newSlots(lookBackSlots),
+		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
+		following:   newRationedSlots(outsiderSlots, outsiderTurns),
+		mending:     newRationedSlots(mendingSlots, 2*fillWidth),
 	}
+	return n
+}
+
+// Run runs a node until ctx ends, which is no error, or until its state is in
+// doubt, as after a failed write. The caller should then exit.
+func Run(ctx context.Context, c Config) (err error) {
+	n := newNode(c.Key.Public())
+	n.Config = c
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
 	if err := n.claimDir(); err != nil {

@@ -15,7 +15,7 @@ import (
 
 // bare returns a node that has a view of l, and no disk, network or term.
 func bare(l *ledgertest.Ledger, self sign.PublicKey) *node {
-	n := &node{self: self, plan: newPlan(self), lookingBack: newSlots(lookBackSlots)}
+	n := newNode(self)
 	n.view.Store(n.newView(l.State, nil, nil))
 	return n
 }

@@ -25,6 +25,9 @@ const (
 	repairSlots    = 4 // batches rebuilt at once: catching up must not starve live trades
 	repairPatience = 4 * time.Second
 	copiesTried    = 3
+
+	// A call that waits on a repair outlives its link, and so what the link may hold.
+	mendingSlots = 1024
 )
 
 // repairers returns the standbys of this node's pool, in the order in which
@@ -73,6 +76,11 @@ func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.I
 		return nil, code.Unauthenticated.Errorf("only a pool mate may ask")
 	}
 	if _, held := n.store.Has(*id); !held {
+		release, err := n.mending.take(ctx, from)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 		await(ctx, &n.changed, blockWait, func() bool { return n.store.FirstOrdered(*id) > 0 })
 		m, err := n.store.Manifest(*id)
 		if err != nil || n.store.FirstOrdered(*id) == 0 || n.repair(*id, m) != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -34,7 +35,7 @@ func (n *node) serve() {
 	handle(n, remote.Lookup, n.lookup)
 	handle(n, remote.Read, n.read)
 
-	n.Network.Admit(func(key sign.PublicKey) bool { return n.now().names[key] != "" })
+	n.Network.Admit(func(key sign.PublicKey) peer.Standing { return n.now().standings[key] })
 }
 
 // handle decodes a method's requests, and ties their handling to the node's life.
@@ -52,16 +53,41 @@ func handle[T any, P wire.Pointer[T]](n *node, m peer.Method, h func(context.Con
 	})
 }
 
-// lookBackSlots bounds the replies that are being read from disk. Each holds a
-// thread and megabytes, and one peer can have thousands of calls open.
-const lookBackSlots = 64
+// These bound the replies that are being read from disk. Each holds a thread and
+// megabytes, and one peer can have thousands of calls open.
+const (
+	lookBackSlots = 64
+	outsiderSlots = 16
+	outsiderTurns = 2 // so that one call waits for at most two of each other peer's
+)
 
-// lookBack waits for a turn to read history. All strangers share one queue.
+// lookBack waits for a turn to read history. Dealers and gateways do not wait
+// behind standbys.
 func (n *node) lookBack(ctx context.Context, from sign.PublicKey) (release func(), err error) {
-	if n.now().names[from] == "" {
-		from = sign.PublicKey{}
+	if n.now().standings[from] == peer.Insider {
+		return n.lookingBack.take(ctx, from)
 	}
-	return n.lookingBack.take(ctx, from)
+	return n.trailing.take(ctx, n.queueOf(from))
+}
+
+// lookAt is lookBack for the blocks from a height on. Those who keep up do not
+// wait behind those who do not, and dealers and gateways then wait for nobody.
+func (n *node) lookAt(ctx context.Context, from sign.PublicKey, height uint64) (release func(), err error) {
+	switch v := n.now(); {
+	case height < v.Tip.Height:
+		return n.lookBack(ctx, from)
+	case v.standings[from] == peer.Insider:
+		return func() {}, nil
+	}
+	return n.following.take(ctx, n.queueOf(from))
+}
+
+// queueOf puts all strangers in one queue, since keys cost nothing.
+func (n *node) queueOf(from sign.PublicKey) sign.PublicKey {
+	if n.now().standings[from] == peer.Stranger {
+		return sign.PublicKey{}
+	}
+	return from
 }
 
 func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusRequest) ([]byte, error) {
@@ -114,13 +140,11 @@ func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.Blocks
 	}
 	await(ctx, &n.changed, time.Duration(r.WaitMs)*time.Millisecond, func() bool { return n.now().Tip.Height >= height })
 
-	if height < n.now().Tip.Height { // those who keep up wait for nobody
-		release, err := n.lookBack(ctx, from)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
+	release, err := n.lookAt(ctx, from, height)
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	reply := remote.BlocksReply{CaughtUp: n.answering.Load()}
 	v = n.now()
 	reply.Tip = v.Tip.Height
@@ -141,7 +165,15 @@ func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.Blocks
 			}
 		}
 	}
-	return wire.Append(make([]byte, 0, remote.ReplyBudget-room+64), &reply), nil
+	return trimmed(wire.Append(make([]byte, 0, remote.ReplyBudget-room+64), &reply)), nil
+}
+
+// trimmed returns a reply with little spare room, which a link's queue would not count.
+func trimmed(reply []byte) []byte {
+	if cap(reply) > len(reply)*5/4 {
+		return slices.Clone(reply)
+	}
+	return reply
 }
 
 // weight is about the size of a block's encoding, and never much less.

@@ -27,8 +27,8 @@ type switchboard struct {
 	handlers map[peer.Method]peer.Handler
 }
 
-func (s switchboard) Handle(m peer.Method, h peer.Handler) { s.handlers[m] = h }
-func (s switchboard) Admit(func(sign.PublicKey) bool)      {}
+func (s switchboard) Handle(m peer.Method, h peer.Handler)     { s.handlers[m] = h }
+func (s switchboard) Admit(func(sign.PublicKey) peer.Standing) {}
 
 // A stuckDisk counts the reads of the log, and fails them once gate is closed.
 type stuckDisk struct {

@@ -130,7 +130,7 @@ func overTLS(c *cluster) {
 			c.t.Fatal(err)
 		}
 		c.t.Cleanup(func() { l.Close() })
-		l.Admit(func(sign.PublicKey) bool { return true })
+		l.Admit(func(sign.PublicKey) peer.Standing { return peer.Insider })
 		l.Handle(orderMethod, func(_ context.Context, from sign.PublicKey, msg []byte) ([]byte, error) {
 			if e := d.engine.Load(); e != nil {
 				e.Receive(slices.Index(c.chain.Keys, from), msg)

@@ -42,9 +42,7 @@ func TestPeersThatReadNothingCannotFillMemory(t *testing.T) {
 		}
 	}
 	waiting := 0
-	server.mu.RLock()
-	defer server.mu.RUnlock()
-	for _, g := range server.guests {
+	for _, g := range server.hosted() {
 		if g.ctx.Err() == nil {
 			waiting += g.backlog()
 		}

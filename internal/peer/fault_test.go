@@ -56,7 +56,7 @@ func TestOnlyTheRightKeyIsTrusted(t *testing.T) {
 func TestStrangers(t *testing.T) {
 	client, server, to := pair(t)
 	want(t, "", errOf(client.Call(t.Context(), to, echo, nil)))
-	server.Admit(func(sign.PublicKey) bool { return false })
+	server.Admit(func(sign.PublicKey) Standing { return Stranger })
 	want(t, code.Unauthenticated, errOf(client.Call(t.Context(), to, echo, nil)))
 	want(t, code.TooLarge, errOf(client.Call(t.Context(), to, public, make([]byte, forStrangers.requestBytes+1))))
 	want(t, "", errOf(client.Call(t.Context(), to, public, nil)))
@@ -74,7 +74,9 @@ func TestSquattersKeepNobodyOut(t *testing.T) {
 	friendKey := sign.NewKey()
 	friend, _ := start(t, friendKey, "")
 	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
-	server.Admit(func(key sign.PublicKey) bool { return key == friendKey.Public() })
+	server.Admit(func(key sign.PublicKey) Standing {
+		return map[sign.PublicKey]Standing{friendKey.Public(): Insider}[key]
+	})
 	entered, release := blocks(server, wait)
 	survived := make(chan error, 1)
 	go func() { survived <- errOf(friend.Call(t.Context(), to, wait, nil)) }()
@@ -87,11 +89,7 @@ func TestSquattersKeepNobodyOut(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	eventually(t, "the oldest are evicted", func() bool {
-		server.mu.RLock()
-		defer server.mu.RUnlock()
-		return len(server.guests) == maxStrangers+1
-	})
+	eventually(t, "the oldest are evicted", func() bool { return len(server.hosted()) == maxStrangers+1 })
 	release()
 	want(t, "", <-survived)
 }

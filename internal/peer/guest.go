@@ -1,11 +1,11 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,31 +16,12 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// An allowance bounds what one accepted link may have in hand.
-type allowance struct {
-	calls        int
-	requestBytes int
-	replyBytes   int // waiting to be written
-}
-
-var (
-	forPeers     = allowance{calls: 512, requestBytes: 64 << 20, replyBytes: 64 << 20}
-	forStrangers = allowance{calls: 4, requestBytes: 64 << 10, replyBytes: 1 << 20}
-)
-
 // Past these bounds the oldest link of the kind makes way, so that squatting
 // keeps nobody out.
 const (
 	maxHandshakes = 1024
 	maxStrangers  = 32
 	maxLinksOfKey = 2 * int(lanes) // a peer may redial before its old links are seen to be dead
-)
-
-// Hundreds of peers may lie, so their allowances must not add up. Each time that
-// so many bytes have been answered, the replies that wait are cut back to a bound.
-const (
-	maxUnread   = 256 << 20
-	reviewEvery = 16 << 20
 )
 
 // replyLinger is time enough to answer the other calls that came in one packet.
@@ -60,9 +41,9 @@ type service struct {
 // A guest is the answering side of a link.
 type guest struct {
 	*link
-	key      sign.PublicKey // set with known, under the lock of Links
+	key      sign.PublicKey // set with known, under Links.door
 	known    atomic.Bool    // the handshake is over
-	stranger atomic.Bool    // as of its last request
+	standing atomic.Int32   // as of its last request
 	busy     atomic.Bool    // the reader is within a frame, and cannot see a ping
 	idle     atomic.Int32   // ticks since the last whole frame
 	drained  atomic.Int64   // Links.replied, when a reply last found none waiting
@@ -78,12 +59,16 @@ func (l *Links) Handle(m Method, h Handler) {
 }
 
 // Admit implements [Network].
-func (l *Links) Admit(admit func(sign.PublicKey) bool) { l.admit.Store(&admit) }
+func (l *Links) Admit(admit func(sign.PublicKey) Standing) { l.admit.Store(&admit) }
 
-func (l *Links) admits(key sign.PublicKey) bool {
-	admit := l.admit.Load()
-	return admit != nil && (*admit)(key)
+func (l *Links) standingOf(key sign.PublicKey) Standing {
+	if admit := l.admit.Load(); admit != nil {
+		return (*admit)(key)
+	}
+	return Stranger
 }
+
+func (g *guest) is(s Standing) bool { return Standing(g.standing.Load()) == s }
 
 func (l *Links) accept(config *tls.Config) {
 	for l.ctx.Err() == nil {
@@ -96,23 +81,28 @@ func (l *Links) accept(config *tls.Config) {
 			continue
 		}
 		g := &guest{link: newLink(l.ctx), calls: make(map[uint32]context.CancelFunc)}
-		l.mu.Lock()
-		l.guests = append(l.guests, g)
+		g.standing.Store(int32(Outsider)) // until it is known: see welcome
+		l.door.Lock()
+		l.guests.Store(new(append(l.hosted(), g)))
 		l.evict(maxHandshakes, func(o *guest) bool { return !o.known.Load() })
-		l.mu.Unlock()
+		l.door.Unlock()
 		l.running.Go(func() {
-			g.close(l.host(g, conn, config))
+			g.drop(l.host(g, conn, config))
 			l.log.Debug("an accepted link ended", "peer", conn.RemoteAddr(), "why", context.Cause(g.ctx))
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.guests = slices.DeleteFunc(l.guests, func(o *guest) bool { return o == g })
+			l.door.Lock()
+			defer l.door.Unlock()
+			l.guests.Store(new(slices.DeleteFunc(slices.Clone(l.hosted()), func(o *guest) bool { return o == g })))
 		})
 	}
 }
 
+// hosted returns the accepted links, oldest first. It waits for no lock, since
+// replies pile up for as long as a review waits.
+func (l *Links) hosted() []*guest { return *l.guests.Load() }
+
 // evict closes all but the newest keep links of a kind.
 func (l *Links) evict(keep int, of func(*guest) bool) {
-	for _, g := range slices.Backward(l.guests) {
+	for _, g := range slices.Backward(l.hosted()) {
 		if of(g) {
 			if keep--; keep < 0 {
 				g.close(errEvicted)
@@ -151,19 +141,27 @@ func (l *Links) host(g *guest, conn net.Conn, config *tls.Config) error {
 		}
 		g.busy.Store(false)
 		g.idle.Store(0)
+		if !g.is(Insider) {
+			runtime.Gosched() // one frame a turn, or a vote would wait for thousands of time slices
+		}
 	}
 	return nil
 }
 
 func (l *Links) welcome(g *guest, key sign.PublicKey) {
 	// Before Admit is set the process is still starting, and its peers must not evict each other.
-	g.stranger.Store(l.admit.Load() != nil && !l.admits(key))
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	if l.admit.Load() != nil {
+		g.standing.Store(int32(l.standingOf(key)))
+	}
+	l.door.Lock()
 	g.key = key
 	g.known.Store(true)
-	l.evict(maxStrangers, func(o *guest) bool { return o.stranger.Load() })
+	l.evict(maxStrangers, func(o *guest) bool { return o.is(Stranger) })
 	l.evict(maxLinksOfKey, func(o *guest) bool { return o.key == key })
+	l.door.Unlock()
+
+	l.mu.RLock()
+	defer l.mu.RUnlock()
 	for _, r := range l.routes {
 		if r.Key == key {
 			select {
@@ -176,17 +174,16 @@ func (l *Links) welcome(g *guest, key sign.PublicKey) {
 
 // serve reads one request and has it handled. An error ends the link.
 func (l *Links) serve(g *guest, h header) error {
-	s, admitted, allowed := l.services[h.method].Load(), l.admits(g.key), forPeers
-	if g.stranger.Store(!admitted); !admitted {
-		allowed = forStrangers
-	}
+	s, standing := l.services[h.method].Load(), l.standingOf(g.key)
+	g.standing.Store(int32(standing))
+	allowed := l.allowanceOf(standing)
 	var refused error
 	switch {
 	case s == nil:
 		refused = code.Unavailable.Errorf("method %d is not served here", h.method)
-	case !admitted && !s.Public:
+	case standing == Stranger && !s.Public:
 		refused = code.Unauthenticated.Errorf("%s is not open to the key %s", s.Name, g.key)
-	case int64(h.size) > int64(s.MaxRequest), !admitted && h.size > uint32(allowed.requestBytes):
+	case int64(h.size) > int64(s.MaxRequest), h.size > uint32(allowed.requestBytes):
 		refused = code.TooLarge.Errorf("%s: a request of %d bytes is over the limit", s.Name, h.size)
 	case h.kind == kindCall && !g.hasRoom(int(h.size), allowed):
 		refused = code.Overloaded.After(50*time.Millisecond, "%s: too many calls at once", s.Name)
@@ -194,7 +191,7 @@ func (l *Links) serve(g *guest, h header) error {
 	if refused != nil {
 		l.metrics.refused.WithLabelValues(string(code.Of(refused))).Inc()
 		if h.kind == kindCall {
-			g.refuse(h, refused, allowed)
+			l.refuse(g, h, refused, allowed)
 		}
 		return g.skipPayload(h)
 	}
@@ -213,7 +210,12 @@ func (l *Links) serve(g *guest, h header) error {
 	if !ok {
 		return code.Replayed.Errorf("call %d is already open", h.call)
 	}
-	l.running.Go(func() { l.answer(ctx, g, s, h, request, allowed) })
+	open := &l.open[standing]
+	open.Add(1)
+	l.running.Go(func() {
+		defer open.Add(-1)
+		l.answer(ctx, g, s, h, request, allowed)
+	})
 	return nil
 }
 
@@ -224,56 +226,32 @@ func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, requ
 	if last := g.end(h); !last {
 		f.linger = min(s.Linger, replyLinger)
 	}
-	l.account(g, f.weight())
 	switch {
 	case abandoned:
 	case err != nil:
 		if code.Of(err) == code.Internal {
 			l.log.Warn("failed to answer a call", "method", s.Name, "from", g.key, "error", err)
 		}
-		g.refuse(h, err, allowed)
+		l.refuse(g, h, err, allowed)
 	case len(reply) > s.MaxReply:
-		g.refuse(h, code.TooLarge.Errorf("%s: a reply of %d bytes is over the limit of %d", s.Name, len(reply), s.MaxReply), allowed)
-	case !g.push(f, allowed.replyBytes):
-		g.refuse(h, code.Overloaded.After(100*time.Millisecond, "%s: too many replies are waiting", s.Name), allowed)
+		l.refuse(g, h, code.TooLarge.Errorf("%s: a reply of %d bytes is over the limit of %d", s.Name, len(reply), s.MaxReply), allowed)
+	case !l.reply(g, f, allowed.replyBytes):
+		l.refuse(g, h, code.Overloaded.After(100*time.Millisecond, "%s: too many replies are waiting", s.Name), allowed)
 	}
 }
 
-// account counts a reply that is about to be queued. If too much is unread, the
-// links that have had a queue for longest are closed.
-func (l *Links) account(to *guest, bytes int) {
-	replied := l.replied.Add(int64(bytes))
-	if to.backlog() == 0 {
-		to.drained.Store(replied)
+// reply queues a frame, unless that would take the queue past limit.
+func (l *Links) reply(g *guest, f frame, limit int) bool {
+	if g.ctx.Err() != nil {
+		return true
 	}
-	if replied/reviewEvery == (replied-int64(bytes))/reviewEvery {
-		return
-	}
-	type queue struct {
-		*guest
-		bytes int
-		since int64
-	}
-	var queues []queue
-	l.mu.RLock()
-	for _, g := range l.guests {
-		if bytes := g.backlog(); bytes > 0 && g.ctx.Err() == nil {
-			queues = append(queues, queue{g, bytes, g.drained.Load()})
-		}
-	}
-	l.mu.RUnlock()
-	slices.SortFunc(queues, func(a, b queue) int { return cmp.Compare(b.since, a.since) })
-	unread := 0
-	for _, q := range queues {
-		if unread += q.bytes; unread > maxUnread {
-			q.close(errUnread)
-		}
-	}
+	l.account(g, f.weight())
+	return g.push(f, limit)
 }
 
-func (g *guest) refuse(h header, err error, allowed allowance) {
+func (l *Links) refuse(g *guest, h header, err error, allowed allowance) {
 	f := frame{kind: kindRefusal, call: h.call, payload: wire.Marshal(refusalOf(err))}
-	if !g.push(f, 2*allowed.replyBytes) {
+	if !l.reply(g, f, 2*allowed.replyBytes) {
 		g.close(errUnread)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -27,7 +28,7 @@ type link struct {
 	mu     sync.Mutex
 	ahead  []frame // small and unordered: they pass the rest
 	rest   []frame
-	queued int // the weight of both, and of what is being written
+	queued atomic.Int64 // the weight of both, and of what is being written
 
 	alarm     *time.Timer // wakes the writer for frames that linger
 	lingering bool
@@ -59,11 +60,11 @@ func (k *link) handshake(s *socket, conn *tls.Conn) (sign.PublicKey, error) {
 // queue takes any frame.
 func (k *link) push(f frame, limit int) bool {
 	k.mu.Lock()
-	if k.queued > 0 && k.queued+f.weight() > limit {
+	if queued := k.backlog(); queued > 0 && queued+f.weight() > limit {
 		k.mu.Unlock()
 		return false
 	}
-	k.queued += f.weight()
+	k.queued.Add(int64(f.weight()))
 	if f.kind >= kindPing && len(f.payload) <= recordSize {
 		k.ahead = append(k.ahead, f)
 	} else {
@@ -91,10 +92,14 @@ func (k *link) rouse() {
 	}
 }
 
-func (k *link) backlog() int {
+func (k *link) backlog() int { return int(k.queued.Load()) }
+
+// drop closes the link, and lets go of its queue without waiting for its goroutines.
+func (k *link) drop(why error) {
+	k.close(why)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.queued
+	k.ahead, k.rest = nil, nil
 }
 
 // take releases the frames that were just written, and returns the next burst
@@ -103,29 +108,37 @@ func (k *link) take(written []frame) []frame {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i := range written {
-		k.queued -= written[i].weight()
+		k.queued.Add(-int64(written[i].weight()))
 	}
-	clear(written)
 	if k.lingering {
 		k.alarm.Stop()
 		k.lingering = false
 	}
-	next := append(written[:0], k.ahead...)
-	clear(k.ahead)
-	k.ahead = k.ahead[:0]
+	next := append(emptied(written), k.ahead...)
+	k.ahead = emptied(k.ahead)
 
 	n := 0
 	for size := 0; n < len(k.rest) && size < burstSize; n++ {
 		size += k.rest[n].weight()
 	}
 	next = append(next, k.rest[:n]...)
-	clear(k.rest[:n])
 	if n == len(k.rest) {
-		k.rest = k.rest[:0]
+		k.rest = emptied(k.rest)
 	} else {
+		clear(k.rest[:n])
 		k.rest = k.rest[n:]
 	}
 	return next
+}
+
+// emptied keeps a list for reuse only if it is short, or a link would hold for good
+// the room of its longest queue.
+func emptied(frames []frame) []frame {
+	if cap(frames) > 64 {
+		return nil
+	}
+	clear(frames)
+	return frames[:0]
 }
 
 func (k *link) writeAll() {

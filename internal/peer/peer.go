@@ -54,6 +54,16 @@ type Method struct {
 	Linger time.Duration
 }
 
+// A Standing says what a peer may make this process hold.
+type Standing int32
+
+const (
+	Stranger Standing = iota // anyone at all: it may use only public methods
+	Outsider                 // one of hundreds, such as a standby: its requests must be small
+	Insider                  // one of the few that work depends on, such as a dealer or a gateway
+	standings
+)
+
 // A Handler answers a request, which is its to keep, and must not change the
 // reply afterwards. Its context ends when the caller gives up or the link
 // breaks. A [code] error reaches the caller intact; any other is only logged.
@@ -67,9 +77,9 @@ type Handler func(ctx context.Context, from sign.PublicKey, request []byte) ([]b
 type Network interface {
 	// Handle serves a method from now on.
 	Handle(Method, Handler)
-	// Admit says who is not a stranger. It is asked at each request, and must be quick.
+	// Admit says how each key stands. It is asked at each request, and must be quick.
 	// Until it is set, everyone is a stranger.
-	Admit(func(sign.PublicKey) bool)
+	Admit(func(sign.PublicKey) Standing)
 	// Call returns the peer's reply or error. It fails with code.Unavailable, at once if the
 	// peer is known to be down, and with code.Overloaded if a queue is full.
 	Call(ctx context.Context, to Addr, m Method, request []byte) ([]byte, error)
@@ -130,12 +140,16 @@ type Links struct {
 	running sync.WaitGroup
 
 	services [256]atomic.Pointer[service]
-	admit    atomic.Pointer[func(sign.PublicKey) bool]
-	replied  atomic.Int64 // bytes, on all links
+	admit    atomic.Pointer[func(sign.PublicKey) Standing]
+	replied  atomic.Int64            // bytes, on all links
+	open     [standings]atomic.Int32 // calls, on all links
 
 	mu     sync.RWMutex
 	routes map[routeKey]*route
-	guests []*guest // oldest first
+
+	// Guests have a lock of their own, so that those who keep dialling delay no Send.
+	door   sync.Mutex
+	guests atomic.Pointer[[]*guest] // replaced under door
 }
 
 // New starts listening, if asked to.
@@ -156,6 +170,7 @@ func New(key *sign.PrivateKey, o Options) (*Links, error) {
 		sockets:     o.Sockets,
 		routes:      make(map[routeKey]*route),
 	}
+	l.guests.Store(new([]*guest))
 	var err error
 	if o.Listen != "" {
 		if l.listener, err = o.Sockets.Listen(o.Listen); err != nil {
@@ -204,9 +219,9 @@ func (l *Links) watch() {
 		for _, r := range l.routes {
 			r.tick()
 		}
-		for _, g := range l.guests {
+		l.mu.RUnlock()
+		for _, g := range l.hosted() {
 			g.tick()
 		}
-		l.mu.RUnlock()
 	}
 }

@@ -34,7 +34,7 @@ func start(t testing.TB, key *sign.PrivateKey, listen string) (*Links, Addr) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	l.Admit(func(sign.PublicKey) bool { return true })
+	l.Admit(func(sign.PublicKey) Standing { return Insider })
 	l.Handle(echo, echoes)
 	l.Handle(public, echoes)
 	return l, Addr{key.Public(), l.Address()}

@@ -165,7 +165,7 @@ func (n masked) Handle(m peer.Method, h peer.Handler) {
 }
 
 // Admit is the last step of a node's start.
-func (n masked) Admit(admit func(sign.PublicKey) bool) {
+func (n masked) Admit(admit func(sign.PublicKey) peer.Standing) {
 	n.Network.Admit(admit)
 	if n.mask.self.Dir != "" {
 		close(n.mask.serving)

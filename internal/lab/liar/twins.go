@@ -150,8 +150,8 @@ type twin struct {
 	handlers [256]atomic.Pointer[peer.Handler]
 }
 
-func (n *twin) Handle(m peer.Method, h peer.Handler) { n.handlers[m.ID].Store(&h) }
-func (n *twin) Admit(func(sign.PublicKey) bool)      {}
+func (n *twin) Handle(m peer.Method, h peer.Handler)     { n.handlers[m.ID].Store(&h) }
+func (n *twin) Admit(func(sign.PublicKey) peer.Standing) {}
 
 func (n *twin) Send(to peer.Addr, m peer.Method, data []byte) {
 	if m == remote.Vote {
