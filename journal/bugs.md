@@ -86,3 +86,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
 | In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |
 | On a slow disk a dealer kept old secrets past the deadline | [the check on separate machines](erasure.md) | af33c99, edab7e0 | `TestTheGraceNeedsNoSyncToEnd`, `TestAnErasureGoesBeforeTheNewTerm` |
+| The secrets file skipped the field that had held a deadline, so one value had many encodings | reading, then 11 s of `FuzzSaved` | "Give the secrets file one encoding again" | `TestADeadlineFromAnEarlierBuildIsReadAndIgnored` |

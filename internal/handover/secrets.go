@@ -39,6 +39,8 @@ type Secrets struct {
 	Seat    int
 	Seated  bool // that attempt closed, with these keys
 
+	reserved uint64 // earlier builds kept a deadline here
+
 	Signing, Storage [32]byte
 	// Resharing stays for the whole epoch, to serve late openings. With the ledger
 	// it opens this seat's sub-shares of one attempt, and no other seat's.
@@ -112,7 +114,7 @@ func (k *Secrets) Code(c *wire.Codec) {
 	c.U64(&k.Attempt)
 	c.Int(&k.Seat, lastSeat)
 	c.Bool(&k.Seated)
-	c.U64(new(uint64)) // reserved: earlier builds kept a deadline here
+	c.U64(&k.reserved)
 	c.Fixed(k.Signing[:])
 	c.Fixed(k.Storage[:])
 	k.Delivery.Code(c)
