@@ -41,4 +41,4 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
 | [console](console.md) | Whom the console believes, and how often it asks. |
-| [typescript](typescript.md) | A second client, and what it showed the specification to lack. |
+| [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |

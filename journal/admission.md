@@ -201,7 +201,6 @@ while a gateway's peak fell from 1,446 MB to 862 and 802. `two_handovers` gave 2
 - **The onset.** The first 10 s save about half of the best. Every busy member must be refused by every gateway before its line forms, and a trade that already waits for a
   connection does not learn of that. Preparing a trade only when its batch is cut, and refusing before Connect sees the call, are untried.
 - **Blocks.** Dealers short of CPU still make two a second. Fewer would leave more for trades.
-- **The TypeScript client** has no line.
 - **Refusing is not free.** A gateway on one core with 10,000 a second offered saved 400 to 900 a second while the offer lasted, against about 3,000 afterwards. Only more gateways cure that.
   With 64 dealers and both gateways all on two busy cores nothing was saved, before the locks went; that run has not been repeated.
 - **One stream for many members' trades** would avoid most of the 190 µs wherever one process speaks for many controllers. It was not tried, because a lone controller would gain nothing.

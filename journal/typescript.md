@@ -41,6 +41,39 @@ A receipt has 86 signatures at 1.5 ms each, and a split 64 seals at 2.1 ms. That
 at peak. It will not do for the busiest members or for settlement, which need Go. We kept the plain code. Untried: batch verification, remembering verified placements as Go does,
 and tables for the delivery keys. AES comes from @noble/ciphers and not WebCrypto, so that splitting and checking are ordinary synchronous functions. The bundle has 211 KB, or 68 KB gzipped.
 
+## Stalled and swamped gateways
+
+At first each call knew only which gateways to shun. It waited 5 s at a stalled one, and under overload retried on its own clock. The Go SDK's cures ([spells](spells.md), [admission](admission.md#five-times-too-much))
+suit a process that makes thousands of calls, so two of them were changed for a controller:
+
+- **The budget for early hedges** in Go is one for 20 calls that succeed, which a controller with a trade a minute would seldom have. Here a minute earns one too. Once a hedge has shown a gateway to be stalled, the other calls there leave for nothing.
+- **Holding back is by gateway,** not in a line for the member. One that sheds a call gets none until the time that it names, then one, and one more for each that it answers. So no trade has to be refused by all before the rest wait, and look-ups and reads are held too.
+
+In simulated time, with three gateways and calls of 300 ms (`npm test`, `test/pace.test.ts`). "Before" is af9899d.
+
+| | Before | After |
+|---|---|---|
+| One gateway never answers: the slowest call | 5.3 s | 0.9 to 1.3 s |
+| All refuse for 20 s, and 200 trades fall due: refusals | 7,422 | 47 to 50 |
+| Every call takes 12 s: attempts for 1,000 | 3,000 with early hedges alone | 1,002 to 1,004 |
+
+On real processes, with 4 dealers, everything on two cores of a shared 32-core Xeon, and five trades a second from `node clients/typescript/dist/test/steady.js DIR/members/m0 5 SECONDS`. There are two figures for each
+client. The load was `sealed-lab load` with 2,000 controllers and trades of 2 KB for 40 s, and under it both clients ran side by side, as different members.
+
+| | | Before | After |
+|---|---|---|---|
+| One of three gateways gets SIGSTOP; 70 trades | The slowest, ms | 5,150, 5,146 | 549, 663 |
+| A load of 3,000 a second, and dealers stopped for 0.95 s of each; 100 trades | Refusals | 43, 128 | 14, 15 |
+| | Median wait, s | 5.1, 7.7 | 5.6, 8.0 |
+| A load of 10,000 a second starves everything, and nothing is refused; 100 trades | Sent | 290, 294 | 182, 252 |
+| | Median wait, s | 31, 30 | 24, 30 |
+
+Every trade was saved. Holding back is not free for the one who does it: in an earlier run of the second case, refusals fell from 340 to 43 and the median wait rose from 7 s to 16.
+
+**Our wrong guess** was that a budget bounds the load. The first version passed its simulations, and on the starved cluster sent 119 times for 100 trades where the old client sent 101, and in another run 437 times beside 290. Hedges after
+the patience are outside the budget, and so are those from a gateway that was shunned for losing a race by chance. Now no call goes to a gateway that has kept another waiting half as long, until 15 s have passed. That version was not kept.
+What is still sent twice, in the last case, we put down to calls that outlast their limit of 15 s.
+
 ## Can the tests fail?
 
 We removed 13 safeguards from the built client, one at a time, and ran the vectors and then the Go tests that need no cluster.

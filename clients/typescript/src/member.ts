@@ -1,10 +1,11 @@
 // What a program calls: a member's keys, on one ledger.
 
-import { AGAIN, type CallOptions, Failover } from "./failover.js";
+import { type CallOptions, Failover } from "./failover.js";
 import { Gateway, type Route, type Service } from "./gateway.js";
 import { type Listing, parseGenesis, Roster } from "./genesis.js";
 import { parseKey } from "./group.js";
 import { Climb, Memory, type Road, type Source } from "./ladder.js";
+import { AGAIN } from "./race.js";
 import { type Address, Keys, parseDraft, split, type Trade, tradeId } from "./share.js";
 import { parseProof, type Receipt, Verifier } from "./verifier.js";
 import { type Bytes, ensure, hex, SealedError, unhex } from "./wire.js";
@@ -21,7 +22,10 @@ export interface Options {
   /** What onCheckpoint was last given. It spares verifying every committee again, and is trusted like genesis. */
   checkpoint?: Bytes;
   onCheckpoint?: (checkpoint: Bytes) => void;
-  /** How long a gateway may be silent before another is tried beside it. The default is 5 s; less adds to a busy ledger's load. */
+  /**
+   * How long a gateway may be silent before another is tried beside it. The default is 5 s; less adds to a busy ledger's load.
+   * A few calls go sooner, once they have taken twice the usual time and a tenth of this.
+   */
   patienceMs?: number;
 }
 

@@ -1,0 +1,154 @@
+// One call's way among the gateways: which to try next, and when to give up. Like standing.ts, it reads no clock.
+
+import { backOff, type Pace, type Standing } from "./standing.js";
+import { SealedError } from "./wire.js";
+
+export interface Policy {
+  /** A code that ends the call if every gateway gives it. No refusal carries a proof, so one gateway's word is not enough. */
+  refusal?: string;
+  /** How long such a refusal waits for gateways that are out of reach. The default is to the end. */
+  graceMs?: number;
+  /** Whether an honest gateway may throttle the call, as it does only to trades. */
+  throttles?: boolean;
+}
+
+/** Ends an attempt that learned enough to be worth repeating at once. */
+export const AGAIN = new SealedError("stale_epoch", "the committee has changed");
+
+const REFUSALS_OF_A_MEMBER = ["unknown_member", "unauthenticated"];
+const SHEDS = ["overloaded", "throttled"];
+const FAULTS = ["unavailable", "internal", "bad_receipt", "bad_block", "bad_batch"];
+
+/** How many times the patience a call waits at one gateway, while the others do no better. */
+const FAVOUR = 3;
+
+/** One gateway's part in a call. */
+export interface Lane {
+  standing: Standing;
+  running: boolean;
+  began: number;
+  /** Of its last attempt. */
+  error?: SealedError;
+  failures: number;
+  resumeAt: number;
+}
+
+const opensAt = (lane: Lane) => Math.max(lane.resumeAt, lane.standing.opensAt);
+/** Its gateway has answered no call since its attempt began. */
+const silent = (lane: Lane) => lane.standing.heardAt <= lane.began;
+
+export class Race {
+  readonly #lanes: Lane[];
+  #refusedAt = Infinity;
+
+  /** Shunned gateways come last. Calls pile up at one that stalls, so of the rest the least busy leads. */
+  constructor(
+    private readonly policy: Policy,
+    private readonly pace: Pace,
+    standings: Standing[],
+    now: number,
+  ) {
+    this.#lanes = standings
+      .map((standing) => ({ standing, shunned: Number(standing.shunned(now)), load: standing.calls.size + Math.random() }))
+      .sort((a, b) => a.shunned - b.shunned || a.load - b.load)
+      .map(({ standing }) => ({ standing, running: false, began: 0, failures: 0, resumeAt: 0 }));
+  }
+
+  get #running(): Lane[] {
+    return this.#lanes.filter((lane) => lane.running);
+  }
+
+  /** Starts the lane that has waited longest, if it is time for one. */
+  start(now: number): Lane | undefined {
+    const ready = this.#lanes.filter((lane) => !lane.running && opensAt(lane) <= now).sort((a, b) => a.resumeAt - b.resumeAt);
+    const next = ready.find((lane) => this.#worthStarting(lane, now));
+    if (!next) return undefined;
+    [next.running, next.began] = [true, now];
+    next.standing.calls.add(next);
+    return next;
+  }
+
+  #worthStarting(next: Lane, now: number): boolean {
+    const running = this.#running;
+    const began = Math.max(...running.map((lane) => lane.began)); // or -Infinity, if none runs
+    if (now >= began + FAVOUR * this.pace.patienceMs) return true;
+    // If the other gateway is as slow, it is the ledger that is, and hedging only adds load.
+    if (next.standing.lag(now) > (now - began) / 2) return false;
+    if (now >= began + this.pace.patienceMs) return true;
+    if (now < began + this.pace.overdueMs || next.standing.shunned(now)) return false;
+    // To leave a gateway that is known to have stalled takes nothing from the budget.
+    return running.every((lane) => lane.standing.shunned(now) && silent(lane)) || (!next.error && this.pace.spend(now));
+  }
+
+  /** Returns when to look again, unless an attempt ends first. */
+  changesAt(now: number): number {
+    const { graceMs = Infinity } = this.policy;
+    const waits = [this.pace.overdueMs, this.pace.patienceMs, FAVOUR * this.pace.patienceMs, graceMs];
+    const times = this.#lanes.flatMap((lane) => (lane.running ? waits.map((wait) => lane.began + wait) : opensAt(lane)));
+    return Math.min(...[...times, this.#refusedAt + graceMs].filter((time) => time > now));
+  }
+
+  /** Shuns those that had a head start and lost. A short one may be lost by chance, unless the winner was prompt and they were silent. */
+  won(winner: Lane, now: number) {
+    const prompt = now < winner.began + this.pace.overdueMs;
+    this.#stop(winner);
+    winner.standing.replied(winner.began, now);
+    this.pace.succeeded(now - winner.began);
+    for (const lane of this.#running) {
+      const outOfPatience = winner.began >= lane.began + this.pace.patienceMs;
+      if (outOfPatience || (lane.began < winner.began && prompt && silent(lane))) lane.standing.shun(now);
+    }
+  }
+
+  failed(lane: Lane, error: SealedError, now: number) {
+    this.#stop(lane);
+    lane.error = error;
+    lane.resumeAt = error === AGAIN ? 0 : backOff(now, lane.failures++, error);
+    if (FAULTS.includes(error.code)) lane.standing.shun(now);
+    else if (SHEDS.includes(error.code)) lane.standing.holdBack(error, now);
+    else lane.standing.replied(lane.began, now);
+    if (this.#refuses(lane)) this.#refusedAt = Math.min(this.#refusedAt, now);
+  }
+
+  end() {
+    this.#running.forEach((lane) => this.#stop(lane));
+  }
+
+  #stop(lane: Lane) {
+    lane.running = false;
+    lane.standing.calls.delete(lane);
+  }
+
+  #refuses({ error }: Lane): boolean {
+    return !!error && !error.retryAfterMs && [this.policy.refusal, ...REFUSALS_OF_A_MEMBER].includes(error.code);
+  }
+
+  /**
+   * Returns the refusal that ends the call, if no gateway is left to gainsay it. To refuse the member takes them all.
+   * Those that do so say nothing of the question, so the policy's refusal must not be the word of fewer.
+   */
+  verdict(now: number): SealedError | undefined {
+    const { refusal, graceMs = Infinity } = this.policy;
+    // Each has the whole grace to answer, or liars could use it up before an honest one is asked.
+    const outOfReach = ({ error, running, began }: Lane) => (error ? FAULTS.includes(error.code) : running && now >= began + graceMs);
+    if (!this.#lanes.every((lane) => this.#refuses(lane) || (now >= this.#refusedAt + graceMs && outOfReach(lane)))) return undefined;
+    const refusing = this.#lanes.filter((lane) => this.#refuses(lane));
+    const ofCall = refusing.filter(({ error }) => error?.code === refusal);
+    if (ofCall.length === 0 && refusing.length === this.#lanes.length) return refusing[0].error;
+    return 2 * ofCall.length >= refusing.length ? ofCall[0]?.error : undefined;
+  }
+
+  /** Sums up why no gateway succeeded in time. Throttled blames the member, so it takes the word of all, and so does a wait. */
+  excuse(now: number): SealedError {
+    const errors = this.#lanes.map(
+      ({ error, running, standing }) => error ?? (!running && standing.opensAt > now ? standing.shed : undefined),
+    );
+    const throttled = this.policy.throttles && errors.every((error) => error?.code === "throttled");
+    const words = this.#lanes.map(({ standing }, k) => `${standing.gateway.name}: ${errors[k]?.message ?? "no answer"}`);
+    return new SealedError(
+      throttled ? "throttled" : errors.some((error) => error?.code === "overloaded") ? "overloaded" : "unavailable",
+      `no gateway served the call in time [${words.join("; ")}]`,
+      Math.min(...errors.map((error) => error?.retryAfterMs ?? 0)),
+    );
+  }
+}
