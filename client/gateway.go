@@ -80,23 +80,19 @@ func (h *health) shun(now time.Time) {
 }
 
 // silence is how long the gateway has had work and answered none of it.
-func (h *health) silence(now time.Time) time.Duration {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.calls == 0 {
-		return 0
-	}
-	return now.Sub(h.heard)
-}
+func (h *health) silence(now time.Time) time.Duration { return h.busySince(&h.heard, now) }
 
 // lag is how long the gateway has had work and answered none of it promptly.
-func (h *health) lag(now time.Time) time.Duration {
+func (h *health) lag(now time.Time) time.Duration { return h.busySince(&h.prompt, now) }
+
+// busySince takes a pointer so as to read the field under the lock.
+func (h *health) busySince(field *time.Time, now time.Time) time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.calls == 0 {
 		return 0
 	}
-	return now.Sub(h.prompt)
+	return now.Sub(*field)
 }
 
 func (h *health) inFlight() int {

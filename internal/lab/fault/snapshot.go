@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab/clone"
 )
 
 // A node overwrites only small files, and only appends to the rest. So a
@@ -70,7 +70,7 @@ func freeze(c *devnet.Cluster, p devnet.Process, to string, resume bool) (err er
 			return os.Mkdir(to+name, 0o700)
 		case info.Size() <= smallFile:
 			lengths[name] = info.Size()
-			return copyFile(path, to+name, info.Size())
+			return clone.File(path, to+name, info.Size())
 		default:
 			lengths[name] = info.Size()
 			return os.Link(path, to+name)
@@ -92,26 +92,12 @@ func restore(from, to string) error {
 	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
 		name := path[len(from):]
 		if length, kept := lengths[name]; err == nil && kept {
-			return copyFile(path, to+name, length)
+			return clone.File(path, to+name, length)
 		} else if err == nil && entry.IsDir() {
 			return os.Mkdir(to+name, 0o700)
 		}
 		return err
 	})
-}
-
-func copyFile(from, to string, length int64) error {
-	source, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.CopyN(target, source, length)
-	return errors.Join(err, target.Close())
 }
 
 func size(dir string) (bytes int64) {

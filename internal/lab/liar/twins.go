@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -14,6 +13,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/lab/clone"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -76,24 +76,9 @@ func copyLive(from, to string) error {
 		case entry.Name() == "lock":
 			return nil // closing it would drop the first node's lock
 		default:
-			return copyFile(path, target)
+			return clone.File(path, target, clone.Whole)
 		}
 	})
-}
-
-// copyFile streams, since a whole segment in memory would count as a dealer's.
-func copyFile(from, to string) error {
-	source, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Close())
 }
 
 func (t *twins) serve(ctx context.Context, r request) ([]byte, error) {
