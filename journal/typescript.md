@@ -49,7 +49,7 @@ suit a process that makes thousands of calls, so two of them were changed for a 
 - **The budget for early hedges** in Go is one for 20 calls that succeed, which a controller with a trade a minute would seldom have. Here a minute earns one too. Once a hedge has shown a gateway to be stalled, the other calls there leave for nothing.
 - **Holding back is by gateway,** not in a line for the member. One that sheds a call gets none until the time that it names, then one, and one more for each that it answers. So no trade has to be refused by all before the rest wait, and look-ups and reads are held too.
 
-In simulated time, with three gateways and calls of 300 ms (`npm test`, `test/pace.test.ts`). "Before" is af9899d.
+In simulated time, with three gateways and calls of 300 ms (`npm test`, `test/pace.test.ts`). "Before" is af9899d, and "after" is 7762416.
 
 | | Before | After |
 |---|---|---|
