@@ -74,6 +74,9 @@ Every trade was saved. Holding back is not free for the one who does it: in an e
 the patience are outside the budget, and so are those from a gateway that was shunned for losing a race by chance. Now no call goes to a gateway that has kept another waiting half as long, until 15 s have passed. That version was not kept.
 What is still sent twice, in the last case, we put down to calls that outlast their limit of 15 s.
 
+A second reader found two faults in 7762416, both mended and tested in the next change. Each attempt's end woke every call, so 3,000 at once took 36 s where they had taken 0.7; all now look again at most every 50 ms.
+And after one refusal, a slow call could fill a gateway's only place; one more now goes each second regardless. The simulated figures hardly moved (0.9 to 1.3 s, 48 to 51, 1,002 to 1,007). Those on real processes were not taken again.
+
 ## Can the tests fail?
 
 We removed 13 safeguards from the built client, one at a time, and ran the vectors and then the Go tests that need no cluster.

@@ -13,6 +13,8 @@ export interface CallOptions {
 
 /** Keeps a timer within what setTimeout can count. */
 const MAX_PAUSE_MS = 60_000;
+/** How often, at most, every call looks again. Thousands may be under way. */
+const REVIEW_MS = 50;
 
 /** The gateways, as seen by one kind of call: serving reads well does not excuse swallowing trades. */
 export class Failover {
@@ -20,6 +22,7 @@ export class Failover {
   readonly #pace: Pace;
   /** How to wake each call that is under way, the oldest first. */
   readonly #calls = new Map<Race, () => void>();
+  #review?: ReturnType<typeof setTimeout>;
 
   constructor(gateways: Gateway[], patienceMs: number) {
     this.#standings = gateways.map((gateway) => new Standing(gateway));
@@ -44,7 +47,8 @@ export class Failover {
         const error = cause instanceof SealedError ? cause : new SealedError("internal", String(cause));
         if (!ended.signal.aborted) race.failed(lane, error, performance.now());
       }
-      this.#wakeAll();
+      this.#calls.get(race)?.();
+      this.#wakeAllSoon();
     };
 
     try {
@@ -61,7 +65,7 @@ export class Failover {
       ended.abort();
       race.end();
       this.#calls.delete(race);
-      this.#wakeAll();
+      this.#wakeAllSoon();
     }
   }
 
@@ -73,7 +77,10 @@ export class Failover {
   }
 
   /** The end of one attempt may make room for another call, or show it that its gateway has stalled. */
-  #wakeAll() {
-    this.#calls.forEach((wake) => wake());
+  #wakeAllSoon() {
+    this.#review ??= setTimeout(() => {
+      this.#review = undefined;
+      this.#calls.forEach((wake) => wake());
+    }, REVIEW_MS);
   }
 }

@@ -64,7 +64,7 @@ export class Race {
     const next = ready.find((lane) => this.#worthStarting(lane, now));
     if (!next) return undefined;
     [next.running, next.began] = [true, now];
-    next.standing.calls.add(next);
+    next.standing.begin(next);
     return next;
   }
 

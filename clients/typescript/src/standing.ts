@@ -4,6 +4,8 @@ import type { Gateway } from "./gateway.js";
 import type { SealedError } from "./wire.js";
 
 const SHUN_MS = 60_000;
+/** How often a gateway that has no room is given a call all the same, since those that fill it may be stuck. */
+const PROBE_MS = 1000;
 
 /** Early hedges add to the load of a ledger that is slow for everyone. So one is earned by a minute, or by 20 calls that succeed. */
 const HEDGE_MS = 60_000;
@@ -27,13 +29,19 @@ export class Standing {
   #shunnedAt = -Infinity;
   #room = Infinity;
   #resumeAt = 0;
+  #calledAt = 0;
   #sheds = 0; // in a row
 
   constructor(readonly gateway: Gateway) {}
 
   /** When it may be given a call, unless one ends first. */
   get opensAt(): number {
-    return this.calls.size < this.#room ? this.#resumeAt : Infinity;
+    return this.calls.size < this.#room ? this.#resumeAt : Math.max(this.#resumeAt, this.#calledAt + PROBE_MS);
+  }
+
+  begin(call: { began: number }) {
+    this.calls.add(call);
+    this.#calledAt = call.began;
   }
 
   /** How long it has kept its oldest call waiting. */

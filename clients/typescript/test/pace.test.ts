@@ -5,6 +5,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import { Failover } from "../src/failover.js";
 import type { Gateway } from "../src/gateway.js";
+import { Race } from "../src/race.js";
 import { range, SealedError } from "../src/wire.js";
 
 const USUAL_MS = 300;
@@ -88,3 +89,19 @@ for (const code of ["overloaded", "throttled"]) {
     assert.deepEqual([attempts.length, codes], [3, new Set([code])]);
   });
 }
+
+test("after a shed, a slow call does not take up the only room", async (t) => {
+  let turn = 0;
+  const serve = (gateway: number) =>
+    gateway > 0 ? shed("unavailable", 30_000) : ++turn === 2 ? shed("overloaded", 50) : after(turn === 1 ? 8000 : USUAL_MS);
+  const { attempts } = await simulate(t, [0, 100], serve);
+  const retry = attempts.filter(({ gateway }) => gateway === 0)[2];
+  assert.ok(retry.at < 1500, `it was tried again at ${retry.at} ms`);
+});
+
+test("a call's end does not make every other look again", async (t) => {
+  const looks = t.mock.method(Race.prototype, "verdict");
+  let turn = 0;
+  await simulate(t, every(0, 300), () => after(USUAL_MS + turn++));
+  assert.ok(looks.mock.callCount() < 3000, `300 calls looked ${looks.mock.callCount()} times`);
+});
