@@ -36,6 +36,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [faults](faults.md) | Liars, bad clients and faults on the real cluster. |
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
+| [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |
 | [bugs](bugs.md) | Every bug found in code that had been thought finished, with its fix and test. |
 | **Around the ledger** | |
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |

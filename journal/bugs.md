@@ -87,3 +87,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |
 | On a slow disk a dealer kept old secrets past the deadline | [the check on separate machines](erasure.md) | af33c99, edab7e0 | `TestTheGraceNeedsNoSyncToEnd`, `TestAnErasureGoesBeforeTheNewTerm` |
 | The secrets file skipped the field that had held a deadline, so one value had many encodings | reading, then 11 s of `FuzzSaved` | "Give the secrets file one encoding again" | `TestADeadlineFromAnEarlierBuildIsReadAndIgnored` |
+| Lying standbys could together fill a node's memory, with calls that wait, unfinished requests, unread refusals or replies for the tip: over 10 GiB in 8 s | reading, and then [measuring](standbys.md) | 0a9290d | `TestOutsidersCallsDoNotAddUp`, `TestOnlyInsidersMaySendMuch`, `TestUnreadRefusalsAreCounted`, `TestALinkDoesNotKeepTheRoomOfALongQueue` |
+| Standbys could keep dealers and gateways from a node's history, and have a slow one's link closed (the latter brought in by 879ba87) | reading | 0a9290d | `TestStandbysThatFloodHoldUpOnlyTheirLike`, `TestLiarsCannotHaveASlowReaderCutOff` |
+| A pool mate that kept redialling could leave any number of calls waiting on a repair | reading | 0a9290d | `TestCallsForARepairDoNotOutliveTheirLinks` |
+| A stranger such as `sealed log`, asking one call at a time, could be refused as overloaded just after a large reply | rehearsing the check of the promises | 0a9290d | `TestAStrangerThatAsksOneCallAtATimeIsNotRefused` |
