@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/store/segment"
@@ -24,7 +25,7 @@ const (
 
 	fillPage  = 256
 	fillWidth = 16 // gaps in hand at once; few of them are being repaired here
-	fillHedge = 250 * time.Millisecond
+	fillHedge = catchup.ColumnWait
 )
 
 // fillColumns fetches the node's column of every ordered batch that lacks one,
@@ -52,7 +53,9 @@ func (n *node) fillColumns() {
 			ripe = v.Tip.Height
 		}
 		gaps := n.store.Missing(fillPage)
-		n.missing.Store(int64(len(gaps)))
+		if n.missing.Store(int64(len(gaps))); len(gaps) == 0 {
+			n.plan.with(func(p *catchup.Planner, _ time.Time) { p.Filled() })
+		}
 		gaps = slices.DeleteFunc(gaps, func(g store.Gap) bool { return g.Height > ripe || v.seat < 0 })
 		if len(gaps) == fillPage && time.Since(reported) > reportEvery {
 			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)
@@ -159,7 +162,7 @@ func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
 	defer cancel()
-	return n.manifest(ctx, b.Header.Epoch, &b.Body.Entries[entry].Certificate, 0)
+	return n.manifest(ctx, b.Header.Epoch, &b.Body.Entries[entry].Certificate, 0, n.columnPace())
 }
 
 // mend fetches a block again if the disk has damaged it. Its damaged batches are

@@ -1,0 +1,110 @@
+package catchup
+
+import "time"
+
+// A Pace says how many times a node has doubled its waits. It is zero while the
+// node's own link and processor keep up.
+//
+// A node that is kept waiting asks another source, which gets it past a liar. But
+// if the node is the slow one, each further reply slows those on their way, until
+// none arrives in time. It cannot tell the two apart from one source, so it doubles
+// its waits for each that is late. Liars are under a third, so on a good link a run
+// of them grows unlikely faster than it grows dear.
+type Pace uint8
+
+const (
+	slowest        Pace = 7 // a turn is 38 s, and a pull has ten minutes
+	slowestColumns Pace = 5
+
+	rivalTurns = 4 // between the rivals of a pull that moves the tip
+
+	// The bounds of keepsUp. A node is quick to believe that it is behind, and slow
+	// to believe that it no longer is, for that would undo its pace.
+	surelyLevel, surelyBehind = 2, -8
+)
+
+// Of returns what a wait comes to at this pace.
+func (p Pace) Of(wait time.Duration) time.Duration { return wait << p }
+
+func (p Pace) slower() Pace { return min(p+1, slowest) }
+func (p Pace) faster() Pace { return max(p, 1) - 1 }
+
+// after returns the pace that follows a sample, which was allowed a wait.
+func (p Pace) after(took, wait time.Duration) Pace {
+	switch {
+	case took >= p.Of(wait):
+		return p.slower()
+	case took < p.Of(wait)/4:
+		return p.faster()
+	}
+	return p
+}
+
+// A trial times the first reply of a node that was newly turned to. Later replies
+// are no fair sample: a liar could set their pace for as long as it liked.
+type trial struct {
+	pull   uint64 // or 0
+	height uint64 // when it began
+	began  time.Time
+}
+
+func (p *Planner) turn() time.Duration { return p.pace.Of(hintTurn) }
+
+func (p *Planner) stepTrial(now time.Time, v View) {
+	if p.trial.pull != 0 && p.due(now, p.trial.began.Add(p.turn())) {
+		level := v.Height > p.trial.height && !p.moving()
+		if p.trial.pull = 0; !level {
+			p.pace = p.pace.slower()
+		}
+	}
+}
+
+func (p *Planner) tried(now time.Time, height uint64) {
+	if p.trial.pull = 0; height > p.trial.height { // a liar is quick to send nothing
+		p.pace = p.pace.after(now.Sub(p.trial.began), hintTurn)
+	}
+}
+
+// moving reports whether some pull is moving the tip, and has more to bring.
+func (p *Planner) moving() bool { return p.leader != 0 || p.watch.leads }
+
+// goesOn reports whether to pull from the same node again. A slow node keeps to one.
+// Pulls that are out of step would each add a little and all go on, and by the time
+// that a source's last block has come, it has more.
+func (p *Planner) goesOn(pull Pull, outcome Outcome, height uint64) bool {
+	if p.pace > 0 && pull.led > 0 && p.leader != 0 {
+		return p.leader == pull.id && outcome != Failed && height > pull.led
+	}
+	return outcome == More
+}
+
+// crowded reports whether a slow node must wait to turn to another. While one moves
+// the tip, a rival's reply is most likely wasted, so few are tried.
+func (p *Planner) crowded(now time.Time) bool {
+	return p.pace > 0 && (p.trial.pull != 0 || p.moving() && !p.due(now, p.trial.began.Add(rivalTurns*p.turn())))
+}
+
+// witnessed quickens a node that keeps up, as most of its late witnesses say. Only
+// liars give such a node a reason to pull, and they could make every trial late.
+func (p *Planner) witnessed(ahead bool) {
+	if ahead {
+		p.keepsUp = max(p.keepsUp-1, surelyBehind)
+	} else if p.keepsUp = min(p.keepsUp+1, surelyLevel); p.keepsUp > 0 {
+		p.pace = p.pace.faster()
+	}
+}
+
+// ColumnPace is the pace at which to fetch columns. They are small and asked for
+// many at once, so it is not that of pulls.
+func (p *Planner) ColumnPace() Pace { return p.columnPace }
+
+// Gathered reports how long half of a repair's columns took, from f+1 nodes that
+// were asked together at some pace. Liars are seldom that many of them.
+func (p *Planner) Gathered(at Pace, took time.Duration) {
+	if at == p.columnPace { // repairs that began together count once
+		p.columnPace = min(at.after(took, ColumnWait), slowestColumns)
+	}
+}
+
+// Filled reports that no column is missing, so that the next begins afresh.
+func (p *Planner) Filled() { p.columnPace = 0 }
