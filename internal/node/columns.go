@@ -43,9 +43,14 @@ func (n *node) fillColumns() {
 			ripe = v.Tip.Height
 		}
 		gaps := n.store.Missing(fillPage)
-		if n.missing.Store(int64(len(gaps))); len(gaps) == 0 {
-			n.plan.with(func(p *catchup.Planner, _ time.Time) { p.Filled() })
-		}
+		n.missing.Store(int64(len(gaps)))
+		n.plan.with(func(p *catchup.Planner, _ time.Time) {
+			if len(gaps) == 0 {
+				p.Filled()
+			} else if p.Straining() && !hurried {
+				gaps = nil
+			}
+		})
 		gaps = slices.DeleteFunc(gaps, func(g store.Gap) bool { return g.Height > ripe || v.seat < 0 })
 		if len(gaps) == fillPage && time.Since(reported) > reportEvery {
 			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)

@@ -26,6 +26,10 @@ const (
 	repairSlots    = 4 // batches rebuilt at once: catching up must not starve live trades
 	repairPatience = 4 * time.Second
 	copiesTried    = 3
+	longestGather  = time.Minute // at any pace: nodes that were away are asked again only by the next
+
+	// From this pace on, a mate that was late is still cheaper to wait for than a repair.
+	crawl catchup.Pace = 3
 
 	// A call that waits on a repair outlives its link, and so what the link may hold.
 	mendingSlots = 1024
@@ -57,7 +61,7 @@ func (n *node) delegate(id batch.ID, m *batch.Manifest) (done bool, err error) {
 		if n.avoided(mate.Key) {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(n.ctx, n.columnPace().Of(repairPatience))
+		ctx, cancel := context.WithTimeout(n.ctx, min(n.columnPace().Of(repairPatience), longestGather))
 		columns, err := remote.At(n.Network, mate).Repair(ctx, id)
 		cancel()
 		g := gathering{node: n, manifest: m, seat: v.seat}
@@ -112,7 +116,7 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
 		}
 		g := gathering{node: n, manifest: m, seat: v.seat, pace: n.columnPace()}
-		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
+		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return g.pace < crawl && n.avoided(mate.Addr.Key) })
 		if !hurried && len(pool) > copiesTried {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
@@ -145,13 +149,13 @@ func (g *gathering) gatherWidely(id batch.ID, sources []remote.Node) error {
 		g.halfway = time.Now()
 	}
 	if g.halfway.After(began) {
-		g.node.plan.with(func(p *catchup.Planner, _ time.Time) { p.Gathered(g.pace, g.halfway.Sub(began)) })
+		g.node.plan.with(func(p *catchup.Planner, _ time.Time) { p.Gathered(g.halfway.Sub(began)) })
 	}
 	return err
 }
 
 func (g *gathering) gather(id batch.ID, limit time.Duration, search follow.Search) error {
-	ctx, cancel := context.WithTimeout(g.node.ctx, g.pace.Of(limit))
+	ctx, cancel := context.WithTimeout(g.node.ctx, min(g.pace.Of(limit), longestGather))
 	defer cancel()
 	search.Hedge = g.pace.Of(search.Hedge)
 	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {

@@ -1,6 +1,9 @@
 package catchup
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 // A Pace says how many times a node has doubled its waits. It is zero while the
 // node's own link and processor keep up.
@@ -29,17 +32,6 @@ func (p Pace) Of(wait time.Duration) time.Duration { return wait << p }
 func (p Pace) slower() Pace { return min(p+1, slowest) }
 func (p Pace) faster() Pace { return max(p, 1) - 1 }
 
-// after returns the pace that follows a sample, which was allowed a wait.
-func (p Pace) after(took, wait time.Duration) Pace {
-	switch {
-	case took >= p.Of(wait):
-		return p.slower()
-	case took < p.Of(wait)/4:
-		return p.faster()
-	}
-	return p
-}
-
 // A trial times the first reply of a node that was newly turned to. Later replies
 // are no fair sample: a liar could set their pace for as long as it liked.
 type trial struct {
@@ -60,8 +52,9 @@ func (p *Planner) stepTrial(now time.Time, v View) {
 }
 
 func (p *Planner) tried(now time.Time, height uint64) {
-	if p.trial.pull = 0; height > p.trial.height { // a liar is quick to send nothing
-		p.pace = p.pace.after(now.Sub(p.trial.began), hintTurn)
+	gained := height > p.trial.height // a liar is quick to send nothing
+	if p.trial.pull = 0; gained && now.Sub(p.trial.began) < p.turn()/4 {
+		p.pace = p.pace.faster()
 	}
 }
 
@@ -94,16 +87,17 @@ func (p *Planner) witnessed(ahead bool) {
 	}
 }
 
+// Straining reports whether blocks need all of a slow link, so that columns should wait.
+func (p *Planner) Straining() bool { return p.pace > 0 && p.moving() }
+
 // ColumnPace is the pace at which to fetch columns. They are small and asked for
 // many at once, so it is not that of pulls.
 func (p *Planner) ColumnPace() Pace { return p.columnPace }
 
 // Gathered reports how long half of a repair's columns took, from f+1 nodes that
-// were asked together at some pace. Liars are seldom that many of them.
-func (p *Planner) Gathered(at Pace, took time.Duration) {
-	if at == p.columnPace { // repairs that began together count once
-		p.columnPace = min(at.after(took, ColumnWait), slowestColumns)
-	}
+// were asked together. Liars are seldom that many of them.
+func (p *Planner) Gathered(took time.Duration) {
+	p.columnPace = min(Pace(bits.Len64(uint64(took/ColumnWait))), slowestColumns)
 }
 
 // Filled reports that no column is missing, so that the next begins afresh.

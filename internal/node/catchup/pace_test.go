@@ -127,25 +127,19 @@ func TestLiarsCannotTeachANodeToWait(t *testing.T) {
 	}
 }
 
-func TestRepairsThatBeganTogetherSlowThePaceOnce(t *testing.T) {
+func TestColumnsAreWaitedForAsLongAsTheLastTook(t *testing.T) {
 	w := newWorld(t, 4, 0, 0)
 	p := catchup.New(w.nodes[0].Key, w.random, w.now)
-	expect := func(when string, want time.Duration) {
-		t.Helper()
-		if got := p.ColumnPace().Of(catchup.ColumnWait); got != want {
-			t.Fatalf("%s, it waits %v for a column, want %v", when, got, want)
+	for _, c := range []struct{ took, wait time.Duration }{
+		{3 * time.Second, 4 * time.Second},
+		{time.Millisecond, catchup.ColumnWait},
+		{time.Hour, 8 * time.Second},
+	} {
+		if p.Gathered(c.took); p.ColumnPace().Of(catchup.ColumnWait) != c.wait {
+			t.Errorf("after %v the pace is %d, want a wait of %v", c.took, p.ColumnPace(), c.wait)
 		}
 	}
-	for range 4 {
-		p.Gathered(0, time.Second)
+	if p.Filled(); p.ColumnPace() != 0 {
+		t.Error("the pace outlasts the gaps")
 	}
-	expect("after four slow repairs at once", 2*catchup.ColumnWait)
-	for range 4 {
-		p.Gathered(p.ColumnPace(), time.Second)
-	}
-	expect("after four in a row", 2*time.Second)
-	p.Gathered(p.ColumnPace(), time.Millisecond)
-	expect("after a quick one", time.Second)
-	p.Filled()
-	expect("with no gap left", catchup.ColumnWait)
 }
