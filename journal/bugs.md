@@ -91,3 +91,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Standbys could keep dealers and gateways from a node's history, and have a slow one's link closed (the latter brought in by 879ba87) | reading | 0a9290d | `TestStandbysThatFloodHoldUpOnlyTheirLike`, `TestLiarsCannotHaveASlowReaderCutOff` |
 | A pool mate that kept redialling could leave any number of calls waiting on a repair | reading | 0a9290d | `TestCallsForARepairDoNotOutliveTheirLinks` |
 | A stranger such as `sealed log`, asking one call at a time, could be refused as overloaded just after a large reply | rehearsing the check of the promises | 0a9290d | `TestAStrangerThatAsksOneCallAtATimeIsNotRefused` |
+| A node on a link of 1 MB/s never caught up: its pulls overlapped until all timed out | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | fa37045 | `TestPullsThatShareASlowLinkDoNotAllTimeOut`, `TestALinkThatIsFasterThanTheLedgerCatchesUp`, `TestASlowerLinkIsMostlySpentOnNewBlocks` |
+| On a slow link every gap became a repair, and repairs starved the pulls | the same | the same | `TestRepairsOverASlowLinkLearnToAskFewNodes`, `TestAWideSearchGrowsOnlyAsAnswersCome` |
+| Liars that hint and stall could keep a node on a good link behind for a minute (brought in by a995306) | review | b09cdbb, fa37045 | `TestLiarsThatNagDoNotSlowANodeOnAGoodLink` |
