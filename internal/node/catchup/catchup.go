@@ -109,9 +109,7 @@ type Planner struct {
 	pace, columnPace Pace
 	leader           uint64 // the chase's or audit's pull that last moved the tip, while it goes on
 	late             int    // trials in a row
-	lateSince        time.Time
-	resists          bool // it is a dealer, and may not take up a pace yet
-	keepsUp          int  // witnesses that were no further along, less those that were
+	keepsUp          int    // witnesses that were no further along, less those that were
 
 	trial  trial
 	survey survey

@@ -23,10 +23,6 @@ const (
 	slowest        Pace = 7 // a turn is 38 s, and a pull has ten minutes
 	slowestColumns Pace = 5
 
-	// A pace outlasts the slowness, and liars can draw that out. The ledger may be
-	// waiting for a dealer, so a dealer takes one up only as a last resort.
-	dealerPatience = time.Minute
-
 	rivalTurns = 4 // between the rivals of a pull that moves the tip
 
 	// The bounds of keepsUp. A node is quick to believe that it is behind, and slow
@@ -41,13 +37,7 @@ func (p *Planner) slower() {
 	if p.late++; p.pace > 0 {
 		p.pace = min(p.pace+1, slowest)
 	} else if p.late >= lateInSurvey || p.out.MayVote && p.late >= lateInAudit {
-		p.slowDown()
-	}
-}
-
-func (p *Planner) slowDown() {
-	if !p.resists {
-		p.pace = max(p.pace, firstSlow)
+		p.pace = firstSlow
 	}
 }
 
@@ -77,10 +67,6 @@ func (p *Planner) try(now time.Time, v View, pull uint64) {
 }
 
 func (p *Planner) stepTrial(now time.Time, v View) {
-	if p.late == 0 {
-		p.lateSince = now
-	}
-	p.resists = v.Dealer && now.Sub(p.lateSince) < dealerPatience
 	if p.trial.pull != 0 && p.due(now, p.trial.began.Add(p.turn())) {
 		level := v.Height > p.trial.height && !p.moving()
 		if p.trial.pull = 0; !level {

@@ -173,30 +173,3 @@ func TestColumnsAreWaitedForAsLongAsTheLastTook(t *testing.T) {
 		t.Error("the pace outlasts the gaps")
 	}
 }
-
-// The ledger needs this dealer, and liars hold up a node that has a pace for a long time.
-func TestASlowSpellLeavesADealerQuick(t *testing.T) {
-	t.Parallel()
-	for _, liar := range []liar{staller{}, dripper{}} {
-		for seed := range uint64(40) {
-			w := newWorld(t, 16, 0, seed)
-			n := w.nodes[0]
-			for _, seat := range w.random.Perm(15)[:w.size.Faulty()] {
-				w.nodes[1+seat].liar = liar
-			}
-			w.liarsVote = true
-			w.restart(w.nodes)
-			w.run(5 * time.Second)
-			n.cut = true
-			w.run(5 * time.Second)
-			n.cut, n.link = false, &link{rate: 2}
-			w.run(40 * time.Second)
-			n.cut, n.link.rate = true, 1e6
-			w.run(10 * time.Second)
-			n.cut, n.link, w.liarsVote = false, nil, false
-			if !w.until(10*time.Second, func() bool { return n.tip+3 >= w.sealed }) {
-				w.failf("beside %T, the dealer is at %d of %d", liar, n.tip, w.sealed)
-			}
-		}
-	}
-}

@@ -106,8 +106,7 @@ func (p *Planner) stepChase(now time.Time, v View) {
 	if v.Height > c.height {
 		c.late = 0
 	} else if c.late.Len() > v.Committee.Size().Faulty() { // they cannot all be liars
-		c.late = 0
-		p.slowDown()
+		c.late, p.pace = 0, max(p.pace, firstSlow)
 	}
 	c.hints = slices.DeleteFunc(c.hints, func(h hint) bool {
 		_, dealer := v.Committee.SeatOf(h.ahead.Key)
