@@ -145,6 +145,8 @@ What is left:
 
 - **A pace outlives the slowness, and liars can use that.** Each liar that is drawn holds all pulls for a turn of up to 38 s, or four turns if it drips. A reader simulated five liars of 16, and a link that healed after 40 slow seconds.
   The worst of 40 seeds took 49 s, against 5 with no pace. With a cut in between it took 99 s beside stallers and 314 s beside drippers, and without liars 5 s against 0.8. If that node is the 43rd dealer, the ledger waits too.
+  We tried to spare dealers, by letting them take up a pace only after a slow minute (810aa13). A dealer was then level within 1.6 s in all those cases. But on a link that stayed slow it gained nothing in fifteen minutes:
+  the first minute's abandoned replies fill the link. We chose minutes of delay beside liars over a dealer that is stuck without them. The cure is probably to ask the transport whether bytes are arriving, and not to infer that from lateness.
 - A node takes in about eight replies before it settles, and then gains 2 MB at a time. Rivals waste some of the link too. The simulator tests that a link twice as fast as the ledger grows catches up, and that a slower one spends over half on new blocks. One that is barely faster will not catch up.
 - Mending a damaged block still asks for a full reply within 10 s.
 
