@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -47,6 +48,12 @@ const Category = vfs.WriteCategoryUnspecified
 
 // ErrCorrupt means that bytes on the disk are not the ones that were written.
 var ErrCorrupt = errors.New("damaged data on disk")
+
+// ErrBlank is the kind of ErrCorrupt that [Blank] leaves.
+var ErrBlank = fmt.Errorf("%w: it is blank", ErrCorrupt)
+
+// DraftSuffix ends the name under which Replace writes a file at first.
+const DraftSuffix = ".new"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -92,7 +99,7 @@ func Replace(fsys FS, path string, data []byte) error {
 }
 
 func replace(fsys FS, path string, data []byte) error {
-	draft := path + ".new"
+	draft := path + DraftSuffix
 	if err := Shred(fsys, draft); err != nil {
 		return err
 	}
@@ -123,29 +130,49 @@ func replace(fsys FS, path string, data []byte) error {
 	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil || old == nil {
 		return err
 	}
-	return overwrite(old)
+	return errors.Join(overwrite(old), old.Sync())
 }
 
 // Load returns what Replace last put in a file, or an error that wraps
 // fs.ErrNotExist or ErrCorrupt. It syncs the directory first, so that what it
 // returns cannot be undone by a later loss of power.
 func Load(fsys FS, path string) ([]byte, error) {
+	if _, err := fsys.Stat(path); err != nil {
+		return nil, err
+	}
+	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil {
+		return nil, err
+	}
+	return Read(fsys, path)
+}
+
+// Read is Load without the sync.
+func Read(fsys FS, path string) ([]byte, error) {
 	f, err := fsys.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil {
-		return nil, err
-	}
 	buf, err := io.ReadAll(f)
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	if !slices.ContainsFunc(buf, func(b byte) bool { return b != 0 }) {
+		return nil, fmt.Errorf("%s: %w", path, ErrBlank)
 	}
 	if len(buf) < 4 || binary.BigEndian.Uint32(buf) != Checksum(1, buf[4:]) {
 		return nil, fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
 	return buf[4:], nil
+}
+
+// Blank overwrites a file, if it exists, and waits for no sync.
+func Blank(fsys FS, path string) error {
+	f, err := openExisting(fsys, path)
+	if f == nil {
+		return err
+	}
+	return errors.Join(overwrite(f), f.Close())
 }
 
 // Shred overwrites a file and durably removes it, if it exists.
@@ -154,7 +181,7 @@ func Shred(fsys FS, path string) error {
 	if f == nil {
 		return err
 	}
-	if err := errors.Join(overwrite(f), f.Close()); err != nil {
+	if err := errors.Join(overwrite(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := fsys.Remove(path); err != nil {
@@ -185,5 +212,5 @@ func overwrite(f File) error {
 			return err
 		}
 	}
-	return f.Sync()
+	return nil
 }

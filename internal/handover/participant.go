@@ -113,7 +113,7 @@ func (p *Participant) Step(s *State, in Input) Output {
 func (p *Participant) flush() Output {
 	out := p.out
 	if p.dirty {
-		out.Save = p.saved.marshal()
+		out.Save = p.saved.Marshal()
 	}
 	p.out, p.dirty = Output{}, false
 	return out
@@ -171,7 +171,7 @@ func (p *Participant) destroy(doomed func(*Secrets) bool) {
 			p.tenure.secrets = nil
 		}
 		p.dirty, p.out.KeysChanged = true, p.out.KeysChanged || k.Seated
-		k.erase()
+		k.Erase()
 		return true
 	})
 }

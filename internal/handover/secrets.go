@@ -67,14 +67,15 @@ func (k *Secrets) signs(public sign.PublicKey) bool {
 	return key.Public() == public
 }
 
-func (k *Secrets) erase() {
+// Erase zeroes the secrets.
+func (k *Secrets) Erase() {
 	if k.Shares != nil {
 		*k.Shares = Pair{}
 	}
 	*k = Secrets{}
 }
 
-// Saved is the content of a node's secrets file.
+// Saved is what a node keeps of its part in handovers.
 type Saved struct {
 	Ledger   digest.Hash
 	Identity sign.PublicKey
@@ -90,8 +91,8 @@ const (
 	secretsSize = 256  // bounds one encoded Secrets
 )
 
-// marshal encodes into a buffer that need not grow, which would leave copies behind.
-func (f *Saved) marshal() []byte {
+// Marshal encodes into a buffer that need not grow, which would leave copies behind.
+func (f *Saved) Marshal() []byte {
 	return wire.Append(make([]byte, 0, secretsSize*(1+len(f.Secrets))+len(f.Reshared)), f)
 }
 

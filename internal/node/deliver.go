@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"runtime"
 	"time"
 
@@ -64,7 +65,11 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	}
 	synced := make(chan error, 1)
 	go func() { synced <- n.store.Sync() }()
-	if err := errors.Join(t.keyShares.Put(id, refused, keyShares), <-synced); err != nil {
+	put := t.keyShares.Put(id, refused, keyShares)
+	if errors.Is(put, fs.ErrClosed) && t.ending.Load() { // it outlasted the grace
+		return nil, errors.Join(code.StaleEpoch.Errorf("epoch %d is over", m.Epoch), n.must(<-synced, "syncing a batch"))
+	}
+	if err := errors.Join(put, <-synced); err != nil {
 		return nil, n.must(err, "syncing a batch")
 	}
 	n.metrics.shares.Add(float64(m.Count - refused.Len()))

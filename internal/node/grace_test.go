@@ -21,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
@@ -38,10 +39,8 @@ type retiree struct {
 func (c *cluster) retiree(p devnet.Process) retiree {
 	c.save(1)
 	r := retiree{Process: p, c: c, epoch: c.Committee(c.ctx).Epoch}
-	data, err := disk.Load(disk.OS, filepath.Join(c.DataDir(p), node.SecretsFile))
-	ok(c.t, err)
 	var saved handover.Saved
-	ok(c.t, wire.Unmarshal(data, &saved))
+	ok(c.t, wire.Unmarshal(keyring.New(disk.OS, c.DataDir(p)).Peek(), &saved))
 	r.storageKey = saved.Secrets[slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == r.epoch })].Storage[:]
 	if !r.hasSecrets() || !r.hasKeyShares() {
 		c.t.Fatal("a sitting dealer has no secrets or key shares on its disk")
@@ -55,9 +54,12 @@ func (r retiree) retire() {
 }
 
 func (r retiree) hasSecrets() bool {
-	data, err := os.ReadFile(filepath.Join(r.c.DataDir(r.Process), node.SecretsFile))
+	paths, err := filepath.Glob(filepath.Join(r.c.DataDir(r.Process), "*"))
 	ok(r.c.t, err)
-	return bytes.Contains(data, r.storageKey)
+	return slices.ContainsFunc(paths, func(path string) bool {
+		data, _ := os.ReadFile(path)
+		return bytes.Contains(data, r.storageKey)
+	})
 }
 
 func (r retiree) hasKeyShares() bool {
@@ -110,7 +112,7 @@ func TestAnErasureGoesBeforeTheNewTerm(t *testing.T) {
 		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
 			switch epoch := ending.Load(); {
 			case p != victim || op != "sync" || epoch == 0:
-			case strings.Contains(path, node.SecretsFile):
+			case strings.Contains(path, keyring.Prefix):
 				// The save of its new shares lasts until the others have signed a block.
 				for follow.Sleep(c.ctx, 10*time.Millisecond) {
 					s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{})
@@ -134,6 +136,33 @@ func TestAnErasureGoesBeforeTheNewTerm(t *testing.T) {
 	ending.Store(r.epoch)
 	r.retire()
 	r.loses("secrets", r.hasSecrets)
+}
+
+// The disk syncs nothing but blocks from the close of the epoch on, so the node never
+// gets through the save of its new shares.
+func TestAnErasureWaitsForNoOtherWork(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var ending atomic.Uint64
+	var stuck sync.RWMutex
+	c.fs = func(p devnet.Process) disk.FS {
+		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
+			if epoch := ending.Load(); p == victim && op == "sync" && epoch > 0 && !strings.Contains(path, node.HistoryDir) {
+				if s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{}); err == nil && s.Epoch > epoch {
+					stuck.RLock()
+					defer stuck.RUnlock()
+				}
+			}
+			return do()
+		})
+	}
+	r := c.up().retiree(victim)
+	stuck.Lock()
+	defer stuck.Unlock()
+	ending.Store(r.epoch)
+	r.retire()
+	r.loses("secrets", r.hasSecrets)
+	r.loses("key shares", r.hasKeyShares)
 }
 
 func TestReadersFinishInTheGrace(t *testing.T) {

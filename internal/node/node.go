@@ -22,6 +22,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
@@ -43,10 +44,9 @@ type Config struct {
 	FoundingKey string
 }
 
-// What lives in a node's directory.
+// What lives in a node's directory, beside the files of its [keyring].
 const (
 	OwnerFile    = "owner"     // the ledger and the node that it belongs to
-	SecretsFile  = "secrets"   // the keys of the epochs at hand
 	HistoryDir   = "history"   // blocks, manifests and columns
 	KeySharesDir = "keyshares" // one log for each epoch at hand
 	EngineDir    = "engine"    // the engine's log and last vote
@@ -56,6 +56,7 @@ type node struct {
 	Config
 	self    sign.PublicKey
 	store   *store.Store
+	keyring *keyring.Ring
 	metrics *metrics
 
 	ctx     context.Context

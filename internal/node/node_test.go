@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -92,7 +93,7 @@ func TestADealerComesBackFromAnyDisk(t *testing.T) {
 			ok(c.t, os.CopyFS(c.DataDir(p), os.DirFS(backup)))
 		},
 		"history damaged": flip(node.HistoryDir),
-		"secrets damaged": flip(node.SecretsFile),
+		"secrets damaged": flip(keyring.Prefix),
 		"votes damaged":   flip(node.EngineDir),
 		"all damaged":     flip(""),
 	} {
@@ -224,7 +225,7 @@ func TestADamagedSecretsFileIsErased(t *testing.T) {
 	c := newCluster(t, 4, 8).up()
 	standby := c.with(devnet.Standby, c.Committee(c.ctx))[0]
 	c.stop(standby)
-	path := filepath.Join(c.DataDir(standby), node.SecretsFile)
+	path := filepath.Join(c.DataDir(standby), keyring.Prefix)
 	ok(t, os.WriteFile(path, []byte("a wrong checksum, and then the keys of a past epoch"), 0o600))
 	c.start(standby)
 	c.until(standby, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })

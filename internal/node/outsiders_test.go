@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
@@ -16,6 +18,7 @@ import (
 // bare returns a node that has a view of l, and no disk, network or term.
 func bare(l *ledgertest.Ledger, self sign.PublicKey) *node {
 	n := newNode(self)
+	n.keyring = keyring.New(disktest.NewMem(), "/")
 	n.view.Store(n.newView(l.State, nil, nil))
 	return n
 }

@@ -4,14 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io/fs"
 	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
@@ -38,10 +37,10 @@ type whisper struct {
 // loadSecrets resumes the node's part in handovers. Damaged secrets are as good
 // as lost: the node goes on without, and gets new ones by a refresh.
 func (n *node) loadSecrets() (*handover.Participant, error) {
-	path, votes := n.FS.PathJoin(n.Dir, SecretsFile), n.FS.PathJoin(n.Dir, EngineDir)
-	if order.Damaged(n.FS, votes) {
+	n.keyring = keyring.New(n.FS, n.Dir)
+	if votes := n.FS.PathJoin(n.Dir, EngineDir); order.Damaged(n.FS, votes) {
 		n.Log.Error("the record of this dealer's votes is damaged, so it gives up its keys until a refresh")
-		if err := disk.Shred(n.FS, path); err != nil {
+		if err := n.keyring.Save(nil); err != nil {
 			return nil, err
 		}
 		if err := n.destroyFoundingKey(); err != nil {
@@ -51,17 +50,14 @@ func (n *node) loadSecrets() (*handover.Participant, error) {
 			return nil, err
 		}
 	}
-	saved, err := disk.Load(n.FS, path)
-	if errors.Is(err, disk.ErrCorrupt) {
-		n.Log.Error("the secrets file is damaged, so this node has no keys until a refresh", "error", err)
-		// Most of it can still be read, and no deadline would ever erase it.
-		if err := disk.Shred(n.FS, path); err != nil {
-			return nil, err
-		}
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	saved, damaged, err := n.keyring.Load()
+	defer clear(saved)
+	if err != nil {
 		return nil, err
 	}
-	defer clear(saved)
+	for _, file := range damaged {
+		n.Log.Error("the secrets file is damaged, so this node may have no keys until a refresh", "file", file)
+	}
 	p, err := handover.NewParticipant(ledger.Rules(n.Genesis), n.Key, saved, rand.Reader)
 	if err == nil {
 		p.Found(n.loadFoundingKey())
@@ -133,20 +129,17 @@ func (n *node) act(p *handover.Participant, v *view, out handover.Output) error 
 		}
 	}
 	if out.Save != nil {
-		if err := disk.Replace(n.FS, n.FS.PathJoin(n.Dir, SecretsFile), out.Save); err != nil {
+		if err := n.keyring.Save(out.Save); err != nil {
 			return err
 		}
 	}
-	// These two take several syncs each. An erasure goes first, and changes the keys again.
-	if out.KeysChanged && !n.erasureDue(p) {
+	if out.KeysChanged {
 		if err := n.beginTerms(p, v); err != nil {
 			return err
 		}
 	}
-	if !n.erasureDue(p) {
-		if err := n.matchVoting(v); err != nil {
-			return err
-		}
+	if err := n.matchVoting(v); err != nil {
+		return err
 	}
 	for _, message := range out.Notes {
 		note := &ledger.Note{Handover: message}
@@ -178,14 +171,16 @@ func (n *node) is(other committee.Node) bool { return other.Key == n.self }
 // beginTerms opens a term for each epoch that the node has keys for.
 func (n *node) beginTerms(p *handover.Participant, v *view) error {
 	for _, epoch := range p.Epochs() {
-		if epoch > v.Committee.Epoch {
-			continue // the history is behind the secrets
+		if epoch > v.Committee.Epoch || epoch < n.signed.Load() {
+			continue // the history is behind the secrets, or has just passed them
 		}
 		keys, t := p.Keys(epoch), n.term(epoch)
 		if t != nil {
-			if t.vault.CompareAndSwap(nil, keys.Vault) {
-				keys.Vault = nil
-			}
+			t.running.Do(func() {
+				if t.vault.CompareAndSwap(nil, keys.Vault) {
+					keys.Vault = nil
+				}
+			})
 			keys.Erase()
 			continue
 		}
@@ -208,17 +203,16 @@ func (n *node) beginTerms(p *handover.Participant, v *view) error {
 // matchVoting has the dealer vote in the sitting epoch alone, and only once it
 // has caught up and holds its columns of all earlier ones: the last committee
 // may vanish as soon as this one has signed.
-func (n *node) matchVoting(v *view) error {
+func (n *node) matchVoting(v *view) (err error) {
 	t := n.term(v.Committee.Epoch)
 	if t != nil && t.engine.Load() == nil && n.caughtUp.Load() && !n.store.MissingUpTo(v.Committee.First-1) {
-		if err := t.startVoting(); err != nil {
+		if t.running.Do(func() { err = t.startVoting() }); err != nil {
 			return err
 		}
-		n.Log.Info("voting", "epoch", t.scope.Epoch, "seat", t.keys.Seat)
 	}
 	for _, other := range n.terms.all() {
 		if other != t {
-			other.stopVoting()
+			other.running.Do(other.stopVoting)
 		} else if e := t.engine.Load(); e != nil && t.HasWork() {
 			e.Wake() // a deadline may have passed
 		}

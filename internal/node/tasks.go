@@ -74,6 +74,13 @@ func (t *tasks) Begin() bool {
 
 func (t *tasks) End() { t.active.Done() }
 
+func (t *tasks) Do(f func()) {
+	if t.Begin() {
+		defer t.End()
+		f()
+	}
+}
+
 func (t *tasks) Go(f func()) {
 	if t.Begin() {
 		go func() {

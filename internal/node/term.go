@@ -42,8 +42,7 @@ type term struct {
 	running  tasks
 	awaiting chan struct{} // one slot for each certificate that waits for its manifest
 
-	graceEnd func() time.Time // the first call begins the grace
-	ending   bool             // only attend touches it
+	ending atomic.Bool
 
 	engine atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
 
@@ -66,7 +65,6 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 		node: n, committee: c, scope: n.now().Scope(c.Epoch), dealers: remote.Dealers(n.Network, c), signers: c.SigningKeys(),
 		keys: keys, keyShares: keyShares, awaiting: make(chan struct{}, 64),
 		agenda: agenda.New(c.Size()), verified: make(map[digest.Hash]bool),
-		graceEnd: sync.OnceValue(func() time.Time { return time.Now().Add(grace) }),
 	}
 	if t.vault.Store(keys.Vault); keys.Delivery != nil {
 		t.delivery = group.NewMultiplier(keys.Delivery)
@@ -78,8 +76,9 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 
 // forget waits for the term's work to end, and erases its keys from memory.
 func (t *term) forget() {
-	t.stopVoting()
+	t.retire()
 	t.running.Close()
+	t.stopVoting()
 	if share := t.vault.Load(); share != nil {
 		*share = vault.Share{}
 	}

@@ -57,6 +57,7 @@ func (t *term) startVoting() error {
 		t.receive(b.from, b.message)
 	}
 	t.advance()
+	n.Log.Info("voting", "epoch", t.scope.Epoch, "seat", t.keys.Seat)
 	return nil
 }
 

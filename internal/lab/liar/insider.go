@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
@@ -62,10 +61,9 @@ func (i *insider) status() (s remote.StatusReply) {
 func (i *insider) secrets(epoch uint64) (newest *handover.Secrets) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	path := filepath.Join(i.self.Dir, node.SecretsFile)
-	if file, err := os.Stat(path); err == nil && (i.file == nil || !file.ModTime().Equal(i.file.ModTime())) {
+	if file, err := os.Stat(i.self.Dir); err == nil && (i.file == nil || !file.ModTime().Equal(i.file.ModTime())) {
 		var saved handover.Saved
-		if data, err := disk.Load(disk.OS, path); err == nil && wire.Unmarshal(data, &saved) == nil {
+		if wire.Unmarshal(keyring.New(disk.OS, i.self.Dir).Peek(), &saved) == nil {
 			i.file, i.saved = file, saved
 		}
 	}

@@ -42,11 +42,13 @@ var bugs = []bug{
 
 	{"old secrets are not erased", []edit{
 		{"internal/handover/participant.go", "k.Epoch < in.Tip", "false"},
+		{"internal/node/grace.go", "n.keyring.Retire(signed)", "nil"},
 	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
 
 	{"old secrets are erased late", []edit{
 		{"internal/handover/participant.go", "k.Epoch < in.Tip", "k.Epoch < in.Tip && p.late.elapsedMs(in.NowMs) >= 20_000"},
 		{"internal/handover/participant.go", "duties duties\n", "duties duties\nlate timer\n"},
+		{"internal/node/grace.go", "n.keyring.Retire(signed)", "nil"},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"old key shares are not removed", []edit{

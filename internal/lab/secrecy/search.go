@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/lab/check"
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -140,6 +140,7 @@ func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
 	scan := func(place, counter string, data []byte) {
 		r.Checked(counter, len(data))
+		_, inKeyring := keyring.EpochOf(place)
 		n.find(data, func(f *find) {
 			switch {
 			case f.member && s.Data == "" && (place == "log" || place == tap.Submit):
@@ -147,7 +148,7 @@ func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
 				r.Add(named, "%s, in the %s of %s", f.what, place, s.Name)
 			case f.owner == s && f.retired && mustErase(s):
 				r.Add(unerased, "one is in the %s of %s", place, s.Name)
-			case f.owner == s && (place == node.SecretsFile || place == node.SecretsFile+".new"):
+			case f.owner == s && inKeyring:
 			default:
 				r.Add(exposed, "%s, in the %s of %s", f.what, place, s.Name)
 			}

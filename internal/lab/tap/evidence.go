@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/wire"
@@ -90,7 +91,7 @@ func Capture(from, to string) error {
 		return err
 	}
 	if secrets := loadSecrets(from); secrets != nil {
-		if err := os.WriteFile(filepath.Join(to, node.SecretsFile), secrets, 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(to, keyring.Prefix), secrets, 0o600); err != nil {
 			return err
 		}
 	}
@@ -116,15 +117,15 @@ func link(from, to, sub string) error {
 	})
 }
 
-// loadSecrets returns nil if there are none. It tries again if it catches the
+// loadSecrets returns nil if there are none. It looks twice, in case it catches a
 // file being replaced, whose old bytes are overwritten.
 func loadSecrets(data string) []byte {
-	for range 3 {
-		if secrets, err := disk.Load(disk.OS, filepath.Join(data, node.SecretsFile)); !errors.Is(err, disk.ErrCorrupt) {
-			return secrets
-		}
+	ring := keyring.New(disk.OS, data)
+	first, second := ring.Peek(), ring.Peek()
+	if len(first) > len(second) {
+		return first
 	}
-	return nil
+	return second
 }
 
 func parseSecrets(data []byte) []*handover.Secrets {
@@ -140,7 +141,7 @@ func SecretsIn(data string) []*handover.Secrets { return parseSecrets(loadSecret
 
 // Secrets returns the secrets on the disk.
 func (d Disk) Secrets() []*handover.Secrets {
-	data, _ := os.ReadFile(filepath.Join(string(d), node.SecretsFile))
+	data, _ := os.ReadFile(filepath.Join(string(d), keyring.Prefix))
 	return parseSecrets(data)
 }
 

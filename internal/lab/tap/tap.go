@@ -30,6 +30,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/daemon"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/vigil"
 	"tidewater.example/sealed/internal/node"
@@ -153,23 +154,20 @@ func Attach(ctx context.Context, configPath string, o *daemon.Options) (context.
 func (t *tap) watchKeys(ctx context.Context) {
 	var last []byte
 	for ctx.Err() == nil {
-		file := t.secretsFile()
-		if secrets := loadSecrets(t.Data); secrets != nil && !bytes.Equal(secrets, last) {
+		secrets := loadSecrets(t.Data)
+		if secrets != nil && !bytes.Equal(secrets, last) {
 			last = secrets
 			t.write(entry{Secrets: secrets})
+		}
+		if secrets != nil {
+			_ = disk.SyncDir(disk.OS, t.Data) // what was recorded should outlast a loss of power
 		}
 		if err := link(t.Data, filepath.Join(t.life, heldDir), node.KeySharesDir); err != nil {
 			t.fail(err)
 		}
-		for began := time.Now(); time.Since(began) < lookEvery && bytes.Equal(file, t.secretsFile()) && follow.Sleep(ctx, glanceEvery); {
+		for began := time.Now(); time.Since(began) < lookEvery && bytes.Equal(secrets, loadSecrets(t.Data)) && follow.Sleep(ctx, glanceEvery); {
 		}
 	}
-}
-
-// secretsFile returns whatever is in it now, without waiting for a sync.
-func (t *tap) secretsFile() []byte {
-	data, _ := os.ReadFile(filepath.Join(t.Data, node.SecretsFile))
-	return data
 }
 
 func (t *tap) write(e entry) {

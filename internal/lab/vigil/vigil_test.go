@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/store"
@@ -29,7 +30,7 @@ func saveSecrets(t *testing.T, dir string, epochs ...uint64) {
 	for _, epoch := range epochs {
 		saved.Secrets = append(saved.Secrets, &handover.Secrets{Epoch: epoch, Storage: storageKey(epoch)})
 	}
-	must(t, disk.Replace(disk.OS, filepath.Join(dir, node.SecretsFile), wire.Marshal(&saved)))
+	must(t, disk.Replace(disk.OS, filepath.Join(dir, keyring.Prefix), wire.Marshal(&saved)))
 }
 
 func storageKey(epoch uint64) [32]byte { return [32]byte(bytes.Repeat([]byte{byte(0xa0 + epoch)}, 32)) }
@@ -52,7 +53,7 @@ func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 	saveSecrets(t, dir, 2)
 	holds(2)
 
-	key, draft := storageKey(1), filepath.Join(dir, node.SecretsFile+".new")
+	key, draft := storageKey(1), filepath.Join(dir, keyring.Prefix+".new")
 	must(t, os.WriteFile(draft, append([]byte("torn"), key[:]...), 0o600))
 	holds(1, 2)
 	must(t, os.WriteFile(draft, make([]byte, 100), 0o600))
