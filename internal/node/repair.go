@@ -115,12 +115,15 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 		if v.seat < 0 {
 			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
 		}
-		g := gathering{node: n, manifest: m, seat: v.seat, pace: n.columnPace()}
+		g := gathering{node: n, manifest: m, seat: v.seat}
+		if !hurried {
+			g.pace = n.columnPace()
+		}
 		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return g.pace < crawl && n.avoided(mate.Addr.Key) })
 		if !hurried && len(pool) > copiesTried {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
-		if g.gather(id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
+		if g.gather(id, g.pace.Of(patience), follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
 			if err := g.gatherWidely(id, n.sources(v, 0)); err != nil {
 				return nil, err
 			}
@@ -135,7 +138,7 @@ type gathering struct {
 	node     *node
 	manifest *batch.Manifest
 	seat     int
-	pace     catchup.Pace
+	pace     catchup.Pace // zero in a hurry: silent sources raise it too, and must be got past
 	columns  []batch.Column
 	seats    quorum.Seats
 	halfway  time.Time // when it came to hold half of f+1
@@ -144,7 +147,8 @@ type gathering struct {
 // gatherWidely asks f+1 nodes at once, and so learns how fast this one is.
 func (g *gathering) gatherWidely(id batch.ID, sources []remote.Node) error {
 	began := time.Now()
-	err := g.gather(id, 2*callTimeout, follow.Search{Sources: sources, Width: g.manifest.Size().Threshold(), Hedge: fillHedge, BackOff: true})
+	limit := g.node.columnPace().Of(2 * callTimeout) // even in a hurry, or a slow link would finish nothing
+	err := g.gather(id, limit, follow.Search{Sources: sources, Width: g.manifest.Size().Threshold(), Hedge: fillHedge, BackOff: true})
 	if errors.Is(err, context.DeadlineExceeded) && g.halfway.IsZero() {
 		g.halfway = time.Now()
 	}
@@ -155,8 +159,15 @@ func (g *gathering) gatherWidely(id batch.ID, sources []remote.Node) error {
 }
 
 func (g *gathering) gather(id batch.ID, limit time.Duration, search follow.Search) error {
-	ctx, cancel := context.WithTimeout(g.node.ctx, min(g.pace.Of(limit), longestGather))
+	ctx, cancel := context.WithTimeout(g.node.ctx, min(limit, longestGather))
 	defer cancel()
+	if n := g.node; g.pace > 0 {
+		n.running.Go(func() { // a hurry starts it afresh
+			if await(ctx, &n.changed, longestGather, func() bool { return n.hurried(n.now()) }) {
+				cancel()
+			}
+		})
+	}
 	search.Hedge = g.pace.Of(search.Hedge)
 	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
 		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.

@@ -201,3 +201,46 @@ func TestARepairOverASlowLinkDoesNotAskEveryNode(t *testing.T) {
 		t.Fatal("the dealer never tried a repair")
 	}
 }
+
+// Silent sources teach a node to wait long for columns, but a winner has only seconds.
+func TestAWinnerForgetsItsPatienceWithSilentSources(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var gaveUp atomic.Int32
+	var drawn atomic.Bool
+	var silent atomic.Pointer[sign.PublicKey]
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		if p != victim {
+			return n
+		}
+		return meddler{n, func(_ context.Context, m peer.Method, _ sign.PublicKey) error {
+			if m == remote.Deliver {
+				return code.Unavailable
+			}
+			return nil
+		}, func(ctx context.Context, m peer.Method, to sign.PublicKey) error {
+			if m != remote.Columns {
+				return nil
+			}
+			// One of the first two to be asked stays silent for good.
+			if silent.CompareAndSwap(nil, &to); drawn.Load() && to != *silent.Load() {
+				return nil
+			}
+			<-ctx.Done()
+			gaveUp.Add(1)
+			return ctx.Err()
+		}}
+	}
+	c.up()
+	for range 72 { // more blocks than a winner may lack the columns of
+		c.save(1)
+	}
+	c.until(victim, "gave up on a column", func(*remote.StatusReply) bool { return gaveUp.Load() > 0 })
+	epoch := c.Committee(c.ctx).Epoch
+	drawn.Store(true)
+	ok(t, c.CallRound(c.ctx, 1))
+	c.until(victim, "saw the handover", func(s *remote.StatusReply) bool { return s.Epoch > epoch })
+	if c.Committee(c.ctx).Seats[0].Keyless() {
+		t.Error("the winner missed its keys")
+	}
+}
