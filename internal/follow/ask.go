@@ -17,9 +17,8 @@ type Search struct {
 	Width   int           // how many good answers it should take
 	Hedge   time.Duration // how long to wait before bringing in more sources
 
-	// BackOff makes each wait half as long again, and after the first brings in no
-	// more sources than have answered. Without it, an asker whose own link is slow
-	// brings in every source, and so makes that link slower.
+	// BackOff makes each wait half as long again. Without it, an asker whose own
+	// link is slow brings in every source, and so makes that link slower.
 	BackOff bool
 	// Hasty gives up on stragglers once no source is left to bring in, some have
 	// been of use, and a whole wait has passed in silence.
@@ -54,7 +53,7 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 	hedge := time.NewTicker(s.Hedge)
 	defer hedge.Stop()
 	start(s.Width)
-	for silent, hedged := false, false; waiting > 0; {
+	for silent := false; waiting > 0; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -63,16 +62,11 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 			if s.Hasty && spent && silent && wanted < s.Width {
 				return code.Unavailable.Errorf("%d of %d nodes are silent", waiting, len(s.Sources))
 			}
-			more := wanted
 			if silent = spent; s.BackOff {
-				if hedged {
-					more = min(wanted, s.Width-wanted)
-				}
 				s.Hedge += s.Hedge / 2
 				hedge.Reset(s.Hedge)
 			}
-			hedged = true
-			start(max(1, more))
+			start(max(1, wanted))
 		case r := <-results:
 			waiting, silent = waiting-1, false
 			useful, enough := take(r.from, r.answer, r.err)

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -37,20 +36,6 @@ func TestASlowAskerDoesNotAskEveryone(t *testing.T) {
 		}
 		if asked, _ := search(Search{Width: 1, Hedge: 40 * time.Millisecond, BackOff: true}, delays...); asked > 10 {
 			t.Errorf("%d sources were asked for one answer", asked)
-		}
-	})
-}
-
-func TestAWideSearchGrowsOnlyAsAnswersCome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := Search{Width: 22, Hedge: 250 * time.Millisecond, BackOff: true}
-		if asked, _ := search(s, slices.Repeat([]time.Duration{9 * time.Second}, 600)...); asked > 2*22+8 {
-			t.Errorf("on a slow link, %d sources were asked for 22 answers", asked)
-		}
-		delays := make([]time.Duration, 64)
-		copy(delays, slices.Repeat([]time.Duration{time.Hour}, 21))
-		if _, took := search(s, delays...); took != s.Hedge {
-			t.Errorf("it took %v to get past 21 silent sources", took)
 		}
 	})
 }

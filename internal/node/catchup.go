@@ -93,7 +93,7 @@ func (n *node) catchUp() {
 
 func (n *node) carryOut(pull catchup.Pull) {
 	outcome := catchup.Drained
-	if more, err := n.pull(n.ctx, pull); err != nil {
+	if more, err := n.pull(n.ctx, remote.At(n.Network, pull.From), pull.Wait); err != nil {
 		outcome = catchup.Failed
 	} else if more {
 		outcome = catchup.More
@@ -126,11 +126,6 @@ func (n *node) shun(key sign.PublicKey) {
 
 func (n *node) mute(key sign.PublicKey) {
 	n.plan.with(func(p *catchup.Planner, now time.Time) { p.Mute(now, key) })
-}
-
-func (n *node) columnPace() (pace catchup.Pace) {
-	n.plan.with(func(p *catchup.Planner, _ time.Time) { pace = p.ColumnPace() })
-	return pace
 }
 
 // avoided reports whether a node lately failed this one, or kept it waiting.

@@ -164,7 +164,7 @@ func (n *node) certify(_ context.Context, from sign.PublicKey, c *batch.Certific
 	t.running.Go(func() {
 		defer func() { <-t.awaiting }()
 		// Others can propose it meanwhile, so there is no hurry to fetch.
-		if m, err := n.manifest(t.ctx, c.Epoch, c, 4*deliveryWait, 0); err == nil {
+		if m, err := n.manifest(t.ctx, c.Epoch, c, 4*deliveryWait); err == nil {
 			offer(m)
 		}
 	})

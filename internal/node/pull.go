@@ -11,7 +11,6 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
 )
@@ -32,17 +31,17 @@ const (
 // pull adds the blocks that a node has after the tip, and reports whether there
 // are more to ask it for. Of several pulls that bring the same blocks, only the
 // one that added them goes on.
-func (n *node) pull(ctx context.Context, p catchup.Pull) (more bool, err error) {
-	return n.pullWith(ctx, p, !n.voting())
+func (n *node) pull(ctx context.Context, from remote.Node, wait time.Duration) (more bool, err error) {
+	return n.pullWith(ctx, from, wait, !n.voting())
 }
 
-func (n *node) pullWith(ctx context.Context, p catchup.Pull, attached bool) (more bool, err error) {
-	v, from := n.now(), remote.At(n.Network, p.From)
+func (n *node) pullWith(ctx context.Context, from remote.Node, wait time.Duration, attached bool) (more bool, err error) {
+	v := n.now()
 	_, seat, _ := v.Registry.Node(from.Addr.Key)
-	call, cancel := context.WithTimeout(ctx, p.Wait+p.Pace.Of(callTimeout))
+	call, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
 	reply, err := from.Blocks(call, remote.BlocksRequest{
-		Height: v.Tip.Height + 1, WaitMs: int(p.Wait.Milliseconds()),
+		Height: v.Tip.Height + 1, WaitMs: int(wait.Milliseconds()),
 		Manifests: attached, Columns: seat == v.seat,
 	})
 	if err != nil {
@@ -54,8 +53,7 @@ func (n *node) pullWith(ctx context.Context, p catchup.Pull, attached bool) (mor
 		return slices.ContainsFunc(b.Body.Entries, func(e ledger.Entry) bool { held, _ := n.store.Has(e.Certificate.Batch); return !held })
 	})
 	if lacking && !attached && len(reply.Blocks) > 1 {
-		p.Wait = 0
-		return n.pullWith(ctx, p, true)
+		return n.pullWith(ctx, from, 0, true)
 	}
 	var moved bool
 	defer func() {
@@ -64,7 +62,7 @@ func (n *node) pullWith(ctx context.Context, p catchup.Pull, attached bool) (mor
 		}
 	}()
 	for {
-		run, refusal := n.nextRun(ctx, from, reply, p.Pace)
+		run, refusal := n.nextRun(ctx, from, reply)
 		added, err := n.addRun(run)
 		moved = moved || added
 		if err := errors.Join(refusal, err); err != nil {
@@ -101,14 +99,14 @@ func (n *node) addRun(run []link) (added bool, err error) {
 
 // nextRun returns as many of a reply's blocks after the tip as should share a
 // sync. With an error, it returns the good ones before it.
-func (n *node) nextRun(ctx context.Context, from remote.Node, reply *remote.BlocksReply, pace catchup.Pace) (run []link, err error) {
+func (n *node) nextRun(ctx context.Context, from remote.Node, reply *remote.BlocksReply) (run []link, err error) {
 	chain, began := n.now().Chain, time.Now()
 	for i := range reply.Blocks {
 		b := &reply.Blocks[i]
 		if b.Header.Height <= chain.Tip.Height {
 			continue
 		}
-		if err := n.accept(ctx, from, &chain, b, reply, pace); err != nil {
+		if err := n.accept(ctx, from, &chain, b, reply); err != nil {
 			return run, err
 		}
 		run, chain = append(run, link{Block: b}), chain.After(b)
@@ -120,7 +118,7 @@ func (n *node) nextRun(ctx context.Context, from remote.Node, reply *remote.Bloc
 }
 
 // accept checks that a block follows chain, and stores its manifests.
-func (n *node) accept(ctx context.Context, from remote.Node, chain *ledger.Chain, b *ledger.Block, reply *remote.BlocksReply, pace catchup.Pace) error {
+func (n *node) accept(ctx context.Context, from remote.Node, chain *ledger.Chain, b *ledger.Block, reply *remote.BlocksReply) error {
 	if err := chain.Check(b); err != nil {
 		return n.blame(from.Addr.Key, "block", err)
 	}
@@ -131,7 +129,7 @@ func (n *node) accept(ctx context.Context, from remote.Node, chain *ledger.Chain
 			}
 		}
 	}
-	_, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0, pace)
+	_, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0)
 	return err
 }
 
@@ -170,11 +168,11 @@ func (n *node) keepColumns(id batch.ID, columns []batch.Column) error {
 }
 
 // manifests returns the manifest of each entry, fetching those that it must.
-func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Entry, patience time.Duration, pace catchup.Pace) ([]*batch.Manifest, error) {
+func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Entry, patience time.Duration) ([]*batch.Manifest, error) {
 	manifests, errs := make([]*batch.Manifest, len(entries)), make([]error, len(entries))
 	var fetching sync.WaitGroup
 	for i := range entries {
-		fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, epoch, &entries[i].Certificate, patience, pace) })
+		fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, epoch, &entries[i].Certificate, patience) })
 	}
 	fetching.Wait()
 	return manifests, errors.Join(errs...)
@@ -182,7 +180,7 @@ func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Ent
 
 // manifest returns a certified batch's manifest. If that is not delivered in
 // time it is fetched: f+1 honest dealers hold it.
-func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate, patience time.Duration, pace catchup.Pace) (*batch.Manifest, error) {
+func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate, patience time.Duration) (*batch.Manifest, error) {
 	if await(ctx, &n.arrived, patience, func() bool { held, _ := n.store.Has(c.Batch); return held }) {
 		if m, err := n.store.Manifest(c.Batch); !absent(err) {
 			return m, err
@@ -190,9 +188,9 @@ func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate,
 	}
 	v := n.now()
 	var found *batch.Manifest
-	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, c.Holders()), Width: 1, Hedge: pace.Of(deliveryWait), BackOff: true},
+	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, c.Holders()), Width: 1, Hedge: deliveryWait, BackOff: true},
 		func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
-			ctx, cancel := context.WithTimeout(ctx, pace.Of(callTimeout))
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			return from.Manifest(ctx, v.Scope(epoch), c.Batch)
 		}, func(from remote.Node, m *batch.Manifest, err error) (useful, enough bool) {

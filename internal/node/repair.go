@@ -11,7 +11,6 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -26,10 +25,6 @@ const (
 	repairSlots    = 4 // batches rebuilt at once: catching up must not starve live trades
 	repairPatience = 4 * time.Second
 	copiesTried    = 3
-	longestGather  = time.Minute // at any pace: nodes that were away are asked again only by the next
-
-	// From this pace on, a mate that was late is still cheaper to wait for than a repair.
-	crawl catchup.Pace = 3
 
 	// A call that waits on a repair outlives its link, and so what the link may hold.
 	mendingSlots = 1024
@@ -61,7 +56,7 @@ func (n *node) delegate(id batch.ID, m *batch.Manifest) (done bool, err error) {
 		if n.avoided(mate.Key) {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(n.ctx, min(n.columnPace().Of(repairPatience), longestGather))
+		ctx, cancel := context.WithTimeout(n.ctx, repairPatience)
 		columns, err := remote.At(n.Network, mate).Repair(ctx, id)
 		cancel()
 		g := gathering{node: n, manifest: m, seat: v.seat}
@@ -99,7 +94,7 @@ func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.I
 // f+1 other columns. Pieces are ciphertext, so neither leaks.
 func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 	_, err, _ := n.repairs.Do(string(id[:]), func() (any, error) {
-		hurried, err := n.awaitSlot(n.repairing)
+		hurried, err := n.awaitRepairSlot()
 		if err != nil {
 			return nil, err
 		}
@@ -116,15 +111,13 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
 		}
 		g := gathering{node: n, manifest: m, seat: v.seat}
-		if !hurried {
-			g.pace = n.columnPace()
-		}
-		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return g.pace < crawl && n.avoided(mate.Addr.Key) })
+		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
 		if !hurried && len(pool) > copiesTried {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
-		if g.gather(id, g.pace.Of(patience), follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
-			if err := g.gatherWidely(id, n.sources(v, 0)); err != nil {
+		if g.gather(id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
+			others := follow.Search{Sources: n.sources(v, 0), Width: m.Size().Threshold(), Hedge: fillHedge, BackOff: true}
+			if err := g.gather(id, 2*callTimeout, others); err != nil {
 				return nil, err
 			}
 		}
@@ -133,45 +126,39 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 	return err
 }
 
+// awaitRepairSlot takes a slot, unless the node is hurried or comes to be while it
+// waits: a winner has only seconds in which to offer its keys.
+func (n *node) awaitRepairSlot() (hurried bool, err error) {
+	for {
+		changed := n.changed.next()
+		if n.hurried(n.now()) {
+			return true, nil
+		}
+		select {
+		case n.repairing <- struct{}{}:
+			return false, nil
+		case <-changed:
+		case <-n.ctx.Done():
+			return false, n.ctx.Err()
+		}
+	}
+}
+
 // A gathering holds the checked columns of one batch, on the way to a seat's own.
 type gathering struct {
 	node     *node
 	manifest *batch.Manifest
 	seat     int
-	pace     catchup.Pace // zero in a hurry: silent sources raise it too, and must be got past
 	columns  []batch.Column
 	seats    quorum.Seats
-	halfway  time.Time // when it came to hold half of f+1
-}
-
-// gatherWidely asks f+1 nodes at once, and so learns how fast this one is.
-func (g *gathering) gatherWidely(id batch.ID, sources []remote.Node) error {
-	began := time.Now()
-	limit := g.node.columnPace().Of(2 * callTimeout) // even in a hurry, or a slow link would finish nothing
-	err := g.gather(id, limit, follow.Search{Sources: sources, Width: g.manifest.Size().Threshold(), Hedge: fillHedge, BackOff: true})
-	if errors.Is(err, context.DeadlineExceeded) && g.halfway.IsZero() {
-		g.halfway = time.Now()
-	}
-	if g.halfway.After(began) {
-		g.node.plan.with(func(p *catchup.Planner, _ time.Time) { p.Gathered(g.halfway.Sub(began)) })
-	}
-	return err
 }
 
 func (g *gathering) gather(id batch.ID, limit time.Duration, search follow.Search) error {
-	ctx, cancel := context.WithTimeout(g.node.ctx, min(limit, longestGather))
+	ctx, cancel := context.WithTimeout(g.node.ctx, limit)
 	defer cancel()
-	if n := g.node; g.pace > 0 {
-		n.running.Go(func() { // a hurry starts it afresh
-			if await(ctx, &n.changed, longestGather, func() bool { return n.hurried(n.now()) }) {
-				cancel()
-			}
-		})
-	}
-	search.Hedge = g.pace.Of(search.Hedge)
 	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
 		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
-		defer time.AfterFunc(g.pace.Of(fillHedge*4/5), func() { g.node.mute(from.Addr.Key) }).Stop()
+		defer time.AfterFunc(fillHedge*4/5, func() { g.node.mute(from.Addr.Key) }).Stop()
 		columns, err := from.Columns(ctx, id)
 		return columns, errors.Join(err, g.check(from.Addr.Key, columns))
 	}, func(_ remote.Node, columns []batch.Column, err error) (useful, enough bool) {
@@ -194,9 +181,6 @@ func (g *gathering) add(checked []batch.Column) (useful bool) {
 			g.seats.Add(column.Seat)
 			g.columns, useful = append(g.columns, column), true
 		}
-	}
-	if g.halfway.IsZero() && 2*g.seats.Len() >= g.manifest.Size().Threshold() {
-		g.halfway = time.Now()
 	}
 	return useful
 }

@@ -161,7 +161,7 @@ func (t *term) Check(ctx context.Context, height uint64, header, body []byte) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
-	manifests, err := t.node.manifests(ctx, t.scope.Epoch, b.Body.Entries, deliveryWait, 0)
+	manifests, err := t.node.manifests(ctx, t.scope.Epoch, b.Body.Entries, deliveryWait)
 	if err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (t *term) Commit(d order.Decided) error {
 	after := t.stateAfter(d.Header)
 	// A quorum may have decided a block whose batches never reached this dealer.
 	for after == nil && n.now().Tip.Height < d.Height {
-		if _, err := n.manifests(t.ctx, t.scope.Epoch, b.Body.Entries, 0, 0); err == nil {
+		if _, err := n.manifests(t.ctx, t.scope.Epoch, b.Body.Entries, 0); err == nil {
 			break
 		}
 		if !follow.Sleep(t.ctx, retryPause) {

@@ -12,7 +12,6 @@
 //   - The audit asks a second opinion each second, and shuns a source that holds back.
 //
 // A claim proves nothing and is only ever a reason to pull, so a liar costs time.
-// A node that is slow itself stretches these rules by its [Pace].
 //
 // Take a block that the node's committee sealed before the node started. A quorum
 // voted for it, and so held the block before. Any two quorums share a sound dealer,
@@ -36,8 +35,6 @@ import (
 const (
 	// QuestionTimeout is how long the driver waits for a node's height.
 	QuestionTimeout = time.Second
-	// ColumnWait is how long the driver waits for a column before it asks others too.
-	ColumnWait = 250 * time.Millisecond
 
 	pollWait    = time.Second // how long a source may hold a request for new blocks
 	retryPause  = 100 * time.Millisecond
@@ -64,9 +61,7 @@ type View struct {
 type Pull struct {
 	From committee.Node
 	Wait time.Duration // how long the node may wait for a block, if it has none
-	Pace Pace          // of the driver's time limits
 	id   uint64
-	led  uint64 // the height to which it last moved the tip, or 0
 }
 
 // An Outcome is how a Pull ended.
@@ -105,13 +100,8 @@ type Planner struct {
 	out    Output
 	pulls  uint64 // how many were asked for
 
-	shunned, mute    grudges
-	pace, columnPace Pace
-	leader           uint64 // the chase's or audit's pull that last moved the tip, while it goes on
-	late             int    // trials in a row
-	keepsUp          int    // witnesses that were no further along, less those that were
+	shunned, mute grudges
 
-	trial  trial
 	survey survey
 	chase  chase
 	watch  watch
@@ -129,7 +119,6 @@ func New(self sign.PublicKey, random *rand.Rand, now time.Time) *Planner {
 // Step applies each rule.
 func (p *Planner) Step(now time.Time, v View) Output {
 	p.out.Next = now.Add(auditEvery)
-	p.stepTrial(now, v)
 	if !p.out.MayVote {
 		p.stepSurvey(now, v)
 	}
@@ -145,9 +134,6 @@ func (p *Planner) Step(now time.Time, v View) Output {
 
 // Pulled reports the end of a pull, and the height that the node now has.
 func (p *Planner) Pulled(now time.Time, pull Pull, outcome Outcome, height uint64) {
-	if pull.id == p.trial.pull {
-		p.tried(now, height)
-	}
 	if pull.id == p.watch.pull {
 		p.watched(now, pull, outcome, height)
 	} else {
@@ -171,7 +157,7 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 
 func (p *Planner) pull(from committee.Node, wait time.Duration) (id uint64) {
 	p.pulls++
-	p.out.Pulls = append(p.out.Pulls, Pull{From: from, Wait: wait, Pace: p.pace, id: p.pulls})
+	p.out.Pulls = append(p.out.Pulls, Pull{from, wait, p.pulls})
 	return p.pulls
 }
 

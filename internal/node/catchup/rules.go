@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -45,19 +44,14 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 	}
 	s.asking, s.next, s.progress = false, now.Add(surveyPause), Progress{}
 	p.due(now, s.next)
-	ahead := 0
 	for _, dealer := range v.Committee.Seats {
 		height, heard := s.heights[dealer.Key]
 		s.progress.Highest = max(s.progress.Highest, height)
 		if heard && height <= v.Height || dealer.Key == p.self {
 			s.progress.Level++
 		} else if heard {
-			ahead++
 			p.Hint(now, dealer.Node)
 		}
-	}
-	if ahead < 2*v.Committee.Size().Faulty() { // most of them may be stalling on purpose
-		p.faster()
 	}
 	// With fewer than a quorum alive nobody can vote, but readers must be served.
 	switch size := v.Committee.Size(); {
@@ -73,11 +67,9 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 // the next only that long, so a liar that stalls or drips blocks is overtaken.
 type chase struct {
 	hints  []hint
-	pull   uint64       // whose turn it is, or 0
-	seat   int          // of that node, or -1
-	late   quorum.Seats // dealers whose turns ran out since the tip last moved
-	height uint64       // when the turn began
-	until  time.Time    // the end of the turn, or of the pause after it
+	pull   uint64    // whose turn it is, or 0
+	height uint64    // when the turn began
+	until  time.Time // the end of the turn, or of the pause after it
 }
 
 type hint struct {
@@ -99,28 +91,14 @@ func (p *Planner) stepChase(now time.Time, v View) {
 	if c.pull != 0 && p.due(now, c.until) {
 		if c.pull = 0; v.Height > c.height {
 			c.until = now.Add(hintTurn)
-		} else if c.seat >= 0 {
-			c.late.Add(c.seat)
 		}
 	}
-	if v.Height > c.height {
-		c.late = 0
-	} else if c.late.Len() > v.Committee.Size().Faulty() { // they cannot all be liars
-		c.late, p.pace = 0, max(p.pace, firstSlow)
-	}
-	c.hints = slices.DeleteFunc(c.hints, func(h hint) bool {
-		_, dealer := v.Committee.SeatOf(h.ahead.Key)
-		// A slow node has few turns to give, and liars could claim them all.
-		return now.After(h.until) || p.pace > 0 && (p.out.MayVote || !dealer)
-	})
-	if c.pull != 0 || len(c.hints) == 0 || !p.due(now, c.until) || p.crowded(now) {
+	c.hints = slices.DeleteFunc(c.hints, func(h hint) bool { return now.After(h.until) })
+	if c.pull != 0 || len(c.hints) == 0 || !p.due(now, c.until) {
 		return
 	}
 	i := p.random.IntN(len(c.hints))
 	c.pull, c.height, c.until = p.drain(now, c.hints[i].ahead), v.Height, now.Add(hintTurn)
-	if c.seat, _ = v.Committee.SeatOf(c.hints[i].ahead.Key); c.seat >= 0 && !p.out.MayVote {
-		p.try(now, v, c.pull) // the survey hints at all that are ahead
-	}
 	c.hints = slices.Delete(c.hints, i, i+1)
 	p.due(now, c.until)
 }
@@ -133,20 +111,12 @@ func (p *Planner) drain(now time.Time, from committee.Node) (id uint64) {
 }
 
 func (p *Planner) drained(now time.Time, pull Pull, outcome Outcome, height uint64) {
-	if p.goesOn(pull, outcome, height) {
-		p.leader, pull.led, pull.Pace = pull.id, height, max(pull.Pace, p.pace)
+	switch outcome {
+	case More:
 		p.out.Pulls = append(p.out.Pulls, pull)
 		return
-	}
-	if outcome == Drained {
+	case Drained:
 		delete(p.shunned, pull.From.Key)
-		if w := &p.watch; w.pull != 0 && w.pace > 0 && height > w.height {
-			p.Shun(now, w.source) // it was overtaken, and could stall for minutes yet
-			w.pull, w.leads = 0, false
-		}
-	}
-	if p.leader == pull.id {
-		p.leader = 0
 	}
 	if c := &p.chase; c.pull == pull.id {
 		if c.pull, c.until = 0, now; height == c.height {
@@ -158,29 +128,19 @@ func (p *Planner) drained(now time.Time, pull Pull, outcome Outcome, height uint
 // The watch keeps one pull waiting at the node's source.
 type watch struct {
 	pull   uint64 // or 0
-	source sign.PublicKey
 	height uint64 // when it began
-	pace   Pace
 	began  time.Time
 	next   time.Time
-	leads  bool // the last one moved the tip, and left more to come
 }
 
 func (p *Planner) stepWatch(now time.Time, v View) {
-	w := &p.watch
-	w.leads = w.leads && !v.Voting
-	if p.pace > 0 && p.leader != 0 {
-		return // it would bring every block a second time
-	}
-	if w.pull == 0 && p.out.MayAnswer && !v.Voting && p.due(now, w.next) {
-		source := p.source(now, v)
-		*w = watch{pull: p.pull(source, pollWait), source: source.Key, height: v.Height, pace: p.pace, began: now, leads: w.leads}
+	if w := &p.watch; w.pull == 0 && p.out.MayAnswer && !v.Voting && p.due(now, w.next) {
+		w.pull, w.height, w.began = p.pull(p.source(now, v), pollWait), v.Height, now
 	}
 }
 
 func (p *Planner) watched(now time.Time, pull Pull, outcome Outcome, height uint64) {
 	w := &p.watch
-	w.leads = outcome == More
 	// A source that returns nothing without waiting would have the node spin.
 	if w.pull = 0; outcome == Failed || height == w.height && now.Sub(w.began) < pollWait/2 {
 		p.Shun(now, pull.From.Key)
@@ -213,15 +173,9 @@ func (p *Planner) stepAudit(now time.Time, v View) {
 	if a.phase == asking || a.phase == resting && !p.due(now, a.until) {
 		return
 	}
-	if a.phase == resting {
-		ahead := a.claimed > v.Height
-		if a.claimed > 0 {
-			p.witnessed(ahead)
-		}
-		if ahead && !p.crowded(now) {
-			a.phase, a.until, a.suspect = proving, now.Add(auditEvery), p.source(now, v).Key
-			p.try(now, v, p.drain(now, a.witness))
-		}
+	if a.phase == resting && a.claimed > v.Height {
+		a.phase, a.until, a.suspect = proving, now.Add(auditEvery), p.source(now, v).Key
+		p.drain(now, a.witness)
 	}
 	if a.phase == proving {
 		switch {
@@ -235,9 +189,8 @@ func (p *Planner) stepAudit(now time.Time, v View) {
 			return
 		}
 	}
-	// A dealer has links to all the others. A standby keeps to one for a while,
-	// unless its pace hangs on what most of them say.
-	if v.Dealer || p.pace > 0 || p.late > 0 || a.asked%8 == 0 || a.claimed == 0 {
+	// A dealer has links to all the others. A standby keeps to one for a while.
+	if v.Dealer || a.asked%8 == 0 || a.claimed == 0 {
 		a.witness = v.Committee.Seats[p.random.IntN(len(v.Committee.Seats))].Node
 	}
 	a.asked++

@@ -47,7 +47,6 @@ type node struct {
 	liar   liar // nil if it is honest
 	tip    uint64
 	cut    bool
-	link   *link // nil if it is fast
 	life   *life // nil while it is down
 }
 
@@ -183,7 +182,7 @@ func (w *world) claim(n *node) (uint64, bool) {
 func (w *world) pull(n *node, pull catchup.Pull) {
 	from, had, deadline := w.find(pull.From), n.tip, w.now.Add(pull.Wait)
 	var claimed uint64
-	end := w.call(n, from, pull.Wait+pull.Pace.Of(pullTimeout), func(last uint64, ok bool) {
+	end := w.call(n, from, pull.Wait+pullTimeout, func(last uint64, ok bool) {
 		outcome := catchup.Drained
 		if !ok {
 			outcome = catchup.Failed
@@ -195,7 +194,7 @@ func (w *world) pull(n *node, pull catchup.Pull) {
 	})
 	reply := func(last uint64, ok bool) {
 		claimed, _ = w.claim(from)
-		w.send(from, n, func() { n.link.carry(w, max(last, had)-had, func() { end(last, ok) }) })
+		w.send(from, n, func() { end(last, ok) })
 	}
 	var serve func()
 	serve = func() {
