@@ -9,12 +9,8 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
-	"tidewater.example/sealed/internal/store/segment"
 )
 
 const (
@@ -27,21 +23,15 @@ const (
 	fillHedge = 250 * time.Millisecond
 )
 
-// fillColumns fetches the node's column of every ordered batch that lacks one,
-// and whatever the disk has damaged.
+// fillColumns fetches the node's column of every ordered batch that lacks one.
 func (n *node) fillColumns() {
 	type mark struct {
 		at     time.Time
 		height uint64
 	}
 	var marks []mark // where the tip stood, over the time that a gap is left alone
-	reported, damaged := time.Now(), n.store.Loss().Damaged
+	reported := time.Now()
 	for n.ctx.Err() == nil {
-		// Only the latest records are checked at the start. Older ones are when they are read.
-		found := n.store.Loss().Damaged - damaged
-		n.reportLoss(HistoryDir, segment.Loss{Damaged: found})
-		damaged += found
-
 		v := n.now()
 		marks = append(marks, mark{time.Now(), v.Tip.Height})
 		for len(marks) > 1 && time.Since(marks[1].at) > lateDelivery {
@@ -62,8 +52,6 @@ func (n *node) fillColumns() {
 			continue
 		}
 		select {
-		case height := <-n.damaged:
-			n.mend(height)
 		case <-n.changed.next():
 		case <-time.After(fillHedge):
 		case <-n.ctx.Done():
@@ -92,19 +80,28 @@ func (n *node) fillUntilHurried(gaps []store.Gap) bool {
 	if len(gaps) == 0 {
 		return false
 	}
-	done := make(chan bool, 1)
-	n.running.Go(func() { done <- n.fillAll(gaps) })
+	var closed bool
+	filling := make(chan struct{}, 1) // a slot that is taken until they are done
+	filling <- struct{}{}
+	n.running.Go(func() { closed = n.fillAll(gaps); <-filling })
+	hurried, err := n.awaitSlot(filling)
+	return err == nil && (hurried || closed)
+}
+
+// awaitSlot takes a slot, unless the node is hurried or comes to be while it
+// waits: a winner has only seconds in which to offer its keys.
+func (n *node) awaitSlot(slots chan<- struct{}) (hurried bool, err error) {
 	for {
 		changed := n.changed.next()
 		if n.hurried(n.now()) {
-			return true
+			return true, nil
 		}
 		select {
-		case closed := <-done:
-			return closed
+		case slots <- struct{}{}:
+			return false, nil
 		case <-changed:
 		case <-n.ctx.Done():
-			return false
+			return false, n.ctx.Err()
 		}
 	}
 }
@@ -160,55 +157,6 @@ func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
 	defer cancel()
 	return n.manifest(ctx, b.Header.Epoch, &b.Body.Entries[entry].Certificate, 0)
-}
-
-// mend fetches a block again if the disk has damaged it. Its damaged batches are
-// gaps like any other.
-func (n *node) mend(height uint64) {
-	v := n.now()
-	if _, err := n.store.Block(height); !absent(err) || height > v.Tip.Height {
-		return
-	}
-	// The block after it vouches for it, so that must be mended first.
-	want := v.Tip.Hash()
-	if height < v.Tip.Height {
-		next, err := n.store.Block(height + 1)
-		if err != nil {
-			n.lacks(height+1, err)
-			return
-		}
-		want = next.Header.Previous
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
-	defer cancel()
-	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, 0), Width: 1, Hedge: fillHedge},
-		func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
-			reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: height})
-			if err != nil || len(reply.Blocks) == 0 || reply.Blocks[0].Header.Hash() != want {
-				return nil, code.Unavailable
-			}
-			b := &reply.Blocks[0]
-			sealers, err := n.committeeOf(b.Header.Epoch)
-			if err != nil {
-				return nil, err
-			}
-			return b, b.Verify(v.Ledger, sealers)
-		}, func(_ remote.Node, b *ledger.Block, err error) (useful, enough bool) {
-			ok := err == nil && n.must(n.store.Restore(b), "restoring a block") == nil
-			return ok, ok
-		})
-	n.Log.Warn("a block was damaged on disk", "height", height, "mended", err == nil)
-}
-
-func (n *node) committeeOf(epoch uint64) (*committee.Committee, error) {
-	if epoch == 0 {
-		return n.Genesis.Founders(), nil
-	}
-	b, err := n.closingBlock(epoch - 1)
-	if err != nil {
-		return nil, err
-	}
-	return b.Body.Next, nil
 }
 
 func (n *node) closingBlock(epoch uint64) (*ledger.Block, error) {

@@ -2,11 +2,11 @@
 // protocol packages to a disk, a network and a clock.
 //
 // Every node keeps the one order (history.go), fetches the blocks (catchup.go,
-// pull.go) and columns (columns.go, repair.go) that it lacks, and serves them to
-// others (serve.go). It takes its part in handovers (seat.go), and while it sits
-// as a dealer it has a term (term.go), in which it acknowledges batches
-// (deliver.go, reserve.go), votes (vote.go, ballots.go) and answers readers
-// (reads.go), whom it serves a little longer (grace.go).
+// pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
+// damaged (damage.go), and serves them to others (serve.go). It takes its part
+// in handovers (seat.go), and while it sits as a dealer it has a term (term.go),
+// in which it acknowledges batches (deliver.go, reserve.go), votes (vote.go,
+// ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
 package node
 
 import (
@@ -134,6 +134,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.serve()
 	n.running.Go(n.catchUp)
 	n.running.Go(n.fillColumns)
+	n.running.Go(n.tendHistory)
 	n.running.Go(func() { n.attend(participant) })
 
 	select {

@@ -94,7 +94,7 @@ func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.I
 // f+1 other columns. Pieces are ciphertext, so neither leaks.
 func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 	_, err, _ := n.repairs.Do(string(id[:]), func() (any, error) {
-		hurried, err := n.awaitRepairSlot()
+		hurried, err := n.awaitSlot(n.repairing)
 		if err != nil {
 			return nil, err
 		}
@@ -124,24 +124,6 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 		return nil, g.keep(id)
 	})
 	return err
-}
-
-// awaitRepairSlot takes a slot, unless the node is hurried or comes to be while it
-// waits: a winner has only seconds in which to offer its keys.
-func (n *node) awaitRepairSlot() (hurried bool, err error) {
-	for {
-		changed := n.changed.next()
-		if n.hurried(n.now()) {
-			return true, nil
-		}
-		select {
-		case n.repairing <- struct{}{}:
-			return false, nil
-		case <-changed:
-		case <-n.ctx.Done():
-			return false, n.ctx.Err()
-		}
-	}
 }
 
 // A gathering holds the checked columns of one batch, on the way to a seat's own.
