@@ -29,6 +29,12 @@ func (n *node) beginGrace(signed uint64) {
 	}
 	n.signed.Store(signed)
 	n.running.Go(func() { n.must(n.keyring.Retire(signed), "erasing old secrets") })
+	n.running.Go(func() {
+		// After a restart there may be key shares whose term was never opened.
+		if follow.Sleep(n.ctx, grace) {
+			n.must(n.sweepKeyShares(func(epoch uint64) bool { return epoch >= signed }), "removing old key shares")
+		}
+	})
 	n.changed.raise()
 }
 
@@ -41,13 +47,17 @@ func (n *node) endTerms(p *handover.Participant, v *view) error {
 			t.endAfter(0)
 		}
 	}
-	keep := func(epoch uint64) bool {
-		return epoch >= v.Committee.Epoch || slices.Contains(held, epoch) || n.term(epoch) != nil
-	}
-	if err := store.DestroyKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), keep); err != nil || v.Committee.Epoch == 0 {
+	err := n.sweepKeyShares(func(epoch uint64) bool { return epoch >= v.Committee.Epoch || slices.Contains(held, epoch) })
+	if err != nil || v.Committee.Epoch == 0 {
 		return err
 	}
 	return n.destroyFoundingKey()
+}
+
+// sweepKeyShares removes those that are not wanted, and that no term will remove.
+func (n *node) sweepKeyShares(wanted func(epoch uint64) bool) error {
+	keep := func(epoch uint64) bool { return wanted(epoch) || n.term(epoch) != nil }
+	return store.DestroyKeyShares(n.FS, n.FS.PathJoin(n.Dir, KeySharesDir), keep)
 }
 
 // endAfter leaves nothing of the term, after a wait. Only the first call counts.

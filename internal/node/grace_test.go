@@ -165,6 +165,46 @@ func TestAnErasureWaitsForNoOtherWork(t *testing.T) {
 	r.loses("key shares", r.hasKeyShares)
 }
 
+// The node stops at the close of its epoch, and comes back to a disk that never ends
+// the save of its new shares. So it opens no term for the old ones.
+func TestKeySharesGoThoughTheirTermIsNeverOpened(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var ending atomic.Uint64
+	var failed, back atomic.Bool
+	var stuck sync.RWMutex
+	c.fs = func(p devnet.Process) disk.FS {
+		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
+			epoch := ending.Load()
+			if p != victim || op != "sync" || epoch == 0 || !strings.HasSuffix(path, fmt.Sprint(keyring.Prefix, "-", epoch+1, disk.DraftSuffix)) {
+				return do()
+			}
+			if draft, _ := os.ReadFile(path); back.Load() && len(bytes.Trim(draft, "\x00")) > 0 {
+				stuck.RLock()
+				defer stuck.RUnlock()
+			} else if !back.Load() {
+				if s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{}); err == nil && s.Epoch > epoch {
+					failed.Store(true)
+					return os.ErrInvalid
+				}
+			}
+			return do()
+		})
+	}
+	r := c.up().retiree(victim)
+	stuck.Lock()
+	defer stuck.Unlock()
+	ending.Store(r.epoch)
+	ok(t, c.CallRound(c.ctx, 1))
+	c.until(c.Nodes()[1], "saw the victim fail", func(*remote.StatusReply) bool { return failed.Load() })
+	_ = c.stops[victim.Name]()
+	back.Store(true)
+	c.start(victim)
+	c.until(victim, "saw the next committee sign", func(s *remote.StatusReply) bool { return s.TipEpoch > r.epoch })
+	r.loses("secrets", r.hasSecrets)
+	r.loses("key shares", r.hasKeyShares)
+}
+
 func TestReadersFinishInTheGrace(t *testing.T) {
 	c := newCluster(t, 4, 4).up()
 	var retirees []retiree

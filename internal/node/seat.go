@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -190,10 +191,17 @@ func (n *node) beginTerms(p *handover.Participant, v *view) error {
 				continue // the new committee serves those reads as well
 			}
 		}
-		if t, err = n.openTerm(c, keys); err != nil {
+		t, err = n.openTerm(c, keys)
+		switch retired := epoch < n.signed.Load(); { // on a slow disk, it may be by now
+		case err == nil:
+			if n.terms.add(t); retired {
+				t.endAfter(0)
+			}
+		case retired && errors.Is(err, fs.ErrNotExist):
+			keys.Erase()
+		default:
 			return err
 		}
-		n.terms.add(t)
 	}
 	n.attended.Store(v.Committee.Epoch + 1)
 	n.changed.raise()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -31,7 +30,7 @@ type insider struct {
 	seat   int // of a node's pool
 
 	mu    sync.Mutex
-	file  os.FileInfo // of the secrets, when they were read
+	read  time.Time // when the secrets last were
 	saved handover.Saved
 }
 
@@ -61,10 +60,10 @@ func (i *insider) status() (s remote.StatusReply) {
 func (i *insider) secrets(epoch uint64) (newest *handover.Secrets) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if file, err := os.Stat(i.self.Dir); err == nil && (i.file == nil || !file.ModTime().Equal(i.file.ModTime())) {
+	if time.Since(i.read) > 10*time.Millisecond {
 		var saved handover.Saved
 		if wire.Unmarshal(keyring.New(disk.OS, i.self.Dir).Peek(), &saved) == nil {
-			i.file, i.saved = file, saved
+			i.read, i.saved = time.Now(), saved
 		}
 	}
 	for _, k := range i.saved.Secrets {

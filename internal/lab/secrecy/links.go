@@ -54,13 +54,13 @@ func (r *Run) links() {
 		}
 	})
 	for _, pair := range seen.links() {
-		r.Add(linked, "%x and %x", pair[0].ID, pair[1].ID)
+		r.Add(linked, "%x and %x, by %016x", pair[0].trade.ID, pair[1].trade.ID, pair[0].word)
 	}
 	r.Checked("trades_compared_with_their_members_others", seen.linkable())
 }
 
 // links returns two trades for each word that only one member's trades have.
-func (m marks) links() (pairs [][2]*history.Trade) {
+func (m marks) links() (pairs [][2]mark) {
 	slices.SortFunc(m, func(a, b mark) int { return cmp.Compare(a.word, b.word) })
 	for start, end := 0, 0; start < len(m); start = end {
 		first := m[start].trade
@@ -74,7 +74,7 @@ func (m marks) links() (pairs [][2]*history.Trade) {
 			}
 		}
 		if other != nil && (from || to) {
-			pairs = append(pairs, [2]*history.Trade{first, other})
+			pairs = append(pairs, [2]mark{m[start], {m[start].word, other}})
 		}
 	}
 	return pairs
