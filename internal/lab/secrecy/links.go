@@ -3,6 +3,7 @@ package secrecy
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"tidewater.example/sealed/internal/lab/history"
@@ -32,6 +33,16 @@ func (m *marks) add(t *history.Trade, fields ...[]byte) {
 	}
 }
 
+// spoiltZeros reports whether a field has exactly one bit set. That is what a cheater's
+// replay makes of the zeros for a seat with no key, and two such often match by chance.
+func spoiltZeros(field []byte) bool {
+	ones := 0
+	for _, b := range field {
+		ones += bits.OnesCount8(b)
+	}
+	return ones == 1
+}
+
 // links looks for bytes that recur among one member's trades and in nobody else's.
 // It takes everything that any seat was sent of a trade or asked about it.
 func (r *Run) links() {
@@ -40,7 +51,10 @@ func (r *Run) links() {
 		for _, s := range t.sightings {
 			c := s.Manifest.At(s.index)
 			seen.add(t.Trade, c.R[:], c.Readers[0][:], c.Readers[1][:], c.Binding[:], s.Manifest.Piece(&s.Column, s.index),
-				s.item(s.Ts), s.item(s.Zeros), s.item(s.Responses), s.item(s.Sealed), s.item(s.Paths))
+				s.item(s.Ts), s.item(s.Zeros), s.item(s.Responses), s.item(s.Paths))
+			if sealed := s.item(s.Sealed); !spoiltZeros(sealed) || !r.Order.Committees[s.Manifest.Epoch].Seats[s.Column.Seat].Keyless() {
+				seen.add(t.Trade, sealed)
+			}
 		}
 	}
 	r.messages(remote.Read.Name, func(m *tap.Message) {

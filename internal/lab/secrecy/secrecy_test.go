@@ -55,3 +55,9 @@ func TestALinkIsAWordOfOneMembersTradesAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOneFlippedBitIsPutDownToACheater(t *testing.T) {
+	if !spoiltZeros([]byte{0, 4, 0}) || spoiltZeros([]byte{0, 5, 0}) || spoiltZeros([]byte{1, 0, 1}) {
+		t.Error("it should excuse one bit, and no more")
+	}
+}
