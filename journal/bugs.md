@@ -91,6 +91,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Standbys could keep dealers and gateways from a node's history, and have a slow one's link closed (the latter brought in by 879ba87) | reading | 0a9290d | `TestStandbysThatFloodHoldUpOnlyTheirLike`, `TestLiarsCannotHaveASlowReaderCutOff` |
 | A pool mate that kept redialling could leave any number of calls waiting on a repair | reading | 0a9290d | `TestCallsForARepairDoNotOutliveTheirLinks` |
 | A stranger such as `sealed log`, asking one call at a time, could be refused as overloaded just after a large reply | rehearsing the check of the promises | 0a9290d | `TestAStrangerThatAsksOneCallAtATimeIsNotRefused` |
-| A node on a link of 1 MB/s never caught up: its pulls overlapped until all timed out | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | fa37045 | `TestPullsThatShareASlowLinkDoNotAllTimeOut`, `TestALinkThatIsFasterThanTheLedgerCatchesUp`, `TestASlowerLinkIsMostlySpentOnNewBlocks` |
-| On a slow link every gap became a repair, and repairs starved the pulls | the same | the same | `TestRepairsOverASlowLinkLearnToAskFewNodes`, `TestAWideSearchGrowsOnlyAsAnswersCome` |
-| Liars that hint and stall could keep a node on a good link behind for a minute (brought in by a995306) | review | b09cdbb, fa37045 | `TestLiarsThatNagDoNotSlowANodeOnAGoodLink` |
+| **Open:** a node on a link of 1 MB/s never catches up, since its pulls overlap until all time out, and its repairs starve them | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | none; fa37045 was taken back | none |
+| Three that the attempts on it brought in: liars could keep a node on a good link behind for a minute; a winner missed its keys; liars could stall the ledger for over a minute | review; `TestADealerThatIsDrawnAgainHurriesForItsColumns`; `TestStorms` | b09cdbb, 5c26ff0 | those two |
+| With syncs of 3 to 5 s, erasure still took 25 s | [the check on one machine](erasure.md) | ebf0565 | `TestAnErasureWaitsForNoOtherWork` |
+| After a restart at the close of an epoch, old key shares waited for a slow save | review | adff2b6 | `TestKeySharesGoThoughTheirTermIsNeverOpened` |
+| The lab took a bit that its own cheater had flipped, at a seat with no key, for a link between two trades | [a trial run](checking.md#a-false-link) | 3a16aab | `TestOnlyOneFlippedBitIsPutDownToACheater` |

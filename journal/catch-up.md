@@ -108,8 +108,10 @@ That change was not enough: the next section shows the same symptom with it and 
 
 ## A node that is slow itself
 
+**This is open.** The cause is known, and the cure that we built is in the history (fa37045) but not in the tree.
+
 We gave real nodes a narrow link: a private network namespace, an HTB class on loopback for each group of victims, and a build that dials from an address of its own. The script was not kept.
-`go test ./internal/node/... -run 'Link|Liars'` shows the same faults by counting. The cluster had 64 dealers of 192 nodes on six cores of a 32-core Xeon, shared with other work.
+At fa37045, `go test ./internal/node/... -run 'Link|Liars'` shows the same faults by counting. The cluster had 64 dealers of 192 nodes on six cores of a 32-core Xeon, shared with other work.
 Standbys came back 100 blocks behind, which is 3.9 MB of blocks and 10.7 MB of columns for each. A cell is one run, or the range of two.
 
 | Link | 5be602e | 00ff582, with the fix above | fa37045: has the blocks | and the columns |
@@ -128,33 +130,38 @@ Repairs did the same: a copy that took 200 ms counted as silence, so every gap b
 This gives the symptom of the eight nodes, on the commit of that run. Their VM had idle time while it resent 900 segments a second, which points at its network. A lack of CPU alone wasted ten times the bytes
 in a cluster of 16 dealers, but stopped nobody there. Before the fix, two rehearsals of the independent check that held eight standbys to 0.06 cores did fail P4. **That it was the cause there is still an inference, and the run has not been repeated.**
 
-A node cannot tell a slow link from a liar by one source, so it now keeps a [pace](../internal/node/catchup/pace.go). At zero the old rules hold. Once three random witnesses in a row are late (six at a start), or f+1 dealers,
+A node cannot tell a slow link from a liar by one source, so we had it keep a pace. At zero the old rules hold. Once three random witnesses in a row are late (six at a start), or f+1 dealers,
 it doubles its waits for each further one, keeps to one source, tries a rival every fourth turn, and leaves columns until it has the blocks. Columns are waited for as long as half of the last repair's took.
 
 | Option | Outcome |
 |---|---|
 | Stretch each rule's own timer (not committed) | Ended the standstill. In the simulator 58% of the link went on rivals. Later drafts found that pulls which are out of step each add a little, and so all go on for ever. |
 | Let any late pull slow the pace (a995306, e0adc27) | Taken out again (b09cdbb). Liars give most hints, so beside five of 16 a dealer on a **good** link took up to 61 s to catch up, against 1.8. A reader found it. |
-| Count only dealers drawn at random, and only after a few (fa37045) | Kept. In 36 simulated cases of 150 seeds, no maximum rose by over 0.6 s, but for a level standby beside one kind of liar: 0.2 to 2.4 s. A slow start costs more: 17 to 24 s at 1 MB/s, against 9. |
+| Count only dealers drawn at random, and only after a few (fa37045) | Kept at first, and taken out (5c26ff0): see below. In 36 simulated cases of 150 seeds, no maximum rose by over 0.6 s, but for a level standby beside one kind of liar: 0.2 to 2.4 s. A slow start costs more: 17 to 24 s at 1 MB/s, against 9. |
 | Fill columns while blocks are fetched (a995306) | Two of eight nodes gained nothing in 100 s. With blocks first, seven were level by 50 s. |
 | A repair never asks more nodes than have answered (e0adc27) | The eight had their columns in 46 to 55 s. But by arithmetic 21 silent seats in a row cost 3.3 s, so the first hedge is full again. Making it full only in a hurry was within the noise. |
 | The asker says how many bytes it wants | Not built. It changes a format, and a long round trip or a slow sync looks like a narrow link, where smaller replies make things worse. |
 | Time out only when no bytes come | Not built. A liar can drip bytes. It would still cure most of the first limit below, and is the thing to try next. |
 
-What is left:
+What was left with the pace:
 
 - **A pace outlives the slowness, and liars can use that.** Each liar that is drawn holds all pulls for a turn of up to 38 s, or four turns if it drips. A reader simulated five liars of 16, and a link that healed after 40 slow seconds.
   The worst of 40 seeds took 49 s, against 5 with no pace. With a cut in between it took 99 s beside stallers and 314 s beside drippers, and without liars 5 s against 0.8. If that node is the 43rd dealer, the ledger waits too.
   We tried to spare dealers, by letting them take up a pace only after a slow minute (810aa13). A dealer was then level within 1.6 s in all those cases. But on a link that stayed slow it gained nothing in fifteen minutes:
-  the first minute's abandoned replies fill the link. We chose minutes of delay beside liars over a dealer that is stuck without them. The cure is probably to ask the transport whether bytes are arriving, and not to infer that from lateness.
+  the first minute's abandoned replies fill the link. The cure is probably to ask the transport whether bytes are arriving, and not to infer that from lateness.
 - A node takes in about eight replies before it settles, and then gains 2 MB at a time. Rivals waste some of the link too. The simulator tests that a link twice as fast as the ledger grows catches up, and that a slower one spends over half on new blocks. One that is barely faster will not catch up.
 - Mending a damaged block still asks for a full reply within 10 s.
 
-Two tests were loosened while this was written, and a reader saw both. One bounded the columns taken in for 40 gaps at 120, and failed at 122 (241 before the fix); it now bounds those for the last ten at 30 (10, and 70 before).
-`TestAWideSearchGrowsOnlyAsAnswersCome` went from 30 nodes to 52 with the full first hedge.
+Two of its own tests were loosened while it was written, and a reader saw both. They went with it.
+
+**Why it went.** We first accepted those minutes beside liars, as the price of a node that is not stuck without them, and qualified P18. Then two older tests failed. A winner of a draw kept the long waits that silent
+sources had taught it, and missed its keys; f6bfbd8 mended that. And `TestStorms` stalled past its 60 s on seed 663: a dealer kept to a liar that dripped a block every 4.5 s, and drew liars for three rivals running.
+Of 30,000 storms 4 failed with the pace, and none without. Each further wait has a third of a chance, so no constant removes that tail, and tuning would only have fitted the seeds.
+A slow link costs one node until it mends. The pace let liars stall the whole ledger after it had mended.
 
 ## Wrong guesses
 
+- We took the cost of the pace for one that needs a slow link. Lost and late messages were enough to raise it.
 - We took a node on a slow link to need a *very* slow one. 1 MB/s was enough, for an idle ledger that was 4 MB ahead.
 - "Liars are under a third" holds for a witness drawn at random, and not for a node that offered itself.
 - We first treated a damaged record of votes like any failed read, and stopped. That node could then never start again. It now destroys its keys, so that it cannot

@@ -109,3 +109,11 @@ process ids in those minutes, which is the likely cause and is not proved. At c8
   run's hash, that case fails and no other does.
 - **The store's sweeps (e6b42ea) were slightly weaker.** `TestEachWriteFailsBothWays` used to go on until a run ended before its failing write. It then stopped at 1.25 times the length of one
   run, and nothing checked that this was the end. d27375f goes on from there as before. Sampling under `-short` loses nothing as long as `make test` also runs the whole sweeps, which it does.
+
+## A false link
+
+One run at f6bfbd8, with slow disks across two handovers, reported that two trades of one member shared eight bytes that no others had. The check did not say which bytes, and the run's disks were gone.
+A second run listed every sparse word that nodes saw. All had one bit set, and all were sealed shares for seats with no key. Those are zeros, and a cheater that replays an honest split flips one bit of them.
+There are 64 such words, so two replayed trades match easily. **That this was the first run's word is an inference**, though a leaked key or nonce would have matched in several words and not one.
+
+The check now leaves out exactly that case, one bit in the field of a keyless seat, and names the word.
