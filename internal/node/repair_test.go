@@ -53,6 +53,7 @@ func TestANodeThatChangesPoolsFetchesItsNewColumns(t *testing.T) {
 	move := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: standby(1).Key, Node: mover})}})
 
 	n, id := bare(l, mover.Key), offer.Certificate.Batch
+	n.ctx = t.Context()
 	n.Config = Config{Genesis: l.Genesis, Dir: t.TempDir(), FS: disk.OS, Log: slog.New(slog.DiscardHandler)}
 	n.fail = func(err error) { t.Fatal(err) }
 	expect := func(when string, gaps int, errs ...error) {
