@@ -96,3 +96,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | With syncs of 3 to 5 s, erasure still took 25 s | [the check on one machine](erasure.md) | ebf0565 | `TestAnErasureWaitsForNoOtherWork` |
 | After a restart at the close of an epoch, old key shares waited for a slow save | review | adff2b6 | `TestKeySharesGoThoughTheirTermIsNeverOpened` |
 | The lab took a bit that its own cheater had flipped, at a seat with no key, for a link between two trades | [a trial run](checking.md#a-false-link) | 3a16aab | `TestOnlyOneFlippedBitIsPutDownToACheater` |
+| A test hid precommits for no block too, so one late round hung it for good. Dropping the first proposal gives the same symptom; that a late round caused the one failure seen is an inference | `go test -race` | "Let a test's late round end" | `TestVotersDoNotDenyATradeAfterARestart` |

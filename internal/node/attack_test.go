@@ -107,7 +107,7 @@ func (c *cluster) hideOutcome(lucky devnet.Process, matches func(*ledger.Header)
 				return m != remote.Blocks || frozen.Load() == 0
 			}
 			// See "Messages" in docs/spec/ordering.md.
-			const votes, proposal, verdict, precommit, headerAt = 1, 2, 5, 2, 94
+			const votes, proposal, verdict, precommit, hasIDAt, headerAt = 1, 2, 5, 2, 23, 94
 			height, tag := binary.BigEndian.Uint64(message[9:]), message[17]
 			if tag == proposal {
 				var h ledger.Header
@@ -116,7 +116,8 @@ func (c *cluster) hideOutcome(lucky devnet.Process, matches func(*ledger.Header)
 					frozen.CompareAndSwap(0, height)
 				}
 			}
-			outcome := tag == verdict || tag == votes && message[18] == precommit
+			// Precommits for no block must pass, or a round that came too late would never end.
+			outcome := tag == verdict || tag == votes && message[18] == precommit && message[hasIDAt] == 1
 			return height != frozen.Load() || !outcome || to == c.Remote(lucky).Addr
 		}}
 	}
