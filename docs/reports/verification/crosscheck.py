@@ -3,9 +3,10 @@
 
   crosscheck.py ask   SEALED CLUSTER WORK            after the load, while the cluster runs
   crosscheck.py few   SEALED CLUSTER WORK DEALERS    when only that many dealers are left alive
+  crosscheck.py dark  SEALED CLUSTER WORK            when no node is left alive, and some gateways lie
   crosscheck.py judge WORK TIMETABLE LAB_REPORT      prints the verdict, and exits with 1 if anything failed
 
-WORK holds members.json, and each machine's HOST.seen and HOST.end. The limits in `judge` were fixed before the runs.
+WORK holds members.json, struck.json, and each machine's HOST.seen and HOST.end. The limits in `judge` were fixed before the runs.
 """
 import base64, collections, glob, hashlib, json, os, socket, subprocess, sys
 from concurrent.futures import ThreadPoolExecutor
@@ -85,6 +86,14 @@ def few(sealed, folder, work, dealers):
         right=sum(r == t["body"] for r, t in zip(reads, trades)), contents=c.settle()[1] if enough else None), open(f"{work}/few{dealers}.json", "w"))
 
 
+def dark(sealed, folder, work):
+    """Reads until five errors quote a gateway that made up `throttled`, which it does by chance."""
+    c, errors = Cluster(sealed, folder, work), []
+    while sum(": throttled" in e.partition("[")[2] for e in errors) < 5 and len(errors) < 500:
+        errors += each(lambda t: c.read(t["to"], t, "5s").stderr, (c.trades * 2)[:48])
+    json.dump(errors, open(f"{work}/dark.json", "w"))
+
+
 def judge(work, timetable, report):
     timetable, lab, members, asked = load(timetable), load(report), load(f"{work}/members.json"), load(f"{work}/asked.json")
     name = lambda path: os.path.basename(path).rsplit(".", 1)[0]
@@ -150,7 +159,7 @@ def judge(work, timetable, report):
     handovers = [(min((t for t, v in views if call < t and not v["idle"]), default=call), end) for call, end in handovers]
     hold("P13 handovers finish", True, begun_and_closed=handovers, epochs=asked["status"]["epoch"])
 
-    # The grace runs while a node is running, has a later committee's block, and still keeps the secrets.
+    # The grace runs while a node is running, has a later committee's block, and still keeps the secrets or the key shares.
     closed, kept = {int(e): h for p in honest.values() for e, h in p["closed"].items()}, collections.Counter()
     for m in machines:
         for n in m[0]["nodes"].keys() & honest.keys():
@@ -159,7 +168,7 @@ def judge(work, timetable, report):
                 v, w = before["nodes"][n], s["nodes"][n]
                 if "height" in v and w["alive"]:
                     step = s["t"] - before["t"]
-                    spent = {e: spent.get(e, 0) + (step if step < 3 else 0) for e in w["secrets"] if v["height"] > closed.get(e, float("inf"))}
+                    spent = {e: spent.get(e, 0) + (step if step < 3 else 0) for e in w["secrets"] + w["key_shares"] if v["height"] > closed.get(e, float("inf"))}
                     for e in spent:
                         kept[n, e] = max(kept[n, e], spent[e])
     longest = [(n, e, round(s, 1)) for (n, e), s in kept.most_common(3)]
@@ -169,6 +178,7 @@ def judge(work, timetable, report):
     hold("P12 erasure", not left and any(p["keys_on_disk"] for p in honest.values()), retired_keys_searched_for=sum(e < epoch for p in honest.values() for e in p["keys_seen"]), found_on=left)
 
     # Each fault from outside must show in the watchers' records.
+    struck_by = {(f["kind"], f["at_s"]): f for f in load(f"{work}/struck.json")}
     rate, effects = lab["due"] / timetable["seconds"], []
     resumed = lambda t: next((round(i + 1 - t, 1) for i, s in enumerate(lab["seconds"]) if i >= int(t) and s["saved"] > rate / 4), None)
     for f in timetable["faults"]:
@@ -197,7 +207,12 @@ def judge(work, timetable, report):
             e["took_effect"] = max(e["writes_a_second"]) <= 50
         elif kind == "clock":
             e["by_s"] = f["by_s"]
-            e["took_effect"] = all(any(abs(s["wall"] - whole[0]["wall"] - f["by_s"]) < 1 for s in m) for m, whole in zip(struck, (machines[i] for i in f["machines"])))
+            walls = lambda m: [v["wall"] for s in m for v in s["nodes"].values() if "wall" in v]
+            e["took_effect"] = all(any(abs(wall - walls(machines[i])[0] - f["by_s"]) < 1 for wall in walls(m)) for m, i in zip(struck, f["machines"]))
+        elif kind == "gateway_clock":
+            e["took_effect"] = all(abs(ahead - f["by_s"]) < 2 for ahead in struck_by[kind, a]["ahead_s"])
+        if "bytes_lost" in struck_by[kind, a]:  # the harness has seen the processes die, and an unsynced write of its own vanish
+            e["bytes_lost_by_nodes"] = sum(struck_by[kind, a]["bytes_lost"])
         effects.append(e)
         hold("faults took effect", e.get("took_effect", True) and e["amid_a_handover"] >= f.get("amid", False), last=e)
         if limit:
@@ -214,9 +229,13 @@ def judge(work, timetable, report):
     for f in rounds:
         same = f.pop("contents") == asked["contents"]
         hold("P7 a bare threshold of dealers", f["right"] == f["tried"] and same if f["enough"] else not f["answered"], **{f"{f.pop('nodes_alive')} nodes alive": dict(f, settlement_identical=same)})
+    if timetable["few"] and timetable["gateways_lie"]:
+        errors = load(f"{work}/dark.json")
+        got, misled = collections.Counter(e.removeprefix("sealed: ").split(":")[0] for e in errors), sum(": throttled" in e.partition("[")[2] for e in errors)
+        hold("P15 no gateway picks a read's error", misled and set(got) <= silence, got=got, called_throttled_by_a_liar=misled)
 
     print(json.dumps(dict(run=lab["workload"], failed=failed, **out), indent=1))
     sys.exit(bool(failed))
 
 
-dict(ask=ask, few=few, judge=judge)[sys.argv[1]](*sys.argv[2:])
+dict(ask=ask, few=few, dark=dark, judge=judge)[sys.argv[1]](*sys.argv[2:])

@@ -31,7 +31,7 @@ def read(reader, trade):
     began = now()
     r = run("read", f"--profile={cluster}/ours/{reader}", "--timeout=6s", trade["id"])
     got = "right" if r.stdout == trade["body"] else "wrong" if r.stdout or r.returncode == 0 else r.stderr.removeprefix("sealed: ").split(":")[0]
-    record["reads"].append(dict(reader=reader, party=reader in (trade["author"], trade["to"]), position=trade["position"], began=began, ended=now(), got=got))
+    record["reads"].append(dict(reader=reader, party=reader in (trade["author"], trade["to"]), position=trade["position"], began=began, ended=now(), got=got, error=r.stderr[:600]))
 
 
 def saved():

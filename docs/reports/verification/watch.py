@@ -8,6 +8,7 @@ It only records. crosscheck.py judges. Start `live` again after a power loss, an
 """
 import glob, hashlib, json, os, re, socket, struct, subprocess, sys, time, urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import parsedate_to_datetime
 
 step, cluster, host, *rest = sys.argv[1:]
 everyone = json.load(open(f"{cluster}/cluster.json"))["processes"]
@@ -42,10 +43,13 @@ def secrets(p):
 
 def look(p):
     seen = dict(pid=own(p, "pid").decode().strip(), secrets=secrets(p))
+    seen["key_shares"] = [int(path.rsplit("-", 1)[1]) for path in glob.glob(f"{cluster}/data/{p['name']}/keyshares/epoch-*")]
     seen["alive"] = bool(seen["pid"] and read(f"/proc/{seen['pid']}/cmdline"))
     seen["lies"] = json.loads(own(p, "effect.json") or "{}").get("lies", 0)
     try:
-        text = urllib.request.urlopen(f"http://{p['monitor']}/metrics", timeout=2).read().decode()
+        reply = urllib.request.urlopen(f"http://{p['monitor']}/metrics", timeout=2)
+        seen["wall"] = round(parsedate_to_datetime(reply.headers["Date"]).timestamp() - time.monotonic(), 1)  # the node's clock, against one that nobody sets
+        text = reply.read().decode()
         seen.update({k: int(float(v)) for k, v in re.findall(r"^sealed_node_(height|epoch|round|dealer|vault_share) (\S+)", text, re.M)})
         seen["idle"] = 'phase="idle"} 1' in text
     except Exception:
@@ -58,7 +62,8 @@ def live(zero):
     beat, heard, known = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), {}, set()
     beat.bind((socket.gethostbyname(host), PORT))
     beat.setblocking(False)
-    pool = ThreadPoolExecutor(len(nodes))
+    pool, device = ThreadPoolExecutor(len(nodes)), os.stat(f"{cluster}/data/").st_dev
+    drive = f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat"
     while True:
         seen = dict(zip((p["name"] for p in nodes), pool.map(look, nodes)))
         now = time.monotonic() - float(zero)
@@ -75,9 +80,8 @@ def live(zero):
             s["secrets"] = list(s["secrets"])
             known |= keys
         disk = os.statvfs(f"{cluster}/data/")
-        drives = [line.split() for line in read("/proc/diskstats").decode().splitlines() if re.search(r" [sv]d[a-z] ", line)]
-        print(json.dumps(dict(t=round(now, 2), wall=round(time.time() - (time.monotonic() - float(zero)), 1), free=disk.f_bavail * disk.f_frsize,
-                              writes=sum(int(d[7]) for d in drives), deaf=sum(now - heard.get(peer, now) > 1 for peer in peers), nodes=seen)), flush=True)
+        print(json.dumps(dict(t=round(now, 2), free=disk.f_bavail * disk.f_frsize, writes=int(read(drive).split()[4]),
+                              deaf=sum(now - heard.get(peer, now) > 1 for peer in peers), nodes=seen)), flush=True)
         time.sleep(TICK)
 
 

@@ -1,0 +1,259 @@
+#!/usr/bin/env python3
+"""Plays one of the runs in runs/ on this machine alone, has the lab and crosscheck.py judge it, and exits with 1 if it failed.
+
+It needs root, Go, nftables, loop devices, and at full size 32 cores and 100 GB of memory, where the disks are.
+All of it happens in namespaces and cgroups of its own, and nothing stays but the folder of results.
+"""
+import argparse, contextlib, glob, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from email.utils import parsedate_to_datetime
+
+sys.dont_write_bytecode = True
+from machine import Machine, build, connect, cut, sh, write
+
+HERE, PARTS = os.path.dirname(os.path.abspath(__file__)), 3
+load = lambda path: json.load(open(path))
+
+
+def each(do, items):
+    items = list(items)
+    with ThreadPoolExecutor(max(1, len(items))) as pool:
+        return list(pool.map(do, items))
+
+
+class Run:
+    def __init__(self, options, root):
+        self.name, self.root, self.work, self.dealers = options.run, root, f"{root}/work", options.dealers
+        self.sealed, self.lab = f"{root}/bin/sealed", f"{root}/bin/sealed-lab"
+        self.workload, self.timetable = (load(f"{HERE}/runs/{self.name}.{part}.json") for part in ("workload", "timetable"))
+        self.workload["seed"] = options.seed or self.workload["seed"]
+        self.workload["phases"][0]["rate"] = options.rate or self.workload["phases"][0]["rate"]
+        self.slow = options.slow
+        self.shrink()
+        os.makedirs(self.work)
+        write(f"{self.work}/workload.json", json.dumps(self.workload))
+        write(f"{self.work}/timetable.json", json.dumps(self.timetable))
+        self.machines, self.struck, self.start = [], [], time.time()
+
+    def shrink(self):
+        """Fits the counts, which are for 64 dealers, to a smaller committee."""
+        for f in self.workload["faults"]:
+            if "count" in f and f["who"] != "gateways":
+                f["count"] = max(1, f["count"] * self.dealers // 64)
+        third = (self.dealers - 1) // 3
+        self.workload["bad_clients"]["victims"] = [1, third, third + 1, self.dealers]
+        self.timetable["dead"] = self.timetable["dead"] * self.dealers // 64
+        for f in self.timetable["faults"]:
+            if "machines" in f:
+                f["machines"] = sorted({i * self.dealers // 64 for i in f["machines"]})
+
+    def now(self):
+        return time.time() - self.start
+
+    def wait(self, until):
+        time.sleep(max(0, until - self.now()))
+
+    def say(self, *words):
+        print(f"{self.now():6.1f}", *words, file=sys.stderr, flush=True)
+
+    def lay_out(self):
+        for cores, threads in [(3, 2)] * (self.dealers // 2) + [(6, 6)] * 4 + [(40, 8)]:
+            self.machines.append(Machine(len(self.machines), f"{self.root}/m{len(self.machines)}", cores, threads))
+        *self.grid, self.clients = self.machines
+        self.nodes, self.gateways, self.cluster = self.grid[:-4], self.grid[-4:], f"{self.root}/c"
+        connect(self.grid)
+        hosts = lambda machines: ",".join(m.host for m in machines)
+        sh(f"{self.lab} layout --dir {self.cluster} --dealers {self.dealers} --nodes {2 * self.dealers} --gateways {self.timetable['gateways']} --hosts {hosts(self.nodes)} --gateway-hosts {hosts(self.gateways)}")
+        ledger = "--genesis genesis.json --roster roster.json"
+        sh(f"""set -e; mkdir ours
+            for m in b0 b1 b2 b3 b4 b5 b6 b7 regulator; do
+                {self.sealed} member init --profile ours/$m; {self.sealed} member card --profile ours/$m --name $m > $m.card; cp members/m0/profile.toml ours/$m/
+            done
+            {self.sealed} authority propose admit-member {ledger} --out p.json *.card
+            for k in 0 1; do {self.sealed} authority sign {ledger} --key authority/key$k p.json; done
+            {self.sealed} authority apply {ledger} p.json; rm *.card p.json""", cwd=self.cluster, stderr=subprocess.DEVNULL)
+        each(lambda m: sh(f"cp -a {self.cluster} {m.folder}/c"), self.machines)
+        each(Machine.mount, self.grid)
+        each(self.boot, self.grid)
+        sh(f"{self.lab} wait --dir {self.cluster} --timeout 120s")
+
+    def boot(self, m):
+        """Starting clears a process's orders, so a liar's are put back."""
+        liars = {path: o for path in glob.glob(f"{m.folder}/c/processes/*/orders.json") if (o := load(path)).get("liar")}
+        phase = self.workload["phases"][0]
+        assert not m.spawn(f"{self.lab} start --dir {m.folder}/c --host {m.host} --data {m.disk}/d --tap-every {max(1, phase['seconds'] * phase['rate'] // 1000)}").wait()
+        for path, o in liars.items():
+            write(path + ".tmp", json.dumps(dict(o, serial=o["serial"] + 10)))
+            os.rename(path + ".tmp", path)
+
+    def watch(self, m):
+        if m in self.nodes:
+            m.spawn(f"exec python3 {HERE}/watch.py live {m.folder}/c {m.host} {time.monotonic() - self.now()} >> {self.work}/{m.host}.seen")
+
+    def play(self):
+        self.start = round(time.time() + 10)
+        common = f"--workload {self.work}/workload.json --start {self.start}"
+        loads = [self.clients.spawn(f"{self.lab} load --dir {self.clients.folder}/c {common} --parts {PARTS} --part {k} --{'no-' * (k < PARTS)}settle > {self.work}/{k}.record") for k in range(PARTS + 1)]
+        loads.append(self.clients.spawn(f"python3 {HERE}/members.py {self.sealed} {self.clients.folder}/c {self.work} {self.start} {self.work}/timetable.json {self.clients.host}"))
+        each(self.watch, self.nodes)
+        # The lab's own faults must be over before the first loss of power, which would end their director.
+        short = dict(self.workload, phases=[dict(self.workload["phases"][0], seconds=self.timetable["lab_faults_s"])])
+        write(f"{self.work}/short.json", json.dumps(short))
+        directors = [m.spawn(f"{self.lab} fault --dir {m.folder}/c --workload {self.work}/short.json --start {self.start} --host {m.host} > {self.work}/{m.host}.record"
+                             + f" && sync -f {m.disk}" * any(f["kind"] == "old_disk" for f in short["faults"])) for m in self.grid if short["faults"]]
+        each(self.strike, self.timetable["faults"])
+        write(f"{self.work}/struck.json", json.dumps(self.struck))
+        assert not any([p.wait() for p in loads + directors]), "a load or a director failed"
+        self.say("the load is over")
+
+    def strike(self, f):
+        kind, end, seen = f["kind"], f["at_s"] + f["for_s"], {}
+        victims = [self.nodes[i] for i in f.get("machines", [])]
+        if kind == "blackout":
+            self.freeze(f)
+        self.wait(f["at_s"])
+        self.say(kind)
+        if kind in ("power_loss", "blackout", "gateway_loses_power"):
+            victims = victims or (self.grid if kind == "blackout" else self.gateways[:1])
+            with cut((victims, None), (None, victims)):  # not even the closing of a connection gets out
+                each(lambda m: m.signal(signal.SIGSTOP), victims)
+                seen["bytes_lost"] = each(Machine.lose_power, victims)
+                self.wait(end)
+            each(lambda m: (self.boot(m), self.watch(m)), victims)
+        elif kind == "pause":
+            each(lambda m: m.signal(signal.SIGSTOP), victims)
+            self.wait(end)
+            each(lambda m: m.signal(signal.SIGCONT), victims)
+        elif kind.endswith("partition"):
+            one = [m for i, m in enumerate(self.nodes) if i * 4 // len(self.nodes) % 2 == 0] + self.gateways[:1] * f.get("gateways_split", False)
+            other = [m for m in (self.grid if f.get("gateways_split") else self.nodes) if m not in one]
+            with cut(*[(one, other), (other, one)][:1 + (kind == "partition")]):
+                self.wait(end)
+        elif kind == "full_disk":
+            each(lambda m: self.fill(m, end), victims)
+        elif kind == "slow_disk":
+            each(lambda m: m.limit_disk(self.slow), victims)
+            self.wait(end)
+            each(lambda m: m.limit_disk(0), victims)
+        else:
+            victims = victims or self.gateways[1:]
+            each(lambda m: m.set_clock(f["by_s"]), victims)
+            if kind == "gateway_clock":
+                seen["ahead_s"] = each(self.ahead, victims)
+            self.wait(end)
+            each(lambda m: m.set_clock(0), victims)
+        self.struck.append(dict(kind=kind, at_s=f["at_s"], until=round(self.now(), 1), **seen))
+
+    def freeze(self, f):
+        """Stops all nodes 0.1 s after the first sees a re-sharing begin, so that the blackout finds them there."""
+        self.wait(f["frozen_from_s"])
+        logs = [open(path) for m in self.nodes for path in glob.glob(f"{m.folder}/c/processes/n*/log")]
+        for log in logs:
+            log.seek(0, os.SEEK_END)
+        while self.now() < f["at_s"] and not any('"dealing: ' in log.read() for log in logs):
+            time.sleep(0.01)
+        time.sleep(0.1)
+        for m in self.nodes:
+            m.signal(signal.SIGSTOP)
+        write(f"{self.work}/frozen", self.now())
+        self.say("frozen")
+
+    def fill(self, m, end):
+        disk = os.statvfs(m.disk)
+        sh(f"fallocate -l {disk.f_bavail * disk.f_frsize - 20_000_000} {m.disk}/fill")
+        while self.now() < end:
+            subprocess.run(f"cat /dev/zero >> {m.disk}/fill.rest", shell=True, stderr=subprocess.DEVNULL)
+            time.sleep(0.1)
+        sh(f"rm {m.disk}/fill {m.disk}/fill.rest")
+        self.boot(m)
+
+    def ahead(self, m):
+        monitor = next(p["monitor"] for p in load(f"{self.cluster}/cluster.json")["processes"] if p["host"] == m.host)
+        return round(parsedate_to_datetime(urllib.request.urlopen(f"http://{monitor}/healthz").headers["Date"]).timestamp() - time.time(), 1)
+
+    def status(self):
+        return json.loads(subprocess.run([self.sealed, "status", f"--genesis={self.cluster}/genesis.json", "--json"], capture_output=True).stdout)
+
+    def check(self):
+        last, since, began = None, self.now(), self.now()
+        while self.now() - since < 17 and self.now() - began < 150:  # until the committee has stood still for longer than the grace
+            if (tip := [self.status()[k] for k in ("epoch", "height")]) != last:
+                last, since = tip, self.now()
+            time.sleep(1)
+        self.say("quiet at epoch and height", last)
+        os.makedirs(f"{self.cluster}/data", exist_ok=True)
+        each(lambda m: sh(f"cd {m.folder}/c; cp --parents processes/*/log {self.cluster}; cp -a data/* {self.cluster}/data || true"), self.grid)
+        write(f"{self.work}/outside", "".join(t["id"] + "\n" for t in load(f"{self.work}/members.json")["trades"] if "id" in t))
+        ask = self.clients.spawn(f"python3 {HERE}/crosscheck.py ask {self.sealed} {self.clients.folder}/c {self.work}")
+        each(lambda m: m.spawn(f"python3 {HERE}/watch.py end {m.folder}/c {m.host} {self.sealed} {self.work}/{m.host}.seen > {self.work}/{m.host}.end").wait(), self.grid)
+        ask.wait()
+        self.say("the cross-check has its evidence")
+        self.clients.spawn(f"GOMAXPROCS=$(nproc) {self.lab} check --dir {self.cluster} --workload {self.work}/workload.json --outside {self.work}/outside --json {self.work}/*.record > {self.work}/lab.json").wait()
+        self.say("the lab has checked")
+        if self.timetable["few"]:
+            self.leave_few()
+        with open(f"{self.work}/crosscheck.json", "w") as verdict:
+            return subprocess.run(["python3", f"{HERE}/crosscheck.py", "judge", self.work, f"{self.work}/timetable.json", f"{self.work}/lab.json"], stdout=verdict).returncode
+
+    def leave_few(self):
+        """Leaves a bare threshold of honest dealers alive, then one fewer, and then none."""
+        liars = {p["name"] for path in glob.glob(f"{self.work}/*.end") for p in load(path)["processes"] if p["liar"]}
+        ready = [p["name"] for p in self.status()["processes"] if p["state"] == "dealer, ready" and p["name"] not in liars and not p["name"].startswith("new")]
+        random.Random(self.workload["seed"]).shuffle(ready)
+        self.clients.kill()  # the nodes that replaced others
+        threshold = (self.dealers - 1) // 3 + 1
+        for count in threshold, threshold - 1:
+            for m in self.nodes:
+                for pid in m.signal(0):
+                    with contextlib.suppress(OSError):
+                        config = open(f"/proc/{pid}/cmdline").read()
+                        if "config.toml" in config and config.split("/")[-2] not in ready[:count]:
+                            os.kill(pid, signal.SIGKILL)
+            time.sleep(2)
+            self.clients.spawn(f"python3 {HERE}/crosscheck.py few {self.sealed} {self.clients.folder}/c {self.work} {count}").wait()
+        if self.timetable["gateways_lie"]:
+            each(Machine.kill, self.nodes)
+            self.clients.spawn(f"python3 {HERE}/crosscheck.py dark {self.sealed} {self.clients.folder}/c {self.work}").wait()
+
+    def close(self, results):
+        each(Machine.kill, self.machines)
+        shutil.copytree(self.work, results, ignore=shutil.ignore_patterns("*.record", "newcomer"))
+        for m in self.machines:
+            for path in glob.glob(f"{m.folder}/c/processes/*/log") + glob.glob(f"{m.disk}/d/*.tap/vigil"):
+                shutil.copy(path, f"{results}/{'.'.join(path.split('/')[-2:])}")
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(f"{m.folder}/errors", f"{results}/{m.host}.errors")
+        each(Machine.remove, self.machines)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run", help="during, between, heavy, third or erasure")
+    parser.add_argument("results", help="a new folder")
+    parser.add_argument("--source", default=f"{HERE}/../../..", help="the checkout to build and test")
+    parser.add_argument("--dealers", type=int, default=64, help="16 or 32 for a small trial")
+    parser.add_argument("--rate", type=int, help="trades a second, for a trial")
+    parser.add_argument("--seed", type=int, help="for a trial")
+    parser.add_argument("--slow", type=int, default=40, help="operations a second of a slow disk, for a trial")
+    options = parser.parse_args()
+    assert not os.path.exists(options.results), "the folder of results must be new"
+    if "ONE_MACHINE" not in os.environ:
+        with tempfile.TemporaryDirectory() as root:
+            return subprocess.run(["unshare", "--mount", "--net", sys.executable, *sys.argv], env=dict(os.environ, ONE_MACHINE=root)).returncode
+    root = os.environ["ONE_MACHINE"]
+    sh(f"mount -t tmpfs -o size=90% one-machine {root}")
+    build(options.source, f"{root}/bin")
+    run = Run(options, root)
+    try:
+        run.lay_out()
+        run.play()
+        failed = run.check()
+    finally:
+        run.close(options.results)
+    lab = load(f"{options.results}/lab.json")
+    run.say(f"{lab['saved']} of {lab['due']} saved; slowest erasures:", *(e["slowest_ms"] for e in lab.get("erasures") or []))
+    print(*load(f"{options.results}/crosscheck.json")["failed"], "FAILED" if failed else "PASSED", sep="\n")
+    return failed
+
+
+sys.exit(main())
