@@ -207,10 +207,10 @@ def judge(work, timetable, report):
             e["took_effect"] = max(e["writes_a_second"]) <= 50
         elif kind == "clock":
             e["by_s"] = f["by_s"]
-            walls = lambda m: [v["wall"] for s in m for v in s["nodes"].values() if "wall" in v]
-            e["took_effect"] = all(any(abs(wall - walls(machines[i])[0] - f["by_s"]) < 1 for wall in walls(m)) for m, i in zip(struck, f["machines"]))
+            walls = lambda m, n: [s["nodes"][n]["wall"] for s in m if "wall" in s["nodes"][n]]
+            e["took_effect"] = all(any(abs(wall - walls(machines[i], n)[0] - f["by_s"]) < 1 for wall in walls(m, n)) for m, i in zip(struck, f["machines"]) for n in m[0]["nodes"])
         elif kind == "gateway_clock":
-            e["took_effect"] = all(abs(ahead - f["by_s"]) < 2 for ahead in struck_by[kind, a]["ahead_s"])
+            e["took_effect"] = max(abs(ahead - f["by_s"]) for ahead in struck_by[kind, a]["ahead_s"]) < 2
         if "bytes_lost" in struck_by[kind, a]:  # the harness has seen the processes die, and an unsynced write of its own vanish
             e["bytes_lost_by_nodes"] = sum(struck_by[kind, a]["bytes_lost"])
         effects.append(e)

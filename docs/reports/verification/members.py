@@ -55,14 +55,14 @@ def trader(m):
         time.sleep(1)
 
 
-def regulator(_):
-    """Tries the first twelve trades over and over. The grant is for the middle four."""
+def regulator(keen):
+    """Tries the first twelve trades over and over. The grant is for the middle four, and the keen one tries only those."""
     wait(12)
     for turn in range(10**6):
         if now() > END:
             return
         if len(first := saved()[:12]) == 12:
-            read("regulator", first[turn * 5 % 12])
+            read("regulator", first[4 + turn % 4 if keen else turn * 5 % 12])
         time.sleep(0.3)
 
 
