@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
-"""Plays `siege` with 600 nodes on this machine, while eight standbys together get half of the CPU that they were using. They stay so through the check.
+"""Plays `siege` with 600 nodes on this machine, while eight standbys together get half of the CPU that they were using.
 
-  starved.py BIN SCALE FOLDER > REPORT     as root, from the top of the checkout. BIN has sealed and sealed-lab, and FOLDER is new.
+  starved.py BIN SCALE FOLDER AFTER > REPORT
+
+Run it as root, from the top of the checkout. BIN has sealed and sealed-lab, and FOLDER is new.
+When the load ends, the eight get AFTER times what they were using, or with 0 all that they want.
 """
 import json, os, random, subprocess, sys, time, urllib.request
 
 sys.dont_write_bytecode = True
 from machine import Machine, sh, write
 
-programs, scale, folder = sys.argv[1:]
+programs, scale, folder, after = sys.argv[1:]
 box = Machine(0, f"{folder}/box", cores=10, threads=2)
 lab = subprocess.Popen(f"{programs}/sealed-lab run --workload workloads/siege.json --nodes 600 --scale {scale} --safety-only --json --keep --dir {folder}/c", shell=True, stderr=subprocess.PIPE, text=True)
 used = lambda nodes: sum(sum(map(int, open(f"/proc/{p['pid']}/stat").read().split()[13:15])) for p in nodes) / os.sysconf("SC_CLK_TCK")
@@ -37,6 +40,8 @@ try:
                 write(f"{box.cpu}/cgroup.procs", p["pid"])
             print(f"starved to {cores:.3f} cores:", *(p["name"] for p in victims), file=sys.stderr)
         elif victims and "msg=load" in line:
+            if "at=2m0s" in line:
+                box.limit_cpu(2 * cores * float(after))
             print("heights: another standby", height(control), "and two of the starved", *map(height, victims[:2]), file=sys.stderr)
     print(open(f"{box.cpu}/cpu.stat").read(), file=sys.stderr)
 finally:
