@@ -183,7 +183,7 @@ def judge(work, timetable, report):
     resumed = lambda t: next((round(i + 1 - t, 1) for i, s in enumerate(lab["seconds"]) if i >= int(t) and s["saved"] > rate / 4), None)
     for f in timetable["faults"]:
         kind, a, b = f["kind"], f["at_s"], f["at_s"] + f["for_s"]
-        struck = [[s for s in machines[i] if a - 14 < s["t"] < b + 12] for i in f.get("machines", range(len(machines)))]
+        struck = [[s for s in machines[i] if a - 14 < s["t"] < b + (30 if kind == "blackout" else 12)] for i in f.get("machines", range(len(machines)))]
         gaps = [max(((y["t"] - x["t"], x, y) for x, y in zip(m, m[1:]) if x["t"] < b and y["t"] > a), key=lambda g: g[0]) for m in struck]
         e, limit = dict(kind=kind, at_s=a, amid_a_handover=any(begun < b and a < (end or b) for begun, end in handovers)), None
         if kind in ("power_loss", "blackout", "pause"):
@@ -191,7 +191,7 @@ def judge(work, timetable, report):
             back = [all(v["pid"] == x["nodes"][n]["pid"] for n, v in y["nodes"].items()) for _, x, y in gaps]
             e.update(took_effect=all(back if kind == "pause" else new) and min(g[0] for g in gaps) > 1, until=max(y["t"] for _, _, y in gaps))
             if kind == "blackout":
-                e["resumed_after_s"], limit = resumed(e["until"]), BLACKOUT_LIMIT
+                e["resumed_after_s"], limit = resumed(b), BLACKOUT_LIMIT  # from when the power is back
         elif kind.endswith("partition"):
             deaf = [s["t"] for m in struck for s in m if s["deaf"] >= len(machines) * 3 / 8 and a < s["t"] < b + 4] or [a]
             e.update(took_effect=max(deaf) - min(deaf) > f["for_s"] / 2, until=max(deaf), resumed_after_s=resumed(max(deaf)))

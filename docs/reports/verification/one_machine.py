@@ -54,7 +54,7 @@ class Run:
         time.sleep(max(0, until - self.now()))
 
     def say(self, *words):
-        print(f"{self.now():6.1f}", *words, file=sys.stderr, flush=True)
+        sys.stderr.write(f"{self.now():6.1f} {' '.join(map(str, words))}\n")
 
     def lay_out(self):
         for cores, threads in [(3, 2)] * (self.dealers // 2) + [(6, 6)] * 4 + [(40, 8)]:
