@@ -192,6 +192,7 @@ def judge(work, timetable, report):
             e.update(took_effect=all(back if kind == "pause" else new) and min(g[0] for g in gaps) > 1, until=max(y["t"] for _, _, y in gaps))
             if kind == "blackout":
                 e["resumed_after_s"], limit = resumed(b), BLACKOUT_LIMIT  # from when the power is back
+                e["took_effect"] &= any(not s["saved"] for s in lab["seconds"][a:b + 1])
         elif kind.endswith("partition"):
             deaf = [s["t"] for m in struck for s in m if s["deaf"] >= len(machines) * 3 / 8 and a < s["t"] < b + 4] or [a]
             e.update(took_effect=max(deaf) - min(deaf) > f["for_s"] / 2, until=max(deaf), resumed_after_s=resumed(max(deaf)))
