@@ -25,10 +25,12 @@ def height(p):
 
 
 try:
-    victims = []
+    ticks = 0  # the lab reports about every 5 s, and the load lasts 120
     for line in lab.stderr:
         print(line, end="", file=sys.stderr)
-        if "msg=load at=10s" in line:
+        if "msg=load" not in line:
+            continue
+        if (ticks := ticks + 1) == 2:
             monitors = {p["name"]: p["monitor"] for p in json.load(open(f"{folder}/c/cluster.json"))["processes"]}
             standbys = [p for p in json.loads(sh(f"{programs}/sealed dev status --dir {folder}/c --json"))["processes"] if p["role"] == "standby"]
             control, *victims = random.Random(600).sample(standbys, 9)
@@ -39,8 +41,8 @@ try:
             for p in victims:
                 write(f"{box.cpu}/cgroup.procs", p["pid"])
             print(f"starved to {cores:.3f} cores:", *(p["name"] for p in victims), file=sys.stderr)
-        elif victims and "msg=load" in line:
-            if "at=2m0s" in line:
+        elif ticks > 2:
+            if ticks == 24:
                 box.limit_cpu(2 * cores * float(after))
             print("heights: another standby", height(control), "and two of the starved", *map(height, victims[:2]), file=sys.stderr)
     print(open(f"{box.cpu}/cpu.stat").read(), file=sys.stderr)

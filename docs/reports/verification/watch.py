@@ -30,14 +30,16 @@ def own(p, name):
 
 
 def secrets(p):
-    """The epochs in a node's secrets file, each with its storage key and vault share."""
-    data, found, at = read(f"{cluster}/data/{p['name']}/secrets"), {}, 81
-    if len(data) < at or data[4] != 1:  # there is none, or it is being replaced
-        return found
-    for _ in range(struct.unpack_from(">I", data, 77)[0]):
-        epoch, has_shares = struct.unpack_from(">Q", data, at)[0], data[at + 157]
-        found.setdefault(epoch, []).extend([data[at + 61:at + 93].hex()] + [data[at + 158:at + 190].hex()] * has_shares)
-        at += 158 + 64 * has_shares
+    """The epochs in a node's files of secrets, each with its storage key and vault share."""
+    found = {}
+    for path in glob.glob(f"{cluster}/data/{p['name']}/secrets*"):
+        data, at = read(path), 81
+        if len(data) < at or data[4] != 1:  # it is gone, overwritten, or not yet written
+            continue
+        for _ in range(struct.unpack_from(">I", data, 77)[0]):
+            epoch, has_shares = struct.unpack_from(">Q", data, at)[0], data[at + 157]
+            found.setdefault(epoch, []).extend([data[at + 61:at + 93].hex()] + [data[at + 158:at + 190].hex()] * has_shares)
+            at += 158 + 64 * has_shares
     return found
 
 
