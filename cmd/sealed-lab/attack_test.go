@@ -68,6 +68,8 @@ func TestFaults(t *testing.T) {
 			{"at_s": 7, "for_s": 1, "kind": "power_loss", "who": "all"},` + handOver, 10, false},
 		"wipe a disk":      {`{"at_s": 3, "for_s": 1, "kind": "wipe_disk", "who": "dealers", "count": 1}`, 1, false},
 		"roll back a disk": {`{"at_s": 7, "for_s": 1, "kind": "old_disk", "who": "dealers", "count": 1},` + handOver, 1, false},
+		// Its refresh comes while the run is being checked.
+		"roll back a disk late": {`{"at_s": 8.5, "for_s": 1, "kind": "old_disk", "who": "dealers", "count": 1},` + handOver, 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := attack(t, 8, `"faults": [`+c.faults+`]`)

@@ -105,7 +105,7 @@ func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findin
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	if err := check.Disks(order, suspects, scratch, f); err != nil {
+	if err := check.Disks(ctx, order, suspects, scratch, f); err != nil {
 		return err
 	}
 	e.Log.Info("checked the disks", "after", time.Since(began).Round(time.Millisecond))

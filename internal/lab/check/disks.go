@@ -1,6 +1,7 @@
 package check
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -85,13 +86,13 @@ type holdings struct {
 // restart found it, before any catching up, and as it is now. It then checks the
 // values of the shares that it found. It works in scratch, which must be on the
 // disks' file system.
-func Disks(o *Order, suspects []*Suspect, scratch string, f *Findings) error {
+func Disks(ctx context.Context, o *Order, suspects []*Suspect, scratch string, f *Findings) error {
 	a := &diskAudit{Findings: f, order: o, stride: min(256, 1+len(o.IDs)/maxExamined), batches: make(map[batch.ID]*holdings)}
 	var nodes errgroup.Group
 	nodes.SetLimit(8)
 	for _, s := range suspects {
 		if !s.Lied && slices.ContainsFunc(s.Lives, func(l tap.Life) bool { return len(l.Acks) > 0 }) {
-			nodes.Go(func() error { return a.dealer(s, filepath.Join(scratch, s.Name)) })
+			nodes.Go(func() error { return a.dealer(ctx, s, filepath.Join(scratch, s.Name)) })
 		}
 	}
 	if err := nodes.Wait(); err != nil {
@@ -101,7 +102,7 @@ func Disks(o *Order, suspects []*Suspect, scratch string, f *Findings) error {
 	return nil
 }
 
-func (a *diskAudit) dealer(s *Suspect, scratch string) error {
+func (a *diskAudit) dealer(ctx context.Context, s *Suspect, scratch string) error {
 	defer os.RemoveAll(scratch)
 	if err := tap.Capture(s.Data, scratch); err != nil {
 		return err
@@ -120,7 +121,7 @@ func (a *diskAudit) dealer(s *Suspect, scratch string) error {
 		if owed = append(owed, life.Acks...); len(owed) == 0 {
 			continue
 		}
-		if err := a.disk(s, &life, &next, owed, s.Name+" "+when); err != nil {
+		if err := a.disk(ctx, s, &life, &next, owed, s.Name+" "+when); err != nil {
 			return fmt.Errorf("the disk of %s %s: %w", s.Name, when, err)
 		}
 		if i+1 < len(s.Lives) {
@@ -133,7 +134,7 @@ func (a *diskAudit) dealer(s *Suspect, scratch string) error {
 
 // disk looks for what is owed on the disk that life left to next. The acks of
 // life come last.
-func (a *diskAudit) disk(s *Suspect, life, next *tap.Life, owed []tap.Ack, who string) (err error) {
+func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, owed []tap.Ack, who string) (err error) {
 	history, err := next.Found.History()
 	if err != nil {
 		return err
@@ -157,7 +158,7 @@ func (a *diskAudit) disk(s *Suspect, life, next *tap.Life, owed []tap.Ack, who s
 		}
 		if logs[ack.Epoch] == nil {
 			from, k := next.Found, a.order.seated(secrets, ack.Epoch)
-			if k == nil && a.order.retired(ack.Epoch, next.Start) {
+			if k == nil && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
 				from, k, retired[ack.Epoch] = life.Held, s.Secrets(a.order, ack.Epoch), true
 			}
 			if k == nil {

@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/ledger"
@@ -62,14 +61,4 @@ func (o *Order) at(position uint64) (*batch.Certificate, share.Commitment, int) 
 	entry, index, _ := b.Place(position)
 	c := &b.Body.Entries[entry].Certificate
 	return c, o.batches[c.Batch].manifest.At(index), index
-}
-
-// retired reports whether a later committee had signed a block by some time. It
-// may have, if that is after the order was read.
-func (o *Order) retired(epoch uint64, by time.Time) bool {
-	i := sort.Search(len(o.Blocks), func(i int) bool { return o.Blocks[i].Epoch > epoch })
-	if i == len(o.Blocks) {
-		return by.After(o.ReachedAt.Add(10 * time.Second))
-	}
-	return o.Blocks[i].Time.Before(by)
 }

@@ -38,6 +38,7 @@ type Order struct {
 	Committees []*committee.Committee // by epoch
 	ReachedAt  time.Time              // by then, every sound node had the last block
 
+	sequel  *sequel
 	ordered map[batch.ID]bool
 	batches map[batch.ID]*ordering
 }
@@ -50,6 +51,7 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 	orders := make([]Order, len(sample))
 	for i, n := range sample {
 		orders[i] = Order{Ledger: g.ID(), Committees: []*committee.Committee{g.Founders()}, batches: make(map[batch.ID]*ordering)}
+		orders[i].sequel = &sequel{from: nodes[n], chain: ledger.NewChain(g)}
 		whole.Go(func() error {
 			if err := follow.Walk(ctx, nodes[n], g, orders[i].add); err != nil {
 				f.Add(logUnreadable, "%s: %v", nodes[n].Name, err)
@@ -79,9 +81,9 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 	height := uint64(len(longest.Blocks))
 	for _, node := range nodes {
 		heads.Go(func() error {
-			if hash, err := hashAt(ctx, node, height); err != nil {
+			if b, err := blockAt(ctx, node, height); err != nil {
 				f.Add(logUnreadable, "%s: %v", node.Name, err)
-			} else if hash != longest.Hashes[height-1] {
+			} else if b.Header.Hash() != longest.Hashes[height-1] {
 				f.Add(logsDiffer, "%s, at block %d", node.Name, height)
 			}
 			return nil
@@ -99,6 +101,7 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 		return fmt.Errorf("block %d is of epoch %d, while %d sits", h.Height, h.Epoch, sitting.Epoch)
 	}
 	o.keep(b, manifests)
+	o.sequel.add(b)
 	noted := history.Block{Height: h.Height, Epoch: h.Epoch, Time: time.UnixMilli(int64(h.TimeMs)), First: h.First, Trades: uint64(h.Trades)}
 	for i := range b.Body.Notes {
 		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))
@@ -133,21 +136,21 @@ func (o *Order) weigh(noted *history.Block, b *ledger.Block) {
 	}
 }
 
-// hashAt waits for a node to reach a height, for as long as it makes progress.
-func hashAt(ctx context.Context, node remote.Node, height uint64) (digest.Hash, error) {
+// blockAt waits for a node to reach a height, for as long as it makes progress.
+func blockAt(ctx context.Context, node remote.Node, height uint64) (*ledger.Block, error) {
 	for tip, moved := uint64(0), time.Now(); time.Since(moved) < catchUp; {
 		call, cancel := context.WithTimeout(ctx, catchUp)
 		reply, err := node.Blocks(call, remote.BlocksRequest{Height: height, WaitMs: 1000})
 		cancel()
 		switch {
 		case err != nil:
-			return digest.Hash{}, err
+			return nil, err
 		case len(reply.Blocks) > 0:
-			return reply.Blocks[0].Header.Hash(), nil
+			return &reply.Blocks[0], nil
 		case reply.Tip > tip:
 			tip, moved = reply.Tip, time.Now()
 		}
 		follow.Sleep(ctx, 100*time.Millisecond)
 	}
-	return digest.Hash{}, fmt.Errorf("stuck before block %d", height)
+	return nil, fmt.Errorf("stuck before block %d", height)
 }

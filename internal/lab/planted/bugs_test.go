@@ -122,3 +122,8 @@ var bugs = []bug{
 var longGrace = bug{"the grace is too long", []edit{
 	{"internal/node/grace.go", "grace = 10 * time.Second", "grace = 20 * time.Second"},
 }, []string{"P12: a retired epoch's secrets outlived"}}
+
+// earlyErasure needs one with no handover, after which the secrets would be rightly gone.
+var earlyErasure = bug{"a sitting dealer's secrets are erased", []edit{
+	{"internal/node/grace.go", "n.keyring.Retire(signed)", "n.keyring.Retire(signed + 1)"},
+}, []string{"P2: an ack is not backed"}}

@@ -64,7 +64,7 @@ func run(t *testing.T, trial string, edits []edit) (r report, passed bool) {
 }
 
 func TestEveryBugHasItsPlace(t *testing.T) {
-	for _, b := range append(bugs, longGrace) {
+	for _, b := range append(bugs, longGrace, earlyErasure) {
 		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
 	}
 }
@@ -93,6 +93,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 		b.isCaught(t, "trial")
 	}
 	longGrace.isCaught(t, "calm")
+	earlyErasure.isCaught(t, "still")
 }
 
 func (b bug) isCaught(t *testing.T, trial string) {

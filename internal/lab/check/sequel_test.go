@@ -1,0 +1,59 @@
+package check
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// growing is a network whose nodes have a ledger's blocks, and fail if asked for more.
+type growing struct {
+	peer.Network
+	*ledgertest.Ledger
+}
+
+func (g growing) Call(_ context.Context, _ peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
+	var r remote.BlocksRequest
+	if wire.Unmarshal(request, &r) != nil || r.Height > uint64(len(g.Blocks)) {
+		return nil, code.Unavailable.Errorf("no such block")
+	}
+	return wire.Marshal(&remote.BlocksReply{CaughtUp: true, Tip: uint64(len(g.Blocks)), Blocks: []ledger.Block{*g.Blocks[r.Height-1]}}), nil
+}
+
+func TestOnlyALaterCommitteesBlockRetiresAnEpoch(t *testing.T) {
+	idle := func(l *ledgertest.Ledger) *ledger.Block { return l.Add(ledger.Proposal{}) }
+	closed := func(l *ledgertest.Ledger) *ledger.Block { l.Handover(); return l.Blocks[len(l.Blocks)-1] }
+	signed := func(l *ledgertest.Ledger) *ledger.Block { l.Handover(); return idle(l) }
+	forged := func(l *ledgertest.Ledger) *ledger.Block { b := signed(l); b.Header.TimeMs++; return b }
+	for name, c := range map[string]struct {
+		then  func(*ledgertest.Ledger) *ledger.Block // once the order is read
+		after time.Duration                          // from that block to the look at a disk
+		want  bool
+	}{
+		"a handover just before the look": {signed, time.Millisecond, true},
+		"a handover just after it":        {signed, -time.Millisecond, false},
+		"a close, but no block after it":  {closed, time.Hour, false},
+		"a block with no true seal":       {forged, time.Hour, false},
+		"no handover":                     {idle, time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := ledgertest.New(t, 4)
+			sitting := idle(l).Header.Epoch
+			o := Logs(t.Context(), l.Genesis, []remote.Node{{Network: growing{Ledger: l}}}, new(Findings))
+			look := time.UnixMilli(int64(c.then(l).Header.TimeMs)).Add(c.after)
+			if got := o.sequel.retired(t.Context(), sitting, look); got != c.want {
+				t.Errorf("retired is %v", got)
+			}
+			if !o.sequel.retired(t.Context(), sitting-1, look) {
+				t.Error("an epoch that ended within the order is not retired")
+			}
+		})
+	}
+}
