@@ -82,7 +82,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestAWinnerDoesNotWaitForTheGapsInHand` |
 | A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestARepairOverASlowLinkDoesNotAskEveryNode` |
 | One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](../docs/verification.md) | 9db3830 | `TestOneGatewayCannotChooseACallsCode`, `failover.test.ts` |
-| While the others were out of reach, one gateway could still end a lookup or a following stream with `throttled`, `unknown_member` or `unauthenticated`. While they refused the member's token, it could deny a saved trade, or end a settlement early and without error | reading that fix | af9899d | the same |
+| While the others were out of reach, one gateway could still end a lookup or a following stream with `throttled`, `unknown_member` or `unauthenticated`. While they refused the member's token, it could deny a saved trade, or end a settlement early and without error | [reading that fix](refusals.md) | af9899d | the same |
 | A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
 | In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |
 | On a slow disk a dealer kept old secrets past the deadline | [the check on separate machines](erasure.md) | af33c99, edab7e0 | `TestTheGraceNeedsNoSyncToEnd`, `TestAnErasureGoesBeforeTheNewTerm` |
@@ -97,3 +97,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | After a restart at the close of an epoch, old key shares waited for a slow save | review | adff2b6 | `TestKeySharesGoThoughTheirTermIsNeverOpened` |
 | The lab took a bit that its own cheater had flipped, at a seat with no key, for a link between two trades | [a trial run](checking.md#a-false-link) | 3a16aab | `TestOnlyOneFlippedBitIsPutDownToACheater` |
 | A test hid precommits for no block too, so one late round hung it for good. Dropping the first proposal gives the same symptom; that a late round caused the one failure seen is an inference | `go test -race` | "Let a test's late round end" | `TestVotersDoNotDenyATradeAfterARestart` |
+| The lab reported keys as lost that a refresh during its checks had rightly erased, and excused any that were missing 10 s later | [`TestFaults`, once](checking.md#keys-that-were-rightly-gone) | f5404c6 | `TestOnlyALaterCommitteesBlockRetiresAnEpoch`, `TestFaults` (roll back a disk late), a planted bug |

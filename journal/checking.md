@@ -117,3 +117,19 @@ A second run listed every sparse word that nodes saw. All had one bit set, and a
 There are 64 such words, so two replayed trades match easily. **That this was the first run's word is an inference**, though a leaked key or nonce would have matched in several words and not one.
 
 The check now leaves out exactly that case, one bit in the field of a keyless seat, and names the word.
+
+## Keys that were rightly gone
+
+`TestFaults` (roll back a disk) failed once at a35b596: "n2 at the end lacks its keys of epoch 2", which is P2. It passed 24 runs of 24 after that, which cleared nothing.
+With the fault 1.5 s later it failed 14 of 14, and the nodes' logs of one showed why. The rolled-back dealer asked for a refresh, the new committee sat 0.3 s after the history had been checked, and the others erased the old keys, as they must. The first failure's logs are gone, so that it had this cause is an inference from its message and times.
+
+The check had allowed for a committee that it had not read of, but only from 10 s after the reading, because secrets used to stay for the grace. [That changed](erasure.md), and we had not looked for who relied on it.
+The allowance was also too wide: in a large run the disks are read after those 10 s, and then a sitting dealer could lose its keys unnoticed.
+
+| Option | Outcome |
+|---|---|
+| Drop the 10 s | Not built. It excuses every dealer of the last epoch. |
+| Wait for the ledger to settle before checking | Not built. A refresh can be due two minutes later, and a liar can ask for one at any time. |
+| Read on past the end of the order, and excuse missing keys only if a later committee sealed a block before the disk was read | Kept (f5404c6). The later fault passed 12 of 12, and 6 of 6 at each of two later times still. A true violation takes a minute to report on an idle ledger. |
+
+The old case stays as it was, and the later fault is a new one. Nothing had shown that this branch of the check could fail, so a planted bug now erases a sitting dealer's secrets.
