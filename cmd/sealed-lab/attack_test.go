@@ -93,8 +93,12 @@ func TestFaults(t *testing.T) {
 func TestLiars(t *testing.T) {
 	lie := func(t *testing.T, nodes int, who workload.Who, name liar.Name) {
 		r := attack(t, nodes, fmt.Sprintf(`"faults": [{"at_s": 0, "kind": "lie", "who": %q, "count": 1, "liar": %q}, %s]`, who, name, handOver))
-		if v := r.Faults[0].Victims[0]; v.Liar != string(name) || v.Effect == 0 {
+		v := r.Faults[0].Victims[0]
+		if v.Liar != string(name) || v.Effect == 0 {
 			t.Errorf("the victim is %+v", v)
+		}
+		if name == "twins" && (v.DoubleProposals == 0 || v.DoubleProposals == v.Effect) {
+			t.Errorf("the twins must both propose and vote two ways: %+v", v)
 		}
 	}
 	for _, name := range liar.Names(liar.Nothing, liar.Seat, liar.Handover) {

@@ -182,10 +182,11 @@ func (d *Director) awaitStop(ctx context.Context, p devnet.Process) error {
 }
 
 func (d *Director) note(f *fault, p devnet.Process, effect uint64, wasDown bool) {
+	doubled := puppet.Strings(d.cluster.ConfigPath(p)).Effect().DoubleProposals
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := &f.Victims[slices.Index(f.victims, p)]
-	*v = history.Victim{Name: v.Name, Liar: v.Liar, Struck: true, WasDown: wasDown, Effect: effect}
+	*v = history.Victim{Name: v.Name, Liar: v.Liar, Struck: true, WasDown: wasDown, Effect: effect, DoubleProposals: doubled}
 }
 
 // felt returns by how much the count of a fault's effects has grown, which it must have.

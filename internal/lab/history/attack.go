@@ -26,6 +26,8 @@ type Victim struct {
 	// Effect counts what the fault did: lies told, writes delayed, reads and
 	// writes blocked, bytes lost, or 1 for a pause.
 	Effect uint64 `json:"effect"`
+	// DoubleProposals counts the rounds, so far, in which it proposed two blocks.
+	DoubleProposals uint64 `json:"double_proposals,omitempty"`
 }
 
 // Befell reports whether the process is among the victims.

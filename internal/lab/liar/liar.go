@@ -64,8 +64,8 @@ func Names(needs ...Need) (names []Name) {
 }
 
 // NeedsLuck reports whether a liar can come through a whole run with no occasion to
-// lie. Twins must both propose in one turn of theirs. A spoiler must deal before
-// enough others have, and on a crowded machine it may not.
+// lie. Twins must keep up with the voting, and a spoiler must deal before enough
+// others have. On a crowded machine they may not.
 func (n Name) NeedsLuck() bool { return n == "twins" || n == "spoiler" }
 
 // A liar sees all that its process says and hears.
@@ -99,7 +99,8 @@ type Self struct {
 // A Mask lets a process change liars as it runs. With none on, it costs an atomic
 // load for each message.
 type Mask struct {
-	Lies atomic.Uint64 // told so far
+	Lies            atomic.Uint64 // told so far
+	DoubleProposals atomic.Uint64 // those of them that were two blocks for one round
 
 	self     Self
 	links    peer.Network

@@ -3,33 +3,42 @@ package liar
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/clone"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // twins runs a second node with the same keys, on a copy of the disk (Bano and
 // others, "Twins: BFT Systems Made Robust", 2021). Even seats hear the first and
 // odd seats the second. The second hears no certificate, so in their turn the two
-// propose different blocks, and each votes for its own.
+// propose different blocks, and each votes for its own. A committee may retire
+// before that turn comes, so in every other round the first also votes two ways.
 type twins struct {
 	honest
 	second atomic.Pointer[twin] // nil while there is none
 
 	mu       sync.Mutex
 	proposed [2][]byte // the last proposal that each sent
+	voted    []byte    // the first's last ballot
+	denial   []byte    // what the odd seats get for it, or nil
 }
 
 func (t *twins) plot(ctx context.Context) {
@@ -57,7 +66,7 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	second := &twin{Network: t.links, twins: t}
 	t.second.Store(second)
 	defer t.second.Store(nil)
-	// If it fails, the count of lies says so.
+	// If it fails, the count of double proposals says so.
 	_ = node.Run(ctx, node.Config{
 		Genesis: t.self.Genesis, Key: t.self.Key, Dir: dir, FS: disk.OS, Network: second, Log: slog.New(slog.DiscardHandler),
 	})
@@ -97,6 +106,13 @@ func (t *twins) serve(ctx context.Context, r request) ([]byte, error) {
 }
 
 func (t *twins) send(to peer.Addr, m peer.Method, data []byte) {
+	if m == remote.Vote && t.seatOf(to)%2 == 1 {
+		if denial := t.deny(data); denial != nil {
+			t.links.Send(to, m, denial)
+			t.lied()
+			return
+		}
+	}
 	if m != remote.Vote || t.second.Load() == nil {
 		t.links.Send(to, m, data)
 	} else {
@@ -104,9 +120,73 @@ func (t *twins) send(to peer.Addr, m peer.Method, data []byte) {
 	}
 }
 
+// deny turns the node's own vote for another's block into a vote for none. It
+// returns nil for any other ballot.
+func (t *twins) deny(ballot []byte) []byte {
+	if len(ballot) <= tagAt || ballot[tagAt] != votesTag {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if bytes.Equal(ballot, t.voted) {
+		return t.denial
+	}
+	t.voted, t.denial = ballot, nil
+	var v vote
+	if wire.Unmarshal(ballot, &v) != nil || v.block.IsZero() || t.isTurn(&v) {
+		return nil
+	}
+	// Signing it again shows that the vote is ours, and that the denial will verify.
+	if key := t.signer(v.epoch); key != nil && v.signed(t.ledger, key) == v.signatures[0] {
+		v.block = seal.BlockID{}
+		v.signatures[0] = v.signed(t.ledger, key)
+		t.denial = wire.Marshal(&v)
+	}
+	return t.denial
+}
+
+// isTurn reports whether either twin proposed in the round of a vote.
+func (t *twins) isTurn(v *vote) bool {
+	start := slices.Concat([]byte{1}, digest.U64(v.epoch), digest.U64(v.height), []byte{proposalTag})
+	start = binary.BigEndian.AppendUint32(start, uint32(v.round))
+	return bytes.HasPrefix(t.proposed[0], start) || bytes.HasPrefix(t.proposed[1], start)
+}
+
+// A vote is a ballot of package order that holds one seat's vote.
+type vote struct {
+	epoch, height uint64
+	kind          seal.Kind
+	round         int
+	block         seal.BlockID
+	seats         quorum.Seats
+	signatures    []sign.Signature
+}
+
+func (v *vote) Code(c *wire.Codec) {
+	tag, present := uint8(votesTag), !v.block.IsZero()
+	c.Version(1)
+	c.U64(&v.epoch)
+	c.U64(&v.height)
+	c.U8(&tag)
+	c.U8((*uint8)(&v.kind))
+	c.Int(&v.round, seal.MaxRound)
+	if c.Bool(&present); present {
+		v.block.Code(c)
+	}
+	v.seats.Code(c)
+	if wire.List(c, &v.signatures, 1); len(v.signatures) != 1 {
+		c.Fail("no signature")
+	}
+}
+
+func (v *vote) signed(ledger digest.Hash, key *sign.PrivateKey) sign.Signature {
+	return seal.Chain{Ledger: ledger, Epoch: v.epoch}.SignVote(key, v.kind, v.height, v.round, v.block)
+}
+
 // A proposal starts with a version, an epoch, a height, its tag and a round.
 const (
 	tagAt       = 1 + 8 + 8
+	votesTag    = 1
 	proposalTag = 2
 	roundEnd    = tagAt + 1 + 4
 )
@@ -124,6 +204,7 @@ func (t *twins) speak(side int, to peer.Addr, ballot []byte) {
 	defer t.mu.Unlock()
 	if other := t.proposed[1-side]; !bytes.Equal(t.proposed[side], ballot) && bytes.HasPrefix(other, ballot[:roundEnd]) && !bytes.Equal(other, ballot) {
 		t.lied()
+		t.DoubleProposals.Add(1)
 	}
 	t.proposed[side] = ballot
 }

@@ -45,6 +45,8 @@ type Effect struct {
 	Blocked uint64 `json:"blocked"`
 	Delayed uint64 `json:"delayed"`
 	Lies    uint64 `json:"lies"`
+
+	DoubleProposals uint64 `json:"double_proposals,omitempty"` // among the lies
 }
 
 // Strings are those of the process with this config file.
@@ -123,6 +125,7 @@ func run(ctx context.Context, path string, c *config.Process, dir string, o daem
 	p.panel.Blocked.Store(p.reported.Blocked)
 	p.panel.Delayed.Store(p.reported.Delayed)
 	p.mask.Lies.Store(p.reported.Lies)
+	p.mask.DoubleProposals.Store(p.reported.DoubleProposals)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	p.obey(ctx) // before it can say a word
@@ -163,7 +166,7 @@ func (p *puppet) obey(ctx context.Context) {
 		_, _ = remote.Node{Network: *links, Addr: p.orders.Knock}.Status(ctx, remote.StatusRequest{}) // the panel counts what it met
 		cancel()
 	}
-	effect := Effect{p.orders.Serial, p.panel.Blocked.Load(), p.panel.Delayed.Load(), p.mask.Lies.Load()}
+	effect := Effect{p.orders.Serial, p.panel.Blocked.Load(), p.panel.Delayed.Load(), p.mask.Lies.Load(), p.mask.DoubleProposals.Load()}
 	if effect == p.reported {
 		return
 	}
