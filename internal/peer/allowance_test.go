@@ -67,11 +67,14 @@ func taken(t *testing.T, key *sign.PrivateKey, to Addr, calls int) int {
 	const last = 1 << 30
 	conn := ask(t, key, to, wait, calls)
 	conn.Write(header{kind: kindCall, method: 255, call: last}.append(nil))
-	for ; ; calls-- {
-		if h, err := next(conn); err != nil {
+	for {
+		switch h, err := next(conn); {
+		case err != nil:
 			t.Fatal(err)
-		} else if h.call == last {
+		case h.call == last:
 			return calls
+		case h.kind != kindPong: // which comes unasked, if a tick finds the server reading
+			calls--
 		}
 	}
 }
@@ -168,6 +171,19 @@ func queues(l *Links) (count int) {
 		}
 	}
 	return count
+}
+
+// Or else a reply that joins it would pass for the oldest of all, and be the first to be cut off.
+func TestAPongBeginsAQueue(t *testing.T) {
+	l, g := new(Links), &guest{link: newLink(t.Context())}
+	l.replied.Store(1 << 20)
+	g.known.Store(true)
+	g.busy.Store(true)
+	l.tick(g)
+	l.reply(g, frame{kind: kindReply}, maxQueued)
+	if len(g.ahead)+len(g.rest) != 2 || g.drained.Load() < 1<<20 {
+		t.Errorf("%d frames wait, since byte %d", len(g.ahead)+len(g.rest), g.drained.Load())
+	}
 }
 
 func TestUnreadRefusalsAreCounted(t *testing.T) {

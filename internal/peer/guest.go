@@ -46,7 +46,7 @@ type guest struct {
 	standing atomic.Int32   // as of its last request
 	busy     atomic.Bool    // the reader is within a frame, and cannot see a ping
 	idle     atomic.Int32   // ticks since the last whole frame
-	drained  atomic.Int64   // Links.replied, when a reply last found none waiting
+	drained  atomic.Int64   // Links.replied, when a frame last found none waiting
 
 	callsMu sync.Mutex
 	calls   map[uint32]context.CancelFunc
@@ -132,7 +132,7 @@ func (l *Links) host(g *guest, conn net.Conn, config *tls.Config) error {
 		case h.kind == kindCancel && h.size == 0:
 			g.cancel(h.call)
 		case h.kind == kindPing && h.size == 0:
-			g.pong()
+			l.pong(g)
 		default:
 			err = code.Malformed.Errorf("an unexpected frame of kind %d", h.kind)
 		}
@@ -295,14 +295,14 @@ func (g *guest) cancel(call uint32) {
 }
 
 // pong is needless if anything else is on its way.
-func (g *guest) pong() { g.push(frame{kind: kindPong}, 0) }
+func (l *Links) pong(g *guest) { l.reply(g, frame{kind: kindPong}, 0) }
 
-func (g *guest) tick() {
+func (l *Links) tick(g *guest) {
 	switch {
 	case !g.known.Load():
 	case g.idle.Add(1) > 2*idleTicks:
 		g.close(errIdle)
 	case g.busy.Load():
-		g.pong()
+		l.pong(g)
 	}
 }

@@ -221,7 +221,7 @@ func (l *Links) watch() {
 		}
 		l.mu.RUnlock()
 		for _, g := range l.hosted() {
-			g.tick()
+			l.tick(g)
 		}
 	}
 }
