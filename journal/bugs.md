@@ -98,3 +98,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | The lab took a bit that its own cheater had flipped, at a seat with no key, for a link between two trades | [a trial run](checking.md#a-false-link) | 3a16aab | `TestOnlyOneFlippedBitIsPutDownToACheater` |
 | A test hid precommits for no block too, so one late round hung it for good. Dropping the first proposal gives the same symptom; that a late round caused the one failure seen is an inference | `go test -race` | "Let a test's late round end" | `TestVotersDoNotDenyATradeAfterARestart` |
 | The lab reported keys as lost that a refresh during its checks had rightly erased, and excused any that were missing 10 s later | [`TestFaults`, once](checking.md#keys-that-were-rightly-gone) | f5404c6 | `TestOnlyALaterCommitteesBlockRetiresAnEpoch`, `TestFaults` (roll back a disk late), a planted bug |
+| A reply queued behind a pong passed for the oldest, so under attack a prompt reader's link could be cut off first | [repeating the tests](standbys.md#a-pong-in-the-queue) | 74862e5 | `TestAPongBeginsAQueue` |

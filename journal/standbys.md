@@ -71,3 +71,12 @@ Each rule has a test that failed when we took the rule out. The four changes for
 - Liars still use CPU and bandwidth. An honest standby's pull of history waited 2 s for its turn. With a slower disk it would time out at that node.
 - While liars flood a node, a slow standby with over 512 KiB unread can lose its link to it.
 - Lying dealers, winners and gateways are bounded only one by one. Each can leave eight requests of 6 MiB unfinished, which is 2 GiB for 21 dealers and 21 winners.
+
+## A pong in the queue
+
+Running the tests over and over on crowded cores, we saw two of this package's fail, once each. With the links' tick cut from 500 ms to 1 ms both failed often, which pointed at the pong that a tick sends unasked.
+
+| Test | Failed, with a tick of 1 ms | Cause | After 74862e5 |
+|---|---|---|---|
+| `TestPeersThatReadNothingCannotFillMemory` | 17 of 64 | **The system.** A queue's age was noted only when a reply found it empty. A reply behind a pong kept the age of an earlier queue, so the newest reader could be cut off before the liars. Its caller would have had to ask again. | 0 of 128, unchanged |
+| `TestOutsidersCallsDoNotAddUp` | 64 of 64; 6 of 128 at the true tick | **The test** counted a pong as a refused call. It now leaves pongs out, which also makes its bound on open calls exact. | 0 of 128 |
