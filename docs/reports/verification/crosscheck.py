@@ -224,6 +224,15 @@ def judge(work, timetable, report):
         since = {n: m[-1]["nodes"][n]["lies"] - [s for s in m if s["t"] < blackout[0]][-1]["nodes"][n]["lies"] for m in machines for n in m[0]["nodes"] if n in liars}
         hold("liars went on after the blackout", any(since.values()), liars=len(since), lied=sum(map(bool, since.values())))
 
+    # Any two votes count as a lie of the twins. But if any had a seat, some must propose two blocks, as must each that was sure of a turn.
+    doubled = {n: processes[n]["double_proposals"] for n in liars if processes[n]["liar"] == "twins"}
+    if doubled:
+        seated = collections.defaultdict(list)
+        for n, v in ((n, v) for m in machines for s in m for n, v in s["nodes"].items() if n in doubled and v["lies"] and v.get("dealer")):
+            seated[n, v["epoch"]].append(v["height"])
+        sure = sorted({n for (n, _), heights in seated.items() if max(heights) - min(heights) > lab["dealers"]})
+        hold("twins proposed two ways", (not seated or any(doubled.values())) and all(doubled[n] for n in sure), double_proposals=doubled, sure_of_a_turn=sure)
+
     rounds = [load(path) for path in sorted(glob.glob(f"{work}/few*.json"))]
     if timetable["few"]:
         hold("P7 a bare threshold of dealers", len(rounds) == 2)

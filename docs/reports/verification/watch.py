@@ -95,6 +95,7 @@ def end(sealed, record):
         log = own(p, "log").decode(errors="replace")
         found = dict(name=p["name"], liar=json.loads(own(p, "orders.json") or "{}").get("liar"), alive=look(p)["alive"],
                      panics=len(re.findall(r"^(panic|fatal error): ", log, re.M)), text_in_log=MARK in log,
+                     double_proposals=json.loads(own(p, "effect.json") or "{}").get("double_proposals", 0),
                      stopped_for_space=len(re.findall(r"^(?!the tap).*no space left", log, re.M)),
                      closed={int(e) - 1: int(h) for e, h in re.findall(r'"a new committee sits","epoch":(\d+),"round":\d+,"height":(\d+)', log)})
         if p["seat"] < 0 or found["liar"] or not found["alive"]:
