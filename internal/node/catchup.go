@@ -92,13 +92,8 @@ func (n *node) catchUp() {
 }
 
 func (n *node) carryOut(pull catchup.Pull) {
-	outcome := catchup.Drained
-	if more, err := n.pull(n.ctx, remote.At(n.Network, pull.From), pull.Wait); err != nil {
-		outcome = catchup.Failed
-	} else if more {
-		outcome = catchup.More
-	}
-	n.plan.tell(func(p *catchup.Planner, now time.Time) { p.Pulled(now, pull, outcome, n.now().Tip.Height) })
+	outcome, took := n.pull(n.ctx, pull)
+	n.plan.tell(func(p *catchup.Planner, now time.Time) { p.Pulled(now, pull, outcome, took, n.now().Tip.Height) })
 }
 
 func (n *node) askHeight(q catchup.Question) {
@@ -126,6 +121,16 @@ func (n *node) shun(key sign.PublicKey) {
 
 func (n *node) mute(key sign.PublicKey) {
 	n.plan.with(func(p *catchup.Planner, now time.Time) { p.Mute(now, key) })
+}
+
+func (n *node) served(key sign.PublicKey, took time.Duration) {
+	n.plan.with(func(p *catchup.Planner, now time.Time) { p.Served(now, key, took) })
+}
+
+// lag returns how long an honest dealer has lately taken to send a column.
+func (n *node) lag(v *view) (lag time.Duration) {
+	n.plan.with(func(p *catchup.Planner, now time.Time) { lag = p.Lag(now, n.planView(v)) })
+	return lag
 }
 
 // avoided reports whether a node lately failed this one, or kept it waiting.

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
 )
@@ -28,33 +29,51 @@ const (
 	runTime = 200 * time.Millisecond
 )
 
-// pull adds the blocks that a node has after the tip, and reports whether there
-// are more to ask it for. Of several pulls that bring the same blocks, only the
-// one that added them goes on.
-func (n *node) pull(ctx context.Context, from remote.Node, wait time.Duration) (more bool, err error) {
-	return n.pullWith(ctx, from, wait, !n.voting())
+// pull adds the blocks that a node has after the tip, and reports how long its reply took.
+func (n *node) pull(ctx context.Context, p catchup.Pull) (_ catchup.Outcome, took time.Duration) {
+	began := time.Now()
+	reply, err := n.askBlocks(ctx, p, !n.voting())
+	if took = time.Since(began); err != nil {
+		return catchup.Failed, took
+	}
+	switch first, err := n.addReply(ctx, remote.At(n.Network, p.From), reply); {
+	case err != nil:
+		return catchup.Failed, took
+	case len(reply.Blocks) == 0 || reply.Tip <= n.now().Tip.Height:
+		return catchup.Drained, took
+	case first:
+		return catchup.More, took
+	}
+	return catchup.Overtaken, took
 }
 
-func (n *node) pullWith(ctx context.Context, from remote.Node, wait time.Duration, attached bool) (more bool, err error) {
+func (n *node) askBlocks(ctx context.Context, p catchup.Pull, attached bool) (*remote.BlocksReply, error) {
 	v := n.now()
-	_, seat, _ := v.Registry.Node(from.Addr.Key)
-	call, cancel := context.WithTimeout(ctx, wait+callTimeout)
+	_, seat, _ := v.Registry.Node(p.From.Key)
+	call, cancel := context.WithTimeout(ctx, p.Wait+callTimeout)
 	defer cancel()
-	reply, err := from.Blocks(call, remote.BlocksRequest{
-		Height: v.Tip.Height + 1, WaitMs: int(wait.Milliseconds()),
+	reply, err := remote.At(n.Network, p.From).Blocks(call, remote.BlocksRequest{
+		Height: v.Tip.Height + 1, Budget: uint64(p.Budget), WaitMs: int(p.Wait.Milliseconds()),
 		Manifests: attached, Columns: seat == v.seat,
 	})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	// A dealer that is only a little behind has mostly had the batches delivered.
 	// One that has not would spend a round trip on each block, and never catch up.
 	lacking := slices.ContainsFunc(reply.Blocks, func(b ledger.Block) bool {
 		return slices.ContainsFunc(b.Body.Entries, func(e ledger.Entry) bool { held, _ := n.store.Has(e.Certificate.Batch); return !held })
 	})
-	if lacking && !attached && len(reply.Blocks) > 1 {
-		return n.pullWith(ctx, from, 0, true)
+	if lacking && !attached && reply.Tip > v.Tip.Height+1 {
+		p.Wait = 0
+		return n.askBlocks(ctx, p, true)
 	}
+	return reply, nil
+}
+
+// addReply reports whether it was this reply that took the tip to its end. Of
+// several that bring the same blocks, only one does.
+func (n *node) addReply(ctx context.Context, from remote.Node, reply *remote.BlocksReply) (first bool, err error) {
 	var moved bool
 	defer func() {
 		if t := n.term(n.now().Tip.Epoch); t != nil && moved {
@@ -69,7 +88,7 @@ func (n *node) pullWith(ctx context.Context, from remote.Node, wait time.Duratio
 			return false, err
 		}
 		if !added {
-			return moved && len(run) == 0 && reply.Tip > n.now().Tip.Height, nil
+			return moved && len(run) == 0, nil
 		}
 	}
 }

@@ -25,6 +25,7 @@ const (
 	repairSlots    = 4 // batches rebuilt at once: catching up must not starve live trades
 	repairPatience = 4 * time.Second
 	copiesTried    = 3
+	longestHedge   = repairPatience / 2
 
 	// A call that waits on a repair outlives its link, and so what the link may hold.
 	mendingSlots = 1024
@@ -98,10 +99,21 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 		if err != nil {
 			return nil, err
 		}
-		patience := fillHedge / 2
+		hedge, patience := fillHedge, fillHedge/2
 		if !hurried {
 			defer func() { <-n.repairing }()
-			patience = 2 * fillHedge
+			// On a slow link a copy would be given up for f+1 columns, which make it slower.
+			hedge = min(max(fillHedge, 2*n.lag(n.now())), longestHedge)
+			patience = 2 * hedge
+		}
+		ctx, cancel := context.WithCancel(n.ctx)
+		defer cancel()
+		if hedge > fillHedge {
+			// A winner cannot afford such waits, and will start again without them.
+			n.running.Go(func() {
+				defer cancel()
+				await(ctx, &n.changed, patience+2*callTimeout, func() bool { return n.hurried(n.now()) })
+			})
 		}
 		if _, held := n.store.Has(id); held {
 			return nil, nil
@@ -110,14 +122,14 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 		if v.seat < 0 {
 			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
 		}
-		g := gathering{node: n, manifest: m, seat: v.seat}
+		g := gathering{node: n, manifest: m, seat: v.seat, hedge: hedge}
 		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
 		if !hurried && len(pool) > copiesTried {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
-		if g.gather(id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
-			others := follow.Search{Sources: n.sources(v, 0), Width: m.Size().Threshold(), Hedge: fillHedge, BackOff: true}
-			if err := g.gather(id, 2*callTimeout, others); err != nil {
+		if g.gather(ctx, id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
+			others := follow.Search{Sources: n.sources(v, 0), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true}
+			if err := g.gather(ctx, id, 2*callTimeout, others); err != nil {
 				return nil, err
 			}
 		}
@@ -131,17 +143,22 @@ type gathering struct {
 	node     *node
 	manifest *batch.Manifest
 	seat     int
+	hedge    time.Duration // a source that takes about this long is thought mute
 	columns  []batch.Column
 	seats    quorum.Seats
 }
 
-func (g *gathering) gather(id batch.ID, limit time.Duration, search follow.Search) error {
-	ctx, cancel := context.WithTimeout(g.node.ctx, limit)
+func (g *gathering) gather(ctx context.Context, id batch.ID, limit time.Duration, search follow.Search) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
 		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
-		defer time.AfterFunc(fillHedge*4/5, func() { g.node.mute(from.Addr.Key) }).Stop()
+		defer time.AfterFunc(g.hedge*4/5, func() { g.node.mute(from.Addr.Key) }).Stop()
+		began := time.Now()
 		columns, err := from.Columns(ctx, id)
+		if err == nil {
+			g.node.served(from.Addr.Key, time.Since(began))
+		}
 		return columns, errors.Join(err, g.check(from.Addr.Key, columns))
 	}, func(_ remote.Node, columns []batch.Column, err error) (useful, enough bool) {
 		return err == nil && g.add(columns), g.enough()

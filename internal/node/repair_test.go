@@ -1,19 +1,27 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // The decree that replaces a node may come while that node has gaps in hand.
@@ -79,4 +87,74 @@ func TestANodeThatChangesPoolsFetchesItsNewColumns(t *testing.T) {
 	expect("after a restart", 1, n.store.Close(), n.openHistory())
 	expect("given its new column", 0, column(1))
 	expect("after another restart", 0, n.store.Close(), n.openHistory())
+}
+
+// A tardy network takes its time over every call, and then has no column.
+type tardy struct {
+	peer.Network
+	delay   time.Duration
+	givenUp atomic.Int32
+}
+
+func (n *tardy) Call(ctx context.Context, _ peer.Addr, _ peer.Method, _ []byte) ([]byte, error) {
+	if !follow.Sleep(ctx, n.delay) {
+		n.givenUp.Add(1)
+		return nil, ctx.Err()
+	}
+	return wire.Marshal(new(remote.ColumnList)), nil
+}
+
+// A copy that is given up still crosses the link, and f+1 columns follow it.
+func TestACopyIsWaitedForAsLongAsDealersTake(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	history, err := store.Open(disk.OS, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer history.Close()
+	offer := l.Offer(nil, l.Draft())
+	synctest.Test(t, func(t *testing.T) {
+		n, network := bare(l, l.State.Committee.Seats[0].Key), &tardy{delay: 700 * time.Millisecond}
+		n.ctx, n.store, n.Network = t.Context(), history, network
+		for _, first := range []bool{true, false} {
+			n.repair(offer.Certificate.Batch, offer.Manifest)
+			time.Sleep(10 * time.Second) // grudges end
+			if givenUp := network.givenUp.Swap(0); givenUp > 0 != first {
+				t.Errorf("%d copies were given up; the first repair: %v", givenUp, first)
+			}
+		}
+	})
+}
+
+func TestAHurryEndsTheLongWaitsOfASlowLink(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	history, err := store.Open(disk.OS, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer history.Close()
+	offer := l.Offer(nil, l.Draft())
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	l.Handover()
+	err = history.PutManifest(offer.Certificate.Batch, offer.Manifest)
+	for _, b := range l.Blocks {
+		err = errors.Join(err, history.Append(b))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := bare(l, l.State.Committee.Seats[0].Key)
+		n.ctx, n.store, n.Network = t.Context(), history, &tardy{delay: time.Hour}
+		for _, dealer := range l.State.Committee.Seats {
+			n.served(dealer.Key, time.Second)
+		}
+		seated := n.now()
+		n.view.Store(&view{seated.State, nil, &directory{seat: 0}})
+		time.AfterFunc(time.Second, func() { n.view.Store(seated); n.changed.raise() })
+		began := time.Now()
+		if n.repair(offer.Certificate.Batch, offer.Manifest); time.Since(began) != time.Second {
+			t.Errorf("the hurry began after 1s, and the repair went on for %v", time.Since(began))
+		}
+	})
 }

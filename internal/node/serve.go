@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -148,8 +149,9 @@ func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.Blocks
 	reply := remote.BlocksReply{CaughtUp: n.answering.Load()}
 	v = n.now()
 	reply.Tip = v.Tip.Height
-	room := remote.ReplyBudget
-	for ; height <= v.Tip.Height && room > 0 && len(reply.Blocks) < remote.MaxBlocks; height++ {
+	// Whatever the budget, a block comes with its attachments, or each would cost a call.
+	room, budget := remote.ReplyBudget, int(min(cmp.Or(r.Budget, remote.ReplyBudget), remote.ReplyBudget))
+	for ; height <= v.Tip.Height && remote.ReplyBudget-room < budget && len(reply.Blocks) < remote.MaxBlocks; height++ {
 		b, err := n.block(height)
 		if err != nil && len(reply.Blocks) == 0 {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // A meddler sees each request that its node gets or makes, and may fail it.
@@ -97,4 +98,32 @@ func TestAMuteMateIsNotAskedForEveryColumn(t *testing.T) {
 	if c.whole(standby); asked.Load() > batches/2 {
 		t.Errorf("the mute dealer was asked for %d columns of %d", asked.Load(), batches)
 	}
+}
+
+// A narrow network never gets a reply of many blocks through in time.
+type narrow struct {
+	peer.Network
+	blocks int
+}
+
+func (n narrow) Call(ctx context.Context, to peer.Addr, m peer.Method, data []byte) ([]byte, error) {
+	data, err := n.Network.Call(ctx, to, m, data)
+	if reply := new(remote.BlocksReply); m == remote.Blocks && wire.Unmarshal(data, reply) == nil && len(reply.Blocks) > n.blocks {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return data, err
+}
+
+func TestANodeCatchesUpInSmallRepliesIfLargeOnesNeverCome(t *testing.T) {
+	const fit = 6 // the most blocks that the least budget holds
+	c := newCluster(t, 4, 8).up()
+	standby := c.with(devnet.Standby, c.Committee(c.ctx))[0]
+	c.stop(standby)
+	for range fit + 2 {
+		c.save(1)
+	}
+	c.network = func(_ devnet.Process, n peer.Network) peer.Network { return narrow{n, fit} }
+	c.start(standby)
+	c.whole(standby)
 }

@@ -23,6 +23,7 @@ const (
 type BlocksRequest struct {
 	Height   uint64 // start here,
 	Position uint64 // or else at the block that holds this position, or at the next to come
+	Budget   uint64 // with Height: the reply may end after so many bytes, and not only after ReplyBudget
 	WaitMs   int    // how long to wait if there is none yet
 
 	Manifests bool // attach the batches' manifests,
@@ -104,7 +105,12 @@ func (w *Whispered) Code(c *wire.Codec) { c.Bytes((*[]byte)(w), Whisper.MaxReque
 func (r *BlocksRequest) Code(c *wire.Codec) {
 	c.Version(1)
 	c.U64(&r.Height)
-	c.U64(&r.Position)
+	// A node that knows of no budget takes it for a position, which it ignores beside a height.
+	if r.Height == 0 {
+		c.U64(&r.Position)
+	} else {
+		c.U64(&r.Budget)
+	}
 	c.Int(&r.WaitMs, MaxWaitMs)
 	c.Bool(&r.Manifests)
 	c.Bool(&r.Columns)

@@ -1,10 +1,12 @@
 package remote
 
 import (
+	"bytes"
 	"testing"
 
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/wire"
 	"tidewater.example/sealed/internal/wire/wiretest"
 )
 
@@ -27,4 +29,14 @@ func FuzzBlocksReply(f *testing.F) {
 			CheckManifest(l.State.Scope(1), r.Batches[i].Batch, &r.Batches[i].Manifest)
 		}
 	}, seed)
+}
+
+// So nodes that know of budgets and nodes that do not can ask each other for blocks.
+func TestABudgetTravelsWhereAPositionWould(t *testing.T) {
+	const height = 8 // its last byte, after the version
+	want := wire.Marshal(&BlocksRequest{Position: 7, WaitMs: 5})
+	want[height] = 1
+	if got := wire.Marshal(&BlocksRequest{Height: 1, Budget: 7, WaitMs: 5}); !bytes.Equal(got, want) {
+		t.Errorf("got %x, want %x", got, want)
+	}
 }

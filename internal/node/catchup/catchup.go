@@ -11,6 +11,8 @@
 //   - The watch has a node that does not vote wait on one source for each next block.
 //   - The audit asks a second opinion each second, and shuns a source that holds back.
 //
+// The rules say when and whom. How much a pull asks for is decided in budget.go.
+//
 // A claim proves nothing and is only ever a reason to pull, so a liar costs time.
 //
 // Take a block that the node's committee sealed before the node started. A quorum
@@ -59,18 +61,22 @@ type View struct {
 // A Pull asks a node for the blocks that follow the tip. The driver adds those
 // that prove themselves, and within a bounded time calls [Planner.Pulled].
 type Pull struct {
-	From committee.Node
-	Wait time.Duration // how long the node may wait for a block, if it has none
-	id   uint64
+	From   committee.Node
+	Wait   time.Duration // how long the node may wait for a block, if it has none
+	Budget int           // in bytes: the reply ends with the block that uses it up
+
+	id       uint64
+	quickest time.Duration // of the replies in this run of pulls
 }
 
 // An Outcome is how a Pull ended.
 type Outcome int
 
 const (
-	Failed  Outcome = iota // there was no answer, or a false one
-	Drained                // it brought nothing new, or all that the node has
-	More                   // it moved the tip, and the node says that it has more
+	Failed    Outcome = iota // there was no answer, or a false one
+	Drained                  // it brought nothing new, or all that the node has
+	Overtaken                // another moved the tip first, but the node says that it has more
+	More                     // it moved the tip, and the node says that it has more
 )
 
 // A Question asks a dealer for its height. Within [QuestionTimeout] the driver
@@ -101,6 +107,8 @@ type Planner struct {
 	pulls  uint64 // how many were asked for
 
 	shunned, mute grudges
+	load          load
+	delays        map[sign.PublicKey]delay
 
 	survey survey
 	chase  chase
@@ -111,7 +119,7 @@ type Planner struct {
 // New returns the planner of a node that has just started.
 func New(self sign.PublicKey, random *rand.Rand, now time.Time) *Planner {
 	return &Planner{
-		self: self, random: random, shunned: grudges{}, mute: grudges{},
+		self: self, random: random, shunned: grudges{}, mute: grudges{}, delays: make(map[sign.PublicKey]delay),
 		survey: survey{began: now, heights: make(map[sign.PublicKey]uint64)},
 	}
 }
@@ -132,12 +140,24 @@ func (p *Planner) Step(now time.Time, v View) Output {
 	return out
 }
 
-// Pulled reports the end of a pull, and the height that the node now has.
-func (p *Planner) Pulled(now time.Time, pull Pull, outcome Outcome, height uint64) {
+// Pulled reports the end of a pull, how long its reply was waited for, and the
+// height that the node now has.
+func (p *Planner) Pulled(now time.Time, pull Pull, outcome Outcome, took time.Duration, height uint64) {
+	if p.load.open--; took > lateReply {
+		p.load.late = now
+	}
+	next := pull.next(took)
+	// A liar that drips blocks could overtake every small reply, so those go on while
+	// they grow. One that is slower than a question may be is not just from far away.
+	if outcome == Overtaken {
+		if outcome = Drained; took < QuestionTimeout && next.Budget > pull.Budget {
+			outcome = More
+		}
+	}
 	if pull.id == p.watch.pull {
-		p.watched(now, pull, outcome, height)
+		p.watched(now, next, outcome, height)
 	} else {
-		p.drained(now, pull, outcome, height)
+		p.drained(now, next, outcome, height)
 	}
 }
 
@@ -155,10 +175,16 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 	}
 }
 
-func (p *Planner) pull(from committee.Node, wait time.Duration) (id uint64) {
+func (p *Planner) begin(pull Pull) (id uint64) {
 	p.pulls++
-	p.out.Pulls = append(p.out.Pulls, Pull{from, wait, p.pulls})
+	pull.id = p.pulls
+	p.send(pull)
 	return p.pulls
+}
+
+func (p *Planner) send(pull Pull) {
+	p.load.open++
+	p.out.Pulls = append(p.out.Pulls, pull)
 }
 
 // due reports whether a time has come, and otherwise asks to be stepped then.

@@ -107,13 +107,13 @@ func (p *Planner) stepChase(now time.Time, v View) {
 // node is shunned until it has given all that it has.
 func (p *Planner) drain(now time.Time, from committee.Node) (id uint64) {
 	p.Shun(now, from.Key)
-	return p.pull(from, 0)
+	return p.begin(Pull{From: from, Budget: p.load.opening(now)})
 }
 
 func (p *Planner) drained(now time.Time, pull Pull, outcome Outcome, height uint64) {
 	switch outcome {
 	case More:
-		p.out.Pulls = append(p.out.Pulls, pull)
+		p.send(pull)
 		return
 	case Drained:
 		delete(p.shunned, pull.From.Key)
@@ -131,16 +131,24 @@ type watch struct {
 	height uint64 // when it began
 	began  time.Time
 	next   time.Time
+	more   Pull // the next, if the last left more to fetch
 }
 
 func (p *Planner) stepWatch(now time.Time, v View) {
 	if w := &p.watch; w.pull == 0 && p.out.MayAnswer && !v.Voting && p.due(now, w.next) {
-		w.pull, w.height, w.began = p.pull(p.source(now, v), pollWait), v.Height, now
+		pull := Pull{From: p.source(now, v), Wait: pollWait, Budget: p.load.opening(now)}
+		if w.more.id != 0 && w.more.From.Key == pull.From.Key {
+			pull = w.more
+		}
+		w.pull, w.height, w.began = p.begin(pull), v.Height, now
 	}
 }
 
 func (p *Planner) watched(now time.Time, pull Pull, outcome Outcome, height uint64) {
 	w := &p.watch
+	if w.more = (Pull{}); outcome == More {
+		w.more = pull
+	}
 	// A source that returns nothing without waiting would have the node spin.
 	if w.pull = 0; outcome == Failed || height == w.height && now.Sub(w.began) < pollWait/2 {
 		p.Shun(now, pull.From.Key)

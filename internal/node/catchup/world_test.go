@@ -34,10 +34,12 @@ type world struct {
 	nodes     []*node // the dealers by seat, then the standbys
 	sealed    uint64  // the highest block that a quorum has voted for
 
-	loss      float64
-	delay     time.Duration // at most
-	liarsVote bool
-	hints     bool // whether an engine notices that it is behind
+	blockBytes int
+	loss       float64
+	delay      time.Duration // at most
+	liarsVote  bool
+	idle       bool // no block is sealed
+	hints      bool // whether an engine notices that it is behind
 }
 
 type node struct {
@@ -47,7 +49,9 @@ type node struct {
 	liar   liar // nil if it is honest
 	tip    uint64
 	cut    bool
-	life   *life // nil while it is down
+	far    time.Duration // added to an honest node's reply
+	link   *link         // nil if it is fast
+	life   *life         // nil while it is down
 }
 
 // A life is one run of a node's process.
@@ -63,6 +67,7 @@ func newWorld(t *testing.T, size quorum.Size, standbys int, seed uint64) *world 
 	w := &world{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, uint64(size))), now: time.Unix(1, 0),
 		size: size, pools: make([][]committee.Node, size), delay: 20 * time.Millisecond, hints: true,
+		blockBytes: catchup.FullBudget / replyBlocks,
 	}
 	for i := range int(size) + standbys {
 		n := &node{seat: i % int(size), dealer: i < int(size)}
@@ -181,6 +186,7 @@ func (w *world) claim(n *node) (uint64, bool) {
 
 func (w *world) pull(n *node, pull catchup.Pull) {
 	from, had, deadline := w.find(pull.From), n.tip, w.now.Add(pull.Wait)
+	began, fit := w.now, min(replyBlocks, uint64((pull.Budget-1)/w.blockBytes+1))
 	var claimed uint64
 	end := w.call(n, from, pull.Wait+pullTimeout, func(last uint64, ok bool) {
 		outcome := catchup.Drained
@@ -188,13 +194,15 @@ func (w *world) pull(n *node, pull catchup.Pull) {
 			outcome = catchup.Failed
 		} else if last > n.tip && claimed > last {
 			outcome = catchup.More
+		} else if last > had && claimed > n.tip {
+			outcome = catchup.Overtaken
 		}
 		n.tip = max(n.tip, last)
-		n.life.planner.Pulled(w.now, pull, outcome, n.tip)
+		n.life.planner.Pulled(w.now, pull, outcome, w.now.Sub(began), n.tip)
 	})
 	reply := func(last uint64, ok bool) {
 		claimed, _ = w.claim(from)
-		w.send(from, n, func() { end(last, ok) })
+		w.send(from, n, func() { n.link.carry(w, max(last, had)-had, func() { end(last, ok) }) })
 	}
 	var serve func()
 	serve = func() {
@@ -203,8 +211,10 @@ func (w *world) pull(n *node, pull catchup.Pull) {
 			from.liar.serve(w, had, pull.Wait, reply)
 		case from.tip <= had && w.now.Before(deadline):
 			w.after(blockEvery/2, serve)
+		case n.far > 0:
+			w.after(n.far, func() { reply(min(from.tip, had+fit), true) })
 		default:
-			reply(min(from.tip, had+replyBlocks), true)
+			reply(min(from.tip, had+fit), true)
 		}
 	}
 	w.send(n, from, serve)
@@ -223,7 +233,7 @@ func (w *world) order() {
 		}
 	}
 	for _, tip := range []uint64{w.sealed, w.sealed - 1} {
-		if len(voters[tip])+liars >= w.size.Quorum() {
+		if !w.idle && len(voters[tip])+liars >= w.size.Quorum() {
 			w.sealed = tip + 1
 			for _, n := range voters[tip] {
 				if !w.chance(w.loss) {
