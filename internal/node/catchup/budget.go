@@ -2,30 +2,59 @@ package catchup
 
 import "time"
 
-// A node cannot tell its own slow link from a slow source, so it asks rivals all
-// the same. But it asks them for little, and each earns larger replies by its own
-// speed. No wait depends on this, and all that a liar can do to another source is
-// to have it start small.
+// On a narrow link, full replies from rivals crowd each other until all time out.
+// Once that has happened with f+1 dealers, the node asks each source for little,
+// and each earns larger replies by its own speed. No wait depends on this.
+//
+// It takes so much proof because small replies are not free: they cost round trips,
+// and on a slow disk they put pulls out of step, each with a sync of its own.
 
 const (
+	// PullTimeout is how long the driver waits for a reply, beyond the pull's Wait.
+	// A link that is cut fails its calls sooner, so a partition proves nothing.
+	PullTimeout = 5 * time.Second
+
 	// FullBudget is the most that a pull asks for, in bytes.
 	FullBudget  = 2 << 20
 	leastBudget = 32 << 10
 
-	slack     = 100 * time.Millisecond // that a reply's size may add to its time, and yet grow
-	lateReply = 2500 * time.Millisecond
-	lateFor   = time.Minute // a reply that was given up may still be on the link
+	slack  = 100 * time.Millisecond // that a reply's size may add to its time, and yet grow
+	brisk  = time.Second
+	memory = time.Minute
 )
 
-// A load is what the node has asked of its link.
-type load struct {
-	open int       // pulls
-	late time.Time // when one last ended late
+// narrowness is what the node has learned of its own link.
+type narrowness struct {
+	timedOut grudges
+	until    time.Time
+}
+
+func (n *narrowness) holds(now time.Time) bool { return now.Before(n.until) }
+
+func (n *narrowness) pulled(now time.Time, pull Pull, outcome Outcome, took time.Duration) {
+	switch {
+	case outcome == Failed && took >= pull.Wait+PullTimeout:
+		n.timedOut[pull.From.Key] = now.Add(memory)
+	case outcome == More && pull.Budget == FullBudget && took < brisk:
+		clear(n.timedOut)
+		n.until = now
+	case outcome == More && n.holds(now):
+		n.until = now.Add(memory)
+	}
 }
 
 // opening returns the budget for a source that has yet to earn one.
-func (l *load) opening(now time.Time) int {
-	if l.open > 0 || now.Sub(l.late) < lateFor {
+func (n *narrowness) opening(now time.Time, v View) int {
+	late := 0
+	for _, dealer := range v.Committee.Seats {
+		if n.timedOut.has(now, dealer.Key) {
+			late++
+		}
+	}
+	if late >= v.Committee.Size().Threshold() {
+		n.until = now.Add(memory)
+	}
+	if n.holds(now) {
 		return leastBudget
 	}
 	return FullBudget
@@ -40,7 +69,7 @@ func (p Pull) next(took time.Duration) Pull {
 	switch delay := took - p.quickest; {
 	case delay < slack:
 		p.Budget = min(p.Budget*max(2, int(hintTurn/took)), FullBudget)
-	case delay > lateReply/2:
+	case delay > brisk:
 		p.Budget = max(p.Budget/2, leastBudget)
 	}
 	return p

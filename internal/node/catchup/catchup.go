@@ -107,7 +107,7 @@ type Planner struct {
 	pulls  uint64 // how many were asked for
 
 	shunned, mute grudges
-	load          load
+	narrow        narrowness
 	delays        map[sign.PublicKey]delay
 
 	survey survey
@@ -120,6 +120,7 @@ type Planner struct {
 func New(self sign.PublicKey, random *rand.Rand, now time.Time) *Planner {
 	return &Planner{
 		self: self, random: random, shunned: grudges{}, mute: grudges{}, delays: make(map[sign.PublicKey]delay),
+		narrow: narrowness{timedOut: grudges{}},
 		survey: survey{began: now, heights: make(map[sign.PublicKey]uint64)},
 	}
 }
@@ -143,14 +144,15 @@ func (p *Planner) Step(now time.Time, v View) Output {
 // Pulled reports the end of a pull, how long its reply was waited for, and the
 // height that the node now has.
 func (p *Planner) Pulled(now time.Time, pull Pull, outcome Outcome, took time.Duration, height uint64) {
-	if p.load.open--; took > lateReply {
-		p.load.late = now
+	next := pull
+	if p.narrow.pulled(now, pull, outcome, took); p.narrow.holds(now) {
+		next = pull.next(took)
+	} else {
+		next.Budget = FullBudget
 	}
-	next := pull.next(took)
-	// A liar that drips blocks could overtake every small reply, so those go on while
-	// they grow. One that is slower than a question may be is not just from far away.
+	// A liar that drips blocks could overtake every small reply, so those go on while they grow.
 	if outcome == Overtaken {
-		if outcome = Drained; took < QuestionTimeout && next.Budget > pull.Budget {
+		if outcome = Drained; took < brisk && next.Budget > pull.Budget {
 			outcome = More
 		}
 	}
@@ -178,13 +180,8 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 func (p *Planner) begin(pull Pull) (id uint64) {
 	p.pulls++
 	pull.id = p.pulls
-	p.send(pull)
-	return p.pulls
-}
-
-func (p *Planner) send(pull Pull) {
-	p.load.open++
 	p.out.Pulls = append(p.out.Pulls, pull)
+	return p.pulls
 }
 
 // due reports whether a time has come, and otherwise asks to be stepped then.

@@ -24,7 +24,7 @@ func (p *Planner) Served(now time.Time, key sign.PublicKey, took time.Duration) 
 func (p *Planner) Lag(now time.Time, v View) time.Duration {
 	took := make([]time.Duration, len(v.Committee.Seats))
 	for seat, dealer := range v.Committee.Seats {
-		if d := p.delays[dealer.Key]; now.Sub(d.at) < lateFor {
+		if d := p.delays[dealer.Key]; now.Sub(d.at) < memory {
 			took[seat] = d.took
 		}
 	}

@@ -104,16 +104,21 @@ func TestASlowSpellLeavesLiarsNoHoldOnADealer(t *testing.T) {
 	}
 }
 
-// rivalBudgets has one source stall, and returns what a second is asked for, as long as it is asked.
+// rivalBudgets has f+1 dealers time out, and returns what another is asked for, as long as it is asked.
 func rivalBudgets(t *testing.T, outcome catchup.Outcome, took func(budget int) time.Duration) (budgets []int) {
 	w := newWorld(t, 4, 0, 0)
 	p, view := catchup.New(w.nodes[0].Key, w.random, w.now), catchup.View{Committee: &w.committee, Pools: w.pools, Dealer: true}
-	p.Hint(w.now, w.nodes[1].Node)
-	if first := p.Step(w.now, view).Pulls[0]; first.Budget != catchup.FullBudget {
-		t.Errorf("a pull that is alone asks for %d bytes", first.Budget)
+	now := w.now
+	for i, dealer := range w.nodes[1:3] {
+		p.Hint(now, dealer.Node)
+		pull := p.Step(now, view).Pulls[0]
+		if pull.Budget != catchup.FullBudget {
+			t.Errorf("after %d timeouts a pull asks for %d bytes", i, pull.Budget)
+		}
+		p.Pulled(now.Add(pullTimeout), pull, catchup.Failed, pullTimeout, 0)
+		now = now.Add(2 * pullTimeout)
 	}
-	now := w.now.Add(time.Second)
-	p.Hint(now, w.nodes[2].Node)
+	p.Hint(now, w.nodes[3].Node)
 	for range 8 {
 		for _, pull := range p.Step(now, view).Pulls {
 			budgets = append(budgets, pull.Budget>>10)

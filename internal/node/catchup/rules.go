@@ -98,22 +98,22 @@ func (p *Planner) stepChase(now time.Time, v View) {
 		return
 	}
 	i := p.random.IntN(len(c.hints))
-	c.pull, c.height, c.until = p.drain(now, c.hints[i].ahead), v.Height, now.Add(hintTurn)
+	c.pull, c.height, c.until = p.drain(now, v, c.hints[i].ahead), v.Height, now.Add(hintTurn)
 	c.hints = slices.Delete(c.hints, i, i+1)
 	p.due(now, c.until)
 }
 
 // drain pulls from a node for as long as it is the one that moves the tip. The
 // node is shunned until it has given all that it has.
-func (p *Planner) drain(now time.Time, from committee.Node) (id uint64) {
+func (p *Planner) drain(now time.Time, v View, from committee.Node) (id uint64) {
 	p.Shun(now, from.Key)
-	return p.begin(Pull{From: from, Budget: p.load.opening(now)})
+	return p.begin(Pull{From: from, Budget: p.narrow.opening(now, v)})
 }
 
 func (p *Planner) drained(now time.Time, pull Pull, outcome Outcome, height uint64) {
 	switch outcome {
 	case More:
-		p.send(pull)
+		p.out.Pulls = append(p.out.Pulls, pull)
 		return
 	case Drained:
 		delete(p.shunned, pull.From.Key)
@@ -136,7 +136,7 @@ type watch struct {
 
 func (p *Planner) stepWatch(now time.Time, v View) {
 	if w := &p.watch; w.pull == 0 && p.out.MayAnswer && !v.Voting && p.due(now, w.next) {
-		pull := Pull{From: p.source(now, v), Wait: pollWait, Budget: p.load.opening(now)}
+		pull := Pull{From: p.source(now, v), Wait: pollWait, Budget: p.narrow.opening(now, v)}
 		if w.more.id != 0 && w.more.From.Key == pull.From.Key {
 			pull = w.more
 		}
@@ -183,7 +183,7 @@ func (p *Planner) stepAudit(now time.Time, v View) {
 	}
 	if a.phase == resting && a.claimed > v.Height {
 		a.phase, a.until, a.suspect = proving, now.Add(auditEvery), p.source(now, v).Key
-		p.drain(now, a.witness)
+		p.drain(now, v, a.witness)
 	}
 	if a.phase == proving {
 		switch {
