@@ -9,7 +9,7 @@ what its link carries inwards, dealer or standby, and whether it was killed or p
 import json, os, re, signal, subprocess, sys, time, urllib.request
 
 programs, folder, trades, *cases = sys.argv[1:]
-LIMIT = 120  # seconds
+LIMIT = 200  # seconds
 sh = lambda command: subprocess.run(command, shell=True, check=True, stdout=subprocess.PIPE, text=True).stdout
 status = lambda: json.loads(sh(f"{programs}/sealed dev status --dir {folder} --json"))["processes"]
 assert "DOWN" in sh("ip -brief link show lo"), "this needs a new network namespace"

@@ -125,5 +125,5 @@ func TestANodeCatchesUpInSmallRepliesIfLargeOnesNeverCome(t *testing.T) {
 	}
 	c.network = func(_ devnet.Process, n peer.Network) peer.Network { return narrow{n, fit} }
 	c.start(standby)
-	c.whole(standby)
+	c.until(standby, "caught up", func(s *remote.StatusReply) bool { return s.Trades == fit+2 })
 }

@@ -35,7 +35,7 @@ func (n *narrowness) pulled(now time.Time, pull Pull, outcome Outcome, took time
 	switch {
 	case outcome == Failed && took >= pull.Wait+PullTimeout:
 		n.timedOut[pull.From.Key] = now.Add(memory)
-	case outcome == More && pull.Budget == FullBudget && took < brisk:
+	case outcome == More && pull.Budget == FullBudget && took < pull.quickest+hintTurn: // no rival would have overlapped it
 		clear(n.timedOut)
 		n.until = now
 	case outcome == More && n.holds(now):
