@@ -2,9 +2,9 @@ package catchup
 
 import "time"
 
-// On a narrow link, full replies from rivals crowd each other until all time out.
-// Once that has happened with f+1 dealers, the node asks each source for little,
-// and each earns larger replies by its own speed. No wait depends on this.
+// On a narrow link, full replies from rivals crowd each other until all are late.
+// Once f+1 dealers have been, of whom one is honest, the node asks each source for
+// little, and each earns larger replies by its own speed. No wait depends on this.
 //
 // It takes so much proof because small replies are not free: they cost round trips,
 // and on a slow disk they put pulls out of step, each with a sync of its own.
@@ -25,18 +25,19 @@ const (
 
 // narrowness is what the node has learned of its own link.
 type narrowness struct {
-	timedOut grudges
-	until    time.Time
+	late  grudges // nodes whose reply took half the timeout, or never came over a live link
+	until time.Time
 }
 
 func (n *narrowness) holds(now time.Time) bool { return now.Before(n.until) }
 
 func (n *narrowness) pulled(now time.Time, pull Pull, outcome Outcome, took time.Duration) {
+	if waited := took - pull.Wait; waited >= PullTimeout || outcome != Failed && waited >= PullTimeout/2 {
+		n.late[pull.From.Key] = now.Add(memory)
+	}
 	switch {
-	case outcome == Failed && took >= pull.Wait+PullTimeout:
-		n.timedOut[pull.From.Key] = now.Add(memory)
-	case outcome == More && pull.Budget == FullBudget && took < pull.quickest+hintTurn: // no rival would have overlapped it
-		clear(n.timedOut)
+	case outcome == More && pull.Budget == FullBudget && took < hintTurn: // no rival would have overlapped it
+		clear(n.late)
 		n.until = now
 	case outcome == More && n.holds(now):
 		n.until = now.Add(memory)
@@ -45,13 +46,13 @@ func (n *narrowness) pulled(now time.Time, pull Pull, outcome Outcome, took time
 
 // opening returns the budget for a source that has yet to earn one.
 func (n *narrowness) opening(now time.Time, v View) int {
-	late := 0
+	count := 0
 	for _, dealer := range v.Committee.Seats {
-		if n.timedOut.has(now, dealer.Key) {
-			late++
+		if n.late.has(now, dealer.Key) {
+			count++
 		}
 	}
-	if late >= v.Committee.Size().Threshold() {
+	if count >= v.Committee.Size().Threshold() {
 		n.until = now.Add(memory)
 	}
 	if n.holds(now) {

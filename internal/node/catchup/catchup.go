@@ -120,7 +120,7 @@ type Planner struct {
 func New(self sign.PublicKey, random *rand.Rand, now time.Time) *Planner {
 	return &Planner{
 		self: self, random: random, shunned: grudges{}, mute: grudges{}, delays: make(map[sign.PublicKey]delay),
-		narrow: narrowness{timedOut: grudges{}},
+		narrow: narrowness{late: grudges{}},
 		survey: survey{began: now, heights: make(map[sign.PublicKey]uint64)},
 	}
 }
