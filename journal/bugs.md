@@ -91,7 +91,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Standbys could keep dealers and gateways from a node's history, and have a slow one's link closed (the latter brought in by 879ba87) | reading | 0a9290d | `TestStandbysThatFloodHoldUpOnlyTheirLike`, `TestLiarsCannotHaveASlowReaderCutOff` |
 | A pool mate that kept redialling could leave any number of calls waiting on a repair | reading | 0a9290d | `TestCallsForARepairDoNotOutliveTheirLinks` |
 | A stranger such as `sealed log`, asking one call at a time, could be refused as overloaded just after a large reply | rehearsing the check of the promises | 0a9290d | `TestAStrangerThatAsksOneCallAtATimeIsNotRefused` |
-| **Open:** a node on a link of 1 MB/s never catches up, since its pulls overlap until all time out, and its repairs starve them | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | none; fa37045 was taken back | none |
+| **Partly open:** a node on a link of 1 MB/s never caught up, since its pulls overlapped until all timed out, and its repairs starved them | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | 0557069 to da21715, [with limits](catch-up.md#smaller-replies-and-no-longer-waits) | `TestANodeOnASlowLinkCatchesUp`, `TestACopyIsWaitedForAsLongAsDealersTake` |
 | Three that the attempts on it brought in: liars could keep a node on a good link behind for a minute; a winner missed its keys; liars could stall the ledger for over a minute | review; `TestADealerThatIsDrawnAgainHurriesForItsColumns`; `TestStorms` | b09cdbb, 5c26ff0 | those two |
 | With syncs of 3 to 5 s, erasure still took 25 s | [the check on one machine](erasure.md) | ebf0565 | `TestAnErasureWaitsForNoOtherWork` |
 | After a restart at the close of an epoch, old key shares waited for a slow save | review | adff2b6 | `TestKeySharesGoThoughTheirTermIsNeverOpened` |

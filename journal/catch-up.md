@@ -108,7 +108,7 @@ That change was not enough: the next section shows the same symptom with it and 
 
 ## A node that is slow itself
 
-**This is open.** The cause is known, and the cure that we built is in the history (fa37045) but not in the tree.
+This section has the cause, and a cure that we took back (fa37045). [The next](#smaller-replies-and-no-longer-waits) has the one that we kept, which is partial.
 
 We gave real nodes a narrow link: a private network namespace, an HTB class on loopback for each group of victims, and a build that dials from an address of its own. The script was not kept.
 At fa37045, `go test ./internal/node/... -run 'Link|Liars'` shows the same faults by counting. The cluster had 64 dealers of 192 nodes on six cores of a 32-core Xeon, shared with other work.
@@ -159,8 +159,55 @@ sources had taught it, and missed its keys; f6bfbd8 mended that. And `TestStorms
 Of 30,000 storms 4 failed with the pace, and none without. Each further wait has a third of a chance, so no constant removes that tail, and tuning would only have fitted the seeds.
 A slow link costs one node until it mends. The pace let liars stall the whole ledger after it had mended.
 
+## Smaller replies, and no longer waits
+
+The pace failed because it made a node wait, and whoever makes a node wait can be a liar. So this time no turn or timeout of a pull changes. Only its size does.
+
+- **Proof first.** A node takes its link for narrow once f+1 dealers were late within a minute: a reply took 2.5 s, or never came over a live link. One of them is honest. Until then it pulls as before.
+- **Then small replies.** Each source is asked for 32 KB, and for more while the size adds under 100 ms to its quickest reply. One full reply within 300 ms ends this, as does a minute with nothing to fetch.
+- **Columns.** An unhurried repair waits for a copy in proportion to what f+1 dealers lately took, up to 4 s. Without that it gave up the copy for 22 columns. A draw ends such waits at once.
+
+The size travels in a field that older builds ignore, so builds can be mixed. An older source sends a full reply.
+
+[narrow.py](../docs/reports/narrow.py) runs 64 dealers of 192 nodes, has some miss 20 s of trades, and lets them return over narrow links. Old and new builds share one cluster:
+`unshare --net docs/reports/narrow.py bin /tmp/narrow 500 old,1000,standby,killed bin,1000,standby,killed`. At 500 trades a second a node has 4 to 6 MB to fetch.
+A cell is the time until it had blocks and columns, in one run on a 32-core Xeon shared with other work. "No" is not within 200 s. The last column's run had five cores, and half as many blocks.
+
+| Link, and who returns | a35b596, two runs | 4a05bb3 | da21715, kept |
+|---|---|---|---|
+| 100 MB/s, a restarted standby | 3 s; 3 s | 3 s | 3 s |
+| 2 MB/s, the same | No; 71 s | 40 s | 19 s |
+| 1 MB/s, the same | No; no, with 2 blocks or fewer | 98 s | 114 s |
+| 500 KB/s, the same | No; no | 148 s | The blocks in 158 s, and not the columns |
+| 250 KB/s, the same | No, with no block | | No, with half of the blocks |
+| 1 MB/s, a paused standby | 11 s; no | 65 s | 45 s |
+| 1 MB/s, a restarted dealer | No; no | 99 s | 100 s |
+| 1 MB/s, a paused dealer | No; no | 84 s | 37 s |
+
+| Option | Outcome |
+|---|---|
+| Ask for little whenever another pull is open (0557069) | Far better on a narrow link: 17 s at 1 MB/s, and 48 s at 500 KB/s. But a reader found it worse on **good** ones, with no liar. On a slow disk a one-block reply puts two pulls out of step, and each then costs a sync. On real nodes with 150 ms syncs and blocks weighed as at the peak, catching up took 16 to 20 s against 8. |
+| The same, only after proof (4a05bb3, da21715) | Kept. Of 198 simulated cases on good links, with disks, distance and liars, 194 gave the same times as before and none was much worse, if a cut link fails its calls in 4 s as a real one does. That simulator was the reader's, and was not kept. The 30,000 storms pass. |
+| End a small pull that another overtook, as a full one ends (not committed) | Two or three times as fast on a narrow link. But near liars that drip overtake every small reply, and kept a far node behind for good. So it goes on while it grows (`TestARivalEarnsItsBudget`). |
+| Leave columns until the blocks are in, and rebuild one at a time (not committed) | With 0557069, at 2,000 trades a second, it got a restarted standby level at 500 KB/s. But liars could have held columns back for a minute after a link healed. |
+| Hold back a rival while bytes arrive | Not built. One liar that trickles looks just like a narrow link. |
+| Close the link of a reply that is given up | Not built, for lack of time. It is the thing to try next: see the first limit. |
+
+What is left:
+
+- **The proof is dear.** Some 40 full replies are asked for before 22 dealers are late, and all still cross the link. That is most of the 100 s above.
+- **A reply is at least one block with its manifests,** and a rival is still asked every 300 ms. So a link must carry several blocks a second, which at the peak is several MB/s. We have not tried blocks of that size on real nodes,
+  so the eight nodes of `siege` may not be cured.
+- **Small replies can be the worse choice,** and beside f liars that stall, one late honest dealer sets them off. In the reader's simulator, with 1 MB blocks, 12 MB/s and five stallers of 16,
+  a standby's worst seed of 20 was then not level in 120 s, against 58. With small replies forced on, a far dealer took 4 to 5 s against 1.2, and with 1 MB blocks and 250 ms syncs the worst took 105 to 120 s against 22.
+  Where a full reply takes over 300 ms they need not end: a level standby at 12 MB/s then lagged by 7 to 20 s against 1, and got half of its blocks without columns.
+- **One test that we tried fails, and is not in the tree.** It put 30 slow seconds before `TestNearLiarsCannotKeepAFarNodeBehind`. The far node was then level in 13 to 16 s, against 11 to 15 with full replies, and the limit is 15.
+  Growing faster did not close that. Without the slow spell the test passes.
+- A winner's hurried repairs, the fetch of a single manifest and the mending of a damaged block still hedge as if the link were fast.
+
 ## Wrong guesses
 
+- We took a smaller reply for harmless, since it makes nobody wait. Our simulator had no disk.
 - We took the cost of the pace for one that needs a slow link. Lost and late messages were enough to raise it.
 - We took a node on a slow link to need a *very* slow one. 1 MB/s was enough, for an idle ledger that was 4 MB ahead.
 - "Liars are under a third" holds for a witness drawn at random, and not for a node that offered itself.
