@@ -201,8 +201,9 @@ What is left:
 - **Small replies can be the worse choice,** and beside f liars that stall, one late honest dealer sets them off. In the reader's simulator, with 1 MB blocks, 12 MB/s and five stallers of 16,
   a standby's worst seed of 20 was then not level in 120 s, against 58. With small replies forced on, a far dealer took 4 to 5 s against 1.2, and with 1 MB blocks and 250 ms syncs the worst took 105 to 120 s against 22.
   Where a full reply takes over 300 ms they need not end: a level standby at 12 MB/s then lagged by 7 to 20 s against 1, and got half of its blocks without columns.
-- **One test that we tried fails, and is not in the tree.** It put 30 slow seconds before `TestNearLiarsCannotKeepAFarNodeBehind`. The far node was then level in 13 to 16 s, against 11 to 15 with full replies, and the limit is 15.
-  Growing faster did not close that. Without the slow spell the test passes.
+- **One test fails,** and so is outside `make test`: `go test -tags show ./internal/node/catchup -run AfterASlowSpell`. It puts 30 slow seconds before `TestNearLiarsCannotKeepAFarNodeBehind`, and keeps that test's limit of 15 s.
+  The far node is level in 13.6 to 16.6 s, against 11.2 to 15.0 with full replies. Growing fourfold, or by what the last doubling cost, left the worst at 15.4 s (neither committed). On 600 seeds full replies miss the limit too, at 16.6 s.
+  We kept the change all the same, since without it `TestANodeOnASlowLinkCatchesUp` fails, and by far more.
 - A winner's hurried repairs, the fetch of a single manifest and the mending of a damaged block still hedge as if the link were fast.
 
 ## Wrong guesses
