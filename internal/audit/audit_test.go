@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"slices"
@@ -15,35 +14,14 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/remote/remotetest"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
 )
-
-// A node serves a ledger one block at a time.
-type node struct {
-	peer.Network
-	*ledgertest.Ledger
-}
-
-func (n node) Call(_ context.Context, _ peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
-	var r remote.BlocksRequest
-	if err := wire.Unmarshal(request, &r); err != nil {
-		return nil, err
-	}
-	b := n.Blocks[r.Height-1]
-	reply := remote.BlocksReply{Tip: uint64(len(n.Blocks)), CaughtUp: true, Blocks: []ledger.Block{*b}}
-	for _, e := range b.Body.Entries {
-		reply.Batches = append(reply.Batches, remote.Attachment{Batch: e.Certificate.Batch, Manifest: *n.Manifests[e.Certificate.Batch]})
-	}
-	return wire.Marshal(&reply), nil
-}
 
 func run(t *testing.T, l *ledgertest.Ledger) (audit.Tally, error) {
 	scratch := t.TempDir()
-	tally, err := audit.Run(t.Context(), remote.Node{Network: node{Ledger: l}}, l.Genesis, scratch, func(audit.Tally) {})
+	tally, err := audit.Run(t.Context(), remotetest.Serving(l), l.Genesis, scratch, func(audit.Tally) {})
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {
 		t.Errorf("left %v", left)
 	}
@@ -133,7 +111,7 @@ func TestAQuorumsForgeriesAreCaught(t *testing.T) {
 			b.Header.Body = digest.Of(digest.BlockBody, &b.Body)
 			l.Seal(b, l.Signers())
 			l.Blocks = append(l.Blocks, b)
-			from := remote.Node{Network: node{Ledger: l}}
+			from := remotetest.Serving(l)
 			if err := follow.Order(t.Context(), from, l.Genesis, func(uint64, share.ID) error { return nil }); err != nil {
 				t.Fatalf("the forgery does not even pass for sealed: %v", err)
 			}

@@ -24,14 +24,18 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// The decree that replaces a node may come while that node has gaps in hand.
-func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
-	l := ledgertest.New(t, 4)
+func emptyHistory(t *testing.T) *store.Store {
 	history, err := store.Open(disk.OS, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer history.Close()
+	t.Cleanup(func() { history.Close() })
+	return history
+}
+
+// The decree that replaces a node may come while that node has gaps in hand.
+func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
+	l, history := ledgertest.New(t, 4), emptyHistory(t)
 	n := bare(l, sign.PublicKey{1})
 	n.ctx, n.store, n.repairing = t.Context(), history, make(chan struct{}, 1)
 
@@ -106,12 +110,7 @@ func (n *tardy) Call(ctx context.Context, _ peer.Addr, _ peer.Method, _ []byte) 
 
 // A copy that is given up still crosses the link, and f+1 columns follow it.
 func TestACopyIsWaitedForAsLongAsDealersTake(t *testing.T) {
-	l := ledgertest.New(t, 4)
-	history, err := store.Open(disk.OS, t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer history.Close()
+	l, history := ledgertest.New(t, 4), emptyHistory(t)
 	offer := l.Offer(nil, l.Draft())
 	synctest.Test(t, func(t *testing.T) {
 		n, network := bare(l, l.State.Committee.Seats[0].Key), &tardy{delay: 700 * time.Millisecond}
@@ -127,16 +126,11 @@ func TestACopyIsWaitedForAsLongAsDealersTake(t *testing.T) {
 }
 
 func TestAHurryEndsTheLongWaitsOfASlowLink(t *testing.T) {
-	l := ledgertest.New(t, 4)
-	history, err := store.Open(disk.OS, t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer history.Close()
+	l, history := ledgertest.New(t, 4), emptyHistory(t)
 	offer := l.Offer(nil, l.Draft())
 	l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
 	l.Handover()
-	err = history.PutManifest(offer.Certificate.Batch, offer.Manifest)
+	err := history.PutManifest(offer.Certificate.Batch, offer.Manifest)
 	for _, b := range l.Blocks {
 		err = errors.Join(err, history.Append(b))
 	}

@@ -1,31 +1,14 @@
 package check
 
 import (
-	"context"
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/remote/remotetest"
 )
-
-// growing is a network whose nodes have a ledger's blocks, and fail if asked for more.
-type growing struct {
-	peer.Network
-	*ledgertest.Ledger
-}
-
-func (g growing) Call(_ context.Context, _ peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
-	var r remote.BlocksRequest
-	if wire.Unmarshal(request, &r) != nil || r.Height > uint64(len(g.Blocks)) {
-		return nil, code.Unavailable.Errorf("no such block")
-	}
-	return wire.Marshal(&remote.BlocksReply{CaughtUp: true, Tip: uint64(len(g.Blocks)), Blocks: []ledger.Block{*g.Blocks[r.Height-1]}}), nil
-}
 
 func TestOnlyALaterCommitteesBlockRetiresAnEpoch(t *testing.T) {
 	idle := func(l *ledgertest.Ledger) *ledger.Block { return l.Add(ledger.Proposal{}) }
@@ -46,7 +29,7 @@ func TestOnlyALaterCommitteesBlockRetiresAnEpoch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := ledgertest.New(t, 4)
 			sitting := idle(l).Header.Epoch
-			o := Logs(t.Context(), l.Genesis, []remote.Node{{Network: growing{Ledger: l}}}, new(Findings))
+			o := Logs(t.Context(), l.Genesis, []remote.Node{remotetest.Serving(l)}, new(Findings))
 			look := time.UnixMilli(int64(c.then(l).Header.TimeMs)).Add(c.after)
 			if got := o.sequel.retired(t.Context(), sitting, look); got != c.want {
 				t.Errorf("retired is %v", got)

@@ -1,0 +1,38 @@
+// Package remotetest serves a ledger in memory as a node would.
+package remotetest
+
+import (
+	"context"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Serving returns a node that gives l's blocks one at a time, with their manifests.
+// It fails if asked for one that l has yet to add.
+func Serving(l *ledgertest.Ledger) remote.Node { return remote.Node{Network: network{Ledger: l}} }
+
+type network struct {
+	peer.Network
+	*ledgertest.Ledger
+}
+
+func (n network) Call(_ context.Context, _ peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
+	var r remote.BlocksRequest
+	if err := wire.Unmarshal(request, &r); err != nil {
+		return nil, err
+	}
+	if r.Height > uint64(len(n.Blocks)) {
+		return nil, code.Unavailable.Errorf("no such block")
+	}
+	b := n.Blocks[r.Height-1]
+	reply := remote.BlocksReply{Tip: uint64(len(n.Blocks)), CaughtUp: true, Blocks: []ledger.Block{*b}}
+	for _, e := range b.Body.Entries {
+		reply.Batches = append(reply.Batches, remote.Attachment{Batch: e.Certificate.Batch, Manifest: *n.Manifests[e.Certificate.Batch]})
+	}
+	return wire.Marshal(&reply), nil
+}
