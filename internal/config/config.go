@@ -34,7 +34,11 @@ type Node struct {
 	Dir string `toml:"dir" comment:"The folder of the node's data. Never back it up or restore it: an empty one is refilled from the other nodes."`
 
 	FoundingKey string `toml:"founding_key,omitempty" comment:"The file of the key that may found the ledger. The node destroys it afterwards, so it must be able to, and there must be no copy. Optional for a node that is not in genesis."`
+	SegmentKiB  int    `toml:"segment_kib,omitempty" comment:"The size of each file of the history, from 64 to 262144, which is the default. A start reads about one such file again. Optional."`
 }
+
+// The bounds of Node.SegmentKiB.
+const minSegmentKiB, maxSegmentKiB = 64, 256 << 10
 
 // Gateway is the file of a gateway.
 type Gateway struct {
@@ -52,6 +56,9 @@ func LoadNode(path string) (*Node, error) {
 	}
 	if err == nil && filepath.Clean(n.FoundingKey) == filepath.Clean(n.Key) {
 		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
+	}
+	if err == nil && n.SegmentKiB != 0 && (n.SegmentKiB < minSegmentKiB || n.SegmentKiB > maxSegmentKiB) {
+		err = code.BadConfig.Errorf("%s: segment_kib: is %d; choose from %d to %d, or leave it out", path, n.SegmentKiB, minSegmentKiB, maxSegmentKiB)
 	}
 	return n, err
 }

@@ -58,7 +58,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, Key: p.key, FoundingKey: c.FoundingKey, Dir: c.Dir, FS: o.FS,
-			Network: p.network, Log: p.log, Metrics: p.metrics,
+			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 		})
 	})
 }

@@ -27,6 +27,8 @@ type Options struct {
 	Members  int           // 8
 	Round    time.Duration // 15 minutes
 
+	SegmentKiB int // the size of each file of a node's history
+
 	// Hosts are the machines that the nodes are dealt out to in turn, and
 	// GatewayHosts likewise. The default is this machine's loopback for the
 	// nodes, and the nodes' machines for the gateways.
@@ -103,7 +105,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 	c.Genesis = g
 	for i := range o.Nodes {
 		seat := i % o.Dealers
-		p, err := c.add(fmt.Sprint("n", i), seat, o.Hosts[i%len(o.Hosts)], ports)
+		p, err := c.add(o, fmt.Sprint("n", i), seat, o.Hosts[i%len(o.Hosts)], ports)
 		if err != nil {
 			return err
 		}
@@ -116,7 +118,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 		g.Pools[seat] = append(g.Pools[seat], committee.Node{Name: p.Name, Operator: operator, Address: p.Address, Key: p.Key})
 	}
 	for i := range o.Gateways {
-		p, err := c.add(fmt.Sprint("g", i), -1, o.GatewayHosts[i%len(o.GatewayHosts)], ports)
+		p, err := c.add(o, fmt.Sprint("g", i), -1, o.GatewayHosts[i%len(o.GatewayHosts)], ports)
 		if err != nil {
 			return err
 		}
@@ -140,7 +142,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 
 // add gives a new process its ports, its key and its config file. Paths in that
 // are relative, so the folder can be copied to other machines.
-func (c *Cluster) add(name string, seat int, host string, ports []int) (Process, error) {
+func (c *Cluster) add(o Options, name string, seat int, host string, ports []int) (Process, error) {
 	at := func(host string, i int) string {
 		return net.JoinHostPort(host, strconv.Itoa(ports[2*len(c.Processes)+i]))
 	}
@@ -148,7 +150,7 @@ func (c *Cluster) add(name string, seat int, host string, ports []int) (Process,
 	if err := os.MkdirAll(c.file(p, ""), 0o700); err != nil {
 		return p, err
 	}
-	key, err := config.NewKey(c.file(p, "key"))
+	key, err := config.NewKey(c.KeyPath(p))
 	if err != nil {
 		return p, err
 	}
@@ -158,7 +160,7 @@ func (c *Cluster) add(name string, seat int, host string, ports []int) (Process,
 	if p.IsGateway() {
 		return p, config.Write(c.file(p, "config.toml"), config.Gateway{Process: shared, Roster: "../../roster.json"})
 	}
-	return p, config.Write(c.file(p, "config.toml"), config.Node{Process: shared, Dir: "../../data/" + name, FoundingKey: foundingKeyFile})
+	return p, config.Write(c.file(p, "config.toml"), config.Node{Process: shared, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB})
 }
 
 // listenHost is all interfaces on another machine, where a name need not

@@ -171,6 +171,9 @@ func (c *Cluster) KeepDataIn(dir string) error {
 	return os.MkdirAll(dir, 0o700)
 }
 
+// KeyPath returns the file of a process's identity key.
+func (c *Cluster) KeyPath(p Process) string { return c.file(p, "key") }
+
 // LogPath returns the file that takes all of a process's output.
 func (c *Cluster) LogPath(p Process) string { return c.file(p, "log") }
 

@@ -120,7 +120,7 @@ func (n *node) openHistory() error {
 }
 
 func (n *node) loadHistory(dir string) (err error) {
-	if n.store, err = store.Open(n.FS, dir); err != nil {
+	if n.store, err = store.OpenSized(n.FS, dir, n.SegmentBytes); err != nil {
 		return err
 	}
 	s, err := n.replay()

@@ -42,6 +42,9 @@ type Config struct {
 	// FoundingKey is the file of the key that the node signs with in epoch 0, if it
 	// is a founder. Any node destroys that file once the epoch is over.
 	FoundingKey string
+
+	// SegmentBytes is the size of each file of the history, or 0 for the default.
+	SegmentBytes uint32
 }
 
 // What lives in a node's directory, beside the files of its [keyring].

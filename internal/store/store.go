@@ -45,6 +45,18 @@ type limits struct {
 // in which the IDs of one birth arrive.
 var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, checkpointBytes: 128 << 20, checkpointWork: 1 << 18}
 
+// OpenSized is [Open] with log segments of the given size, or of the default size
+// for 0. The checkpoint interval and the cache keep their proportion to a segment.
+// The size may differ from one start to the next.
+func OpenSized(fsys disk.FS, dir string, segmentBytes uint32) (*Store, error) {
+	l := defaultLimits
+	if segmentBytes != 0 {
+		scaled := func(n int) int { return int(int64(n) * int64(segmentBytes) / int64(defaultLimits.segmentBytes)) }
+		l.segmentBytes, l.checkpointBytes, l.cacheBytes = segmentBytes, scaled(l.checkpointBytes), scaled(l.cacheBytes)
+	}
+	return open(fsys, dir, l)
+}
+
 // A Store is safe for concurrent use. What is put can be read at once, and is
 // durable after Sync. Values that it returns are shared: do not change them.
 //
