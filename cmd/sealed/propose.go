@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/sealed/internal/authority"
 	"tidewater.example/sealed/internal/code"
@@ -29,7 +30,8 @@ type proposeCommands struct {
 
 type proposeFlags struct {
 	rosterFlags
-	Out string `required:"" placeholder:"FILE" help:"The proposal to make."`
+	ValidFor time.Duration `default:"72h" help:"How long the holders have to sign and apply a decree."`
+	Out      string        `required:"" placeholder:"FILE" help:"The proposal to make."`
 }
 
 // propose writes a proposal. A decree is numbered and tried against the running
@@ -52,6 +54,7 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 				return err
 			}
 			p.Decree, registry = s.Decrees+1, s.Registry
+			p.Follows, p.Expires = s.Link, time.Now().Add(f.ValidFor).UTC().Truncate(time.Second)
 		}
 		if err := fill(p, registry); err != nil {
 			return err

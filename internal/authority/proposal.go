@@ -12,6 +12,7 @@ package authority
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -45,8 +46,10 @@ type Proposal struct {
 	Ledger  digest.Hash `json:"ledger"`
 	Act     Act         `json:"act"`
 
-	Decree uint64 `json:"decree,omitzero"` // its number, if the act needs one
-	Roster uint64 `json:"roster,omitzero"` // the number of the roster that it makes, if any
+	Decree  uint64            `json:"decree,omitzero"`  // its number, if the act needs one
+	Follows ledger.DecreeLink `json:"follows,omitzero"` // the decree before it
+	Expires time.Time         `json:"expires,omitzero"` // when the decree lapses, unless it is ordered
+	Roster  uint64            `json:"roster,omitzero"`  // the number of the roster that it makes, if any
 
 	// Each act uses a few of these.
 	Cards   []member.Card   `json:"cards,omitempty"`
@@ -152,7 +155,8 @@ func (plan *Plan) workOut() (err error) {
 	}
 	if p.Act.NeedsDecree() {
 		plan.Decree = &ledger.Decree{
-			Number: p.Decree, Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant,
+			Number: p.Decree, Follows: p.Follows, ExpiresMs: uint64(max(p.Expires.UnixMilli(), 0)),
+			Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant,
 			Endorsements: p.DecreeEndorsements,
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	BadBatch        Code = "bad_batch"       // a batch, column or certificate fails its checks
 	BadBlock        Code = "bad_block"       // a block or its seal fails its checks
 	BadNote         Code = "bad_note"        // a handover message or decree fails its checks
+	ExpiredDecree   Code = "expired_decree"  // a decree's expiry has passed
+	ForeignDecree   Code = "foreign_decree"  // a decree was made for another ledger, or another history of decrees
 	BadReceipt      Code = "bad_receipt"     // a receipt does not prove what it says
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
 	MalformedTrade  Code = "malformed_trade" // saved, but its author encrypted junk

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
@@ -148,7 +149,15 @@ func (c *Cluster) CallRound(ctx context.Context, number uint64) error {
 }
 
 // Decree has the authority endorse a decree, and offers it to the dealers once.
+// The caller numbers it, so that a repeat cannot be ordered as a second decree.
 func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) {
+	record, err := c.registryAfter(ctx, decree.Number-1)
+	if err != nil || record.Decrees >= decree.Number {
+		return err
+	}
+	decree.Follows = record.Link
+	// Repeats within the hour are the same note, and take no more room on an agenda.
+	decree.ExpiresMs = uint64(time.Now().Truncate(time.Hour).Add(2 * time.Hour).UnixMilli())
 	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
 		return err
 	}
@@ -156,6 +165,31 @@ func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) 
 		return errors.New("no gateway takes the authority's decree")
 	}
 	return nil
+}
+
+// registryAfter returns a proven registry that has had at least so many decrees.
+func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *ledger.RegistryRecord, err error) {
+	var sources []remote.Node
+	for _, p := range c.Nodes() {
+		sources = append(sources, c.Remote(p))
+	}
+	v := ledger.NewVerifier(c.Genesis)
+	err = follow.Ask(ctx, follow.Search{Sources: follow.Shuffled(sources), Width: 2, Hedge: pollInterval / 4},
+		func(ctx context.Context, from remote.Node) (*ledger.RegistryRecord, error) {
+			record, _, err := follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
+			return record, err
+		},
+		func(_ remote.Node, record *ledger.RegistryRecord, err error) (useful, enough bool) {
+			if err != nil || record.Decrees < decrees {
+				return false, false
+			}
+			found = record
+			return true, true
+		})
+	if err != nil {
+		return nil, fmt.Errorf("no node proves that the ledger has %d decrees: %w", decrees, err)
+	}
+	return found, nil
 }
 
 // post offers a note through every gateway, and reports whether any took it.

@@ -75,15 +75,18 @@ const (
 
 // Genesis, the authority and blocks.
 const (
-	Genesis      Label = "sealed/1/genesis"
-	FoundingSeed Label = "sealed/1/founding-seed"
-	Committee    Label = "sealed/1/committee"
-	Turn         Label = "sealed/1/turn"
-	Decree       Label = "sealed/1/decree"
-	BlockHeader  Label = "sealed/1/header"
-	BlockBody    Label = "sealed/1/body"
-	BlockEntry   Label = "sealed/1/entry"
-	Note         Label = "sealed/1/note"
+	Genesis       Label = "sealed/1/genesis"
+	FoundingSeed  Label = "sealed/1/founding-seed"
+	Committee     Label = "sealed/1/committee"
+	Turn          Label = "sealed/1/turn"
+	Decree        Label = "sealed/1/decree"
+	DecreeLink    Label = "sealed/1/decree-link"
+	Registry      Label = "sealed/1/registry"
+	RegistryPools Label = "sealed/1/registry-pools"
+	BlockHeader   Label = "sealed/1/header"
+	BlockBody     Label = "sealed/1/body"
+	BlockEntry    Label = "sealed/1/entry"
+	Note          Label = "sealed/1/note"
 )
 
 // Operators' descriptors.

@@ -150,8 +150,15 @@ func (r roll) add(name, address string, key sign.PublicKey) error {
 	return nil
 }
 
+// Pools gives a Registry's pools an encoding of their own, for their digest.
+type Pools [][]committee.Node
+
+func (p *Pools) Code(c *wire.Codec) {
+	wire.Each(c, (*[][]committee.Node)(p), quorum.MaxSeats, func(pool *[]committee.Node) { wire.List(c, pool, MaxPool) })
+}
+
 func (r *Registry) Code(c *wire.Codec) {
-	wire.Each(c, &r.Pools, quorum.MaxSeats, func(pool *[]committee.Node) { wire.List(c, pool, MaxPool) })
+	(*Pools)(&r.Pools).Code(c)
 	wire.List(c, &r.Gateways, MaxGateways)
 	wire.List(c, &r.Grants, MaxGrants)
 }

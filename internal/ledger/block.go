@@ -43,6 +43,7 @@ type Header struct {
 	EntriesRoot digest.Hash
 	Body        digest.Hash
 	Next        digest.Hash // the next committee if this block closes the epoch, or zero
+	Registry    digest.Hash // of the RegistryRecord after this block
 }
 
 // An Entry orders the trades of one certified batch.
@@ -221,6 +222,7 @@ func (h *Header) Code(c *wire.Codec) {
 	h.EntriesRoot.Code(c)
 	h.Body.Code(c)
 	h.Next.Code(c)
+	h.Registry.Code(c)
 }
 
 func (e *Entry) Code(c *wire.Codec) {

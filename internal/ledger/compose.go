@@ -32,8 +32,9 @@ type Index interface {
 // from the proposer's choices, and accepts only the same header.
 func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 	d := s.draft(s.Tip.Height+1, p.TimeMs)
+	d.previous = s.Tip.Hash()
 	b := &Block{Header: Header{
-		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: s.Tip.Hash(), First: s.Tip.End(),
+		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: d.previous, First: s.Tip.End(),
 	}}
 	var err error
 	if b.Body.Entries, err = s.entries(p.Offers, index); err != nil {
@@ -49,6 +50,7 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 		b.Body.Notes = append(b.Body.Notes, p.Notes[i])
 		b.Body.Next = d.Handover.Closing()
 	}
+	b.Header.Registry = d.recordDigest
 	b.summarize()
 	return b, d.finish(b), nil
 }

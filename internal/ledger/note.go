@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -33,11 +35,23 @@ const (
 	RemoveGateway                // remove the gateway with key Old
 )
 
+// A DecreeLink names the last decree, as the ledger ordered it.
+//
+// Its digest covers that decree's signatures and its block's place in the chain.
+// Nobody can know it before the key holders have signed that very decree, so a
+// decree that is signed today cannot be made to follow one that is signed later.
+type DecreeLink struct {
+	Height uint64      `json:"height"` // of the block that ordered it, or 0 before the first decree
+	Digest digest.Hash `json:"digest"` // the ledger's ID before the first decree
+}
+
 // A Decree is an order of the authority. Decrees are numbered from 1 without
-// gaps, so none can be replayed or taken out of turn.
+// gaps and each names the one before, so none can be replayed or taken out of turn.
 type Decree struct {
-	Number uint64
-	Act    Act
+	Number    uint64
+	Follows   DecreeLink
+	ExpiresMs uint64 // no block with a later time may order it
+	Act       Act
 
 	Old     sign.PublicKey
 	Node    committee.Node
@@ -51,6 +65,33 @@ type Decree struct {
 func (d Decree) Digest(ledger digest.Hash) digest.Hash {
 	d.Endorsements = nil
 	return digest.Sum(digest.Decree, ledger[:], wire.Marshal(&d))
+}
+
+// CheckPlace reports whether d comes next on a ledger that has ordered so many
+// decrees and ends in this link. Unavailable means that its turn may yet come.
+func (d *Decree) CheckPlace(decrees uint64, link DecreeLink) error {
+	switch {
+	case d.Number <= decrees:
+		return code.Replayed.Errorf("the ledger already has a decree %d; if this act is still wanted, propose it again", d.Number)
+	case d.Number > decrees+1:
+		return code.Unavailable.Errorf("decree %d must wait for decree %d", d.Number, decrees+1)
+	case d.Follows != link:
+		return code.ForeignDecree.Errorf("decree %d follows a decree that this ledger never ordered; find out who wrote the proposal, and propose it again", d.Number)
+	}
+	return nil
+}
+
+// CheckExpiry reports whether a block with this time may order d.
+func (d *Decree) CheckExpiry(timeMs uint64) error {
+	if timeMs > d.ExpiresMs {
+		return code.ExpiredDecree.Errorf("decree %d expired at %s; if this act is still wanted, propose it again", d.Number, d.Expiry().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Expiry returns ExpiresMs as a time.
+func (d *Decree) Expiry() time.Time {
+	return time.UnixMilli(int64(min(d.ExpiresMs, math.MaxInt64))).UTC()
 }
 
 // Amend returns the registry as the decree leaves it.
@@ -90,8 +131,15 @@ func (n *Note) Code(c *wire.Codec) {
 	}
 }
 
+func (l *DecreeLink) Code(c *wire.Codec) {
+	c.U64(&l.Height)
+	l.Digest.Code(c)
+}
+
 func (d *Decree) Code(c *wire.Codec) {
 	c.U64(&d.Number)
+	d.Follows.Code(c)
+	c.U64(&d.ExpiresMs)
 	c.U8((*uint8)(&d.Act))
 	switch d.Act {
 	case CallRound:

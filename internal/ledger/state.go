@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/wire"
@@ -17,10 +17,14 @@ import (
 type State struct {
 	Chain
 	Registry *genesis.Registry
-	Decrees  uint64 // how many have been ordered
+	Decrees  uint64     // how many have been ordered
+	Link     DecreeLink // what the next decree must name
 	Handover *handover.State
 
 	authority genesis.Authority
+
+	// These follow from Registry, Decrees and Link, and are computed when a decree changes those.
+	poolsDigest, recordDigest digest.Hash
 }
 
 // Rules returns the part of genesis that governs handovers.
@@ -31,18 +35,32 @@ func Rules(g *genesis.Genesis) handover.Rules {
 // NewState returns the state before the first block.
 func NewState(g *genesis.Genesis) *State {
 	chain := NewChain(g)
-	return &State{
+	s := &State{
 		Chain:     chain,
 		Registry:  &g.Registry,
+		Link:      DecreeLink{Digest: chain.Ledger},
 		Handover:  handover.New(Rules(g), chain.Committee),
 		authority: g.Authority,
 	}
+	s.digestRegistry()
+	return s
+}
+
+// RegistryRecord returns the record whose digest the tip holds. It is read-only.
+func (s *State) RegistryRecord() *RegistryRecord {
+	return &RegistryRecord{Decrees: s.Decrees, Link: s.Link, PoolsDigest: s.poolsDigest, Registry: *s.Registry}
+}
+
+func (s *State) digestRegistry() {
+	s.poolsDigest = digestPools(s.Registry.Pools)
+	s.recordDigest = s.RegistryRecord().Digest()
 }
 
 // Apply returns the state after a sealed block. An error means that a quorum
 // sealed what this build finds invalid, and the caller must stop.
 func (s *State) Apply(b *Block) (*State, error) {
 	d := s.draft(b.Header.Height, b.Header.TimeMs)
+	d.previous = b.Header.Previous
 	for i := range b.Body.Notes {
 		if err := d.apply(&b.Body.Notes[i]); err != nil {
 			return nil, fmt.Errorf("note %d of sealed block %d: %w", i, b.Header.Height, err)
@@ -51,21 +69,19 @@ func (s *State) Apply(b *Block) (*State, error) {
 	if next := d.Handover.Closing(); (next != nil) != b.Header.Closes() || next != nil && next.Hash() != b.Header.Next {
 		return nil, fmt.Errorf("sealed block %d does not name the committee that its notes lead to", b.Header.Height)
 	}
+	if d.recordDigest != b.Header.Registry {
+		return nil, fmt.Errorf("sealed block %d does not name the registry that its decrees lead to", b.Header.Height)
+	}
 	return d.finish(b), nil
 }
 
 // Screen says cheaply whether a note could go in the next block. Replayed means
 // that its time has passed, and Unavailable that it may yet come.
 func (s *State) Screen(n *Note) error {
-	switch {
-	case n.Decree == nil:
+	if n.Decree == nil {
 		return s.Handover.Screen(n.Handover)
-	case n.Decree.Number <= s.Decrees:
-		return code.Replayed.Errorf("decree %d is already on the ledger", n.Decree.Number)
-	case n.Decree.Number > s.Decrees+1:
-		return code.Unavailable.Errorf("decree %d must wait for decree %d", n.Decree.Number, s.Decrees+1)
 	}
-	return nil
+	return n.Decree.CheckPlace(s.Decrees, s.Link)
 }
 
 // Try is Screen with every check made.
@@ -86,6 +102,7 @@ func (s *State) Due(nowMs uint64) (Note, bool) {
 type draft struct {
 	State
 	height, timeMs uint64
+	previous       digest.Hash // of the block before; in a replay that is not the tip
 	cloned         bool
 }
 
@@ -108,6 +125,9 @@ func (d *draft) apply(n *Note) error {
 	if err := d.Screen(n); err != nil {
 		return err
 	}
+	if err := n.Decree.CheckExpiry(d.timeMs); err != nil {
+		return err
+	}
 	if err := d.authority.Verify(n.Decree.Digest(d.Ledger), n.Decree.Endorsements); err != nil {
 		return err
 	}
@@ -117,10 +137,18 @@ func (d *draft) apply(n *Note) error {
 	}
 	d.Registry = registry
 	d.Decrees++
+	d.Link = d.linkTo(n.Decree)
+	d.digestRegistry()
 	if n.Decree.Act == CallRound {
 		d.Handover.Call(d.env())
 	}
 	return nil
+}
+
+// linkTo returns the link to a decree that this block orders. It cannot be the
+// block's own hash, because the header holds the digest of the link.
+func (d *draft) linkTo(decree *Decree) DecreeLink {
+	return DecreeLink{Height: d.height, Digest: digest.Sum(digest.DecreeLink, d.previous[:], digest.U64(d.timeMs), wire.Marshal(decree))}
 }
 
 func (d *draft) finish(b *Block) *State {
@@ -142,7 +170,10 @@ func (s *State) Code(c *wire.Codec) {
 	s.authority.Code(c)
 	s.Registry.Code(c)
 	c.U64(&s.Decrees)
-	if s.Handover.Code(c); c.Decoding() && !c.Failed() {
+	s.Link.Code(c)
+	s.Handover.Code(c)
+	if c.Decoding() && !c.Failed() {
+		s.digestRegistry()
 		s.Committee = s.Handover.Committee()
 	}
 }

@@ -29,6 +29,7 @@ type vectors struct {
 	Genesis     *genesis.Genesis `json:"genesis"`
 	Ledger      digest.Hash      `json:"ledger"`
 	Successions []hexBytes       `json:"successions"`
+	Registry    hexBytes         `json:"registry"` // the record without pools that the last succession names
 	Receipts    []receiptVector  `json:"receipts"`
 }
 
@@ -57,6 +58,10 @@ func TestReceiptVectors(t *testing.T) {
 			t.Fatalf("a succession is refused: %v", err)
 		}
 	}
+	var record ledger.RegistryRecord
+	if err := wire.Unmarshal(want.Registry, &record); err != nil || record.Verify(&v.Successions(1)[0].Header) != nil {
+		t.Errorf("the registry is refused: %v", err)
+	}
 	messages := map[string]string{
 		"entry": "not in block", "commitment": "not in the batch", "holders": "hold valid shares", "counted": "no position",
 		"seal": "block ", "batch": "not the one certified", "acks": " ack",
@@ -78,7 +83,7 @@ func makeVectors(t *testing.T) vectors {
 	}
 	l.Add(offers(l.Offer(nil, l.Draft())))
 	l.Handover()
-	v := vectors{Genesis: l.Genesis, Ledger: l.State.Ledger}
+	v := vectors{Genesis: l.Genesis, Ledger: l.State.Ledger, Registry: wire.Marshal(l.State.RegistryRecord().WithoutPools())}
 	for _, s := range verifier(t, l).Successions(0) {
 		v.Successions = append(v.Successions, wire.Marshal(s))
 	}

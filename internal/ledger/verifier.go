@@ -107,23 +107,28 @@ func (v *Verifier) Restore(s *Succession) {
 
 // Block checks that b was sealed, and learns the committee that it may name.
 func (v *Verifier) Block(b *Block) error {
-	c, err := v.Committee(b.Header.Epoch)
-	if err != nil {
+	if err := v.Header(&b.Header, &b.Seal); err != nil {
 		return err
-	}
-	if v.outlives(&b.Header) {
-		return code.BadBlock.Errorf("epoch %d closed before block %d", c.Epoch, b.Header.Height)
 	}
 	if err := b.checkBody(); err != nil {
-		return err
-	}
-	if err := v.seal(c, &b.Header, &b.Seal); err != nil {
 		return err
 	}
 	if s := b.Succession(); s != nil {
 		v.Restore(s)
 	}
 	return nil
+}
+
+// Header checks that the committee of its epoch sealed h.
+func (v *Verifier) Header(h *Header, s *seal.Seal) error {
+	c, err := v.Committee(h.Epoch)
+	if err != nil {
+		return err
+	}
+	if v.outlives(h) {
+		return code.BadBlock.Errorf("epoch %d closed before block %d", c.Epoch, h.Height)
+	}
+	return v.seal(c, h, s)
 }
 
 // outlives reports whether h lies past the known end of its epoch. Retired keys

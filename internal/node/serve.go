@@ -23,6 +23,7 @@ func (n *node) serve() {
 	handle(n, remote.Status, n.status)
 	handle(n, remote.Blocks, n.blocks)
 	handle(n, remote.Successions, n.successions)
+	handle(n, remote.Registry, n.registry)
 	handle(n, remote.Manifest, n.serveManifest)
 	handle(n, remote.Columns, n.serveColumns)
 	handle(n, remote.Repair, n.serveRepair)
@@ -112,6 +113,18 @@ func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusReque
 		}
 	}
 	return wire.Marshal(&s), nil
+}
+
+func (n *node) registry(_ context.Context, _ sign.PublicKey, r *remote.RegistryRequest) ([]byte, error) {
+	v := n.now()
+	if v.block == nil {
+		return nil, errNotHeld
+	}
+	record := v.RegistryRecord()
+	if !r.Pools {
+		record = record.WithoutPools()
+	}
+	return wire.Marshal(&remote.RegistryReply{Header: v.block.Header, Seal: v.block.Seal, Record: *record}), nil
 }
 
 func describe(s handover.Status) string {

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -64,6 +65,18 @@ type SuccessionList []ledger.Succession
 
 // An Epoch is a request for successions, from the one that closes it.
 type Epoch uint64
+
+// A RegistryRequest asks for a node's latest registry.
+type RegistryRequest struct {
+	Pools bool // without them the reply proves the rest, such as the grants, and is small
+}
+
+// A RegistryReply is a node's tip, and the registry after it.
+type RegistryReply struct {
+	Header ledger.Header
+	Seal   seal.Seal
+	Record ledger.RegistryRecord
+}
 
 // A StatusRequest asks a node how it is.
 type StatusRequest struct{ Registry, Progress bool }
@@ -137,6 +150,17 @@ func (l *SuccessionList) Code(c *wire.Codec) {
 }
 
 func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
+
+func (r *RegistryRequest) Code(c *wire.Codec) {
+	c.Version(1)
+	c.Bool(&r.Pools)
+}
+
+func (r *RegistryReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	r.Seal.Code(c)
+	r.Record.Code(c)
+}
 
 func (r *StatusRequest) Code(c *wire.Codec) {
 	c.Version(1)

@@ -44,6 +44,7 @@ var (
 var (
 	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 1 << 20, Public: true}
 	Blocks      = peer.Method{ID: 10, Name: "blocks", Lane: peer.Fetch, MaxRequest: small, MaxReply: maxBatchReply + ReplyBudget, Public: true}
+	Registry    = peer.Method{ID: 20, Name: "registry", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
 	Manifest    = peer.Method{ID: 11, Name: "manifest", Lane: peer.Fetch, MaxRequest: small, MaxReply: 256 << 10, Public: true}
 	Successions = peer.Method{ID: 12, Name: "successions", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
 )

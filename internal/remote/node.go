@@ -66,6 +66,11 @@ func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error)
 	return call[StatusReply](ctx, n, Status, wire.Marshal(&r))
 }
 
+// Registry returns the node's unchecked registry. follow.Registry checks it.
+func (n Node) Registry(ctx context.Context, r RegistryRequest) (*RegistryReply, error) {
+	return call[RegistryReply](ctx, n, Registry, wire.Marshal(&r))
+}
+
 // Blocks returns unchecked blocks.
 func (n Node) Blocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error) {
 	return call[BlocksReply](ctx, n, Blocks, wire.Marshal(&r))

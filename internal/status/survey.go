@@ -60,6 +60,7 @@ type Survey struct {
 	Tip       ledger.Header
 	Committee *committee.Committee
 	Decrees   uint64
+	Link      ledger.DecreeLink
 	Registry  *genesis.Registry
 
 	Answered, Agreed int // dealers
@@ -75,6 +76,13 @@ func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 	s.tally(o.ask(ctx, remote.Dealers(o.links, s.Committee), remote.StatusRequest{Registry: true}))
 	if s.Registry == nil {
 		return nil, code.Unavailable.Errorf("%d dealers answer, and %d must agree; try again when more are up", s.Answered, s.Committee.Size().Threshold())
+	}
+	for _, dealer := range remote.Dealers(o.links, s.Committee) {
+		record, _, err := follow.Registry(ctx, dealer, o.verifier, &s.Tip, remote.RegistryRequest{})
+		if err == nil {
+			s.Link = record.Link
+			break
+		}
 	}
 	return s, nil
 }

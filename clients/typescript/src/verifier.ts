@@ -49,6 +49,7 @@ const readHeader = (d: Decoder) =>
     entriesRoot: d.hash(),
     body: d.hash(),
     next: d.hash(),
+    registry: d.hash(),
   }));
 
 const readSuccession = (d: Decoder) => d.keep(() => ({ header: readHeader(d), seal: readSeal(d), next: readCommittee(d) }));

@@ -2,6 +2,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"testing"
@@ -124,9 +125,10 @@ func (l *Ledger) Add(p ledger.Proposal) *ledger.Block {
 	return b
 }
 
-// Decree returns d, numbered and endorsed.
+// Decree returns d as the next decree, endorsed. It expires in a day, unless d says when.
 func (l *Ledger) Decree(d ledger.Decree) ledger.Note {
-	d.Number = l.State.Decrees + 1
+	d.Number, d.Follows = l.State.Decrees+1, l.State.Link
+	d.ExpiresMs = cmp.Or(d.ExpiresMs, l.nowMs+24*60*60*1000)
 	for _, key := range l.Authority[:2] {
 		d.Endorsements = append(d.Endorsements, genesis.Endorse(key, d.Digest(l.State.Ledger)))
 	}

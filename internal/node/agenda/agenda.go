@@ -112,7 +112,12 @@ func (a *Agenda) Post(n ledger.Note, sender sign.PublicKey, now time.Time) error
 	if count(a.notes, func(other *note) bool { return other.sender == sender }) >= notesPerSender {
 		return code.Overloaded.Errorf("%d notes of this sender are waiting", notesPerSender)
 	}
-	a.notes = append(a.notes, &note{Note: n, hash: hash, sender: sender, expires: now.Add(NoteLife)})
+	// A decree that stayed past its expiry would call for blocks that cannot hold it.
+	expires := now.Add(NoteLife)
+	if n.Decree != nil && n.Decree.Expiry().Before(expires) {
+		expires = n.Decree.Expiry()
+	}
+	a.notes = append(a.notes, &note{Note: n, hash: hash, sender: sender, expires: expires})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package agenda
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -48,14 +49,24 @@ func TestALaterCertificateIsWantedForDoubtfulTrades(t *testing.T) {
 func TestAnEarlyNoteWaitsAndThenExpires(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
-	early := ledger.Note{Decree: &ledger.Decree{Number: 2, Act: ledger.CallRound}}
-	a.Post(early, sign.PublicKey{}, now)
-	if !a.Idle(l.State, now) {
+	behind := l.State
+	first := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: l.Gateway.Public()})}})
+	a.Post(l.Decree(ledger.Decree{Act: ledger.CallRound}), sign.PublicKey{}, now)
+	if !a.Idle(behind, now) {
 		t.Fatal("an early note makes blocks")
 	}
-	a.Strike(l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: l.Gateway.Public()})}}), l.State)
+	a.Strike(first, l.State)
 	if a.Idle(l.State, now) || !a.Idle(l.State, now.Add(NoteLife)) {
 		t.Fatal("it should be proposed now, and not for ever")
+	}
+}
+
+func TestADecreeThatExpiresWhileItWaitsCallsForNoBlock(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	a.Post(l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: l.State.Tip.TimeMs + 1000}), l.Gateway.Public(), now)
+	if a.Idle(l.State, now) || !a.Idle(l.State, now.Add(2*time.Second)) {
+		t.Fatal("it should be proposed until its expiry, and no longer")
 	}
 }
 
@@ -88,7 +99,7 @@ func TestNotesThatFallDueTogetherCostAProposerLittle(t *testing.T) {
 	const liars = 60
 	for liar := range byte(liars) {
 		for i := range byte(notesPerSender) {
-			forged := ledger.Decree{Number: 1, Act: ledger.RemoveGateway, Old: sign.PublicKey{liar, i}}
+			forged := ledger.Decree{Number: 1, Follows: l.State.Link, ExpiresMs: math.MaxInt64, Act: ledger.RemoveGateway, Old: sign.PublicKey{liar, i}}
 			a.Post(ledger.Note{Decree: &forged}, sign.PublicKey{liar}, now)
 		}
 	}
