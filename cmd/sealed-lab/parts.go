@@ -61,7 +61,7 @@ type startCommand struct {
 	TapEvery  int  `placeholder:"N" help:"Capture disks, keys and one message in N, to check durability and secrecy."`
 }
 
-func (c *startCommand) Run() error {
+func (c *startCommand) Run(ctx context.Context) error {
 	return c.with(func(cluster *devnet.Cluster) error {
 		processes, err := cluster.On(c.Host)
 		if err == nil && c.Data != "" {
@@ -73,10 +73,13 @@ func (c *startCommand) Run() error {
 		if err == nil && c.TapEvery > 0 {
 			err = lab.Tap(cluster, processes, c.TapEvery)
 		}
+		if err == nil {
+			err = cluster.Start(processes...)
+		}
 		if err != nil {
 			return err
 		}
-		return cluster.Start(processes...)
+		return cluster.WaitListening(ctx, processes...)
 	})
 }
 

@@ -74,7 +74,7 @@ func (o Options) withDefaults() Options {
 }
 
 // Create lays out a new cluster in an empty folder, and starts nothing. Its
-// ports are kept from other new clusters until Close.
+// ports are kept from other new clusters for as long as the folder holds it.
 func Create(dir string, o Options) (*Cluster, error) {
 	if err := o.Check(); err != nil {
 		return nil, err
@@ -95,6 +95,11 @@ func Create(dir string, o Options) (*Cluster, error) {
 		return nil, errors.Join(err, closeAll(guards))
 	}
 	c.guards = guards
+	if len(guards) > 0 {
+		if err := c.lease(); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
 	return c, nil
 }
 
@@ -137,7 +142,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.path("cluster.json"), append(layout, '\n'), 0o644)
+	return os.WriteFile(c.path(layoutFile), append(layout, '\n'), 0o644)
 }
 
 // add gives a new process its ports, its key and its config file. Paths in that

@@ -26,7 +26,10 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
-const version = 1
+const (
+	version    = 1
+	layoutFile = "cluster.json"
+)
 
 // A Cluster is a folder that Create laid out. It is safe for concurrent use.
 type Cluster struct {
@@ -69,14 +72,14 @@ func Open(dir string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Dir: dir}
-	data, err := os.ReadFile(c.path("cluster.json"))
+	data, err := os.ReadFile(c.path(layoutFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, code.BadConfig.Errorf("%s holds no cluster; make one with `sealed dev up`", dir)
 	} else if err != nil {
 		return nil, err
 	}
 	if json.Unmarshal(data, &c.Layout) != nil || c.Version != version {
-		return nil, code.BadConfig.Errorf("%s is damaged or of another version; make a new cluster", c.path("cluster.json"))
+		return nil, code.BadConfig.Errorf("%s is damaged or of another version; make a new cluster", c.path(layoutFile))
 	}
 	if c.Genesis, err = genesis.Load(c.GenesisPath()); err != nil {
 		return nil, err

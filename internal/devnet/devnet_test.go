@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -146,5 +147,22 @@ func TestATestBinaryIsNeverStarted(t *testing.T) {
 	defer c.Close()
 	if c.Start() == nil { // of no process, so that failing here is harmless
 		t.Error("it would have run the tests again")
+	}
+}
+
+// A cluster that is laid out but not running holds no socket, and must keep its ports all the same.
+func TestAStoppedClusterKeepsItsPorts(t *testing.T) {
+	c, err := Create(t.TempDir(), Options{Dealers: 4})
+	must(t, err)
+	must(t, c.Close())
+	block := int(netip.MustParseAddrPort(c.Processes[0].Address).Port()) - 1
+
+	if guard, taken := takeBlock(block, false); taken {
+		guard.Close()
+		t.Error("another cluster could take its ports")
+	}
+	must(t, os.Remove(c.path("cluster.json")))
+	if leaseHolder(block) == c.Dir {
+		t.Error("its ports are still kept now that it is gone")
 	}
 }

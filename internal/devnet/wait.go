@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,7 +13,9 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -96,6 +99,41 @@ func (c *Cluster) WaitStarted(ctx context.Context, processes ...Process) error {
 		}
 		return nil
 	})
+}
+
+// WaitListening returns once each process answers at its address under its own key,
+// or has stayed alive for a while. It fails if one has exited. Unlike WaitStarted,
+// it does not wait for the rest of the cluster, which may be started later.
+func (c *Cluster) WaitListening(ctx context.Context, processes ...Process) error {
+	began, silent := time.Now(), slices.Clone(processes)
+	return c.poll(ctx, processes, func() error {
+		var still []Process
+		for i, heard := range ask(ctx, silent, c.listening) {
+			if !heard {
+				still = append(still, silent[i])
+			}
+		}
+		silent = still
+		if len(silent) > 0 && time.Since(began) < stragglerGrace {
+			return fmt.Errorf("%s does not answer", silent[0].Name)
+		}
+		return nil
+	})
+}
+
+// listening reports whether p itself answers, which it does only once it has all its ports.
+func (c *Cluster) listening(ctx context.Context, p Process) bool {
+	if !p.IsGateway() {
+		_, err := c.Remote(p).Status(ctx, remote.StatusRequest{})
+		return err == nil
+	}
+	dialer := tls.Dialer{Config: pin.Client(func(key sign.PublicKey) bool { return key == p.Key })}
+	conn, err := dialer.DialContext(ctx, "tcp", p.Address)
+	if err != nil {
+		return false
+	}
+	conn.Close()
+	return true
 }
 
 func ready(ctx context.Context, p Process) bool {
