@@ -146,11 +146,40 @@ func (n *node) sources(v *view, likely quorum.Seats) []remote.Node {
 	return n.remotes(nodes)
 }
 
-// pool returns the other nodes of a seat, its dealer first.
-func (n *node) pool(v *view, seat int) []remote.Node {
+// columnSources is sources for a column. Until a new committee has sealed a block, only
+// the outgoing dealers are sure to hold the last batches, so they are asked first.
+func (n *node) columnSources(v *view) []remote.Node {
 	var nodes []committee.Node
-	n.plan.with(func(p *catchup.Planner, _ time.Time) { nodes = p.Pool(n.planView(v), seat) })
+	asked := n.columnView(v)
+	n.plan.with(func(p *catchup.Planner, now time.Time) { nodes = p.Sources(now, asked, 0) })
 	return n.remotes(nodes)
+}
+
+// pool returns the other nodes of this node's seat, its dealer first.
+func (n *node) pool(v *view) []remote.Node {
+	var nodes []committee.Node
+	asked := n.columnView(v)
+	n.plan.with(func(p *catchup.Planner, _ time.Time) { nodes = p.Pool(asked, v.seat) })
+	return n.remotes(nodes)
+}
+
+func (n *node) columnView(v *view) catchup.View {
+	asked := n.planView(v)
+	asked.Outgoing = n.outgoing(v)
+	return asked
+}
+
+// outgoing returns the last committee until the sitting one has sealed a block, and
+// otherwise nil. It also returns nil while the block that names that committee is damaged.
+func (n *node) outgoing(v *view) *committee.Committee {
+	if v.Tip.Epoch == v.Committee.Epoch || v.Tip.Epoch == 0 { // the founders order no batches
+		return nil
+	}
+	last, err := n.committeeOf(v.Tip.Epoch)
+	if err != nil {
+		return nil
+	}
+	return last
 }
 
 func (n *node) remotes(nodes []committee.Node) []remote.Node {

@@ -49,12 +49,11 @@ func (n *node) pull(ctx context.Context, p catchup.Pull) (_ catchup.Outcome, too
 
 func (n *node) askBlocks(ctx context.Context, p catchup.Pull, attached bool) (*remote.BlocksReply, error) {
 	v := n.now()
-	_, seat, _ := v.Registry.Node(p.From.Key)
 	call, cancel := context.WithTimeout(ctx, p.Wait+catchup.PullTimeout)
 	defer cancel()
 	reply, err := remote.At(n.Network, p.From).Blocks(call, remote.BlocksRequest{
 		Height: v.Tip.Height + 1, Budget: uint64(p.Budget), WaitMs: int(p.Wait.Milliseconds()),
-		Manifests: attached, Columns: seat == v.seat,
+		Manifests: attached, Columns: v.isPoolMate(p.From.Key),
 	})
 	if err != nil {
 		return nil, err

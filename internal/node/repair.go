@@ -31,6 +31,16 @@ const (
 	mendingSlots = 1024
 )
 
+// isPoolMate reports whether a node keeps the same columns as this one. A dealer that
+// was replaced is in no pool of the registry, but keeps its seat's until its term ends.
+func (v *view) isPoolMate(key sign.PublicKey) bool {
+	seat, found := v.Committee.SeatOf(key)
+	if !found {
+		_, seat, found = v.Registry.Node(key)
+	}
+	return found && seat == v.seat
+}
+
 // repairers returns the standbys of this node's pool, in the order in which
 // they answer for a batch.
 func (v *view) repairers(id batch.ID) []committee.Node {
@@ -73,7 +83,7 @@ func (n *node) delegate(id batch.ID, m *batch.Manifest) (done bool, err error) {
 
 func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.ID) ([]byte, error) {
 	v := n.now()
-	if _, seat, ok := v.Registry.Node(from); !ok || seat != v.seat {
+	if !v.isPoolMate(from) {
 		return nil, code.Unauthenticated.Errorf("only a pool mate may ask")
 	}
 	if _, held := n.store.Has(*id); !held {
@@ -123,12 +133,12 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
 		}
 		g := gathering{node: n, manifest: m, seat: v.seat, hedge: hedge}
-		pool := slices.DeleteFunc(n.pool(v, v.seat), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
+		pool := slices.DeleteFunc(n.pool(v), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
 		if !hurried && len(pool) > copiesTried {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
 		if g.gather(ctx, id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
-			others := follow.Search{Sources: n.sources(v, 0), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true}
+			others := follow.Search{Sources: n.columnSources(v), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true}
 			if err := g.gather(ctx, id, 2*callTimeout, others); err != nil {
 				return nil, err
 			}

@@ -214,7 +214,12 @@ func (n *node) beginTerms(p *handover.Participant, v *view) error {
 func (n *node) matchVoting(v *view) (err error) {
 	t := n.term(v.Committee.Epoch)
 	if t != nil && t.engine.Load() == nil && n.caughtUp.Load() && !n.store.MissingUpTo(v.Committee.First-1) {
-		if t.running.Do(func() { err = t.startVoting() }); err != nil {
+		// A gap closes when its column is written, which is before it is durable.
+		if err := n.store.Sync(); err != nil {
+			return err
+		}
+		t.running.Do(func() { err = t.startVoting() })
+		if err != nil {
 			return err
 		}
 	}

@@ -56,6 +56,10 @@ type View struct {
 	Seat      int  // of the node's pool, or -1 until the ledger lists it
 	Dealer    bool // whether it owns that seat
 	Voting    bool
+
+	// Outgoing is the last committee, if its dealers are to be asked too. The pools
+	// may no longer list them.
+	Outgoing *committee.Committee
 }
 
 // A Pull asks a node for the blocks that follow the tip. The driver adds those

@@ -38,9 +38,9 @@ func (p *Planner) source(now time.Time, v View) committee.Node {
 	return p.Sources(now, v, 0)[0]
 }
 
-// Sources returns every other node: the dealers of the likely seats, the other
-// dealers, the standbys, and last those that it avoids. Each node starts at a seat
-// of its own, which spreads the load and keeps it on the same few links.
+// Sources returns every other node: the outgoing dealers and those of the likely seats,
+// the other dealers, the standbys, and last those that it avoids, whatever their role. Each
+// node starts at a seat of its own, which spreads the load and keeps it on the same few links.
 func (p *Planner) Sources(now time.Time, v View, likely quorum.Seats) []committee.Node {
 	size := len(v.Committee.Seats)
 	start := int(binary.BigEndian.Uint16(p.self[:]))
@@ -51,6 +51,8 @@ func (p *Planner) Sources(now time.Time, v View, likely quorum.Seats) []committe
 			switch {
 			case p.Avoids(now, node.Key):
 				last = append(last, node)
+			case v.Outgoing != nil && node.Key == v.Outgoing.Seats[seat].Key:
+				first = append(first, node)
 			case node.Key != v.Committee.Seats[seat].Key:
 				third = append(third, node)
 			case likely.Has(seat):
@@ -63,16 +65,17 @@ func (p *Planner) Sources(now time.Time, v View, likely quorum.Seats) []committe
 	return slices.Concat(first, second, third, last)
 }
 
-// Pool returns the other nodes of a seat, its dealer first.
-func (p *Planner) Pool(v View, seat int) (nodes []committee.Node) {
-	dealer := v.Committee.Seats[seat].Node
-	if dealer.Key != p.self {
-		nodes = append(nodes, dealer)
+// Pool returns the other nodes of a seat: its dealer, its outgoing dealer, and the rest.
+func (p *Planner) Pool(v View, seat int) []committee.Node {
+	nodes := []committee.Node{v.Committee.Seats[seat].Node}
+	if v.Outgoing != nil && v.Outgoing.Seats[seat].Key != nodes[0].Key {
+		nodes = append(nodes, v.Outgoing.Seats[seat].Node)
 	}
+	dealers := len(nodes)
 	for _, node := range v.Pools[seat] {
-		if node.Key != p.self && node.Key != dealer.Key {
+		if node.Key != nodes[0].Key && node.Key != nodes[dealers-1].Key {
 			nodes = append(nodes, node)
 		}
 	}
-	return nodes
+	return slices.DeleteFunc(nodes, func(node committee.Node) bool { return node.Key == p.self })
 }
