@@ -80,6 +80,12 @@ func (c *Client) Read(ctx context.Context, as *Credential, r *ReadRequest) ([]*A
 	return response.GetAnswers(), err
 }
 
+// Registry returns an unchecked ledger.RegistryProof, of the block at height or a later one.
+func (c *Client) Registry(ctx context.Context, as *Credential, height uint64) ([]byte, error) {
+	r, err := call(ctx, c, as, c.service.Registry, &RegistryRequest{Height: height})
+	return r.GetProof(), err
+}
+
 // Post hands a note to the dealers.
 func (c *Client) Post(ctx context.Context, note []byte) error {
 	_, err := call(ctx, c, nil, c.service.Post, &PostRequest{Note: note})

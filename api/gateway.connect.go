@@ -33,6 +33,8 @@ const (
 	GatewayServiceBlocksProcedure = "/sealed.v1.GatewayService/Blocks"
 	// GatewayServiceReadProcedure is the procedure name of the GatewayService's Read RPC.
 	GatewayServiceReadProcedure = "/sealed.v1.GatewayService/Read"
+	// GatewayServiceRegistryProcedure is the procedure name of the GatewayService's Registry RPC.
+	GatewayServiceRegistryProcedure = "/sealed.v1.GatewayService/Registry"
 	// GatewayServicePostProcedure is the procedure name of the GatewayService's Post RPC.
 	GatewayServicePostProcedure = "/sealed.v1.GatewayService/Post"
 	// GatewayServiceStatusProcedure is the procedure name of the GatewayService's Status RPC.
@@ -75,6 +77,13 @@ var (
 			Procedure:  GatewayServiceReadProcedure,
 		}
 	})
+	gatewayServiceRegistrySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Registry"),
+			Procedure:  GatewayServiceRegistryProcedure,
+		}
+	})
 	gatewayServicePostSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -103,6 +112,8 @@ type GatewayServiceClient interface {
 	Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error)
 	// Read relays a query to dealers, and returns their sealed answers.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Registry returns the grants and the gateways, with a sealed header that proves them.
+	Registry(context.Context, *RegistryRequest) (*RegistryResponse, error)
 	// Post relays a decree of the authority to the dealers.
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Status says how the ledger looks from this gateway. It names no member.
@@ -127,6 +138,8 @@ type GatewayServiceHandler interface {
 	Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error)
 	// Read relays a query to dealers, and returns their sealed answers.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Registry returns the grants and the gateways, with a sealed header that proves them.
+	Registry(context.Context, *RegistryRequest) (*RegistryResponse, error)
 	// Post relays a decree of the authority to the dealers.
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Status says how the ledger looks from this gateway. It names no member.
@@ -143,6 +156,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceSuccessionsSpec(), Handler: adapter.successions},
 		connect.Method{Spec: gatewayServiceBlocksSpec(), Handler: adapter.blocks},
 		connect.Method{Spec: gatewayServiceReadSpec(), Handler: adapter.read},
+		connect.Method{Spec: gatewayServiceRegistrySpec(), Handler: adapter.registry},
 		connect.Method{Spec: gatewayServicePostSpec(), Handler: adapter.post},
 		connect.Method{Spec: gatewayServiceStatusSpec(), Handler: adapter.status},
 	)
@@ -169,6 +183,10 @@ func (UnimplementedGatewayServiceHandler) Blocks(context.Context, *BlocksRequest
 
 func (UnimplementedGatewayServiceHandler) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Read is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) Registry(context.Context, *RegistryRequest) (*RegistryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Registry is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Post(context.Context, *PostRequest) (*PostResponse, error) {
@@ -218,6 +236,14 @@ func (c *gatewayServiceClient) Blocks(ctx context.Context, req *BlocksRequest) (
 func (c *gatewayServiceClient) Read(ctx context.Context, req *ReadRequest) (*ReadResponse, error) {
 	var res ReadResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceReadSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) Registry(ctx context.Context, req *RegistryRequest) (*RegistryResponse, error) {
+	var res RegistryResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceRegistrySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -295,6 +321,18 @@ func (h gatewayServiceHandler) read(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.Read(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) registry(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req RegistryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Registry(ctx, &req)
 	if err != nil {
 		return err
 	}

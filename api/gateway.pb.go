@@ -718,6 +718,96 @@ func (x *Answer) GetAnswer() []byte {
 	return nil
 }
 
+type RegistryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The proof must be of this block or a later one.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryRequest) Reset() {
+	*x = RegistryRequest{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryRequest) ProtoMessage() {}
+
+func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
+func (*RegistryRequest) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RegistryRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type RegistryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A header, its seal, and the registry's record without the pools.
+	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryResponse) Reset() {
+	*x = RegistryResponse{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryResponse) ProtoMessage() {}
+
+func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
+func (*RegistryResponse) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RegistryResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type PostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Note          []byte                 `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
@@ -727,7 +817,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +829,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +842,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PostRequest) GetNote() []byte {
@@ -770,7 +860,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +872,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +885,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 type StatusRequest struct {
@@ -806,7 +896,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +908,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +921,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 type StatusResponse struct {
@@ -861,7 +951,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +963,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +976,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusResponse) GetLedger() []byte {
@@ -1003,7 +1093,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1105,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1118,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Seat) GetName() string {
@@ -1120,7 +1210,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1222,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1235,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Second) GetUnix() uint64 {
@@ -1239,7 +1329,11 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\v2\x11.sealed.v1.AnswerR\aanswers\"4\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"!\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\")\n" +
+	"\x0fRegistryRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"(\n" +
+	"\x10RegistryResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"!\n" +
 	"\vPostRequest\x12\x12\n" +
 	"\x04note\x18\x01 \x01(\fR\x04note\"\x0e\n" +
 	"\fPostResponse\"\x0f\n" +
@@ -1279,13 +1373,14 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\rR\x04shed\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\rR\arefused\x12\x15\n" +
 	"\x06p50_ms\x18\x06 \x01(\rR\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\xcc\x03\n" +
+	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x91\x04\n" +
 	"\x0eGatewayService\x12=\n" +
 	"\x06Submit\x12\x18.sealed.v1.SubmitRequest\x1a\x19.sealed.v1.SubmitResponse\x12=\n" +
 	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x12L\n" +
 	"\vSuccessions\x12\x1d.sealed.v1.SuccessionsRequest\x1a\x1e.sealed.v1.SuccessionsResponse\x12=\n" +
 	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x127\n" +
-	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x127\n" +
+	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x12C\n" +
+	"\bRegistry\x12\x1a.sealed.v1.RegistryRequest\x1a\x1b.sealed.v1.RegistryResponse\x127\n" +
 	"\x04Post\x12\x16.sealed.v1.PostRequest\x1a\x17.sealed.v1.PostResponse\x12=\n" +
 	"\x06Status\x12\x18.sealed.v1.StatusRequest\x1a\x19.sealed.v1.StatusResponseB\x1eZ\x1ctidewater.example/sealed/apib\x06proto3"
 
@@ -1301,7 +1396,7 @@ func file_sealed_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_sealed_v1_gateway_proto_rawDescData
 }
 
-var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*Refusal)(nil),             // 0: sealed.v1.Refusal
 	(*SubmitRequest)(nil),       // 1: sealed.v1.SubmitRequest
@@ -1316,34 +1411,38 @@ var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*ReadRequest)(nil),         // 10: sealed.v1.ReadRequest
 	(*ReadResponse)(nil),        // 11: sealed.v1.ReadResponse
 	(*Answer)(nil),              // 12: sealed.v1.Answer
-	(*PostRequest)(nil),         // 13: sealed.v1.PostRequest
-	(*PostResponse)(nil),        // 14: sealed.v1.PostResponse
-	(*StatusRequest)(nil),       // 15: sealed.v1.StatusRequest
-	(*StatusResponse)(nil),      // 16: sealed.v1.StatusResponse
-	(*Seat)(nil),                // 17: sealed.v1.Seat
-	(*Second)(nil),              // 18: sealed.v1.Second
+	(*RegistryRequest)(nil),     // 13: sealed.v1.RegistryRequest
+	(*RegistryResponse)(nil),    // 14: sealed.v1.RegistryResponse
+	(*PostRequest)(nil),         // 15: sealed.v1.PostRequest
+	(*PostResponse)(nil),        // 16: sealed.v1.PostResponse
+	(*StatusRequest)(nil),       // 17: sealed.v1.StatusRequest
+	(*StatusResponse)(nil),      // 18: sealed.v1.StatusResponse
+	(*Seat)(nil),                // 19: sealed.v1.Seat
+	(*Second)(nil),              // 20: sealed.v1.Second
 }
 var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	9,  // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
 	12, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
-	17, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
-	18, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
+	19, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
+	20, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
 	1,  // 4: sealed.v1.GatewayService.Submit:input_type -> sealed.v1.SubmitRequest
 	3,  // 5: sealed.v1.GatewayService.Lookup:input_type -> sealed.v1.LookupRequest
 	5,  // 6: sealed.v1.GatewayService.Successions:input_type -> sealed.v1.SuccessionsRequest
 	7,  // 7: sealed.v1.GatewayService.Blocks:input_type -> sealed.v1.BlocksRequest
 	10, // 8: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
-	13, // 9: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
-	15, // 10: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
-	2,  // 11: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
-	4,  // 12: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
-	6,  // 13: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
-	8,  // 14: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
-	11, // 15: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
-	14, // 16: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
-	16, // 17: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	13, // 9: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
+	15, // 10: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
+	17, // 11: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
+	2,  // 12: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
+	4,  // 13: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
+	6,  // 14: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
+	8,  // 15: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
+	11, // 16: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
+	14, // 17: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
+	16, // 18: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
+	18, // 19: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1364,7 +1463,7 @@ func file_sealed_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sealed_v1_gateway_proto_rawDesc), len(file_sealed_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const patience = 100 * time.Millisecond
 
 // A fake is a gateway to a World, behind the real server.
 type fake struct {
+	api.UnimplementedGatewayServiceHandler
 	client.Gateway
 	world *readtest.World
 	stop  func() error

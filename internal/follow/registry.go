@@ -22,20 +22,12 @@ func Registry(ctx context.Context, from remote.Node, v *ledger.Verifier, h *ledg
 	if r.Pools && len(reply.Record.Pools) == 0 {
 		return nil, nil, code.Malformed.Errorf("%s left the pools out of the registry", from.Name)
 	}
-	if reply.Record.Verify(h) == nil {
-		return &reply.Record, h, nil
-	}
-	if reply.Header.Height <= h.Height {
-		return nil, nil, code.Unavailable.Errorf("%s does not have the registry of block %d", from.Name, h.Height)
-	}
 	if err := Learn(ctx, from, v, reply.Header.Epoch); err != nil {
 		return nil, nil, err
 	}
-	if err := v.Header(&reply.Header, &reply.Seal); err != nil {
+	at, err := v.Registry(reply, h)
+	if err != nil {
 		return nil, nil, err
 	}
-	if err := reply.Record.Verify(&reply.Header); err != nil {
-		return nil, nil, err
-	}
-	return &reply.Record, &reply.Header, nil
+	return &reply.Record, at, nil
 }

@@ -32,6 +32,7 @@ var questionWeights = map[string]int{
 	api.GatewayServiceReadProcedure:        4,
 	api.GatewayServiceBlocksProcedure:      32,
 	api.GatewayServiceSuccessionsProcedure: 4,
+	api.GatewayServiceRegistryProcedure:    4,
 	api.GatewayServicePostProcedure:        16,
 	api.GatewayServiceStatusProcedure:      1,
 }

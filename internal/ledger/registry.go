@@ -5,6 +5,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -38,6 +39,32 @@ func (r *RegistryRecord) Verify(h *Header) error {
 	return nil
 }
 
+// A RegistryProof is a node's tip, and the registry after it.
+type RegistryProof struct {
+	Header Header
+	Seal   seal.Seal
+	Record RegistryRecord
+}
+
+// Registry checks that p holds the registry as of the verified header h, or as of
+// a later block, and returns the header that proves it. A caller that has no header
+// passes an empty one.
+func (v *Verifier) Registry(p *RegistryProof, h *Header) (*Header, error) {
+	if p.Record.Verify(h) == nil {
+		return h, nil
+	}
+	if p.Header.Height <= h.Height {
+		return nil, code.Unavailable.Errorf("the registry on offer is not that of block %d or a later one", h.Height)
+	}
+	if err := v.Header(&p.Header, &p.Seal); err != nil {
+		return nil, err
+	}
+	if err := p.Record.Verify(&p.Header); err != nil {
+		return nil, err
+	}
+	return &p.Header, nil
+}
+
 func digestPools(pools [][]committee.Node) digest.Hash {
 	return digest.Of(digest.RegistryPools, (*genesis.Pools)(&pools))
 }
@@ -48,4 +75,10 @@ func (r *RegistryRecord) Code(c *wire.Codec) {
 	r.Link.Code(c)
 	r.PoolsDigest.Code(c)
 	r.Registry.Code(c)
+}
+
+func (p *RegistryProof) Code(c *wire.Codec) {
+	p.Header.Code(c)
+	p.Seal.Code(c)
+	p.Record.Code(c)
 }

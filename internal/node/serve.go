@@ -124,7 +124,7 @@ func (n *node) registry(_ context.Context, _ sign.PublicKey, r *remote.RegistryR
 	if !r.Pools {
 		record = record.WithoutPools()
 	}
-	return wire.Marshal(&remote.RegistryReply{Header: v.block.Header, Seal: v.block.Seal, Record: *record}), nil
+	return wire.Marshal(&ledger.RegistryProof{Header: v.block.Header, Seal: v.block.Seal, Record: *record}), nil
 }
 
 func describe(s handover.Status) string {

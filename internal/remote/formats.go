@@ -8,7 +8,6 @@ import (
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -69,13 +68,6 @@ type Epoch uint64
 // A RegistryRequest asks for a node's latest registry.
 type RegistryRequest struct {
 	Pools bool // without them the reply proves the rest, such as the grants, and is small
-}
-
-// A RegistryReply is a node's tip, and the registry after it.
-type RegistryReply struct {
-	Header ledger.Header
-	Seal   seal.Seal
-	Record ledger.RegistryRecord
 }
 
 // A StatusRequest asks a node how it is.
@@ -154,12 +146,6 @@ func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
 func (r *RegistryRequest) Code(c *wire.Codec) {
 	c.Version(1)
 	c.Bool(&r.Pools)
-}
-
-func (r *RegistryReply) Code(c *wire.Codec) {
-	r.Header.Code(c)
-	r.Seal.Code(c)
-	r.Record.Code(c)
 }
 
 func (r *StatusRequest) Code(c *wire.Codec) {

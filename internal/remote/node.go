@@ -67,8 +67,8 @@ func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error)
 }
 
 // Registry returns the node's unchecked registry. follow.Registry checks it.
-func (n Node) Registry(ctx context.Context, r RegistryRequest) (*RegistryReply, error) {
-	return call[RegistryReply](ctx, n, Registry, wire.Marshal(&r))
+func (n Node) Registry(ctx context.Context, r RegistryRequest) (*ledger.RegistryProof, error) {
+	return call[ledger.RegistryProof](ctx, n, Registry, wire.Marshal(&r))
 }
 
 // Blocks returns unchecked blocks.

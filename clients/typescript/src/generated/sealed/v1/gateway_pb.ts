@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sealed/v1/gateway.proto.
  */
 export const file_sealed_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiGwoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDCIhCg5Mb29rdXBSZXNwb25zZRIPCgdyZWNlaXB0GAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiGwoLUG9zdFJlcXVlc3QSDAoEbm90ZRgBIAEoDCIOCgxQb3N0UmVzcG9uc2UiDwoNU3RhdHVzUmVxdWVzdCKQAgoOU3RhdHVzUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgMEg0KBXJlYWR5GAIgASgIEg0KBXJvdW5kGAMgASgEEg0KBWVwb2NoGAQgASgEEg4KBmhlaWdodBgFIAEoBBITCgtibG9ja19lcG9jaBgGIAEoBBIVCg1ibG9ja190aW1lX21zGAcgASgEEhAKCHBvc2l0aW9uGAggASgEEg8KB3Vuc2F2ZWQYCSABKA0SDgoGd2luZG93GAogASgNEg4KBnJvc3RlchgLIAEoBBIeCgVzZWF0cxgMIAMoCzIPLnNlYWxlZC52MS5TZWF0EiIKB3NlY29uZHMYDSADKAsyES5zZWFsZWQudjEuU2Vjb25kIsUBCgRTZWF0EgwKBG5hbWUYASABKAkSEAoIb3BlcmF0b3IYAiABKAkSCgoCdXAYAyABKAgSEAoIaGFzX2tleXMYBCABKAgSDgoGc2lnbmVkGAUgASgIEg4KBmFja19tcxgGIAEoDRIWCg5xdWV1ZWRfYmF0Y2hlcxgHIAEoDRIWCg5taXNzZWRfYmF0Y2hlcxgIIAEoBBIXCg9hY2NlcHRlZF9zaGFyZXMYCSABKAQSFgoOcmVmdXNlZF9zaGFyZXMYCiABKAQidQoGU2Vjb25kEgwKBHVuaXgYASABKAQSDwoHb3JkZXJlZBgCIAEoDRINCgVzYXZlZBgDIAEoDRIMCgRzaGVkGAQgASgNEg8KB3JlZnVzZWQYBSABKA0SDgoGcDUwX21zGAYgASgNEg4KBnA5OV9tcxgHIAEoDTLMAwoOR2F0ZXdheVNlcnZpY2USPQoGU3VibWl0Ehguc2VhbGVkLnYxLlN1Ym1pdFJlcXVlc3QaGS5zZWFsZWQudjEuU3VibWl0UmVzcG9uc2USPQoGTG9va3VwEhguc2VhbGVkLnYxLkxvb2t1cFJlcXVlc3QaGS5zZWFsZWQudjEuTG9va3VwUmVzcG9uc2USTAoLU3VjY2Vzc2lvbnMSHS5zZWFsZWQudjEuU3VjY2Vzc2lvbnNSZXF1ZXN0Gh4uc2VhbGVkLnYxLlN1Y2Nlc3Npb25zUmVzcG9uc2USPQoGQmxvY2tzEhguc2VhbGVkLnYxLkJsb2Nrc1JlcXVlc3QaGS5zZWFsZWQudjEuQmxvY2tzUmVzcG9uc2USNwoEUmVhZBIWLnNlYWxlZC52MS5SZWFkUmVxdWVzdBoXLnNlYWxlZC52MS5SZWFkUmVzcG9uc2USNwoEUG9zdBIWLnNlYWxlZC52MS5Qb3N0UmVxdWVzdBoXLnNlYWxlZC52MS5Qb3N0UmVzcG9uc2USPQoGU3RhdHVzEhguc2VhbGVkLnYxLlN0YXR1c1JlcXVlc3QaGS5zZWFsZWQudjEuU3RhdHVzUmVzcG9uc2VCHlocdGlkZXdhdGVyLmV4YW1wbGUvc2VhbGVkL2FwaWIGcHJvdG8z");
+  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiGwoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDCIhCg5Mb29rdXBSZXNwb25zZRIPCgdyZWNlaXB0GAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiIQoPUmVnaXN0cnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIhChBSZWdpc3RyeVJlc3BvbnNlEg0KBXByb29mGAEgASgMIhsKC1Bvc3RSZXF1ZXN0EgwKBG5vdGUYASABKAwiDgoMUG9zdFJlc3BvbnNlIg8KDVN0YXR1c1JlcXVlc3QikAIKDlN0YXR1c1Jlc3BvbnNlEg4KBmxlZGdlchgBIAEoDBINCgVyZWFkeRgCIAEoCBINCgVyb3VuZBgDIAEoBBINCgVlcG9jaBgEIAEoBBIOCgZoZWlnaHQYBSABKAQSEwoLYmxvY2tfZXBvY2gYBiABKAQSFQoNYmxvY2tfdGltZV9tcxgHIAEoBBIQCghwb3NpdGlvbhgIIAEoBBIPCgd1bnNhdmVkGAkgASgNEg4KBndpbmRvdxgKIAEoDRIOCgZyb3N0ZXIYCyABKAQSHgoFc2VhdHMYDCADKAsyDy5zZWFsZWQudjEuU2VhdBIiCgdzZWNvbmRzGA0gAygLMhEuc2VhbGVkLnYxLlNlY29uZCLFAQoEU2VhdBIMCgRuYW1lGAEgASgJEhAKCG9wZXJhdG9yGAIgASgJEgoKAnVwGAMgASgIEhAKCGhhc19rZXlzGAQgASgIEg4KBnNpZ25lZBgFIAEoCBIOCgZhY2tfbXMYBiABKA0SFgoOcXVldWVkX2JhdGNoZXMYByABKA0SFgoObWlzc2VkX2JhdGNoZXMYCCABKAQSFwoPYWNjZXB0ZWRfc2hhcmVzGAkgASgEEhYKDnJlZnVzZWRfc2hhcmVzGAogASgEInUKBlNlY29uZBIMCgR1bml4GAEgASgEEg8KB29yZGVyZWQYAiABKA0SDQoFc2F2ZWQYAyABKA0SDAoEc2hlZBgEIAEoDRIPCgdyZWZ1c2VkGAUgASgNEg4KBnA1MF9tcxgGIAEoDRIOCgZwOTlfbXMYByABKA0ykQQKDkdhdGV3YXlTZXJ2aWNlEj0KBlN1Ym1pdBIYLnNlYWxlZC52MS5TdWJtaXRSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN1Ym1pdFJlc3BvbnNlEj0KBkxvb2t1cBIYLnNlYWxlZC52MS5Mb29rdXBSZXF1ZXN0Ghkuc2VhbGVkLnYxLkxvb2t1cFJlc3BvbnNlEkwKC1N1Y2Nlc3Npb25zEh0uc2VhbGVkLnYxLlN1Y2Nlc3Npb25zUmVxdWVzdBoeLnNlYWxlZC52MS5TdWNjZXNzaW9uc1Jlc3BvbnNlEj0KBkJsb2NrcxIYLnNlYWxlZC52MS5CbG9ja3NSZXF1ZXN0Ghkuc2VhbGVkLnYxLkJsb2Nrc1Jlc3BvbnNlEjcKBFJlYWQSFi5zZWFsZWQudjEuUmVhZFJlcXVlc3QaFy5zZWFsZWQudjEuUmVhZFJlc3BvbnNlEkMKCFJlZ2lzdHJ5Ehouc2VhbGVkLnYxLlJlZ2lzdHJ5UmVxdWVzdBobLnNlYWxlZC52MS5SZWdpc3RyeVJlc3BvbnNlEjcKBFBvc3QSFi5zZWFsZWQudjEuUG9zdFJlcXVlc3QaFy5zZWFsZWQudjEuUG9zdFJlc3BvbnNlEj0KBlN0YXR1cxIYLnNlYWxlZC52MS5TdGF0dXNSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN0YXR1c1Jlc3BvbnNlQh5aHHRpZGV3YXRlci5leGFtcGxlL3NlYWxlZC9hcGliBnByb3RvMw");
 
 /**
  * A Refusal says why a call failed.
@@ -321,6 +321,44 @@ export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 12);
 
 /**
+ * @generated from message sealed.v1.RegistryRequest
+ */
+export type RegistryRequest = Message<"sealed.v1.RegistryRequest"> & {
+  /**
+   * The proof must be of this block or a later one.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message sealed.v1.RegistryRequest.
+ * Use `create(RegistryRequestSchema)` to create a new message.
+ */
+export const RegistryRequestSchema: GenMessage<RegistryRequest> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 13);
+
+/**
+ * @generated from message sealed.v1.RegistryResponse
+ */
+export type RegistryResponse = Message<"sealed.v1.RegistryResponse"> & {
+  /**
+   * A header, its seal, and the registry's record without the pools.
+   *
+   * @generated from field: bytes proof = 1;
+   */
+  proof: Uint8Array;
+};
+
+/**
+ * Describes the message sealed.v1.RegistryResponse.
+ * Use `create(RegistryResponseSchema)` to create a new message.
+ */
+export const RegistryResponseSchema: GenMessage<RegistryResponse> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 14);
+
+/**
  * @generated from message sealed.v1.PostRequest
  */
 export type PostRequest = Message<"sealed.v1.PostRequest"> & {
@@ -335,7 +373,7 @@ export type PostRequest = Message<"sealed.v1.PostRequest"> & {
  * Use `create(PostRequestSchema)` to create a new message.
  */
 export const PostRequestSchema: GenMessage<PostRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 13);
+  messageDesc(file_sealed_v1_gateway, 15);
 
 /**
  * @generated from message sealed.v1.PostResponse
@@ -348,7 +386,7 @@ export type PostResponse = Message<"sealed.v1.PostResponse"> & {
  * Use `create(PostResponseSchema)` to create a new message.
  */
 export const PostResponseSchema: GenMessage<PostResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 14);
+  messageDesc(file_sealed_v1_gateway, 16);
 
 /**
  * @generated from message sealed.v1.StatusRequest
@@ -361,7 +399,7 @@ export type StatusRequest = Message<"sealed.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 15);
+  messageDesc(file_sealed_v1_gateway, 17);
 
 /**
  * @generated from message sealed.v1.StatusResponse
@@ -450,7 +488,7 @@ export type StatusResponse = Message<"sealed.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 16);
+  messageDesc(file_sealed_v1_gateway, 18);
 
 /**
  * A Seat is one dealer, as this gateway has seen it in this epoch.
@@ -522,7 +560,7 @@ export type Seat = Message<"sealed.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 17);
+  messageDesc(file_sealed_v1_gateway, 19);
 
 /**
  * A Second sums up one second.
@@ -577,14 +615,14 @@ export type Second = Message<"sealed.v1.Second"> & {
  * Use `create(SecondSchema)` to create a new message.
  */
 export const SecondSchema: GenMessage<Second> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 18);
+  messageDesc(file_sealed_v1_gateway, 20);
 
 /**
  * A gateway is a member's way to the ledger. Nothing that it returns needs to
  * be trusted: the fields of type bytes hold the ledger's own canonical formats,
  * which the caller verifies.
  *
- * Submit, Lookup, Blocks and Read need the header "Authorization: Bearer TOKEN".
+ * Submit, Lookup, Blocks, Read and Registry need the header "Authorization: Bearer TOKEN".
  * Every error carries a Refusal as its detail.
  *
  * @generated from service sealed.v1.GatewayService
@@ -639,6 +677,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof ReadRequestSchema;
     output: typeof ReadResponseSchema;
+  },
+  /**
+   * Registry returns the grants and the gateways, with a sealed header that proves them.
+   *
+   * @generated from rpc sealed.v1.GatewayService.Registry
+   */
+  registry: {
+    methodKind: "unary";
+    input: typeof RegistryRequestSchema;
+    output: typeof RegistryResponseSchema;
   },
   /**
    * Post relays a decree of the authority to the dealers.

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// registry gets the registry, without its pools, from one gateway and proves it
+// against the verified header h. If a decree has changed the registry since h, it
+// proves the later one, and returns the later header instead of h.
+func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (record *ledger.RegistryRecord, at *ledger.Header, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data, err := g.api.Registry(ctx, m.credential, h.Height)
+	if err != nil {
+		return nil, nil, err
+	}
+	var proof ledger.RegistryProof
+	if err := wire.Unmarshal(data, &proof); err != nil {
+		return nil, nil, err
+	}
+	err = m.ledger.knowing(ctx, g, func() (err error) {
+		at, err = m.ledger.verifier.Registry(&proof, h)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return &proof.Record, at, nil
+}

@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"context"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Registry implements api.GatewayServiceHandler. The member will check the proof
+// too, but only the gateway can turn to another dealer if it is wrong.
+func (g *gateway) Registry(ctx context.Context, r *api.RegistryRequest) (*api.RegistryResponse, error) {
+	e, err := g.epochFor(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	proof, err := first(ctx, e, func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
+		proof, err := from.Registry(ctx, remote.RegistryRequest{})
+		if err != nil {
+			return nil, err
+		}
+		if proof.Header.Height < r.Height {
+			return nil, code.Unavailable
+		}
+		_, err = g.verifier.Registry(proof, new(ledger.Header))
+		return proof, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.RegistryResponse{Proof: wire.Marshal(proof)}, nil
+}
