@@ -9,39 +9,77 @@ import (
 	"runtime"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// keyPrefix versions a key file, and lets a scanner for secrets know one.
-const keyPrefix = "SEALED-SECRET-KEY-1-"
+// A SeedKind is the prefix of the secret line in a key file. It names the seed's
+// purpose and the format's version, and lets a scanner for secrets recognize the line.
+type SeedKind string
+
+const (
+	// SigningSeed is the Ed25519 seed of a node, gateway, operator or holder of the authority.
+	SigningSeed SeedKind = "SEALED-SECRET-KEY-2-"
+	// MemberSeed is the seed from which all of a member's keys are derived.
+	MemberSeed SeedKind = "SEALED-MEMBER-KEY-2-"
+)
+
+// Line returns the secret line of a key file. The line ends in a checksum, because
+// a seed with a flipped bit is just as good a seed, for a key that nobody knows.
+func (kind SeedKind) Line(seed [32]byte) []byte {
+	checksum := digest.Sum(digest.KeyFile, []byte(kind), seed[:])
+	return fmt.Appendf(nil, "%s%x-%x\n", kind, seed, checksum[:8])
+}
+
+// LoadSeed reads a key file. It returns the seed and the text before the secret line.
+// It refuses a file that others can read, and its errors never quote the file.
+func LoadSeed(path string, kind SeedKind) (seed [32]byte, heading []byte, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return seed, nil, code.BadConfig.Errorf("key: %v; check the path, or restore the file from its backup", err)
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return seed, nil, code.BadConfig.Errorf("key: other users have access to %s; run chmod 600 on it", path)
+	}
+	heading, secret, _ := bytes.Cut(text, []byte(kind))
+	digits, _, _ := bytes.Cut(secret, []byte("-"))
+	err = wire.FromHex(seed[:], digits)
+	if err != nil || !bytes.Equal(trimLine(text[len(heading):]), trimLine(kind.Line(seed))) {
+		return [32]byte{}, nil, code.BadConfig.Errorf("key: %s is damaged, or is not a key file of this kind; "+
+			"check the path, or move the file aside and restore it from its backup. Delete nothing: the data that belongs to the key is still good", path)
+	}
+	return seed, heading, nil
+}
+
+// trimLine drops a line's ending, which editors and stores of secrets may change.
+func trimLine(line []byte) []byte { return bytes.TrimRight(line, "\r\n") }
+
+func publicLine(key *sign.PrivateKey) string { return fmt.Sprint("# public key: ", key.Public()) }
 
 // NewKey creates a file that only its owner can read, with a random key. It
 // never replaces a file.
 func NewKey(path string) (*sign.PrivateKey, error) {
 	key := sign.NewKey()
-	text := fmt.Appendf(nil, "# public key: %v\n%s%x\n", key.Public(), keyPrefix, key.Seed())
+	text := fmt.Appendf(nil, "%s\n%s", publicLine(key), SigningSeed.Line(key.Seed()))
 	if err := Create(path, text, 0o600); err != nil {
 		return nil, err
 	}
 	return key, nil
 }
 
-// LoadKey reads a key file, and refuses one that others can read.
+// LoadKey reads a file that NewKey made. It checks the line with the public key
+// too, because people copy the key from there.
 func LoadKey(path string) (*sign.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	seed, heading, err := LoadSeed(path, SigningSeed)
 	if err != nil {
-		return nil, code.BadConfig.Errorf("key: %v; give the path of a key file", err)
+		return nil, err
 	}
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return nil, code.BadConfig.Errorf("key: other users have access to %s; run chmod 600 on it", path)
+	key := sign.KeyFromSeed(seed)
+	if string(trimLine(heading)) != publicLine(key) {
+		return nil, code.BadConfig.Errorf("key: %s is damaged, but its secret line is intact; put only the line %q before that one", path, publicLine(key))
 	}
-	_, secret, found := bytes.Cut(text, []byte(keyPrefix))
-	var seed [32]byte
-	if !found || wire.FromHex(seed[:], bytes.TrimSpace(secret)) != nil {
-		return nil, code.BadConfig.Errorf("key: %s is not a key file of this kind, or is damaged; check the path, or restore it from its backup", path)
-	}
-	return sign.KeyFromSeed(seed), nil
+	return key, nil
 }
 
 // Create writes a new file durably, and never replaces one.

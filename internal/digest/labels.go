@@ -89,6 +89,11 @@ const (
 	Note          Label = "sealed/1/note"
 )
 
+// Checksums of the files that people keep.
+const (
+	KeyFile Label = "sealed/1/key-file"
+)
+
 // Operators' descriptors.
 const (
 	Descriptor Label = "sealed/1/descriptor"

@@ -2,20 +2,18 @@ package member
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // The files of a profile.
@@ -48,7 +46,7 @@ func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*
 		err = disk.MakeDir(disk.OS, dir)
 	}
 	if err == nil {
-		err = disk.CreatePlain(filepath.Join(dir, keyFile), append(hex.AppendEncode(nil, seed[:]), '\n'))
+		err = disk.CreatePlain(filepath.Join(dir, keyFile), config.MemberSeed.Line(seed))
 	}
 	if err == nil {
 		err = disk.CreatePlain(filepath.Join(dir, settingsFile), text)
@@ -82,16 +80,9 @@ func LoadProfile(dir string) (*Profile, error) {
 		return nil, code.BadConfig.Errorf("%s: genesis, roster: give the path of each", path)
 	}
 
-	path = filepath.Join(dir, keyFile)
-	if text, err = os.ReadFile(path); err != nil {
-		return nil, code.BadConfig.Errorf("%v; restore the member's key from its backup", err)
-	}
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return nil, code.BadConfig.Errorf("key: other users have access to %s; run chmod 600 on it", path)
-	}
-	var seed [32]byte
-	if wire.FromHex(seed[:], bytes.TrimSpace(text)) != nil { // the error could quote the key
-		return nil, code.BadConfig.Errorf("%s: is not 64 hexadecimal digits; restore it from its backup", path)
+	seed, _, err := config.LoadSeed(filepath.Join(dir, keyFile), config.MemberSeed)
+	if err != nil {
+		return nil, err
 	}
 	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Genesis: within(dir, s.Genesis), Roster: within(dir, s.Roster)}, nil
 }

@@ -10,7 +10,7 @@ import { parse } from "smol-toml";
 import type { Route } from "./gateway.js";
 import type { Listing } from "./genesis.js";
 import { Member, type Options } from "./member.js";
-import { type Bytes, checking, ensure, unhex } from "./wire.js";
+import { type Bytes, checking, ensure, H, hex, unhex, utf8 } from "./wire.js";
 
 const HANDSHAKE_TIMEOUT_MS = 10_000;
 
@@ -20,13 +20,9 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
     const read = (path: unknown) => readFileSync(resolve(dir, path as string), "utf8");
     const { version, genesis, roster } = parse(read("profile.toml"));
     ensure(version === 1, "bad_config", `profile.toml: version: is ${version}, but this build reads 1; use a matching build`);
-    const exposed = process.platform !== "win32" && statSync(resolve(dir, "key")).mode & 0o077;
-    ensure(!exposed, "bad_config", "key: other users have access to it; run chmod 600 on it");
-    const seed = read("key").trim();
-    ensure(/^[0-9a-f]{64}$/i.test(seed), "bad_config", "key: is not 64 hexadecimal digits; restore it from its backup");
     const cache = resolve(dir, "checkpoint");
     return new Member({
-      seed: unhex(seed),
+      seed: loadSeed(resolve(dir, "key")),
       genesis: read(genesis),
       roster: read(roster),
       route: pinned,
@@ -35,6 +31,19 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
       ...options,
     });
   });
+}
+
+/** Reads a member's key file. Its errors never quote the file. */
+function loadSeed(path: string): Bytes {
+  const exposed = process.platform !== "win32" && statSync(path).mode & 0o077;
+  ensure(!exposed, "bad_config", `key: other users have access to ${path}; run chmod 600 on it`);
+  const [, kind, seed, checksum] = /(SEALED-MEMBER-KEY-2-)([0-9a-f]{64})-([0-9a-f]{16})[\r\n]*$/.exec(readFileSync(path, "utf8")) ?? [];
+  ensure(
+    seed && hex(H("key-file", utf8(kind), unhex(seed))).startsWith(checksum),
+    "bad_config",
+    `key: ${path} is damaged, or is not a key file of this kind; check the path, or move the file aside and restore it from its backup`,
+  );
+  return unhex(seed);
 }
 
 function replace(path: string, data: Bytes) {
