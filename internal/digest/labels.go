@@ -117,6 +117,13 @@ const (
 	OutboxDraft Label = "sealed/1/outbox-draft"
 )
 
+// Dealers' answers to challenges.
+const (
+	ChallengeLeaf Label = "sealed/1/challenge"
+	TipClaim      Label = "sealed/1/tip-claim"
+	TradeDenial   Label = "sealed/1/trade-denial"
+)
+
 // Keys of caches, which never leave memory.
 const (
 	CheckedSeal        Label = "sealed/1/checked-seal"

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
@@ -21,25 +20,44 @@ const (
 	tailLosses = 8 // replies in a row that brought nothing new, before a dealer is swapped
 	scoutEvery = 200 * time.Millisecond
 	retryPause = 100 * time.Millisecond
-	askTimeout = 3 * time.Second
+	// jumpDistance is how far behind a follower may be and still fetch every block.
+	jumpDistance = remote.MaxBlocks
+	locateEvery  = time.Second // at most, while there is doubt about the tip
+	askTimeout   = 3 * time.Second
 )
 
-// Tail calls onBlock with the newest block and then each one after it, in order
-// and one at a time, until ctx ends. By then v has verified the block and knows
-// the committee that it may name. It is for those who keep no history.
-func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, onBlock func(*ledger.Block)) {
-	first, err := Newest(ctx, network, g, v)
-	for ; err != nil; first, err = Newest(ctx, network, g, v) {
+// A Follower is told of the order by Tail, one call at a time.
+type Follower struct {
+	// Block gets verified blocks in rising order. By then the verifier knows the
+	// committee that the block may name. Each block is the successor of the last,
+	// unless Tail had fallen far behind and has jumped to the tip.
+	Block func(*ledger.Block)
+	// CaughtUp is called once, when Block has had a tip that was shown to be recent.
+	CaughtUp func()
+}
+
+// Tail follows the order from its tip until ctx ends. It is for those who keep no
+// history. While too few dealers answer to show that a tip is recent, it follows
+// from the highest block that any node proves, and keeps asking.
+func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, f Follower) {
+	t := &tail{network: network, genesis: g, verifier: v, log: log, Follower: f}
+	pause := retryPause
+	for !t.locate(ctx) {
 		if !Sleep(ctx, 2*retryPause) {
 			return
 		}
 	}
-	onBlock(first)
-	t := &tail{network: network, genesis: g, verifier: v, log: log, onBlock: onBlock, height: first.Header.Height}
 	var polls sync.WaitGroup
 	for range tailWidth {
 		polls.Go(func() { t.poll(ctx) })
 	}
+	polls.Go(func() {
+		for ; Sleep(ctx, pause); pause = min(2*pause, locateEvery) {
+			if t.inDoubt() {
+				t.locate(ctx)
+			}
+		}
+	})
 	// A liar that is quick for a while can gather all the polls, and then keep them
 	// with a trickle of old blocks. So a dealer drawn afresh is asked as well.
 	for Sleep(ctx, scoutEvery) {
@@ -49,14 +67,50 @@ func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledg
 }
 
 type tail struct {
+	Follower
 	network  peer.Network
 	genesis  *genesis.Genesis
 	verifier *ledger.Verifier
 	log      *slog.Logger
-	onBlock  func(*ledger.Block)
 
-	mu     sync.Mutex
-	height uint64
+	mu       sync.Mutex
+	height   uint64 // the block after this one is wanted next
+	recent   uint64 // the height of the first tip that was shown to be recent, or zero
+	caughtUp bool
+	farAhead bool // some node has claimed, without proof, a tip that is worth a jump
+}
+
+// locate finds the tip, and jumps to it unless it is near.
+func (t *tail) locate(ctx context.Context) (found bool) {
+	tip, err := FindTip(ctx, t.network, t.genesis, t.verifier)
+	if err != nil {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.farAhead = false
+	if height := tip.Header.Height; t.height == 0 || height > t.height+jumpDistance {
+		t.height = height - 1
+	}
+	if tip.Recent && t.recent == 0 {
+		t.recent = tip.Header.Height
+	}
+	t.noteCaughtUp()
+	return true
+}
+
+func (t *tail) inDoubt() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.recent == 0 || t.farAhead
+}
+
+// noteCaughtUp tells the follower when it has a recent tip. The caller holds t.mu.
+func (t *tail) noteCaughtUp() {
+	if !t.caughtUp && t.recent > 0 && t.height >= t.recent {
+		t.caughtUp = true
+		t.CaughtUp()
+	}
 }
 
 func (t *tail) next() uint64 {
@@ -80,7 +134,7 @@ func (t *tail) poll(ctx context.Context) {
 				}
 				break
 			}
-			fresh, err := t.take(reply.Blocks)
+			fresh, err := t.take(reply)
 			if err != nil {
 				t.log.Warn("refused a block", "sender", from.Name, "error", err)
 				Sleep(ctx, retryPause/4)
@@ -101,15 +155,16 @@ func (t *tail) scout(ctx context.Context) {
 	defer cancel()
 	from := remote.At(t.network, pick(t.verifier.Latest(), t.genesis, false))
 	if reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: t.next()}); err == nil {
-		t.take(reply.Blocks)
+		t.take(reply)
 	}
 }
 
-func (t *tail) take(blocks []ledger.Block) (fresh bool, err error) {
+func (t *tail) take(reply *remote.BlocksReply) (fresh bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i := range blocks {
-		b := &blocks[i]
+	t.farAhead = t.farAhead || reply.Tip > t.height+jumpDistance
+	for i := range reply.Blocks {
+		b := &reply.Blocks[i]
 		if b.Header.Height != t.height+1 {
 			continue
 		}
@@ -117,7 +172,8 @@ func (t *tail) take(blocks []ledger.Block) (fresh bool, err error) {
 			return fresh, err
 		}
 		t.height, fresh = b.Header.Height, true
-		t.onBlock(b)
+		t.Block(b)
+		t.noteCaughtUp()
 	}
 	return fresh, nil
 }
@@ -128,66 +184,4 @@ func pick(c *committee.Committee, g *genesis.Genesis, anyNode bool) committee.No
 		return pool[rand.IntN(len(pool))]
 	}
 	return c.Seats[seat].Node
-}
-
-// Newest returns the highest block that the first f+1 nodes to answer can
-// prove, or as many as answer, and teaches v the committees up to it.
-func Newest(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier) (*ledger.Block, error) {
-	sources := Shuffled(remote.Dealers(network, v.Latest()))
-	for _, pool := range g.Pools {
-		for _, node := range pool {
-			if _, dealer := v.Latest().SeatOf(node.Key); !dealer {
-				sources = append(sources, remote.At(network, node))
-			}
-		}
-	}
-	var newest *ledger.Block
-	wanted := g.Size().Threshold()
-	err := Ask(ctx, Search{Sources: sources, Width: wanted, Hedge: askTimeout / 10}, func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
-		wait, cancel := context.WithTimeout(ctx, askTimeout)
-		defer cancel()
-		reply, err := from.Blocks(wait, remote.BlocksRequest{})
-		if err != nil || len(reply.Blocks) == 0 {
-			return nil, code.Unavailable
-		}
-		b := &reply.Blocks[0]
-		if err := Learn(ctx, from, v, b.Header.Epoch); err != nil {
-			return nil, err
-		}
-		return b, v.Block(b)
-	}, func(_ remote.Node, b *ledger.Block, err error) (useful, enough bool) {
-		if err != nil {
-			return false, false
-		}
-		if newest == nil || b.Header.Height > newest.Header.Height {
-			newest = b
-		}
-		wanted--
-		return true, wanted == 0
-	})
-	if newest == nil {
-		return nil, err
-	}
-	return newest, nil
-}
-
-// Learn teaches v the committees up to an epoch's, from one node.
-func Learn(ctx context.Context, from remote.Node, v *ledger.Verifier, epoch uint64) error {
-	for known := v.Latest().Epoch; known < epoch; known = v.Latest().Epoch {
-		wait, cancel := context.WithTimeout(ctx, askTimeout)
-		successions, err := from.Successions(wait, known)
-		cancel()
-		for i := 0; i < len(successions) && err == nil; i++ {
-			if successions[i].Header.Epoch >= v.Latest().Epoch { // or another node was quicker
-				err = v.Extend(&successions[i])
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if v.Latest().Epoch == known {
-			return code.Unavailable.Errorf("%s cannot prove who followed epoch %d", from.Name, known)
-		}
-	}
-	return nil
 }

@@ -14,6 +14,8 @@ import (
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/remote/remotetest"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -24,8 +26,9 @@ const blockEvery = 200 * time.Millisecond
 type trap struct {
 	peer.Network
 	*ledgertest.Ledger
-	began time.Time
-	first uint64 // the tip at that time
+	signers []*sign.PrivateKey
+	began   time.Time
+	first   uint64 // the tip at that time
 
 	mu      sync.Mutex
 	waiting int    // requests that wait at the liar
@@ -36,13 +39,14 @@ func (n *trap) tip() uint64 {
 	return min(n.first+uint64(time.Since(n.began)/blockEvery), uint64(len(n.Blocks)))
 }
 
-func (n *trap) Call(ctx context.Context, to peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
+func (n *trap) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Tip {
+		seat, _ := n.State.Committee.SeatOf(to.Key)
+		return remotetest.Dealer{Ledger: n.State.Ledger, Blocks: n.Blocks[:n.tip()], Seat: max(seat, 0), Key: n.signers[max(seat, 0)]}.Tip(request)
+	}
 	var r remote.BlocksRequest
 	if err := wire.Unmarshal(request, &r); err != nil {
 		return nil, err
-	}
-	if r.Height == 0 {
-		r.Height = n.tip()
 	}
 	if to.Key != n.State.Committee.Seats[0].Key {
 		follow.Sleep(ctx, 20*time.Millisecond)
@@ -93,6 +97,7 @@ func (n *trap) drip() []byte {
 
 func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
 	n := &trap{Ledger: ledgertest.New(t, 4)}
+	n.signers = n.Signers()
 	v := ledger.NewVerifier(n.Genesis)
 	v.Restore(n.Blocks[len(n.Blocks)-1].Succession())
 	n.first = n.Add(ledger.Proposal{}).Header.Height
@@ -108,7 +113,10 @@ func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
 		var seen atomic.Uint64
 		n.began = time.Now()
 		following.Go(func() {
-			follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.DiscardHandler), func(b *ledger.Block) { seen.Store(b.Header.Height) })
+			follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.DiscardHandler), follow.Follower{
+				Block:    func(b *ledger.Block) { seen.Store(b.Header.Height) },
+				CaughtUp: func() {},
+			})
 		})
 		for range blocks {
 			if time.Sleep(blockEvery); seen.Load()+25 < n.tip() {

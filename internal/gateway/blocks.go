@@ -78,7 +78,7 @@ func (g *gateway) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.Blocks
 // atTip says that there is no later block, which ends a settlement. A gateway that
 // hears from too few dealers to be sure of an honest one cannot tell.
 func (g *gateway) atTip() (*api.BlocksResponse, error) {
-	if e := g.sitting.Load(); quorum.Seats(e.up.Load()).Len() < e.scope.Size.Threshold() {
+	if e := g.sitting.Load(); !g.caughtUp.Load() || quorum.Seats(e.up.Load()).Len() < e.scope.Size.Threshold() {
 		return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers are within reach to tell whether there is a later block")
 	}
 	return &api.BlocksResponse{Tip: g.recent.tip().Header.Height}, nil

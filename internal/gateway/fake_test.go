@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -19,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/remote/remotetest"
 	"tidewater.example/sealed/internal/seal/sealtest"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/share/sharetest"
@@ -196,7 +198,7 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	switch {
 	case feels == dead:
 		return nil, code.Unavailable
-	case feels == busy && (m == remote.Read || m == remote.Lookup):
+	case feels == busy && (m == remote.Read || m == remote.Lookup || m == remote.Deny):
 		f.with(func() { f.shed++ })
 		return nil, code.Overloaded
 	case m == remote.Deliver:
@@ -220,6 +222,27 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 			}
 		}
 		return nil, code.UnknownID
+	case remote.Tip:
+		d := remotetest.Dealer{Ledger: f.chain.Ledger, Seat: seat, Key: f.Signers[seat]}
+		for i := range f.blocks {
+			d.Blocks = append(d.Blocks, &f.blocks[i])
+		}
+		if feels == forging {
+			d.Key = f.authority
+		}
+		return d.Tip(request)
+	case remote.Deny:
+		var r remote.DenyRequest
+		if err := wire.Unmarshal(request, &r); err != nil {
+			return nil, err
+		}
+		key := f.Signers[seat]
+		if feels == forging {
+			key = f.authority
+		} else if f.receipts[r.ID] != nil && feels != refusing {
+			return nil, code.Replayed
+		}
+		return wire.Marshal(new(key.Sign(attest.DenialDigest(f.chain.Ledger, r.Epoch, r.ID, r.Challenge)))), nil
 	case remote.Manifest:
 		for id, manifest := range f.manifests {
 			if (id == batch.ID(request)) != (feels == forging) {

@@ -53,10 +53,11 @@ type gateway struct {
 	metrics  *metrics
 	posts    posts
 
-	sitting atomic.Pointer[epoch] // nil until the first block has been seen
-	started chan struct{}         // closed when it has
-	ready   atomic.Bool           // trades can be taken
-	running sync.WaitGroup
+	sitting  atomic.Pointer[epoch] // nil until the first block has been seen
+	started  chan struct{}         // closed when it has
+	caughtUp atomic.Bool           // it has reached a tip that was shown to be recent
+	ready    atomic.Bool           // trades can be taken
+	running  sync.WaitGroup
 }
 
 // Run serves members until ctx ends, and then returns nil.
@@ -91,7 +92,10 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	defer cancel()
 	g.running.Go(func() { g.keepHouse(ctx) })
 	g.running.Go(func() {
-		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, func(b *ledger.Block) { g.onBlock(ctx, b) })
+		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, follow.Follower{
+			Block:    func(b *ledger.Block) { g.onBlock(ctx, b) },
+			CaughtUp: func() { g.caughtUp.Store(true) },
+		})
 	})
 	var service api.GatewayServiceHandler = g
 	if c.Service != nil {
@@ -100,13 +104,22 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	return g.listen(ctx, listener, service)
 }
 
-// onBlock takes each verified block, in order.
+// onBlock takes verified blocks in rising order.
 func (g *gateway) onBlock(ctx context.Context, b *ledger.Block) {
 	e := g.sitting.Load()
 	if e == nil {
 		defer close(g.started)
+	}
+	if last := g.recent.tip(); last == nil || last.Header.Height+1 != b.Header.Height {
+		// The blocks that were jumped over may hold trades that are waiting here.
+		// Their members send them again, and get their receipts by a look-up.
+		skipped := e
 		sealedBy, _ := g.verifier.Committee(b.Header.Epoch) // known, since b was verified
 		e = g.open(ctx, sealedBy)
+		if skipped != nil {
+			g.Log.Warn("fell far behind, and jumped to the tip", "from", last.Header.Height, "to", b.Header.Height)
+			skipped.close(code.Unavailable.Errorf("the gateway fell behind the ledger; send the trade again"))
+		}
 	}
 	k := g.recent.add(ctx, e.scope, b)
 	e.ordered(k)
@@ -163,7 +176,7 @@ func (g *gateway) keepHouse(ctx context.Context) {
 			g.metrics.window.Set(float64(g.door.trades.Places()))
 			if e != nil {
 				e.update(func() { e.pipeline.SetCrowded(crowded) })
-				g.setReady(e.survey())
+				g.setReady(e.survey() && g.caughtUp.Load())
 			}
 		case now := <-seconds.C:
 			g.metrics.minute.turn(now)

@@ -69,7 +69,8 @@ func (r *recent) add(ctx context.Context, scope share.Scope, b *ledger.Block) *k
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.blocks, r.trades = append(r.blocks, k), r.trades+k.size()
-	for len(r.blocks) > maxRecentBlocks || r.trades > maxRecentTrades {
+	gapped := func() bool { return r.blocks[0].block.Header.Height+uint64(len(r.blocks)-1) != b.Header.Height }
+	for len(r.blocks) > maxRecentBlocks || r.trades > maxRecentTrades || gapped() {
 		old := r.blocks[0]
 		old.evict()
 		for i := range old.entries {

@@ -46,6 +46,20 @@ func (c *Chain) Scope(epoch uint64) share.Scope {
 	return share.Scope{Ledger: c.Ledger, Epoch: epoch, Size: c.Committee.Size()}
 }
 
+// A SealedHeader proves a block's place in the order, without its body.
+type SealedHeader struct {
+	Header Header
+	Seal   seal.Seal
+}
+
+// Sealed returns the block's header and seal.
+func (b *Block) Sealed() *SealedHeader { return &SealedHeader{b.Header, b.Seal} }
+
+func (s *SealedHeader) Code(c *wire.Codec) {
+	s.Header.Code(c)
+	s.Seal.Code(c)
+}
+
 // A Succession proves which committee followed an epoch's.
 type Succession struct {
 	Header Header // the closing block's

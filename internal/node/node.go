@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"tidewater.example/sealed/internal/attest/challenges"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/keyring"
@@ -85,6 +86,7 @@ type node struct {
 	terms       terms
 	attended    atomic.Uint64 // the first epoch that the terms do not yet reflect
 	early       earlyBallots
+	challenges  *challenges.Batcher[*attestedTip]
 	opening     *slots
 	questions   *slots
 	lookingBack *slots // for dealers and gateways that read history
@@ -103,6 +105,7 @@ func newNode(self sign.PublicKey) *node {
 		repairing:   make(chan struct{}, repairSlots),
 		damaged:     make(chan uint64, 64),
 		whispers:    make(chan whisper, whispersPerSeat*quorum.MaxSeats),
+		challenges:  challenges.NewBatcher[*attestedTip](),
 		opening:     newSlots(openingSlots()),
 		questions:   newSlots(questionSlots()),
 		lookingBack: newSlots(lookBackSlots),
@@ -135,6 +138,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.Log.Info("started", "height", n.now().Tip.Height, "epoch", n.now().Committee.Epoch)
 
 	n.serve()
+	n.running.Go(func() { n.challenges.Run(n.ctx, attestInterval, n.attestTip) })
 	n.running.Go(n.catchUp)
 	n.running.Go(n.fillColumns)
 	n.running.Go(n.tendHistory)

@@ -57,7 +57,7 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 	}
 	position, saved, err := n.store.Position(*id)
 	if err == nil && !saved {
-		if err := n.awaitVoted(ctx); err != nil {
+		if _, _, err := n.awaitVoted(ctx); err != nil {
 			return nil, err
 		}
 		position, saved, err = n.store.Position(*id)
@@ -86,21 +86,6 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 		return nil, n.lacks(height, err)
 	}
 	return ledger.NewIssuer(n.now().Scope(b.Header.Epoch), b, entry, m).Receipt(index), nil
-}
-
-// awaitVoted waits for every block that this dealer has voted to decide. A receipt
-// exists as soon as a quorum has voted, which is before most of it has committed.
-// If none of those denies the trade, not even after a restart, then no quorum can.
-func (n *node) awaitVoted(ctx context.Context) error {
-	e := n.engine()
-	if e == nil {
-		return code.Unavailable.Errorf("only a dealer that votes can say that a trade is not saved")
-	}
-	voted := e.Locked()
-	if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
-		return code.Unavailable.Errorf("block %d is undecided", voted)
-	}
-	return nil
 }
 
 // read answers a query. A grant is in force as soon as a quorum has voted for its

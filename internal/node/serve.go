@@ -21,6 +21,7 @@ import (
 // catching up, or 64 nodes that restart together would wait for each other.
 func (n *node) serve() {
 	handle(n, remote.Status, n.status)
+	handle(n, remote.Tip, n.tip)
 	handle(n, remote.Blocks, n.blocks)
 	handle(n, remote.Successions, n.successions)
 	handle(n, remote.Registry, n.registry)
@@ -35,6 +36,7 @@ func (n *node) serve() {
 	handle(n, remote.Whisper, n.whisper)
 
 	handle(n, remote.Lookup, n.lookup)
+	handle(n, remote.Deny, n.deny)
 	handle(n, remote.Read, n.read)
 
 	n.Network.Admit(func(key sign.PublicKey) peer.Standing { return n.now().standings[key] })

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
@@ -8,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -68,6 +70,26 @@ type Epoch uint64
 // A RegistryRequest asks for a node's latest registry.
 type RegistryRequest struct {
 	Pools bool // without them the reply proves the rest, such as the grants, and is small
+}
+
+// A TipRequest asks a node for its tip, and a dealer to sign that it is the last.
+type TipRequest struct {
+	Epoch     uint64 // the latest that the asker knows
+	Challenge digest.Hash
+}
+
+// A TipReply has either Closed or the other two.
+type TipReply struct {
+	Closed *ledger.Succession   // proves that the request's epoch is over
+	Tip    *ledger.SealedHeader // nil if the node has no block
+	Claim  *attest.TipClaim     // nil unless the node votes in the request's epoch
+}
+
+// A DenyRequest asks a dealer of an epoch to sign that a trade is not saved.
+type DenyRequest struct {
+	Epoch     uint64
+	ID        share.ID
+	Challenge digest.Hash
 }
 
 // A StatusRequest asks a node how it is.
@@ -146,6 +168,26 @@ func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
 func (r *RegistryRequest) Code(c *wire.Codec) {
 	c.Version(1)
 	c.Bool(&r.Pools)
+}
+
+func (r *TipRequest) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64(&r.Epoch)
+	r.Challenge.Code(c)
+}
+
+func (r *TipReply) Code(c *wire.Codec) {
+	c.Version(1)
+	wire.Optional(c, &r.Closed)
+	wire.Optional(c, &r.Tip)
+	wire.Optional(c, &r.Claim)
+}
+
+func (r *DenyRequest) Code(c *wire.Codec) {
+	c.Version(1)
+	c.U64(&r.Epoch)
+	r.ID.Code(c)
+	r.Challenge.Code(c)
 }
 
 func (r *StatusRequest) Code(c *wire.Codec) {

@@ -28,6 +28,7 @@ var (
 	Deliver = peer.Method{ID: 1, Name: "deliver", Lane: peer.Bulk, MaxRequest: batch.MaxBytes + ReplyBudget, MaxReply: small}
 	Certify = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxCertificate}
 	Lookup  = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
+	Deny    = peer.Method{ID: 15, Name: "deny", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 	Read    = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
 )
 
@@ -43,6 +44,7 @@ var (
 // What anyone may ask: the order is public.
 var (
 	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 1 << 20, Public: true}
+	Tip         = peer.Method{ID: 14, Name: "tip", Lane: peer.Prompt, MaxRequest: small, MaxReply: 128 << 10, Public: true}
 	Blocks      = peer.Method{ID: 10, Name: "blocks", Lane: peer.Fetch, MaxRequest: small, MaxReply: maxBatchReply + ReplyBudget, Public: true}
 	Registry    = peer.Method{ID: 20, Name: "registry", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
 	Manifest    = peer.Method{ID: 11, Name: "manifest", Lane: peer.Fetch, MaxRequest: small, MaxReply: 256 << 10, Public: true}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -54,6 +55,17 @@ func (n Node) Post(note []byte) { n.Network.Send(n.Addr, Post, note) }
 // UnknownID; another node says Unavailable.
 func (n Node) Lookup(ctx context.Context, id share.ID) ([]byte, error) {
 	return n.Network.Call(ctx, n.Addr, Lookup, id[:])
+}
+
+// Deny returns a dealer's unchecked signature that a trade is not saved. The error
+// is Replayed if the dealer says that it is.
+func (n Node) Deny(ctx context.Context, r DenyRequest) (*sign.Signature, error) {
+	return call[sign.Signature](ctx, n, Deny, wire.Marshal(&r))
+}
+
+// Tip returns the node's unchecked answer to a challenge.
+func (n Node) Tip(ctx context.Context, r TipRequest) (*TipReply, error) {
+	return call[TipReply](ctx, n, Tip, wire.Marshal(&r))
 }
 
 // Read relays an encoded read.Query and returns the encoded answer.

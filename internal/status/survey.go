@@ -68,7 +68,7 @@ type Survey struct {
 
 // Survey asks the sitting dealers.
 func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
-	newest, err := follow.Newest(ctx, o.links, o.Genesis, o.verifier)
+	newest, err := follow.FindTip(ctx, o.links, o.Genesis, o.verifier)
 	if err != nil {
 		return nil, code.Unavailable.Errorf("no node of genesis serves a block; check that they run, and can be reached from here")
 	}

@@ -34,7 +34,7 @@ func newJunkRoots(h honest) junkRoots {
 }
 
 func (j junkRoots) plot(ctx context.Context) {
-	follow.Tail(ctx, j.links, j.self.Genesis, j.verifier, slog.New(slog.DiscardHandler), func(*ledger.Block) {})
+	follow.Tail(ctx, j.links, j.self.Genesis, j.verifier, slog.New(slog.DiscardHandler), follow.Follower{Block: func(*ledger.Block) {}, CaughtUp: func() {}})
 }
 
 func (j junkRoots) answer(ctx context.Context, question any, truth func() (any, error)) (any, error) {

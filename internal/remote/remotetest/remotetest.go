@@ -4,11 +4,14 @@ package remotetest
 import (
 	"context"
 
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -33,6 +36,37 @@ func (n network) Call(_ context.Context, _ peer.Addr, _ peer.Method, request []b
 	reply := remote.BlocksReply{Tip: uint64(len(n.Blocks)), CaughtUp: true, Blocks: []ledger.Block{*b}}
 	for _, e := range b.Body.Entries {
 		reply.Batches = append(reply.Batches, remote.Attachment{Batch: e.Certificate.Batch, Manifest: *n.Manifests[e.Certificate.Batch]})
+	}
+	return wire.Marshal(&reply), nil
+}
+
+// A Dealer answers challenges as one that holds Blocks would. Only the closing
+// blocks and the last one are needed.
+type Dealer struct {
+	Ledger digest.Hash
+	Blocks []*ledger.Block
+	Seat   int
+	Key    *sign.PrivateKey // nil if it does not vote
+}
+
+// Tip returns the reply to an encoded remote.TipRequest.
+func (d Dealer) Tip(request []byte) ([]byte, error) {
+	var r remote.TipRequest
+	if err := wire.Unmarshal(request, &r); err != nil {
+		return nil, err
+	}
+	for _, b := range d.Blocks {
+		if b.Header.Epoch == r.Epoch && b.Header.Closes() {
+			return wire.Marshal(&remote.TipReply{Closed: b.Succession()}), nil
+		}
+	}
+	reply := remote.TipReply{Tip: d.Blocks[len(d.Blocks)-1].Sealed()}
+	if d.Key != nil {
+		height, root := reply.Tip.Header.Height, attest.Combine([]digest.Hash{r.Challenge}).Root()
+		reply.Claim = &attest.TipClaim{
+			Seat: d.Seat, Height: height, Inclusion: attest.Inclusion{Count: 1},
+			Signature: d.Key.Sign(attest.TipDigest(d.Ledger, r.Epoch, height, root)),
+		}
 	}
 	return wire.Marshal(&reply), nil
 }
