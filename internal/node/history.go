@@ -248,9 +248,7 @@ func (n *node) write(s *ledger.State, l *link) (err error) {
 }
 
 // absent reports whether the store lacks a record, or lost it to damage.
-func absent(err error) bool {
-	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt)
-}
+func absent(err error) bool { return store.Absent(err) }
 
 // lacks turns a failure to read from the block at height into a refusal, and has
 // the block and its batches fetched again.

@@ -21,7 +21,7 @@ func (s *Store) PutManifest(id batch.ID, m *batch.Manifest) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err := s.index.get(key); !errors.Is(err, ErrNotFound) {
+	if _, err := s.entry(key); !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return s.write(manifests, record)
@@ -71,7 +71,7 @@ func (s *Store) PutColumns(id batch.ID, cols []batch.Column) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held, err := s.index.get(key)
+	held, err := s.entry(key)
 	if errors.Is(err, ErrNotFound) || err == nil && set.seats&^numberIn(held[8:]) != 0 {
 		return s.write(columns, record)
 	}
@@ -123,18 +123,18 @@ func serves(entry []byte, seat uint64) bool {
 }
 
 func (s *Store) hasColumns(id batch.ID) bool {
-	entry, err := s.index.get(columns.of(id))
+	entry, err := s.entry(columns.of(id))
 	return err == nil && serves(entry, s.seat.Load())
 }
 
-// Has reports which parts of a batch are kept, without reading them. A store
-// that has stopped has neither.
+// Has reports which parts of a batch are kept, without reading them. A suspect
+// is not counted, and a store that has stopped has neither.
 func (s *Store) Has(id batch.ID) (manifest, cols bool) {
 	if s.enter() != nil {
 		return false, false
 	}
 	defer s.leave()
-	return s.index.has(manifests.of(id)), s.hasColumns(id)
+	return s.holds(manifests.of(id)), s.hasColumns(id)
 }
 
 // A Gap is an ordered batch that lacks its columns or, after damage, its
@@ -196,7 +196,7 @@ func (s *Store) reviewGap(id batch.ID) error {
 	}
 	height := numberIn(value)
 	key := gapKey(height, id)
-	if !s.hasColumns(id) || !s.index.has(manifests.of(id)) {
+	if !s.hasColumns(id) || !s.holds(manifests.of(id)) {
 		s.gapFloor = min(s.gapFloor, height)
 		return s.index.set(key, nil)
 	}

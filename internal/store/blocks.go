@@ -134,6 +134,68 @@ func (s *Store) Block(height uint64) (*ledger.Block, error) {
 	return read[ledger.Block](s, blocks.at(height))
 }
 
+// HeldBlock is Block, but also returns a block past the tip. The log holds such
+// blocks when an earlier one, or one of its manifests, could not be read at Open.
+func (s *Store) HeldBlock(height uint64) (*ledger.Block, error) {
+	if height <= s.height() {
+		return s.Block(height)
+	}
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	return read[ledger.Block](s, blocks.at(height))
+}
+
+// Reached returns the highest block that the log is known to have held. It is above
+// the tip while damage hides blocks, even if the damage is to the last of them.
+// It is not certain while the disk fails to read the log's end.
+func (s *Store) Reached() (height uint64, certain bool) {
+	return s.reached.Load(), !s.endUnreadable.Load()
+}
+
+// reach notes that the log has held a block. s.mu is held.
+func (s *Store) reach(height uint64) {
+	if height > s.reached.Load() {
+		s.reached.Store(height)
+		s.log.SetLabel(height)
+	}
+}
+
+// Resume moves the tip over blocks that the log already holds, at most limit of
+// them, and stops before the first that it cannot read with all its manifests.
+func (s *Store) Resume(limit int) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	for range limit {
+		if err := s.reapply(s.height() + 1); Absent(err) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return s.fault.Err()
+}
+
+func (s *Store) reapply(height uint64) error {
+	b, err := read[ledger.Block](s, blocks.at(height))
+	if err != nil {
+		return err
+	}
+	saved, err := s.tradesOf(b)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if height != s.height()+1 {
+		return nil // Append was quicker
+	}
+	return s.apply(b, saved)
+}
+
 // Allotment returns that of one entry, without reading its block.
 func (s *Store) Allotment(height uint64, entry int) (*ledger.Allotment, error) {
 	if err := s.enter(); err != nil {
@@ -164,7 +226,7 @@ func (s *Store) FirstOrdered(id batch.ID) uint64 {
 	return numberIn(value)
 }
 
-// Restore puts back a block, at or below the tip, that was lost to damage.
+// Restore writes a block at or below the tip again, if its record is a suspect.
 func (s *Store) Restore(b *ledger.Block) error {
 	if err := s.enter(); err != nil {
 		return err
@@ -176,7 +238,7 @@ func (s *Store) Restore(b *ledger.Block) error {
 	key := blocks.at(b.Header.Height)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err := s.index.get(key); !errors.Is(err, ErrNotFound) {
+	if _, err := s.entry(key); !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return s.write(blocks, encode(key, b, 0))
@@ -195,6 +257,9 @@ func (s *Store) HeightOf(position uint64) (height uint64, err error) {
 		height = numberIn(value)
 		return false
 	})
+	if err == nil && height == 0 {
+		err = s.index.condemn(fmt.Errorf("it has no block for position %d", position))
+	}
 	return height, err
 }
 
@@ -270,21 +335,22 @@ func (s *Store) PutSnapshot(height uint64, state []byte) error {
 	return s.write(snapshots, record)
 }
 
-// Snapshot returns the latest undamaged snapshot that is not past the tip.
+// Snapshot returns the latest readable snapshot that is not past the tip.
 func (s *Store) Snapshot() (height uint64, state []byte, err error) {
 	if err := s.enter(); err != nil {
 		return 0, nil, err
 	}
 	defer s.leave()
-	for {
-		key, err := s.index.last(snapshots.start(), snapshots.at(s.height()+1))
+	for below := snapshots.at(s.height() + 1); ; {
+		key, err := s.index.last(snapshots.start(), below)
 		if err != nil {
 			return 0, nil, err
 		}
 		if v, err := read[snapshot](s, key); err == nil {
 			return numberIn(key[1:]), *v, nil
-		} else if !absent(err) {
+		} else if !Absent(err) {
 			return 0, nil, err
 		}
+		below = key
 	}
 }

@@ -50,6 +50,15 @@ func (c *cache) get(place segment.Place) *cached {
 	return e.Value.(*cached)
 }
 
+func (c *cache) remove(place segment.Place) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.byPlace[place]; e != nil {
+		c.room += c.byUse.Remove(e).(*cached).cost()
+		delete(c.byPlace, place)
+	}
+}
+
 func (c *cache) add(place segment.Place, r *cached) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -234,7 +234,7 @@ func (h *history) lost(s *Store) (lost []step, err error) {
 		case st.snapshot != 0:
 			_, err = read[snapshot](s, snapshots.at(st.snapshot))
 		}
-		if err != nil && !absent(err) {
+		if err != nil && !Absent(err) {
 			return nil, err
 		}
 		if err != nil && (len(lost) == 0 || st.manifest == nil || lost[0].manifest != st.manifest) {
@@ -309,17 +309,6 @@ func TestALogOlderThanItsIndex(t *testing.T) {
 		must(t, mem.Remove("/store/log/"+name))
 	}
 	must(t, h.recovers(mem, 5))
-}
-
-func TestADirectoryPastSaving(t *testing.T) {
-	whole := filled(t, newHistory(11, 3))
-	flipped, removed := whole.Crash(), whole.Crash()
-	must(t, errors.Join(disktest.Flip(flipped, "/store/format", 6), removed.Remove("/store/format")))
-	for _, mem := range []*disktest.Mem{flipped, removed} {
-		if _, err := Open(mem, "/store"); !errors.Is(err, ErrCorrupt) {
-			t.Errorf("Open: %v", err)
-		}
-	}
 }
 
 // A Pebble that sees its manifest fail goes on with its levels half updated.

@@ -72,7 +72,7 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 		return x, nil
 	}
 	// Pebble words damage in many ways. Whatever the system did not refuse is damage.
-	if _, refused := errors.AsType[syscall.Errno](err); refused && !segment.Lost(err) {
+	if _, refused := errors.AsType[syscall.Errno](err); refused && !segment.Lost(err) && !segment.Unreadable(err) {
 		return nil, fault.set(err)
 	}
 	return nil, x.condemn(err)
@@ -105,13 +105,14 @@ func (x *index) condemn(cause error) error {
 	if err != nil {
 		return x.fault.set(err)
 	}
-	return x.fault.set(fmt.Errorf("%w: %v", errBadIndex, cause))
+	return x.fault.set(fmt.Errorf("%s: %w: %v", x.dir, errBadIndex, cause))
 }
 
 // check turns any error of Pebble's into a fault. An index that cannot answer
-// must not be taken to have said no.
+// must not be taken to have said no. One that the disk cannot read is rebuilt too:
+// that loses nothing, and a bad sector would otherwise stop the node at every start.
 func (x *index) check(err error) error {
-	if pebble.IsCorruptionError(err) || segment.Lost(err) {
+	if pebble.IsCorruptionError(err) || segment.Lost(err) || segment.Unreadable(err) {
 		return x.condemn(err)
 	}
 	return x.fault.set(err)

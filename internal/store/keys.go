@@ -32,6 +32,12 @@ const (
 	trades    table = 't' // ID → position; sorts last, clear of the busy tables
 )
 
+// These say what could not be read, and is to be tried again.
+const (
+	suspected table = 'd' // the key of a record whose last read failed → nothing
+	unscanned table = 'f' // where a stretch starts that was unreadable at a start → where it ends
+)
+
 // progress has one key, which holds the latest checkpoint.
 const progress table = 'k'
 

@@ -62,7 +62,7 @@ func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeySh
 	if k.log, err = segment.Open(fsys, dir, segment.Marker(marker[:]), defaultLimits.segmentBytes); err != nil {
 		return nil, err
 	}
-	k.loss, err = k.log.Scan(0, func(place segment.Place, _ segment.Kind, payload []byte) error {
+	found, err := k.log.Scan(0, func(place segment.Place, _ segment.Kind, payload []byte) error {
 		if len(payload) >= len(batch.ID{}) {
 			k.records.add(batch.ID(payload), place)
 		}
@@ -71,6 +71,7 @@ func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeySh
 	if err != nil {
 		return nil, fmt.Errorf("reading the key shares in %s: %w", dir, err)
 	}
+	k.loss = found.Loss
 	return k, nil
 }
 
@@ -118,7 +119,7 @@ func (k *KeyShares) append(id batch.ID, next *held) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	old, err := k.get(id)
-	if absent(err) {
+	if Absent(err) {
 		old = new(held)
 	} else if err != nil {
 		return err
@@ -141,7 +142,7 @@ func (k *KeyShares) append(id batch.ID, next *held) error {
 }
 
 // Get returns a batch's shares, which are the caller's to erase, and which of
-// them were refused. The error is ErrNotFound or ErrCorrupt if there are none.
+// them were refused. If there are none, the error is ErrNotFound, ErrCorrupt or ErrUnreadable.
 func (k *KeyShares) Get(id batch.ID) (refused batch.Bitmap, shares []group.Scalar, err error) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
@@ -159,7 +160,7 @@ func (k *KeyShares) get(id batch.ID) (*held, error) {
 	failure := ErrNotFound
 	for place := range k.records.newestFirst(id) {
 		h, err := k.open(id, place)
-		if errors.Is(err, ErrCorrupt) {
+		if failedRead(err) {
 			failure = err
 		} else if !errors.Is(err, ErrNotFound) {
 			return h, err

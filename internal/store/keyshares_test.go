@@ -36,7 +36,7 @@ func sharesOf(n int) []group.Scalar {
 func holds(t *testing.T, k *KeyShares, n int) bool {
 	t.Helper()
 	refused, shares, err := k.Get(batchNumber(n))
-	if !absent(err) && (err != nil || refused.Len() > 0 || !slices.Equal(shares, sharesOf(n))) {
+	if !Absent(err) && (err != nil || refused.Len() > 0 || !slices.Equal(shares, sharesOf(n))) {
 		t.Fatalf("batch %d came back wrong: %v", n, err)
 	}
 	return err == nil

@@ -5,22 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"slices"
 
 	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
 
 // Open opens or creates the store in dir. It holds all that was synced, but for
-// records that the disk has damaged, which Loss counts. If a recent block or one
-// of its manifests is among those, the tip is the block before it.
+// records that the disk has damaged, which Loss counts, or fails to read, which
+// Retry tries again. If a recent block or one of its manifests is among those, the
+// tip is the block before it, and Reached says how far the log goes.
 func Open(fsys disk.FS, dir string) (*Store, error) { return open(fsys, dir, defaultLimits) }
 
 func open(fsys disk.FS, dir string, limits limits) (*Store, error) {
-	s, err := load(fsys, dir, limits)
+	s := newStore(limits)
+	err := s.load(fsys, dir)
 	if errors.Is(err, errBadIndex) {
-		s, err = load(fsys, dir, limits)
+		// An index that is newer than its log is the only sign of the blocks that are gone.
+		reached := s.reached.Load()
+		s = newStore(limits)
+		if err = s.load(fsys, dir); err == nil {
+			s.reach(reached)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
@@ -28,71 +36,82 @@ func open(fsys disk.FS, dir string, limits limits) (*Store, error) {
 	return s, nil
 }
 
-func load(fsys disk.FS, dir string, limits limits) (_ *Store, err error) {
-	s := &Store{limits: limits, cache: newCache(limits.cacheBytes), fault: newFault()}
+func newStore(limits limits) *Store {
+	return &Store{limits: limits, cache: newCache(limits.cacheBytes), fault: newFault()}
+}
+
+func (s *Store) load(fsys disk.FS, dir string) (err error) {
 	if err := disk.MakeDir(fsys, dir); err != nil {
-		return nil, err
+		return err
 	}
 	if s.lock, err = fsys.Lock(fsys.PathJoin(dir, "lock")); err != nil {
-		return nil, fmt.Errorf("is another process using it? %w", err)
+		return fmt.Errorf("is another process using it? %w", err)
 	}
-	if s.log, err = openLog(fsys, dir, limits); err == nil {
+	if err = s.openLog(fsys, dir); err == nil {
 		s.index, err = openIndex(fsys, fsys.PathJoin(dir, "index"), s.log, s.fault)
 	}
 	if err != nil {
 		s.lock.Close()
-		return nil, err
+		return err
 	}
 	s.ids = newIDs(s.index)
 	if err := s.recover(); err != nil {
 		s.Close()
-		return nil, err
+		return err
 	}
-	return s, nil
+	return nil
 }
 
 // A format is the one file that is neither log nor index.
 type format struct{ marker segment.Marker }
 
 func (f *format) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
 	c.Fixed(f.marker[:])
 }
 
-func openLog(fsys disk.FS, dir string, limits limits) (*segment.Log, error) {
+// openLog opens the log under its marker. Every record repeats the marker, so if
+// the format file is damaged, gone or another log's, it is written again from them.
+func (s *Store) openLog(fsys disk.FS, dir string) error {
 	var f format
 	path, logDir := fsys.PathJoin(dir, "format"), fsys.PathJoin(dir, "log")
-	data, err := disk.Load(fsys, path)
-	if err == nil {
-		err = wire.Unmarshal(data, &f)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		if _, err := fsys.Stat(logDir); err == nil {
-			return nil, fmt.Errorf("%s is gone: %w", path, ErrCorrupt)
+	data, failure := disk.Load(fsys, path)
+	if failure == nil {
+		if err := wire.Unmarshal(data, &f); err != nil {
+			return fmt.Errorf("%s was written by another version of this program: %w", path, err)
 		}
+	} else if !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, ErrCorrupt) && !segment.Unreadable(failure) {
+		return failure
+	}
+	markers, written, err := segment.FindMarkers(fsys, logDir, f.marker)
+	if err != nil {
+		return err
+	}
+	switch {
+	case failure == nil && (len(markers) == 0 || slices.Contains(markers, f.marker)):
+	case len(markers) > 0:
+		s.damaged.Add(1)
+		f.marker = markers[len(markers)-1]
+		err = disk.Replace(fsys, path, wire.Marshal(&f))
+	case written:
+		return fmt.Errorf("%s is unusable (%v), and no segment in %s starts with a readable record; keep both, and check the disk: %w", path, failure, logDir, ErrCorrupt)
+	default:
 		rand.Read(f.marker[:])
 		err = disk.Replace(fsys, path, wire.Marshal(&f))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return segment.Open(fsys, logDir, f.marker, limits.segmentBytes)
+	s.log, err = segment.Open(fsys, logDir, f.marker, s.limits.segmentBytes)
+	return err
 }
 
 // recover brings the index up to date. It locates the log's records first and
 // applies blocks afterwards, because a record that was put again after damage
 // comes later in the log than the blocks that need it.
 func (s *Store) recover() error {
-	var k checkpoint
-	if data, err := s.index.get(progress.start()); err == nil {
-		if err := wire.Unmarshal(data, &k); err != nil {
-			return s.index.condemn(err)
-		}
-	} else if !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	if value, err := s.index.get(seated.start()); err == nil {
-		s.seat.Store(numberIn(value))
-	} else if !errors.Is(err, ErrNotFound) {
+	k, err := s.loadIndex()
+	if err != nil {
 		return err
 	}
 	if k.located > s.log.End() {
@@ -101,32 +120,38 @@ func (s *Store) recover() error {
 	s.tip.Store(k.applied)
 	s.checkpoints.tip = k.applied
 
-	loss, err := s.log.Scan(k.located, s.locate)
+	found, err := s.log.Scan(k.located, s.locate)
 	if err != nil {
 		return err
 	}
-	s.damaged.Add(int64(loss.Damaged))
-	s.torn.Add(int64(loss.Torn))
-
-	for {
-		if err := s.reapply(s.height() + 1); absent(err) {
-			return s.fault.Err()
-		} else if err != nil {
-			return err
-		}
+	if err := s.note(found); err != nil {
+		return err
 	}
+	s.endUnreadable.Store(found.EndUnreadable)
+	return s.Resume(math.MaxInt)
 }
 
-func (s *Store) reapply(height uint64) error {
-	b, err := read[ledger.Block](s, blocks.at(height))
-	if err != nil {
-		return err
+// loadIndex returns the last checkpoint, and loads what else the index remembers.
+func (s *Store) loadIndex() (k checkpoint, err error) {
+	if data, err := s.index.get(progress.start()); err == nil {
+		if err := wire.Unmarshal(data, &k); err != nil {
+			return k, s.index.condemn(err)
+		}
+	} else if !errors.Is(err, ErrNotFound) {
+		return k, err
 	}
-	saved, err := s.tradesOf(b)
-	if err != nil {
-		return err
+	if value, err := s.index.get(seated.start()); err == nil {
+		s.seat.Store(numberIn(value))
+	} else if !errors.Is(err, ErrNotFound) {
+		return k, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.apply(b, saved)
+	if key, err := s.index.last(blocks.start(), blocks.end()); err == nil {
+		s.reach(numberIn(key[1:]))
+	} else if !errors.Is(err, ErrNotFound) {
+		return k, err
+	}
+	return k, s.index.each(suspected.start(), suspected.end(), func(_, _ []byte) bool {
+		s.suspects.Add(1)
+		return true
+	})
 }

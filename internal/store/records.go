@@ -35,25 +35,50 @@ func (s *Store) write(t table, record []byte) error {
 	return nil
 }
 
-// locate enters a record in the index, as it is written or replayed.
-func (s *Store) locate(place segment.Place, kind segment.Kind, payload []byte) error {
+// keyOf returns the key of a record in the index, and the value that locates it.
+func keyOf(place segment.Place, kind segment.Kind, payload []byte) (key, value []byte, err error) {
 	const idSize = len(batch.ID{})
-	s.checkpoints.bytes += len(payload)
-	value := number(uint64(place))
+	value = number(uint64(place))
 	switch t := table(kind); {
 	case (t == blocks || t == snapshots) && len(payload) >= 8:
-		return s.index.set(t.at(numberIn(payload)), value)
+		return t.at(numberIn(payload)), value, nil
 	case t == columns && len(payload) >= idSize+8:
-		value = append(value, payload[idSize:idSize+8]...)
-		fallthrough
+		return t.of(batch.ID(payload)), append(value, payload[idSize:idSize+8]...), nil
 	case t == manifests && len(payload) >= idSize:
-		id := batch.ID(payload)
-		if err := s.index.set(t.of(id), value); err != nil {
-			return err
-		}
-		return s.reviewGap(id)
+		return t.of(batch.ID(payload)), value, nil
 	}
-	return fmt.Errorf("%v: this build cannot read a record of kind %d and %d bytes", place, kind, len(payload))
+	return nil, nil, fmt.Errorf("%v: this build cannot read a record of kind %d and %d bytes", place, kind, len(payload))
+}
+
+// locate enters a record in the index, as it is written or replayed. s.mu is held.
+func (s *Store) locate(place segment.Place, kind segment.Kind, payload []byte) error {
+	key, value, err := keyOf(place, kind, payload)
+	if err != nil {
+		return err
+	}
+	s.checkpoints.bytes += len(payload)
+	if err := s.index.set(key, value); err != nil {
+		return err
+	}
+	if table(kind) == blocks {
+		s.reach(numberIn(key[1:]))
+	}
+	return s.setSuspect(key, false)
+}
+
+// entry returns what the index has for a record that can be relied on. The error
+// is ErrNotFound for a suspect too.
+func (s *Store) entry(key []byte) ([]byte, error) {
+	if s.isSuspect(key) {
+		return nil, ErrNotFound
+	}
+	return s.index.get(key)
+}
+
+// holds reports whether the store has a record, and no reason to doubt it.
+func (s *Store) holds(key []byte) bool {
+	_, err := s.entry(key)
+	return err == nil
 }
 
 // read returns the decoded record that the index has under key. s.mu is not held.
@@ -64,23 +89,17 @@ func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
 	}
 	place := placeIn(value)
 	record := s.cache.get(place)
-	if record == nil {
-		kind, payload, err := s.log.Read(place)
-		if errors.Is(err, ErrCorrupt) {
-			return nil, s.forget(key, place, err)
-		} else if err != nil {
+	if record == nil || !isRecordOf(key, record.table, record.payload) {
+		payload, err := s.readDisk(key, place)
+		if err != nil {
 			return nil, err
 		}
-		record = &cached{table: table(kind), payload: payload}
+		record = &cached{table: table(key[0]), payload: payload}
 		s.cache.add(place, record)
-	}
-	body, ok := bytes.CutPrefix(record.payload, key[1:])
-	if !ok || record.table != table(key[0]) {
-		return nil, s.forget(key, place, fmt.Errorf("%v holds another record: %w", place, ErrCorrupt))
 	}
 	record.decode.Do(func() {
 		v := P(new(T))
-		record.value, record.err = v, wire.Unmarshal(body, v)
+		record.value, record.err = v, wire.Unmarshal(record.payload[len(key)-1:], v)
 	})
 	if record.err != nil {
 		return nil, fmt.Errorf("%v: %w", place, record.err)
@@ -88,24 +107,28 @@ func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
 	return record.value.(P), nil
 }
 
-// forget drops a damaged record from the index, unless it has been put again
-// meanwhile, and returns the error for the reader who found it.
-func (s *Store) forget(key []byte, place segment.Place, damage error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if value, err := s.index.get(key); err != nil || placeIn(value) != place {
-		return damage
+// readDisk returns the payload of the record with this key at this place. A
+// failure makes the record a suspect, and a success clears it. s.mu is not held.
+func (s *Store) readDisk(key []byte, place segment.Place) ([]byte, error) {
+	kind, payload, err := s.log.Read(place)
+	if err == nil && !isRecordOf(key, table(kind), payload) {
+		err = fmt.Errorf("%v holds another record: %w", place, ErrCorrupt)
 	}
-	s.damaged.Add(1)
-	err := s.index.delete(key)
-	if t := table(key[0]); err == nil && (t == manifests || t == columns) {
-		err = s.reviewGap(batch.ID(key[1:]))
+	if failedRead(err) {
+		return nil, s.suspect(key, place, err)
+	} else if err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return err
-	}
-	return damage
+	return payload, s.clearSuspicion(key, place)
 }
 
-// absent reports whether err means only that a record cannot be had.
-func absent(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
+func isRecordOf(key []byte, t table, payload []byte) bool {
+	return t == table(key[0]) && bytes.HasPrefix(payload, key[1:])
+}
+
+// failedRead reports whether err means that a record is, or may be, damaged.
+func failedRead(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) }
+
+// Absent reports whether an error means only that a record cannot be had just now:
+// the store lacks it, or could not read it. The caller may put it again.
+func Absent(err error) bool { return errors.Is(err, ErrNotFound) || failedRead(err) }

@@ -26,10 +26,13 @@ import (
 var (
 	// ErrNotFound means that the store does not hold what was asked for.
 	ErrNotFound = errors.New("not in the store")
-	// ErrCorrupt from a read means that the record is damaged. It counts as absent
-	// from then on, and can be put again. From Open it means that the directory is
-	// past saving.
+	// ErrCorrupt from a read means that the record failed its check. It is then a
+	// suspect, and can be put again. From Open it means that no record of the log
+	// can be recognised.
 	ErrCorrupt = disk.ErrCorrupt
+	// ErrUnreadable means that the disk failed the read, perhaps only this once.
+	// The record is a suspect, as after ErrCorrupt.
+	ErrUnreadable = segment.ErrUnreadable
 )
 
 // limits bound the store's memory and the work of starting it.
@@ -74,6 +77,9 @@ type Store struct {
 	tip           atomic.Pointer[ledger.Block]
 	seat          atomic.Uint64 // the set of the one seat whose columns are wanted, or 0 for any
 	damaged, torn atomic.Int64
+	suspects      atomic.Int64  // the number of keys in the table of that name
+	reached       atomic.Uint64 // see Reached
+	endUnreadable atomic.Bool   // see Reached
 
 	open   sync.RWMutex // read-held by each call, so that Close can wait for them
 	closed bool
@@ -99,7 +105,7 @@ func (s *Store) Failed() <-chan struct{} { return s.fault.done }
 // Err returns why Failed was closed, or nil.
 func (s *Store) Err() error { return s.fault.Err() }
 
-// Loss counts what was found unreadable, at Open and since.
+// Loss counts the bytes that failed their check, at Open and since.
 func (s *Store) Loss() segment.Loss {
 	return segment.Loss{Damaged: int(s.damaged.Load()), Torn: int(s.torn.Load())}
 }

@@ -39,6 +39,38 @@ func Flip(fsys disk.FS, path string, offset int64) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
+// FailReads returns fsys with each ReadAt first put to fail, whose error, if it
+// has one, is the read's.
+func FailReads(fsys disk.FS, fail func(path string, offset int64, length int) error) disk.FS {
+	return &failingReads{fsys, fail}
+}
+
+type failingReads struct {
+	disk.FS
+	fail func(path string, offset int64, length int) error
+}
+
+func (r *failingReads) Open(path string, opts ...vfs.OpenOption) (disk.File, error) {
+	f, err := r.FS.Open(path, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return &failingReader{f, path, r}, nil
+}
+
+type failingReader struct {
+	disk.File
+	path string
+	fs   *failingReads
+}
+
+func (f *failingReader) ReadAt(p []byte, at int64) (int, error) {
+	if err := f.fs.fail(f.path, at, len(p)); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, at)
+}
+
 // A Step is called in place of each operation that changes the disk: "create",
 // "write", "sync", "rename", "link" or "remove". It may call do or not, and its
 // result is the operation's. So a write can be lost, or land and report an error.

@@ -4,12 +4,11 @@
 // torn tail is left behind and never built upon. A reader that meets bytes it
 // cannot verify skips to the next record that it can, so damage costs only the
 // records that it touches. It follows that records must make sense one by one:
-// after a loss of power, any subset of the unsynced ones may remain.
+// after a loss of power, any subset of the unsynced ones may remain. A record may
+// also appear twice, because [Open] copies those that no sync is known to cover.
 package segment
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -36,6 +35,7 @@ type Log struct {
 	next    Place     // where the next byte goes
 	end     Place     // just past the last of the user's records
 	synced  Place
+	label   uint64
 	err     error
 }
 
@@ -48,29 +48,6 @@ func Open(fsys disk.FS, dir string, marker Marker, limit uint32) (*Log, error) {
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
 	}
 	return l, nil
-}
-
-func (l *Log) recover() error {
-	if err := disk.MakeDir(l.fs, l.dir); err != nil {
-		return err
-	}
-	segments, err := l.segments()
-	if err != nil || len(segments) == 0 {
-		return err
-	}
-	// A process that was killed leaves its last writes readable but not durable.
-	last := segments[len(segments)-1]
-	f, err := l.fs.OpenReadWrite(l.path(last), disk.Category)
-	if err != nil {
-		return err
-	}
-	size, err := sizeOf(f)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	l.end = At(last, uint32(size))
-	l.next, l.synced = l.end, l.end
-	return disk.SyncDir(l.fs, l.dir)
 }
 
 func (l *Log) path(segment uint32) string {
@@ -153,11 +130,20 @@ func (l *Log) write(kind Kind, record []byte) {
 	})
 }
 
-// attest notes that the log is durable up to p.
-func (l *Log) attest(p Place) {
+// SetLabel gives the log a number that describes all that has been appended, and
+// that never falls. Later witnesses repeat it, so that a scan can tell how far
+// the log's user had come even if the last records are damaged.
+func (l *Log) SetLabel(label uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.label = max(l.label, label)
+}
+
+// attest notes that the log is durable up to p, where it had this label.
+func (l *Log) attest(p Place, label uint64) {
 	if l.err == nil && p > l.synced {
 		l.synced = p
-		l.write(witness, binary.BigEndian.AppendUint32(make([]byte, HeaderSize, HeaderSize+4), p.Offset()))
+		l.write(witnessKind, witness{p.Offset(), label}.record())
 	}
 }
 
@@ -167,7 +153,7 @@ func (l *Log) finish() {
 		return
 	}
 	l.do("syncing", l.file.SyncData)
-	l.attest(l.end)
+	l.attest(l.end, l.label)
 	l.do("syncing", l.file.SyncData)
 	err := l.file.Close()
 	l.do("closing", func() error { return err })
@@ -184,7 +170,7 @@ func (l *Log) Sync() error {
 			l.idle.Wait()
 			continue
 		}
-		file, end := l.file, l.end
+		file, end, label := l.file, l.end, l.label
 		l.syncing = true
 		l.mu.Unlock()
 		err := file.SyncData()
@@ -192,7 +178,7 @@ func (l *Log) Sync() error {
 		l.syncing = false
 		l.idle.Broadcast()
 		l.do("syncing", func() error { return err })
-		l.attest(end)
+		l.attest(end, label)
 	}
 	return l.err
 }
@@ -204,8 +190,8 @@ func (l *Log) End() Place {
 	return l.end
 }
 
-// Read returns the record at p, or an error that wraps disk.ErrCorrupt if it is
-// not there as written.
+// Read returns the record at p. The error wraps disk.ErrCorrupt if the record is
+// not there as written, and ErrUnreadable if the disk would not say. It names the file.
 func (l *Log) Read(p Place) (Kind, []byte, error) {
 	// Opening costs microseconds, and spares us a cache of open files.
 	f, err := l.fs.Open(l.path(p.Segment()))
@@ -215,46 +201,9 @@ func (l *Log) Read(p Place) (Kind, []byte, error) {
 	defer f.Close()
 	record, err := l.marker.read(f, math.MaxUint32, p, nil)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, fmt.Errorf("%s: %w", l.path(p.Segment()), err)
 	}
 	return Kind(record[kindAt]), record[HeaderSize:], nil
-}
-
-// Scan visits, in order, the intact records at and after from, which is zero or
-// came from End. Nothing may be appended meanwhile.
-func (l *Log) Scan(from Place, visit Visitor) (Loss, error) {
-	var loss Loss
-	segments, err := l.segments()
-	if err != nil {
-		return loss, err
-	}
-	previous := from.Segment()
-	for _, segment := range segments {
-		if segment < from.Segment() {
-			continue
-		}
-		if segment > previous+1 {
-			loss.Damaged++ // whole files are gone
-		}
-		previous = segment
-		if err := l.scan(max(from, At(segment, 0)), &loss, visit); err != nil {
-			return loss, err
-		}
-	}
-	return loss, nil
-}
-
-func (l *Log) scan(from Place, loss *Loss, visit Visitor) error {
-	f, err := l.fs.Open(l.path(from.Segment()))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, err := sizeOf(f)
-	if err != nil {
-		return err
-	}
-	return l.marker.scan(f, size, from, loss, visit)
 }
 
 // Close makes the log durable. Reads still work afterwards.

@@ -34,12 +34,22 @@ func record(payload string) []byte { return append(make([]byte, HeaderSize), pay
 
 func scanAll(t testing.TB, fsys disk.FS) (payloads []string, loss Loss) {
 	t.Helper()
-	loss, err := openLog(t, fsys, 1<<20).Scan(0, func(_ Place, _ Kind, payload []byte) error {
+	found, err := openLog(t, fsys, 1<<20).Scan(0, func(_ Place, _ Kind, payload []byte) error {
 		payloads = append(payloads, string(payload))
 		return nil
 	})
 	must(t, err)
-	return payloads, loss
+	return payloads, found.Loss
+}
+
+// firstCopies leaves out the records that Open has repeated.
+func firstCopies(payloads []string) (first []string) {
+	for _, payload := range payloads {
+		if !slices.Contains(first, payload) {
+			first = append(first, payload)
+		}
+	}
+	return first
 }
 
 func TestTheFormatIsFixed(t *testing.T) {
@@ -96,6 +106,7 @@ func TestATornTailIsLeftBehind(t *testing.T) {
 		must(t, errors.Join(err, next.Sync()))
 
 		got, loss := scanAll(t, crashed.Crash())
+		got = firstCopies(got)
 		if len(got) < 5 || !slices.Equal(got[:4], payloads[:4]) || got[len(got)-1] != "z" || !slices.IsSorted(got) || loss.Damaged > 0 {
 			t.Fatalf("seed %d: %d records, %+v", seed, len(got), loss)
 		}
@@ -131,7 +142,7 @@ func TestOpenMakesAKilledProcessesWritesDurable(t *testing.T) {
 	_, err := openLog(t, mem, 1<<20).Append(1, record("unsynced"))
 	must(t, err)
 	openLog(t, mem, 1<<20)
-	if got, _ := scanAll(t, mem.Crash()); len(got) != 1 {
+	if got, _ := scanAll(t, mem.Crash()); !slices.Equal(got, []string{"unsynced", "unsynced"}) {
 		t.Errorf("scanned %q", got)
 	}
 }
@@ -226,7 +237,7 @@ func FuzzScan(f *testing.F) {
 		testMarker.frame(sound, 1, place)
 		file := slices.Concat(before, sound, after)
 		found := false
-		err := testMarker.scan(bytes.NewReader(file), int64(len(file)), At(1, 0), new(Loss), func(p Place, kind Kind, payload []byte) error {
+		err := testMarker.scan(bytes.NewReader(file), int64(len(file)), At(1, 0), new(Findings), func(p Place, kind Kind, payload []byte) error {
 			again := record(string(payload))
 			if testMarker.frame(again, kind, p); !bytes.HasPrefix(file[p.Offset():], again) {
 				t.Errorf("%v: visited a record that is not in the file", p)

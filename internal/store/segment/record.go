@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,9 +40,29 @@ type Marker [8]byte
 // A Kind tells a log's user what a payload is. Zero is the log's own.
 type Kind uint8
 
-// witness is written after each sync, and holds the offset that was synced.
-// Unreadable bytes below that offset are damage and not a torn write.
-const witness Kind = 0
+// witnessKind is that of the record which follows each sync.
+const witnessKind Kind = 0
+
+// A witness says what a sync made durable.
+type witness struct {
+	offset uint32 // bytes below it that fail their check are damage, and not a torn write
+	label  uint64 // see [Log.SetLabel]
+}
+
+const witnessSize = 4 + 8
+
+// record lays the witness out, with room for the header.
+func (w witness) record() []byte {
+	record := binary.BigEndian.AppendUint32(make([]byte, HeaderSize, HeaderSize+witnessSize), w.offset)
+	return binary.BigEndian.AppendUint64(record, w.label)
+}
+
+func parseWitness(payload []byte) (w witness, ok bool) {
+	if len(payload) != witnessSize {
+		return w, false
+	}
+	return witness{binary.BigEndian.Uint32(payload), binary.BigEndian.Uint64(payload[4:])}, true
+}
 
 // A Place is where a record starts. Later records have greater places.
 type Place uint64
@@ -96,76 +115,28 @@ func (m Marker) read(f io.ReaderAt, size int64, p Place, buf []byte) ([]byte, er
 	return buf, nil
 }
 
-// Lost reports whether a read failed because the bytes are gone, and not for a
-// passing reason such as too many open files.
+// ErrUnreadable means that the device refused a read. It says nothing about the
+// bytes, which the next read may return intact.
+var ErrUnreadable = errors.New("the disk failed a read")
+
+// Lost reports whether a read failed because the file is gone or too short.
 func Lost(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist)
+}
+
+// Unreadable reports whether a read failed in the device or in the file system's
+// own checks, and not for want of a resource such as open files.
+func Unreadable(err error) bool {
+	const structureNeedsCleaning = syscall.Errno(117) // EUCLEAN, which only Linux names
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, structureNeedsCleaning)
 }
 
 func readError(p Place, err error) error {
-	if Lost(err) {
+	switch {
+	case Lost(err):
 		return fmt.Errorf("%v: %w: %v", p, disk.ErrCorrupt, err)
+	case Unreadable(err):
+		return fmt.Errorf("%v: %w: %v", p, ErrUnreadable, err)
 	}
 	return fmt.Errorf("%v: %w", p, err)
-}
-
-// next returns the offset of the first marker at or after from, or else size.
-func (m Marker) next(f io.ReaderAt, size, from int64) (int64, error) {
-	buf := make([]byte, 4096)
-	for ; from < size; from += int64(len(buf) - len(m) + 1) {
-		n, err := f.ReadAt(buf, from)
-		if err != nil && !Lost(err) {
-			return 0, err
-		}
-		if i := bytes.Index(buf[:n], m[:]); i >= 0 {
-			return from + int64(i), nil
-		}
-	}
-	return size, nil
-}
-
-// A Loss counts the stretches of a log that could not be read.
-type Loss struct {
-	Damaged int // had been synced: the disk lost them
-	Torn    int // not known to have been synced, as after a loss of power
-}
-
-// A Visitor is given each record in turn. The payload is valid until it returns.
-type Visitor func(p Place, kind Kind, payload []byte) error
-
-// scan visits every intact record of one file, from p on.
-func (m Marker) scan(f io.ReaderAt, size int64, p Place, loss *Loss, visit Visitor) error {
-	var buf []byte
-	var holes []int64 // where the stretches start that no witness has covered yet
-	inHole := false
-	for at := int64(p.Offset()); at < size; {
-		p = At(p.Segment(), uint32(at))
-		record, err := m.read(f, size, p, buf)
-		if errors.Is(err, disk.ErrCorrupt) {
-			if !inHole {
-				holes, inHole = append(holes, at), true
-			}
-			if at, err = m.next(f, size, at+1); err == nil {
-				continue
-			}
-		}
-		if err != nil {
-			return err
-		}
-		buf, inHole = record, false
-		at += int64(len(record))
-
-		if kind, payload := Kind(record[kindAt]), record[HeaderSize:]; kind != witness {
-			if err := visit(p, kind, payload); err != nil {
-				return err
-			}
-		} else if len(payload) == 4 {
-			synced, _ := slices.BinarySearch(holes, int64(binary.BigEndian.Uint32(payload)))
-			loss.Damaged += synced
-			holes = holes[synced:]
-		}
-	}
-	loss.Torn += len(holes)
-	return nil
 }

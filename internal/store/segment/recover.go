@@ -1,0 +1,159 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"tidewater.example/sealed/internal/disk"
+)
+
+// recover finds the log's end, and makes all that can be read durable.
+//
+// Syncing the last segment is not enough. After a failed fsync, Linux keeps the
+// pages readable and marks them clean, so a later fsync succeeds without writing
+// them, and they vanish when they are evicted. So the records after the last
+// witness are written again, to a new segment. Earlier segments need nothing: each
+// was synced or copied before the next one got its name.
+func (l *Log) recover() error {
+	if err := disk.MakeDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	segments, err := l.segments()
+	if err != nil || len(segments) == 0 {
+		return err
+	}
+	last := segments[len(segments)-1]
+	f, err := l.fs.OpenReadWrite(l.path(last), disk.Category)
+	if err != nil {
+		return err
+	}
+	size, err := sizeOf(f)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	l.end = At(last, uint32(size))
+	from, err := l.lastWitnessed()
+	if err != nil {
+		return err
+	}
+	if err := l.copyToNewSegment(Stretch{from, l.end}); err != nil {
+		return err
+	}
+	l.next, l.synced = l.end, l.end
+	return disk.SyncDir(l.fs, l.dir)
+}
+
+// lastWitnessed returns the place up to which the last segment is known to be
+// durable. It looks at the segment's end first, since the last witness is near it.
+func (l *Log) lastWitnessed() (Place, error) {
+	for window := Place(64 << 10); ; window *= 8 {
+		var found Findings
+		from := l.end - min(window, Place(l.end.Offset()))
+		err := l.scan(Stretch{from, l.end}, &found, func(Place, Kind, []byte) error { return nil })
+		if err != nil || found.witnessed > 0 || from.Offset() == 0 {
+			return At(l.end.Segment(), found.witnessed), err
+		}
+	}
+}
+
+// copyToNewSegment durably repeats the records of a stretch, if it has any. The
+// new segment gets its name only when it is whole, so starts that fail again and
+// again leave nothing behind.
+func (l *Log) copyToNewSegment(s Stretch) error {
+	next := At(s.From.Segment()+1, 0)
+	path := l.path(next.Segment())
+	var draft disk.File
+	write := func(kind Kind, record []byte) (err error) {
+		if draft == nil {
+			draft, err = l.fs.Create(path+disk.DraftSuffix, disk.Category)
+			if err != nil {
+				draft = nil
+				return err
+			}
+		}
+		l.marker.frame(record, kind, next)
+		_, err = draft.WriteAt(record, int64(next.Offset()))
+		next += Place(len(record))
+		return err
+	}
+	var found Findings
+	err := l.scan(s, &found, func(_ Place, kind Kind, payload []byte) error {
+		return write(kind, append(make([]byte, HeaderSize, HeaderSize+len(payload)), payload...))
+	})
+	if draft == nil {
+		return err
+	}
+	// A witness would hide from the next scan that the log's end is unreadable.
+	if err == nil && !found.EndUnreadable {
+		err = write(witnessKind, witness{offset: next.Offset()}.record())
+	}
+	if err == nil {
+		err = draft.Sync()
+	}
+	if err := errors.Join(err, draft.Close()); err != nil {
+		return fmt.Errorf("writing %s: %w", path+disk.DraftSuffix, err)
+	}
+	l.end = next
+	return l.fs.Rename(path+disk.DraftSuffix, path)
+}
+
+// FindMarkers returns the markers under which the segments in dir hold an intact
+// record, and whether the segments hold any bytes at all. It stops at the expected
+// marker, and so reads one record of a healthy log.
+func FindMarkers(fsys disk.FS, dir string, expected Marker) (markers []Marker, written bool, err error) {
+	l := &Log{fs: fsys, dir: dir}
+	segments, err := l.segments()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	for _, segment := range segments {
+		m, ok, size, err := l.markerOf(segment)
+		if err != nil {
+			return nil, false, err
+		}
+		written = written || size > 0
+		if ok && !slices.Contains(markers, m) {
+			markers = append(markers, m)
+		}
+		if ok && m == expected {
+			break
+		}
+	}
+	return markers, written, nil
+}
+
+// markerOf tries the bytes with which a segment's first and second records start.
+// It looks nowhere else, because a stranger's payload could imitate a record under
+// a marker of the stranger's choosing.
+func (l *Log) markerOf(segment uint32) (m Marker, ok bool, size int64, err error) {
+	f, err := l.fs.Open(l.path(segment))
+	if err != nil {
+		return m, false, 0, err
+	}
+	defer f.Close()
+	size, err = sizeOf(f)
+	if err != nil {
+		return m, false, 0, err
+	}
+	var header [HeaderSize]byte
+	var at int64
+	for range 2 {
+		if n, _ := f.ReadAt(header[:], at); n < HeaderSize {
+			break
+		}
+		m = Marker(header[:])
+		if m != (Marker{}) { // which a page of zeros would match at every byte
+			record, _, _, err := m.seek(f, size, At(segment, uint32(at)), nil)
+			if record != nil || err != nil {
+				return m, err == nil, size, err
+			}
+		}
+		at += int64(HeaderSize) + int64(binary.BigEndian.Uint32(header[lengthAt:]))
+	}
+	return m, false, size, nil
+}
