@@ -35,7 +35,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A note that expired during a stall of 10 s was still "known", so its repeats were dropped: a decree or a draw could stay stuck until some other note came | reading | a39d2ec | `TestANoteOutlastsAStall` |
 | A batch with a bad trade, taken up after its block, was charged to its gateway's quota for a minute, so a late dealer came to refuse an honest gateway | reading | e246e8a | `TestBatchesThatComeAfterTheirBlocksCostNoQuota` |
 | A node panicked if the decree that replaced it came while it was repairing a column | reading | ed86bbc | `TestANodeThatLosesItsPoolGivesUpItsGaps` |
-| A secrets file with a wrong checksum was ignored but not erased, and a standby might keep it for ever | reading | 206b2c2 | `TestADamagedSecretsFileIsErased` |
+| A secrets file with a wrong checksum was ignored but not erased, and a standby might keep it for ever | reading | 206b2c2 | `TestADamagedSecretsFileOfAPastEpochIsErased` |
 | In a data directory that the operator had made, any user could read the secrets file | reading | 1bde678 | `TestFilesArePrivateInAnOpenDirectory` |
 | A clock that went back lengthened the grace, so secrets were erased late | [the check of the promises](../docs/verification.md), by reading | 6b5ed77 | `TestNoClockOrRestartDelaysAnErasure` |
 | A follower that knew an epoch had closed still took later blocks sealed with that epoch's keys | reading | b127803 | `TestARetiredCommitteeCannotExtendTheOrder` |
@@ -86,7 +86,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
 | In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |
 | On a slow disk a dealer kept old secrets past the deadline | [the check on separate machines](erasure.md) | af33c99, edab7e0 | `TestTheGraceNeedsNoSyncToEnd`, `TestAnErasureGoesBeforeTheNewTerm` |
-| The secrets file skipped the field that had held a deadline, so one value had many encodings | reading, then 11 s of `FuzzSaved` | "Give the secrets file one encoding again" | `TestADeadlineFromAnEarlierBuildIsReadAndIgnored` |
+| The secrets file skipped the field that had held a deadline, so one value had many encodings | reading, then 11 s of `FuzzSaved` | "Give the secrets file one encoding again" | none: the older format is no longer read |
 | Lying standbys could together fill a node's memory, with calls that wait, unfinished requests, unread refusals or replies for the tip: over 10 GiB in 8 s | reading, and then [measuring](standbys.md) | 0a9290d | `TestOutsidersCallsDoNotAddUp`, `TestOnlyInsidersMaySendMuch`, `TestUnreadRefusalsAreCounted`, `TestALinkDoesNotKeepTheRoomOfALongQueue` |
 | Standbys could keep dealers and gateways from a node's history, and have a slow one's link closed (the latter brought in by 879ba87) | reading | 0a9290d | `TestStandbysThatFloodHoldUpOnlyTheirLike`, `TestLiarsCannotHaveASlowReaderCutOff` |
 | A pool mate that kept redialling could leave any number of calls waiting on a repair | reading | 0a9290d | `TestCallsForARepairDoNotOutliveTheirLinks` |

@@ -39,8 +39,6 @@ type Secrets struct {
 	Seat    int
 	Seated  bool // that attempt closed, with these keys
 
-	reserved uint64 // earlier builds kept a deadline here
-
 	Signing, Storage [32]byte
 	// Resharing stays for the whole epoch, to serve late openings. With the ledger
 	// it opens this seat's sub-shares of one attempt, and no other seat's.
@@ -97,7 +95,7 @@ func (f *Saved) Marshal() []byte {
 }
 
 func (f *Saved) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
 	f.Ledger.Code(c)
 	f.Identity.Code(c)
 	c.U64(&f.Progress)
@@ -115,7 +113,6 @@ func (k *Secrets) Code(c *wire.Codec) {
 	c.U64(&k.Attempt)
 	c.Int(&k.Seat, lastSeat)
 	c.Bool(&k.Seated)
-	c.U64(&k.reserved)
 	c.Fixed(k.Signing[:])
 	c.Fixed(k.Storage[:])
 	k.Delivery.Code(c)

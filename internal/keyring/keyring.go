@@ -1,15 +1,20 @@
-// Package keyring keeps a node's secrets on its disk, in a file for each epoch.
+// Package keyring keeps a node's secrets on its disk, in two files for each epoch.
 //
-// Replacing a file takes three syncs, and a slow disk takes seconds over each. A
-// file of its own lets an epoch be erased by one write in place, which waits for
-// no other write and cannot harm the secrets that are still needed.
+// A vault share cannot be recomputed, so the keyring never erases one on suspicion.
+// Each file has a twin with the same contents, and a damaged one is written again
+// from its twin or from memory. If both are damaged they stay as they are, for an
+// operator to salvage, until their epoch retires.
+//
+// Replacing a file takes three syncs, and a slow disk takes seconds over each. Files
+// of its own let an epoch be erased by writes in place, which wait for no other
+// write and cannot harm the secrets that are still needed.
 //
 // Every file holds a [handover.Saved]. They need not be saved together: each says
 // how far the ledger had come when it was written, and the furthest counts.
 package keyring
 
 import (
-	"crypto/sha256"
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,16 +27,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// Prefix begins the name of every file. Alone, it names the one for what belongs to no epoch.
-const Prefix = "secrets"
+const (
+	// Prefix begins the name of every file. Alone, it names the file for what belongs
+	// to no epoch, which holds no secret.
+	Prefix = "secrets"
+	// TwinSuffix ends the name of each file's second copy.
+	TwinSuffix = ".copy"
+)
 
-// noEpoch stands for that file, and is never retired.
+// noEpoch stands for the file that belongs to no epoch, and is never retired.
 const noEpoch = math.MaxUint64
 
 func nameOf(epoch uint64) string {
@@ -41,9 +53,11 @@ func nameOf(epoch uint64) string {
 	return fmt.Sprint(Prefix, "-", epoch)
 }
 
+func namesOf(epoch uint64) []string { return []string{nameOf(epoch), nameOf(epoch) + TwinSuffix} }
+
 // EpochOf reports whether a name is that of a keyring's file or its draft, and whose.
 func EpochOf(name string) (epoch uint64, ours bool) {
-	name = strings.TrimSuffix(name, disk.DraftSuffix)
+	name = strings.TrimSuffix(strings.TrimSuffix(name, disk.DraftSuffix), TwinSuffix)
 	epoch, err := strconv.ParseUint(strings.TrimPrefix(name, Prefix+"-"), 10, 64)
 	if err != nil {
 		epoch = noEpoch
@@ -59,98 +73,209 @@ type Ring struct {
 	first atomic.Uint64 // the epochs before it are retired
 
 	saving sync.Mutex
-	sums   map[uint64][sha256.Size]byte // of what each file holds, but for its progress
+	held   map[uint64][]byte // what each epoch's files should contain
+	lost   map[uint64]bool   // epochs whose files are both damaged, and are left alone
+	stale  map[string]bool   // files that Load found to differ from their good twin
 }
 
 // New returns the keyring in dir.
 func New(fsys disk.FS, dir string) *Ring {
-	return &Ring{fs: fsys, dir: dir, sums: make(map[uint64][sha256.Size]byte)}
+	return &Ring{fs: fsys, dir: dir, held: make(map[uint64][]byte), lost: make(map[uint64]bool), stale: make(map[string]bool)}
 }
 
-// Load returns what was last saved, for the caller to clear, or nil. It erases the
-// files that are damaged and names them: a thief could still read most of one.
-func (r *Ring) Load() (saved []byte, damaged []string, err error) {
+// Load returns what was last saved, for the caller to clear, or nil. It leaves a file
+// with a good twin for [Ring.Mend], so that a start does not wait for a slow disk.
+// It names the files that are beyond mending and keeps them, unless their epoch is
+// before first and so is over: a thief could still read most of such a file.
+//
+// If a read error leaves an epoch with no good copy, Load fails and changes nothing,
+// because the error may pass.
+func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
+	pairs, err := r.readAll()
+	parts := partsOf(pairs)
+	defer erase(parts)
+	if err != nil {
+		return nil, nil, err
+	}
 	// What is returned must not be undone by a later loss of power.
 	if err := disk.SyncDir(r.fs, r.dir); err != nil {
 		return nil, nil, err
 	}
-	parts, damaged, err := r.read()
-	if err != nil {
+	for _, p := range pairs {
+		switch {
+		case p.part != nil:
+			r.held[p.epoch] = p.part.Marshal()
+			for _, name := range p.bad {
+				r.stale[name] = true
+			}
+		case p.damaged && p.epoch >= first && p.epoch != noEpoch:
+			r.lost[p.epoch] = true
+			lost = append(lost, p.bad...)
+		}
+	}
+	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
 		return nil, nil, err
 	}
-	for epoch, part := range parts {
-		r.sums[epoch] = sum(part)
-	}
-	saved = join(parts)
-	// This also moves the secrets out of the single file that earlier builds kept.
-	return saved, damaged, r.save(saved)
+	return join(parts), lost, nil
 }
 
 // Peek is Load for onlookers. It changes nothing, and leaves out what it cannot read.
 func (r *Ring) Peek() []byte {
-	parts, _, _ := r.read()
+	pairs, _ := r.readAll()
+	parts := partsOf(pairs)
+	defer erase(parts)
 	return join(parts)
 }
 
-func (r *Ring) read() (parts map[uint64]*handover.Saved, damaged []string, err error) {
-	epochs, err := r.epochs()
-	parts = make(map[uint64]*handover.Saved)
-	var whose *handover.Saved
-	for _, epoch := range epochs {
-		data, failure := disk.Read(r.fs, r.path(epoch))
-		part := new(handover.Saved)
-		switch {
-		case errors.Is(failure, fs.ErrNotExist), errors.Is(failure, disk.ErrBlank):
-		case errors.Is(failure, disk.ErrCorrupt):
-			damaged = append(damaged, nameOf(epoch))
-		case failure != nil:
-			err = errors.Join(err, failure)
-		case wire.Unmarshal(data, part) != nil:
-			err = errors.Join(err, code.Malformed.Errorf("%s is not a secrets file of this version", r.path(epoch)))
-		case whose != nil && (part.Ledger != whose.Ledger || part.Identity != whose.Identity):
-			err = errors.Join(err, code.BadConfig.Errorf("the secrets files in %s belong to different ledgers or nodes", r.dir))
-		default:
-			part.Reshared = slices.Clone(part.Reshared) // it aliases data
-			parts[epoch], whose = part, part
+// A pair is what was found in an epoch's two files.
+type pair struct {
+	epoch   uint64
+	part    *handover.Saved // nil if neither file is good
+	bad     []string        // the names of the files that do not hold part
+	damaged bool            // some file fails its checksum, and was not merely erased
+}
+
+func partsOf(pairs []pair) map[uint64]*handover.Saved {
+	parts := make(map[uint64]*handover.Saved)
+	for _, p := range pairs {
+		if p.part != nil {
+			parts[p.epoch] = p.part
 		}
-		clear(data)
 	}
-	return parts, damaged, err
+	return parts
+}
+
+// readAll returns what it could read, even with an error.
+func (r *Ring) readAll() ([]pair, error) {
+	epochs, err := r.epochs()
+	var pairs []pair
+	var owner *handover.Saved
+	for _, epoch := range epochs {
+		p, failure := r.read(epoch)
+		pairs, err = append(pairs, p), errors.Join(err, failure)
+		switch {
+		case p.part == nil:
+		case owner == nil:
+			owner = p.part
+		case !sameOwner(p.part, owner):
+			err = errors.Join(err, r.mixed())
+		}
+	}
+	return pairs, err
+}
+
+func (r *Ring) mixed() error {
+	return code.BadConfig.Errorf("the secrets files in %s belong to different ledgers or nodes", r.dir)
+}
+
+// read takes the later of an epoch's good copies. They differ only if a crash cut a
+// Save short, in which case nothing depends on the difference.
+func (r *Ring) read(epoch uint64) (pair, error) {
+	p := pair{epoch: epoch}
+	var contents [2][]byte
+	defer func() { clear(contents[0]); clear(contents[1]) }()
+	var best []byte
+	var unread error
+	for i, name := range namesOf(epoch) {
+		data, err := disk.Read(r.fs, r.path(name))
+		contents[i] = data
+		switch {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrBlank):
+			continue
+		case errors.Is(err, disk.ErrCorrupt):
+			p.damaged = true
+			continue
+		case err != nil:
+			unread = err
+			continue
+		}
+		part := new(handover.Saved)
+		if wire.Unmarshal(data, part) != nil || !belongsIn(part, epoch) {
+			return p, code.Malformed.Errorf("%s is not a secrets file of this version and epoch", r.path(name))
+		}
+		part.Reshared = slices.Clone(part.Reshared) // it aliases data
+		if p.part != nil && !sameOwner(part, p.part) {
+			return p, r.mixed()
+		}
+		if p.part == nil || part.Progress > p.part.Progress {
+			p.part, part, best = part, p.part, data
+		}
+		erasePart(part)
+	}
+	for i, name := range namesOf(epoch) {
+		if best == nil || !bytes.Equal(contents[i], best) {
+			p.bad = append(p.bad, name)
+		}
+	}
+	if p.part == nil {
+		return p, unread
+	}
+	return p, nil
+}
+
+// Mend reads every file, and writes again from memory those that are damaged, missing
+// or unreadable. It returns their names. It costs a few small reads if all is well.
+func (r *Ring) Mend() (mended []string, err error) {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	for _, epoch := range slices.Sorted(maps.Keys(r.held)) {
+		for _, name := range namesOf(epoch) {
+			data, unread := disk.Read(r.fs, r.path(name))
+			clear(data)
+			if unread == nil && !r.stale[name] || epoch < r.first.Load() {
+				continue
+			}
+			if err := disk.Replace(r.fs, r.path(name), r.held[epoch]); err != nil {
+				return mended, err
+			}
+			delete(r.stale, name)
+			mended = append(mended, name)
+		}
+	}
+	return mended, nil
 }
 
 // Save durably replaces what the keyring holds, but never brings back a retired epoch.
 func (r *Ring) Save(saved []byte) error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	return r.save(saved)
-}
-
-func (r *Ring) save(saved []byte) error {
 	parts, err := split(saved)
 	if err != nil {
 		return err
 	}
 	defer erase(parts)
-	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil }); err != nil {
+	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
 		return err
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(parts)) {
-		if next := sum(parts[epoch]); next != r.sums[epoch] && epoch >= r.first.Load() {
-			data := parts[epoch].Marshal()
-			err := disk.Replace(r.fs, r.path(epoch), data)
-			if clear(data); err != nil {
-				return err
-			}
-			r.sums[epoch] = next
+		if epoch < r.first.Load() || unchanged(parts[epoch], r.held[epoch]) {
+			continue
+		}
+		// A node makes new secrets only for an epoch that has not begun. So if this
+		// overwrites damaged files, those held no share.
+		delete(r.lost, epoch)
+		clear(r.held[epoch])
+		r.held[epoch] = parts[epoch].Marshal()
+		if err := r.write(namesOf(epoch), r.held[epoch]); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Retire durably erases the epochs before first. Their bytes are overwritten before
-// it waits for any sync, or for a Save.
+// write replaces the files at the same time, so that a twin adds little to a handover.
+func (r *Ring) write(names []string, data []byte) error {
+	var writes errgroup.Group
+	for _, name := range names {
+		writes.Go(func() error { return disk.Replace(r.fs, r.path(name), data) })
+	}
+	return writes.Wait()
+}
+
+// Retire durably erases the epochs before first, damaged or not. Their bytes are
+// overwritten before it waits for any sync, or for a Save.
 func (r *Ring) Retire(first uint64) error {
 	for was := r.first.Load(); was < first && !r.first.CompareAndSwap(was, first); {
 		was = r.first.Load()
@@ -170,10 +295,16 @@ func (r *Ring) Retire(first uint64) error {
 // remove erases some epochs' files. The caller holds r.saving.
 func (r *Ring) remove(doomed func(epoch uint64) bool) error {
 	paths, err := r.blank(doomed)
+	for epoch, data := range r.held {
+		if doomed(epoch) {
+			clear(data)
+			delete(r.held, epoch)
+		}
+	}
+	maps.DeleteFunc(r.lost, func(epoch uint64, _ bool) bool { return doomed(epoch) })
 	for _, path := range paths {
 		err = errors.Join(err, disk.Shred(r.fs, path))
 	}
-	maps.DeleteFunc(r.sums, func(epoch uint64, _ [sha256.Size]byte) bool { return doomed(epoch) })
 	return err
 }
 
@@ -181,9 +312,12 @@ func (r *Ring) remove(doomed func(epoch uint64) bool) error {
 func (r *Ring) blank(doomed func(epoch uint64) bool) (paths []string, err error) {
 	epochs, err := r.epochs()
 	for _, epoch := range epochs {
-		if doomed(epoch) {
+		if !doomed(epoch) {
+			continue
+		}
+		for _, name := range namesOf(epoch) {
 			// The draft first, or a rename could slip between the two.
-			paths = append(paths, r.path(epoch)+disk.DraftSuffix, r.path(epoch))
+			paths = append(paths, r.path(name)+disk.DraftSuffix, r.path(name))
 		}
 	}
 	for _, path := range paths {
@@ -204,4 +338,4 @@ func (r *Ring) epochs() (epochs []uint64, err error) {
 	return slices.Compact(epochs), err
 }
 
-func (r *Ring) path(epoch uint64) string { return r.fs.PathJoin(r.dir, nameOf(epoch)) }
+func (r *Ring) path(name string) string { return r.fs.PathJoin(r.dir, name) }

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
@@ -42,6 +45,7 @@ func newDisk(t *testing.T, holding []byte) *disktest.Mem {
 // holding names the files whose bytes have an epoch's key.
 func holding(fsys disk.FS, epoch uint64) []string {
 	names, _ := fsys.List("/n")
+	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool {
 		f, err := fsys.Open("/n/" + name)
 		if err != nil {
@@ -54,12 +58,17 @@ func holding(fsys disk.FS, epoch uint64) []string {
 	})
 }
 
-func loads(t *testing.T, fsys disk.FS, want []byte, wantDamaged ...string) {
+// loads checks what a start finds, and which files it names as mended or lost.
+func loads(t *testing.T, fsys disk.FS, want []byte, wantDamaged ...string) *Ring {
 	t.Helper()
-	got, damaged, err := New(fsys, "/n").Load()
-	if err != nil || !bytes.Equal(got, want) || !slices.Equal(damaged, wantDamaged) {
-		t.Fatalf("loaded %x with %v damaged (%v), want %x", got, damaged, err, want)
+	r := New(fsys, "/n")
+	got, lost, err := r.Load(0)
+	must(t, err)
+	mended, err := r.Mend()
+	if err != nil || !bytes.Equal(got, want) || !slices.Equal(slices.Concat(mended, lost), wantDamaged) {
+		t.Fatalf("loaded %x with %v mended and %v lost (%v), want %x", got, mended, lost, err, want)
 	}
+	return r
 }
 
 func TestWhatIsSavedIsLoaded(t *testing.T) {
@@ -74,23 +83,30 @@ func TestWhatIsSavedIsLoaded(t *testing.T) {
 	}
 }
 
-// The disk begins as earlier builds left it, with everything in one file.
 func TestNoCrashLosesASecretThatIsStillNeeded(t *testing.T) {
-	mem := newDisk(t, nil)
-	must(t, disk.Replace(mem, "/n/"+Prefix, saved(1, "note", 1, 2)))
+	mem := newDisk(t, saved(1, "note", 1, 2))
+	must(t, disktest.Flip(mem, "/n/secrets-2", 20)) // so that the crashes also cut a mending short
 	var crashes []*disktest.Mem
+	var oneAtATime sync.Mutex
 	r := New(disktest.Intercept(mem, func(_, _ string, do func() error) error {
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
 		crashes = append(crashes, mem.Crash(), mem.Tear(50, uint64(len(crashes))), mem.Tear(100, 0))
 		return do()
 	}), "/n")
-	_, _, err := r.Load()
+	_, _, err := r.Load(0)
+	must(t, err)
+	_, err = r.Mend()
 	must(t, errors.Join(err, r.Save(saved(2, "", 1, 2, 3)), r.Retire(2)))
 	for i, crashed := range crashes {
-		data, damaged, err := New(crashed, "/n").Load()
+		restarted := New(crashed, "/n")
+		data, damaged, err := restarted.Load(0)
+		must(t, err)
+		_, err = restarted.Mend()
 		var s handover.Saved
 		must(t, errors.Join(err, wire.Unmarshal(data, &s)))
 		needed := slices.DeleteFunc(s.Secrets, func(k *handover.Secrets) bool { return k.Storage != keyOf(2) })
-		if len(needed) != 1 || !slices.Equal(holding(crashed, 2), []string{"secrets-2"}) {
+		if len(needed) != 1 || !slices.Equal(holding(crashed, 2), namesOf(2)) {
 			t.Fatalf("crash %d leaves %d copies, in %v, and %v damaged", i, len(needed), holding(crashed, 2), damaged)
 		}
 	}
@@ -116,7 +132,8 @@ func TestRetiringWaitsForNoSyncAndNoSave(t *testing.T) {
 	var work sync.WaitGroup
 	var saving, retiring error
 	work.Go(func() { saving = r.Save(saved(2, "", 1, 2, 3)) })
-	if <-stuck; len(holding(mem, 1)) != 2 {
+	<-stuck
+	if !slices.ContainsFunc(holding(mem, 1), func(name string) bool { return strings.HasSuffix(name, disk.DraftSuffix) }) {
 		t.Error("the save should be stuck on a draft of the epoch to be retired")
 	}
 	work.Go(func() { retiring = r.Retire(3) })
@@ -131,13 +148,101 @@ func TestRetiringWaitsForNoSyncAndNoSave(t *testing.T) {
 	loads(t, mem.Crash(), saved(2, "", 3))
 }
 
-func TestDamageCostsOneFile(t *testing.T) {
-	mem := newDisk(t, saved(1, "note", 1, 2, 3))
-	must(t, errors.Join(disktest.Flip(mem, "/n/secrets-2", 20), disk.Blank(mem, "/n/secrets-1")))
-	loads(t, mem, saved(1, "note", 3), "secrets-2")
-	if names, _ := mem.Crash().List("/n"); len(names) != 2 {
-		t.Errorf("%v are left", names)
+// harms are the ways in which a whole file can go bad.
+var harms = map[string]func(disk.FS, string) error{
+	"flipped": func(fsys disk.FS, path string) error { return disktest.Flip(fsys, path, 20) },
+	"zeroed":  disk.Blank,
+	"removed": disk.FS.Remove,
+	"emptied": func(fsys disk.FS, path string) error {
+		f, err := fsys.Create(path, disk.Category)
+		if err != nil {
+			return err
+		}
+		return f.Close()
+	},
+}
+
+func TestAStartMendsEitherCopyFromTheOther(t *testing.T) {
+	want := saved(1, "note", 1, 2)
+	for _, name := range slices.Concat(namesOf(2), namesOf(noEpoch)) {
+		mem := newDisk(t, want)
+		for _, harm := range harms {
+			must(t, harm(mem, "/n/"+name))
+			loads(t, mem, want, name)
+			loads(t, mem.Crash(), want)
+		}
+		info, err := mem.Stat("/n/" + name)
+		must(t, err)
+		for offset := range info.Size() {
+			must(t, disktest.Flip(mem, "/n/"+name, offset))
+			loads(t, mem, want, name)
+		}
 	}
+}
+
+func TestARunningNodeMendsBothCopiesFromMemory(t *testing.T) {
+	want := saved(1, "note", 1, 2)
+	mem := newDisk(t, want)
+	r := loads(t, mem, want)
+	for how, harm := range harms {
+		must(t, errors.Join(harm(mem, "/n/secrets-2"), harm(mem, "/n/secrets-2.copy")))
+		mended, err := r.Mend()
+		if err != nil || !slices.Equal(mended, namesOf(2)) {
+			t.Errorf("%s: mended %v, %v", how, mended, err)
+		}
+		loads(t, mem.Crash(), want)
+	}
+	must(t, r.Retire(2))
+	mended, err := r.Mend()
+	if err != nil || len(mended) > 0 || len(holding(mem, 1)) > 0 {
+		t.Errorf("after a retirement it mended %v, %v", mended, err)
+	}
+}
+
+func TestFilesBeyondMendingAreKeptUntilTheirEpochRetires(t *testing.T) {
+	for how, retire := range map[string]func(*Ring) error{
+		"while running": func(r *Ring) error { return r.Retire(3) },
+		"while down":    func(r *Ring) error { _, _, err := New(r.fs, "/n").Load(3); return err },
+	} {
+		mem := newDisk(t, saved(1, "note", 1, 2, 3))
+		must(t, errors.Join(disktest.Flip(mem, "/n/secrets-2", 20), disktest.Flip(mem, "/n/secrets-2.copy", 30)))
+		must(t, errors.Join(disk.Blank(mem, "/n/secrets-1"), disk.Blank(mem, "/n/secrets-1.copy"))) // an erasure that was cut short
+		r := loads(t, mem, saved(1, "note", 3), namesOf(2)...)
+		must(t, errors.Join(r.Save(saved(2, "", 3, 4)), r.Retire(2)))
+		if kept := holding(mem.Crash(), 2); !slices.Equal(kept, namesOf(2)) {
+			t.Errorf("%s: only %v are kept", how, kept)
+		}
+		must(t, retire(r))
+		if names, _ := mem.Crash().List("/n"); len(names) != 6 || len(holding(mem.Crash(), 2)) > 0 {
+			t.Errorf("%s: %v are left", how, names)
+		}
+	}
+}
+
+// unreadable is a disk on which some files cannot be opened for reading.
+type unreadable struct {
+	disk.FS
+	names []string
+}
+
+func (u unreadable) Open(path string, opts ...vfs.OpenOption) (disk.File, error) {
+	if slices.Contains(u.names, u.PathBase(path)) {
+		return nil, syscall.EIO
+	}
+	return u.FS.Open(path, opts...)
+}
+
+func TestAReadErrorLosesNothing(t *testing.T) {
+	want := saved(1, "", 1, 2)
+	mem := newDisk(t, want)
+	loads(t, unreadable{mem, []string{"secrets-2"}}, want, "secrets-2")
+
+	must(t, disktest.Flip(mem, "/n/secrets-2.copy", 20))
+	_, _, err := New(unreadable{mem, []string{"secrets-2"}}, "/n").Load(0)
+	if !errors.Is(err, syscall.EIO) {
+		t.Errorf("with the only good copy unreadable, it loaded with %v", err)
+	}
+	loads(t, mem, want, "secrets-2.copy")
 }
 
 func TestFilesThatMakeNoSenseAreRefusedAndKept(t *testing.T) {
@@ -145,7 +250,7 @@ func TestFilesThatMakeNoSenseAreRefusedAndKept(t *testing.T) {
 	for want, data := range map[error][]byte{code.BadConfig: foreign.Marshal(), code.Malformed: {9}} {
 		mem := newDisk(t, saved(1, "", 1))
 		must(t, disk.Replace(mem, "/n/secrets-2", data))
-		if _, _, err := New(mem, "/n").Load(); !errors.Is(err, want) || len(holding(mem, 1)) != 1 {
+		if _, _, err := New(mem, "/n").Load(0); !errors.Is(err, want) || len(holding(mem, 1)) != 2 {
 			t.Errorf("got %v, want %v with nothing erased", err, want)
 		}
 	}

@@ -1,7 +1,7 @@
 package keyring
 
 import (
-	"crypto/sha256"
+	"crypto/subtle"
 	"maps"
 	"slices"
 
@@ -32,41 +32,56 @@ func split(saved []byte) (map[uint64]*handover.Saved, error) {
 	return parts, nil
 }
 
-// join undoes split, and erases the parts.
+// join undoes split.
 func join(parts map[uint64]*handover.Saved) []byte {
 	if len(parts) == 0 {
 		return nil
 	}
-	defer erase(parts)
 	var whole handover.Saved
 	for _, epoch := range slices.Sorted(maps.Keys(parts)) {
 		part := parts[epoch]
 		whole.Ledger, whole.Identity, whole.Progress = part.Ledger, part.Identity, max(whole.Progress, part.Progress)
+		whole.Secrets = append(whole.Secrets, part.Secrets...)
 		if epoch == noEpoch {
 			whole.Reshared = part.Reshared
-		}
-		for _, k := range part.Secrets {
-			if k.Epoch == epoch || parts[k.Epoch] == nil { // or else it has moved to its own file
-				whole.Secrets = append(whole.Secrets, k)
-			}
 		}
 	}
 	return whole.Marshal()
 }
 
-// sum tells whether a file must be written again. Progress alone is no reason to.
-func sum(part *handover.Saved) [sha256.Size]byte {
-	timeless := *part
-	timeless.Progress = 0
-	data := timeless.Marshal()
-	defer clear(data)
-	return sha256.Sum256(data)
+// belongsIn reports whether split could have put part in an epoch's file.
+func belongsIn(part *handover.Saved, epoch uint64) bool {
+	return !slices.ContainsFunc(part.Secrets, func(k *handover.Secrets) bool { return k.Epoch != epoch })
+}
+
+func sameOwner(a, b *handover.Saved) bool { return a.Ledger == b.Ledger && a.Identity == b.Identity }
+
+// unchanged reports whether a file already holds part. Progress alone is no reason
+// to write it again.
+func unchanged(part *handover.Saved, file []byte) bool {
+	var old handover.Saved
+	defer erasePart(&old)
+	if wire.Unmarshal(file, &old) != nil {
+		return false
+	}
+	old.Progress = part.Progress
+	before, after := old.Marshal(), part.Marshal()
+	defer clear(before)
+	defer clear(after)
+	return subtle.ConstantTimeCompare(before, after) == 1
 }
 
 func erase(parts map[uint64]*handover.Saved) {
 	for _, part := range parts {
-		for _, k := range part.Secrets {
-			k.Erase()
-		}
+		erasePart(part)
+	}
+}
+
+func erasePart(part *handover.Saved) {
+	if part == nil {
+		return
+	}
+	for _, k := range part.Secrets {
+		k.Erase()
 	}
 }

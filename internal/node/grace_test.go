@@ -176,7 +176,8 @@ func TestKeySharesGoThoughTheirTermIsNeverOpened(t *testing.T) {
 	c.fs = func(p devnet.Process) disk.FS {
 		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
 			epoch := ending.Load()
-			if p != victim || op != "sync" || epoch == 0 || !strings.HasSuffix(path, fmt.Sprint(keyring.Prefix, "-", epoch+1, disk.DraftSuffix)) {
+			of, secret := keyring.EpochOf(filepath.Base(path))
+			if p != victim || op != "sync" || epoch == 0 || !secret || of != epoch+1 || !strings.HasSuffix(path, disk.DraftSuffix) {
 				return do()
 			}
 			if draft, _ := os.ReadFile(path); back.Load() && len(bytes.Trim(draft, "\x00")) > 0 {

@@ -94,11 +94,13 @@ func (n *node) claimDir() error {
 	id := n.Genesis.ID()
 	owner, path := slices.Concat(id[:], n.self[:]), n.FS.PathJoin(n.Dir, OwnerFile)
 	found, err := disk.Load(n.FS, path)
+	unmarked := errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrCorrupt):
+	case unmarked && !n.holdsForeignSecrets():
 		return disk.Replace(n.FS, path, owner)
-	case err == nil && !bytes.Equal(found, owner):
-		return code.BadConfig.Errorf("dir: %s belongs to another node or ledger; check the key and genesis, or give an empty directory", n.Dir)
+	case unmarked, err == nil && !bytes.Equal(found, owner):
+		return code.BadConfig.Errorf("dir: %s belongs to another node or ledger; check the key, genesis and dir in the config, "+
+			"and delete nothing: the directory may hold a share of the vault key", n.Dir)
 	}
 	return err
 }

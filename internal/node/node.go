@@ -142,6 +142,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.running.Go(n.catchUp)
 	n.running.Go(n.fillColumns)
 	n.running.Go(n.tendHistory)
+	n.running.Go(n.mendSecrets)
 	n.running.Go(func() { n.attend(participant) })
 
 	select {

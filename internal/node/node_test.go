@@ -176,10 +176,16 @@ func TestEachMethodRefusesJunkAndTheWrongSender(t *testing.T) {
 func TestANodeRefusesAnothersDirectory(t *testing.T) {
 	c := newCluster(t, 4, 4).up()
 	c.stop(c.Nodes()[0])
-	err := node.Run(c.ctx, node.Config{Genesis: c.Genesis, Key: c.key(c.Nodes()[1]), Dir: c.DataDir(c.Nodes()[0]), FS: disk.OS})
-	if !errors.Is(err, code.BadConfig) {
-		t.Fatal(err)
+	intruder := node.Config{Genesis: c.Genesis, Key: c.key(c.Nodes()[1]), Dir: c.DataDir(c.Nodes()[0]), FS: disk.OS}
+	for _, owner := range []string{"intact", "damaged"} {
+		err := node.Run(c.ctx, intruder)
+		if !errors.Is(err, code.BadConfig) {
+			t.Fatalf("with the owner file %s: %v", owner, err)
+		}
+		ok(t, os.WriteFile(filepath.Join(intruder.Dir, node.OwnerFile), []byte("damaged"), 0o600))
 	}
+	c.start(c.Nodes()[0])
+	c.until(c.Nodes()[0], "sat again", func(s *remote.StatusReply) bool { return s.Voting && s.Vault })
 }
 
 // tally is a network that counts the columns which its node is sent.
@@ -219,13 +225,13 @@ func TestAPoolWithoutItsDealerRebuildsEachColumnOnce(t *testing.T) {
 	}
 }
 
-// One flipped bit hides a secrets file from its node, but not from a thief. A
-// standby may never write another over it.
-func TestADamagedSecretsFileIsErased(t *testing.T) {
+// Damage hides a past epoch's secrets from their node, but not from a thief. A
+// standby may never write another file over them.
+func TestADamagedSecretsFileOfAPastEpochIsErased(t *testing.T) {
 	c := newCluster(t, 4, 8).up()
 	standby := c.with(devnet.Standby, c.Committee(c.ctx))[0]
 	c.stop(standby)
-	path := filepath.Join(c.DataDir(standby), keyring.Prefix)
+	path := filepath.Join(c.DataDir(standby), keyring.Prefix+"-0")
 	ok(t, os.WriteFile(path, []byte("a wrong checksum, and then the keys of a past epoch"), 0o600))
 	c.start(standby)
 	c.until(standby, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })

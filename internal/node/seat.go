@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"slices"
@@ -11,9 +10,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -33,37 +30,6 @@ type whisper struct {
 	seat    int
 	from    sign.PublicKey
 	message []byte
-}
-
-// loadSecrets resumes the node's part in handovers. Damaged secrets are as good
-// as lost: the node goes on without, and gets new ones by a refresh.
-func (n *node) loadSecrets() (*handover.Participant, error) {
-	n.keyring = keyring.New(n.FS, n.Dir)
-	if votes := n.FS.PathJoin(n.Dir, EngineDir); order.Damaged(n.FS, votes) {
-		n.Log.Error("the record of this dealer's votes is damaged, so it gives up its keys until a refresh")
-		if err := n.keyring.Save(nil); err != nil {
-			return nil, err
-		}
-		if err := n.destroyFoundingKey(); err != nil {
-			return nil, err
-		}
-		if err := n.FS.RemoveAll(votes); err != nil {
-			return nil, err
-		}
-	}
-	saved, damaged, err := n.keyring.Load()
-	defer clear(saved)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range damaged {
-		n.Log.Error("the secrets file is damaged, so this node may have no keys until a refresh", "file", file)
-	}
-	p, err := handover.NewParticipant(ledger.Rules(n.Genesis), n.Key, saved, rand.Reader)
-	if err == nil {
-		p.Found(n.loadFoundingKey())
-	}
-	return p, err
 }
 
 // whisper queues a sitting dealer's late opening. Each seat has room of its own,

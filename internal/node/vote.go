@@ -31,7 +31,10 @@ func (n *node) engine() *order.Engine {
 	return nil
 }
 
-func (n *node) voting() bool { return n.engine() != nil }
+func (n *node) voting() bool {
+	e := n.engine()
+	return e != nil && !e.Abstaining()
+}
 
 func (t *term) startVoting() error {
 	n := t.node

@@ -62,7 +62,8 @@ func (d *driver) decide() (*Decided, error) {
 	defer timer.Stop()
 	// An epoch's first block shows the last committee that this one is at work. A
 	// height that we have signed at may need our votes, though we forgot its work.
-	must := d.h.number == d.cfg.First || d.h.number == d.signer.remembered().last.height
+	// An abstaining dealer asks for blocks too, since only they give it its vote back.
+	must := d.h.number == d.cfg.First || d.h.number == d.signer.remembered().last.height || d.h.number <= d.forgotten
 	for {
 		work := d.machine == nil && (must || d.cfg.App.HasWork())
 		var out effects

@@ -6,10 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/seal"
 )
 
 // files names what the engine keeps: a record for the epoch, and a log for the
@@ -51,23 +49,6 @@ func (f files) prepare(height uint64) error {
 		}
 	}
 	return f.dropLogs(height)
-}
-
-// Damaged reports whether dir holds a record of what was signed that cannot be
-// read. Its dealer no longer knows what it must not contradict.
-func Damaged(fsys disk.FS, dir string) bool {
-	names, _ := fsys.List(dir)
-	return slices.ContainsFunc(names, func(name string) bool {
-		var epoch uint64
-		if _, err := fmt.Sscanf(name, recordName, &epoch); err != nil || name != fmt.Sprintf(recordName, epoch) {
-			return false
-		}
-		s, err := openSigner(fsys, fsys.PathJoin(dir, name), seal.Chain{}, nil)
-		if err == nil {
-			s.close()
-		}
-		return errors.Is(err, disk.ErrCorrupt)
-	})
 }
 
 // dropLogs removes the logs of the heights before this one. A later height's log

@@ -110,6 +110,8 @@ type Engine struct {
 	rules  *machine.Rules
 	files  files
 	signer *signer
+	// forgotten copies that field of the record, so that reading it waits for no sync.
+	forgotten uint64
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -128,7 +130,8 @@ type Engine struct {
 
 var errStopped = errors.New("stopped")
 
-// Start resumes ordering after the tip.
+// Start resumes ordering after the tip. Since its process began, the caller must have
+// seen a quorum of dealers be no further along than that.
 func Start(cfg Config) (*Engine, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
@@ -157,14 +160,44 @@ func Start(cfg Config) (*Engine, error) {
 	if err := e.files.prepare(number); err != nil {
 		return nil, fmt.Errorf("preparing %s: %w", cfg.Dir, err)
 	}
-	if e.signer, err = openSigner(cfg.FS, e.files.record(), cfg.Chain, cfg.Key); err != nil {
+	if e.signer, err = e.recoverSigner(number); err != nil {
 		return nil, err
 	}
+	e.forgotten = e.signer.remembered().forgotten
 	e.current, e.next = newHeight(cfg.Chain, number), newHeight(cfg.Chain, number+1)
 	e.current.askAt = time.Now() // we may have missed blocks while we were down
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	go e.run()
 	return e, nil
+}
+
+// recoverSigner opens the record of what was signed. If that is beyond recovery, the
+// dealer abstains at every height at which it can have signed, and then votes again.
+//
+// A dealer signs at a height only once it has stored the block before. A quorum had
+// not stored block next, so no later block had a seal when this process began, and
+// nobody had signed beyond next+1.
+func (e *Engine) recoverSigner(next uint64) (*signer, error) {
+	cfg, path := &e.cfg, e.files.record()
+	s, err := openSigner(cfg.FS, path, cfg.Chain, cfg.Key)
+	if !errors.Is(err, disk.ErrCorrupt) {
+		return s, err
+	}
+	fresh := record{forgotten: next + 1}
+	cfg.Log.Error("the record of this dealer's votes is lost, so it abstains until the others have decided two blocks; "+
+		"it keeps its keys and shares", "error", err, "abstains_through", fresh.forgotten)
+	if err := writeRecord(cfg.FS, path, &fresh); err != nil {
+		return nil, fmt.Errorf("replacing %s: %w", path, err)
+	}
+	return openSigner(cfg.FS, path, cfg.Chain, cfg.Key)
+}
+
+// Abstaining reports whether the dealer withholds its vote at the current height,
+// because it has lost the record of what it may have signed there.
+func (e *Engine) Abstaining() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.current.number <= e.forgotten
 }
 
 // Wake says that the App may have work.
@@ -175,9 +208,12 @@ func (e *Engine) Wake() {
 	}
 }
 
-// Locked returns the last height at which this dealer precommitted a block, before
-// or since it started. Up to there, a seal may exist that it has not heard of.
-func (e *Engine) Locked() uint64 { return e.signer.remembered().lock.height }
+// Locked returns the last height at which this dealer may have precommitted a block,
+// before or since it started. Up to there, a seal may exist that it has not heard of.
+func (e *Engine) Locked() uint64 {
+	r := e.signer.remembered()
+	return max(r.lock.height, r.forgotten)
+}
 
 // Advance says that the ledger got this block of the epoch elsewhere, and has
 // verified it. It does nothing unless the block is news.

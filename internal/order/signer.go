@@ -52,10 +52,15 @@ type record struct {
 	last  mark
 	votes [2]mark // the last prevote and precommit, to send again after a crash
 	lock  mark    // the last precommit for a block
+
+	// forgotten is the last height at which the dealer may have signed something that
+	// the record does not show. It signs nothing up to there.
+	forgotten uint64
 }
 
 func (r *record) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
+	c.U64(&r.forgotten)
 	for _, m := range []*mark{&r.last, &r.votes[0], &r.votes[1], &r.lock} {
 		m.Code(c)
 	}
@@ -98,7 +103,7 @@ func openSigner(fsys disk.FS, path string, chain seal.Chain, key *sign.PrivateKe
 	s := &signer{chain: chain, key: key}
 	_, err := fsys.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = createRecord(fsys, path)
+		err = writeRecord(fsys, path, new(record))
 	}
 	if err == nil {
 		s.file, err = fsys.OpenReadWrite(path, disk.Category)
@@ -114,13 +119,13 @@ func openSigner(fsys disk.FS, path string, chain seal.Chain, key *sign.PrivateKe
 	return s, nil
 }
 
-func createRecord(fsys disk.FS, path string) error {
+func writeRecord(fsys disk.FS, path string, r *record) error {
 	f, err := fsys.Create(path+".new", disk.Category)
 	if err != nil {
 		return err
 	}
 	slot := make([]byte, slotSize)
-	copy(slot, encodeSlot(new(record)))
+	copy(slot, encodeSlot(r))
 	if _, err = f.Write(slices.Repeat(slot, 2)); err == nil {
 		err = f.Sync()
 	}
@@ -164,7 +169,7 @@ func (s *signer) claim(m mark) error {
 	if s.broken != nil {
 		return s.broken
 	}
-	if m.compare(s.record.last.position) <= 0 {
+	if m.height <= s.record.forgotten || m.compare(s.record.last.position) <= 0 {
 		return errSigned
 	}
 	r := s.record
