@@ -41,6 +41,7 @@ type vice struct {
 	receipt  func(honest []byte) ([]byte, error)               // runs once the trade is saved
 	blocks   func(*api.BlocksResponse)
 	answers  func(*api.ReadResponse)
+	read     func(*read.Query) *api.ReadResponse // answers in place of the dealers
 	sequence func(*api.SuccessionsResponse)
 }
 
@@ -202,6 +203,9 @@ func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse,
 	q := new(read.Query)
 	if err := wire.Unmarshal(r.Query, q); err != nil {
 		return nil, err
+	}
+	if forge := f.get().read; forge != nil {
+		return forge(q), nil
 	}
 	answers, err := f.world.Ask(ctx, q, int(r.Want), quorum.Seats(r.Avoid))
 	response := new(api.ReadResponse)

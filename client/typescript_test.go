@@ -311,6 +311,21 @@ func TestTypeScriptRefusals(t *testing.T) {
 	ts.expect(code.BadConfig, request{Profile: profile, Verb: "prepare", To: "eve", Body: body})
 }
 
+// The forger is the only gateway, so the read can end in nothing but its deadline.
+func TestTypeScriptTakesNoForgedRefusal(t *testing.T) {
+	s, ts := scripted(t, 4)
+	drafts, _ := s.Trade(1, 300)
+	profile := s.profile(t, bob, s.bad)
+	ts.reads(profile, drafts[0].ID(), "any", drafts[0].Body)
+	for guess := range 4 {
+		attempts := s.forgeRefusals(drafts[0], guess)
+		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: 2000})
+		if attempts.Load() == 0 {
+			t.Error("the forger was never asked")
+		}
+	}
+}
+
 func TestTypeScriptRefusesADamagedDraft(t *testing.T) {
 	s, ts := scripted(t, 4)
 	profile := s.profile(t, ann, s.good)

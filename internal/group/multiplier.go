@@ -24,15 +24,15 @@ type party struct {
 // NewMultiplier keeps secret, and makes no copy that would need erasing.
 func NewMultiplier(secret *Scalar) *Multiplier { return &Multiplier{secret: secret} }
 
-// Mul returns the encoding of the secret times p.
-func (m *Multiplier) Mul(p *Point) Encoded {
+// MulEach sets out[i] to the encoding of the secret times points[i].
+func (m *Multiplier) MulEach(points []Point, out []Encoded) {
 	m.mu.Lock()
 	first := m.next == nil
 	if first {
 		m.next = &party{done: make(chan struct{})}
 	}
-	party, i := m.next, len(m.next.points)
-	party.points = append(party.points, *p)
+	party, from := m.next, len(m.next.points)
+	party.points = append(party.points, points...)
 	m.mu.Unlock()
 
 	if first {
@@ -45,6 +45,7 @@ func (m *Multiplier) Mul(p *Point) Encoded {
 		close(party.done)
 	}
 	<-party.done
-	defer clear(party.products[i][:])
-	return party.products[i]
+	products := party.products[from:][:len(points)]
+	copy(out, products)
+	clear(products)
 }

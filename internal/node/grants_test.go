@@ -100,7 +100,7 @@ func TestACutOffDealerHonoursARevokedGrantUntilItHears(t *testing.T) {
 	_, nobody := c.holder(devnet.MemberName(2))
 	serves := func(p devnet.Process) bool {
 		size := func(reader group.Encoded) int {
-			q := &read.Query{Epoch: c.saved[0].Epoch, Height: c.saved[0].Height, Trades: []int{0}, Reader: reader, Secret: read.VaultShares}
+			q := &read.Query{Epoch: c.saved[0].Epoch, Height: c.saved[0].Height, Trades: []int{0}, Reader: reader, Ephemeral: nobody, Secret: read.VaultShares}
 			answer, err := remote.Node{Network: links, Addr: c.Remote(p).Addr}.Read(c.ctx, wire.Marshal(q))
 			ok(t, err)
 			return len(answer)

@@ -18,7 +18,7 @@ import (
 const MaxAnswer = batch.MaxBytes + 128<<10
 
 // An Answer is a Disclosure that only its reader can open, and only its dealer
-// can have made. So a gateway can neither fake a refusal nor frame a dealer.
+// can have made. So nobody else can fake a refusal or frame a dealer.
 type Answer struct{ Sealed []byte }
 
 func (a *Answer) Code(c *wire.Codec) {
@@ -114,26 +114,31 @@ func (a *Answer) open(aead cipher.AEAD) (*Disclosure, error) {
 	return d, wire.Unmarshal(plain, d)
 }
 
-// cipher spends the one multiplication that a read by key shares costs a dealer.
+// cipher spends the two multiplications that a read by key shares costs a dealer.
 func (h *Holding) cipher(q *Query) (cipher.AEAD, error) {
 	if h.Delivery == nil {
 		return nil, code.Unavailable.Errorf("this dealer has no keys of epoch %d", q.Epoch)
 	}
-	p, err := q.Reader.Decode()
-	if err != nil || p.IsIdentity() {
-		return nil, code.Malformed.Errorf("the reader's key is not a key")
+	keys := decodeAll([]group.Encoded{q.Reader, q.Ephemeral})
+	if keys[0].IsIdentity() || keys[1].IsIdentity() {
+		return nil, code.Malformed.Errorf("the reader's key or its ephemeral key is not a key")
 	}
-	return newCipher(h.Delivery.Mul(&p), q.Digest(h.Ledger), h.Seat), nil
+	var shared [2]group.Encoded
+	h.Delivery.MulEach(keys, shared[:])
+	return newCipher(shared[0], shared[1], q.Digest(h.Ledger), h.Seat), nil
 }
 
-// newCipher takes shared = y·P, for the dealer's delivery key y and the reader's
-// key P. Anyone may choose P to be the R of someone else's trade, and shared is
-// then what pads that trade's key share. So it goes nowhere but into this hash,
+// newCipher takes y·P and y·E, for the dealer's delivery key y, the reader's key P
+// and its ephemeral key E. The first keeps out strangers. The second keeps out those
+// who know the secret of P, as the author and grant holders do for a counterparty.
+//
+// Anyone may choose P or E to be the R of someone else's trade, and the product is
+// then what pads that trade's key share. So both go nowhere but into this hash,
 // whose label no pad has.
 //
 // Nonces are random, since a replayed query may get a different answer.
-func newCipher(shared group.Encoded, query digest.Hash, seat int) cipher.AEAD {
-	key := digest.Sum(digest.AnswerKey, shared[:], query[:], []byte{byte(seat)})
+func newCipher(withReader, withEphemeral group.Encoded, query digest.Hash, seat int) cipher.AEAD {
+	key := digest.Sum(digest.AnswerKey, withReader[:], withEphemeral[:], query[:], []byte{byte(seat)})
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err)

@@ -18,19 +18,27 @@ import (
 // A climb is one attempt at a Job, through one Source.
 type climb struct {
 	*Reader
-	source   Source
-	job      *Job
-	key      *group.Scalar
-	reader   group.Encoded // key·G
-	nonce    [16]byte
-	sitting  *sitting
-	scope    share.Scope // of the trades
-	manifest *batch.Manifest
+	source    Source
+	job       *Job
+	key       keyPair // gives the right to read
+	ephemeral keyPair // drawn for this climb
+	sitting   *sitting
+	scope     share.Scope // of the trades
+	manifest  *batch.Manifest
 
 	trades []trade
 	text   Text         // what the trades' ciphertexts were decoded from
 	silent quorum.Seats // did not answer on an earlier rung
 	rungs  []*rung      // those climbed so far
+}
+
+type keyPair struct {
+	secret *group.Scalar
+	public group.Encoded
+}
+
+func newKeyPair(secret *group.Scalar) keyPair {
+	return keyPair{secret, new(group.Point).BaseMul(secret).Encode()}
 }
 
 // A trade is a Result in the making.

@@ -2,8 +2,8 @@
 // docs/spec/reading.md has the bytes and the argument.
 //
 // A reader sends a [Query] for trades of one entry of one block. A dealer calls
-// [Disclose] for what the reader may see, and seals that to the key in the query.
-// Nobody signs a query: whoever replays one gets an answer that only that key opens.
+// [Disclose] for what the reader may see, and seals that to the keys in the query.
+// Nobody signs a query: whoever replays one gets an answer that only those keys open.
 //
 // A [Reader] climbs a ladder, and stops at the first rung that proves its result:
 //
@@ -56,7 +56,12 @@ type Query struct {
 	Entry  int
 	Trades []int         // indexes in the batch, rising
 	Reader group.Encoded // a one-time key of the trade, or the key of a grant
-	Nonce  [16]byte      // keeps an old answer from passing for a new one
+
+	// Ephemeral is a key that the reader draws for this read alone. It keeps an old
+	// answer from passing for a new one, and others who know the secret of Reader
+	// from answering in a dealer's name.
+	Ephemeral group.Encoded
+
 	Secret Secret
 	Text   Text
 }
@@ -73,7 +78,7 @@ func (q *Query) Code(c *wire.Codec) {
 	c.Int(&q.Entry, ledger.MaxEntries-1)
 	wire.Each(c, &q.Trades, batch.MaxTrades, func(index *int) { c.Int(index, batch.MaxTrades-1) })
 	q.Reader.Code(c)
-	c.Fixed(q.Nonce[:])
+	q.Ephemeral.Code(c)
 	c.U8((*uint8)(&q.Secret))
 	c.U8((*uint8)(&q.Text))
 	if q.Secret > ProvenVaultShares || q.Text > Columns {

@@ -114,12 +114,10 @@ func (r *Reader) Read(ctx context.Context, source Source, job *Job, key *group.S
 		return nil, err
 	}
 	c := &climb{
-		Reader: r, source: source, job: job, key: key, sitting: now,
+		Reader: r, source: source, job: job, sitting: now,
+		key: newKeyPair(key), ephemeral: newKeyPair(new(group.RandomScalar(rand.Reader))),
 		scope: r.verifier.Scope(job.header.Epoch), manifest: job.manifest, trades: make([]trade, len(job.trades)),
 	}
-	var public group.Point
-	c.reader = public.BaseMul(key).Encode()
-	rand.Read(c.nonce[:])
 	for i := range c.trades {
 		c.trades[i].Result = job.trades[i]
 	}

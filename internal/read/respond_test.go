@@ -31,7 +31,10 @@ func queryBy(who *share.Keys, b *readtest.Block, secret read.Secret, text read.T
 	if !ok {
 		key, _ = who.GrantKey()
 	}
-	return &read.Query{Epoch: 1, Height: b.Header.Height, Trades: trades, Reader: sharetest.Public(key), Secret: secret, Text: text}
+	return &read.Query{
+		Epoch: 1, Height: b.Header.Height, Trades: trades, Secret: secret, Text: text,
+		Reader: sharetest.Public(key), Ephemeral: sharetest.Public(group.ScalarOf(7)),
+	}
 }
 
 func eachKind(do func(read.Secret, read.Text)) {
@@ -78,15 +81,17 @@ func TestOnlyTradesThatCountAreServed(t *testing.T) {
 		spoil func(*read.Query)
 		want  code.Code
 	}{
-		"as it is":        {func(*read.Query) {}, ""},
-		"not counted":     {func(q *read.Query) { q.Trades = []int{1} }, code.UnknownID},
-		"past the batch":  {func(q *read.Query) { q.Trades = []int{2} }, code.UnknownID},
-		"another entry":   {func(q *read.Query) { q.Entry = 1 }, code.UnknownID},
-		"another block":   {func(q *read.Query) { q.Height-- }, code.UnknownID},
-		"no trades":       {func(q *read.Query) { q.Trades = nil }, code.Malformed},
-		"a trade twice":   {func(q *read.Query) { q.Trades = []int{0, 0} }, code.Malformed},
-		"the identity":    {func(q *read.Query) { q.Reader = group.Encoded{} }, code.Malformed},
-		"no point at all": {func(q *read.Query) { q.Reader = group.Encoded{1} }, code.Malformed},
+		"as it is":                          {func(*read.Query) {}, ""},
+		"not counted":                       {func(q *read.Query) { q.Trades = []int{1} }, code.UnknownID},
+		"past the batch":                    {func(q *read.Query) { q.Trades = []int{2} }, code.UnknownID},
+		"another entry":                     {func(q *read.Query) { q.Entry = 1 }, code.UnknownID},
+		"another block":                     {func(q *read.Query) { q.Height-- }, code.UnknownID},
+		"no trades":                         {func(q *read.Query) { q.Trades = nil }, code.Malformed},
+		"a trade twice":                     {func(q *read.Query) { q.Trades = []int{0, 0} }, code.Malformed},
+		"the identity":                      {func(q *read.Query) { q.Reader = group.Encoded{} }, code.Malformed},
+		"the identity as the ephemeral key": {func(q *read.Query) { q.Ephemeral = group.Encoded{} }, code.Malformed},
+		"no point as the ephemeral key":     {func(q *read.Query) { q.Ephemeral = group.Encoded{1} }, code.Malformed},
+		"no point at all":                   {func(q *read.Query) { q.Reader = group.Encoded{1} }, code.Malformed},
 	} {
 		q := queryBy(readtest.Settlement, b, read.VaultShares, read.Columns, 0)
 		test.spoil(q)
@@ -101,17 +106,19 @@ func TestAnswersShowNoSecret(t *testing.T) {
 	drafts, b := w.Trade(1, 100)
 	h, r := w.Holding(b, 1, 0), drafts[0].R
 	point, _ := r.Decode()
-	keyShare, partial, padPoint := h.KeyShares[0].Bytes(), sharetest.Times(h.Vault.Secret, r), h.Delivery.Mul(&point)
+	keyShare, partial := h.KeyShares[0].Bytes(), sharetest.Times(h.Vault.Secret, r)
+	var padPoint [1]group.Encoded
+	h.Delivery.MulEach([]group.Point{point}, padPoint[:])
 	eachKind(func(secret read.Secret, text read.Text) {
 		// Naming the trade's R as the reader makes the dealer compute the point behind its pad.
 		oracle := queryBy(readtest.Author, b, secret, text, 0)
-		oracle.Reader = r
+		oracle.Reader, oracle.Ephemeral = r, r
 		for _, q := range []*read.Query{queryBy(readtest.Author, b, secret, text, 0), oracle} {
 			a, err := respond(q, h)
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, secret := range [][32]byte{keyShare, partial, padPoint} {
+			for _, secret := range [][32]byte{keyShare, partial, padPoint[0]} {
 				if bytes.Contains(a.Sealed, secret[:8]) {
 					t.Errorf("%+v: a secret is in the clear", q)
 				}
@@ -121,7 +128,7 @@ func TestAnswersShowNoSecret(t *testing.T) {
 			}
 
 			other := *q
-			other.Nonce[0]++
+			other.Ephemeral = sharetest.Public(group.ScalarOf(8))
 			if _, err := read.Unseal(&other, h, a); !errors.Is(err, code.Unauthenticated) {
 				t.Errorf("the answer passes for that of another query: %v", err)
 			}

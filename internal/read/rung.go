@@ -127,7 +127,7 @@ func (r *rung) holders() (seats quorum.Seats) {
 // trades, and how many more good answers it takes at the least.
 func (r *rung) query() (q *Query, slots []int, lacking int) {
 	job := r.c.job
-	q = &Query{Epoch: r.dealers.Epoch, Height: job.height, Entry: job.entry, Reader: r.c.reader, Nonce: r.c.nonce}
+	q = &Query{Epoch: r.dealers.Epoch, Height: job.height, Entry: job.entry, Reader: r.c.key.public, Ephemeral: r.c.ephemeral.public}
 	texts := 0
 	if r.text != NoText {
 		texts = max(r.n.Threshold()-r.texts.Len(), 0)
@@ -158,14 +158,14 @@ func (r *rung) open(q *Query, slots []int, seats quorum.Seats, answers map[int][
 	for seat := range seats.Each() {
 		keys = append(keys, r.dealers.Seats[seat].Delivery)
 	}
-	points := make([]group.Point, len(keys))
-	group.DecodeEach(keys, points, make([]bool, len(keys))) // a quorum vouched for them
-	group.MulEach(r.c.key, points, keys)
+	points := decodeAll(keys) // a quorum vouched for them
+	withReader, withEphemeral := make([]group.Encoded, len(keys)), make([]group.Encoded, len(keys))
+	group.MulEach(r.c.key.secret, points, withReader)
+	group.MulEach(r.c.ephemeral.secret, points, withEphemeral)
 
 	query := q.Digest(r.c.scope.Ledger)
-	for seat := range seats.Each() {
-		aead := newCipher(keys[0], query, seat)
-		keys = keys[1:]
+	for i, seat := range slices.Collect(seats.Each()) {
+		aead := newCipher(withReader[i], withEphemeral[i], query, seat)
 		var a Answer
 		if wire.Unmarshal(answers[seat], &a) != nil {
 			r.useless(seat)

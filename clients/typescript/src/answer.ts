@@ -2,7 +2,7 @@
 
 import { gcm } from "@noble/ciphers/aes.js";
 import { readRun } from "./batch.js";
-import { G, Hs, IDENTITY, parsePoint, parseScalar, type Point } from "./group.js";
+import { G, Hs, IDENTITY, parsePoint, parseScalar, type Point, times } from "./group.js";
 import type { Proof } from "./verifier.js";
 import { type Bytes, decode, type Decoder, ensure, H, join, list, u32, u64, u8, VERSION } from "./wire.js";
 
@@ -30,14 +30,24 @@ export enum Verdict {
   Unsure,
 }
 
-export const encodeQuery = (epoch: number, { header, entryIndex, index }: Proof, reader: Bytes, nonce: Bytes, secret: Secret, text: Text) =>
-  join(VERSION, u64(epoch), u64(header.height), u32(entryIndex), list([u32(index)]), reader, nonce, u8(secret), u8(text));
+export const encodeQuery = (
+  epoch: number,
+  { header, entryIndex, index }: Proof,
+  reader: Bytes,
+  ephemeral: Bytes,
+  secret: Secret,
+  text: Text,
+) => join(VERSION, u64(epoch), u64(header.height), u32(entryIndex), list([u32(index)]), reader, ephemeral, u8(secret), u8(text));
 
-/** Takes shared = p·Y. Without a result, the answer is not from this seat to this query. */
-export function unseal(shared: Bytes, queryDigest: Bytes, seat: number, answer: Bytes): Bytes | undefined {
+/**
+ * Takes the secrets of the query's two keys, and the seat's delivery key. Without a result, the answer is not from this seat to this query.
+ * Others may know the reader's secret, so the ephemeral one is what keeps them from answering in a dealer's name.
+ */
+export function unseal(reader: bigint, ephemeral: bigint, Y: Point, queryDigest: Bytes, seat: number, answer: Bytes): Bytes | undefined {
+  const key = H("answer-key", times(reader, Y), times(ephemeral, Y), queryDigest, u8(seat));
   try {
     const sealed = decode(answer, (d) => (d.version(), d.bytes()));
-    return gcm(H("answer-key", shared, queryDigest, u8(seat)), sealed.subarray(0, 12)).decrypt(sealed.subarray(12));
+    return gcm(key, sealed.subarray(0, 12)).decrypt(sealed.subarray(12));
   } catch {
     return undefined;
   }

@@ -10,7 +10,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type Disclosure, encodeQuery, provesShare, publicShare, readDisclosure, Secret, Text, unseal, Verdict } from "./answer.js";
 import { checkManifest, holders, pieceOfColumn, pieceOfRun } from "./batch.js";
 import { decodeRows, encodeRows } from "./erasure.js";
-import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, threshold, times } from "./group.js";
+import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, scalarOfHash, threshold, times } from "./group.js";
 import { deal, open, pieceSize, type Scope, type Trade } from "./share.js";
 import type { Committee, Proof, Verifier } from "./verifier.js";
 import { type Bytes, checking, decode, ensure, equal, H, hex, isZero, range, SealedError } from "./wire.js";
@@ -70,7 +70,7 @@ export class Climb {
   readonly #vault: Point[];
   readonly #scope: Scope;
   readonly #t: number;
-  readonly #nonce = randomBytes(16);
+  readonly #ephemeral = scalarOfHash(randomBytes(32));
   readonly #rungs: Rung[] = [];
   /** Sitting dealers that did not answer on an earlier rung. */
   readonly #silent: number[] = [];
@@ -164,7 +164,7 @@ export class Climb {
       const trusted = without(unasked, doubted);
       const seats = trusted.length >= lacking ? trusted : unasked;
       const want = Math.min(lacking + spare, seats.length);
-      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), this.#nonce, secret, text);
+      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), times(this.#ephemeral, G), secret, text);
       const answers = await this.source.ask(query, want, seats);
 
       const answered = seats.filter((seat) => answers.has(seat));
@@ -174,7 +174,7 @@ export class Climb {
       heard += answered.length;
       const digest = H("query", this.#scope.ledger, query);
       for (const seat of answered) {
-        const plain = unseal(times(this.key, point(dealers.seats[seat].delivery)), digest, seat, answers.get(seat)!);
+        const plain = unseal(this.key, this.#ephemeral, point(dealers.seats[seat].delivery), digest, seat, answers.get(seat)!);
         try {
           const useful = plain && this.#take(rung, secret, text, digest, seat, decode(plain, readDisclosure));
           if (!useful) this.memory.suspect(dealers, seat, AFTER_USELESS_MS);

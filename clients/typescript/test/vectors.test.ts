@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { unseal } from "../src/answer.js";
 import {
   checkCertificate,
   checkManifest,
@@ -22,7 +23,7 @@ import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
 import { type Address, checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
 import { parseProof, Verifier } from "../src/verifier.js";
-import { type Bytes, decode, Decoder, hex, join, range, unhex } from "../src/wire.js";
+import { type Bytes, decode, Decoder, H, hex, join, range, unhex } from "../src/wire.js";
 
 const vectors = (pkg: string, name: string) =>
   JSON.parse(readFileSync(new URL(`../../../../internal/${pkg}/testdata/${name}.json`, import.meta.url), "utf8"));
@@ -74,6 +75,14 @@ for (const v of vectors("share", "openings")) {
       const opened = open(unhex(v.ledger), X, front, shared, unhex(v.ciphertext));
       assert.equal(opened && hex(opened.trade.body), v.code ? undefined : v.body);
     }
+  });
+}
+
+for (const v of vectors("read", "answers")) {
+  test(`answer: ${v.name}`, () => {
+    const [p, e] = [v.reader_secret, v.ephemeral_secret].map((s) => parseScalar(unhex(s))!);
+    const plain = unseal(p, e, parseKey(unhex(v.delivery))!, H("query", unhex(v.ledger), unhex(v.query)), v.seat, unhex(v.answer));
+    assert.equal(plain ? hex(plain) : "", v.disclosure);
   });
 }
 

@@ -112,8 +112,10 @@ var bugs = []bug{
 	}, []string{"P11: two trades of one member can be linked"}},
 
 	{"a query carries its member's key", []edit{
+		{"internal/read/query.go", "type Query struct {", "type Query struct {\nMember [16]byte"},
+		{"internal/read/query.go", "q.Ephemeral.Code(c)", "q.Ephemeral.Code(c); c.Fixed(q.Member[:])"},
 		{"client/read.go", "list, err := r.gateway.api.Read(", `key := r.member.Address().Sign
-			copy(q.Nonce[:], key[:])
+			copy(q.Member[:], key[:])
 			list, err := r.gateway.api.Read(`},
 	}, []string{"P11: a node saw who a member is"}},
 }

@@ -64,7 +64,7 @@ func (r *Run) links() {
 		}
 		// A grant's key is public, and the same for every trade.
 		if c, ok := r.Order.Commitment(q.Height, q.Entry, q.Trades[0]); ok && c.Admits(q.Reader) && r.honest[c.ID()] != nil {
-			seen.add(r.honest[c.ID()], q.Reader[:], q.Nonce[:])
+			seen.add(r.honest[c.ID()], q.Reader[:], q.Ephemeral[:])
 		}
 	})
 	for _, pair := range seen.links() {
