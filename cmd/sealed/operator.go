@@ -14,9 +14,11 @@ import (
 )
 
 type operatorCommands struct {
-	Init       operatorInit `cmd:"" help:"Make an operator's key and descriptor."`
-	AddNode    addNode      `cmd:"" help:"Make a node's key and config file, and list it in the descriptor."`
-	AddGateway addGateway   `cmd:"" help:"Make a gateway's key and config file, and list it in the descriptor."`
+	Init       operatorInit     `cmd:"" help:"Make an operator's key and descriptor."`
+	AddNode    addNode          `cmd:"" help:"Make a node's key and config file, and list it in the descriptor."`
+	AddGateway addGateway       `cmd:"" help:"Make a gateway's key and config file, and list it in the descriptor."`
+	Reveal     operatorReveal   `cmd:"" help:"Agree to the terms, and print this operator's random value for the draw of the founders."`
+	Recommit   operatorRecommit `cmd:"" help:"Commit to a new random value, for a ceremony that starts again."`
 }
 
 type folderFlag struct {
@@ -60,9 +62,42 @@ type (
 func (c *addNode) Run() error    { return c.add(setup.Node) }
 func (c *addGateway) Run() error { return c.add(setup.Gateway) }
 
+type termsFlag struct {
+	Terms string `required:"" placeholder:"FILE" help:"From sealed genesis assemble."`
+}
+
+type operatorReveal struct {
+	folderFlag
+	termsFlag
+}
+
+func (c *operatorReveal) Run() error {
+	terms, err := setup.LoadTerms(c.Terms)
+	if err != nil {
+		return err
+	}
+	reveal, err := c.Dir.Reveal(terms)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(config.JSON(reveal))
+	return err
+}
+
+type operatorRecommit struct{ folderFlag }
+
+func (c *operatorRecommit) Run() error {
+	err := c.Dir.Recommit()
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Publish %s again.\n", c.Dir.DescriptorPath())
+	}
+	return err
+}
+
 type genesisCommands struct {
-	Assemble genesisAssemble `cmd:"" help:"Make genesis from the operators' descriptors, and print its ID."`
-	Check    genesisCheck    `cmd:"" help:"Check genesis against descriptors, and show what it says."`
+	Assemble genesisAssemble `cmd:"" help:"Make the terms of genesis from the operators' descriptors, and print their ID."`
+	Draw     genesisDraw     `cmd:"" help:"Make genesis from the terms and every operator's reveal, and print its ID."`
+	Check    genesisCheck    `cmd:"" help:"Check the terms or genesis against descriptors, and show what it says."`
 }
 
 type genesisAssemble struct {
@@ -72,7 +107,7 @@ type genesisAssemble struct {
 	Authority   []sign.PublicKey `required:"" placeholder:"KEY" help:"The public key of a holder of the authority. Repeat it for each."`
 	Threshold   int              `required:"" placeholder:"K" help:"How many holders must sign."`
 	Grant       []group.Encoded  `placeholder:"KEY" help:"A grant key that may read every trade, such as the settlement office's."`
-	Out         string           `required:"" placeholder:"FILE" help:"The genesis file to make."`
+	Out         string           `required:"" placeholder:"FILE" help:"The file of terms to make."`
 	Descriptors []string         `arg:"" name:"descriptor" help:"One for each operator, in any order."`
 }
 
@@ -81,10 +116,38 @@ func (c *genesisAssemble) Run() error {
 	if err != nil {
 		return err
 	}
-	g, err := setup.Assemble(setup.Terms{
+	terms, err := setup.Assemble(setup.Terms{
 		Name: c.Name, Seats: quorum.Size(c.Dealers), Round: c.Round, Grants: c.Grant,
 		Authority: genesis.Authority{Threshold: c.Threshold, Keys: c.Authority},
 	}, descriptors)
+	if err != nil {
+		return err
+	}
+	if err := config.Create(c.Out, config.JSON(terms), 0o644); err != nil {
+		return err
+	}
+	fmt.Println(terms.TermsID())
+	return nil
+}
+
+type genesisDraw struct {
+	termsFlag
+	Out     string   `required:"" placeholder:"FILE" help:"The genesis file to make."`
+	Reveals []string `arg:"" name:"reveal" help:"From sealed operator reveal: one for each operator, in any order."`
+}
+
+func (c *genesisDraw) Run() error {
+	terms, err := setup.LoadTerms(c.Terms)
+	if err != nil {
+		return err
+	}
+	reveals := make([]setup.Reveal, len(c.Reveals))
+	for i, path := range c.Reveals {
+		if err := config.LoadJSON(path, "an operator's reveal", &reveals[i]); err != nil {
+			return err
+		}
+	}
+	g, err := setup.Draw(terms, reveals)
 	if err != nil {
 		return err
 	}
@@ -96,12 +159,17 @@ func (c *genesisAssemble) Run() error {
 }
 
 type genesisCheck struct {
-	genesisFlag
+	Genesis     string   `required:"" xor:"file" placeholder:"FILE" help:"The ledger's genesis file."`
+	Terms       string   `required:"" xor:"file" placeholder:"FILE" help:"The terms, before the founders are drawn."`
 	Descriptors []string `arg:"" optional:"" name:"descriptor" help:"Your own, and any others that you have."`
 }
 
 func (c *genesisCheck) Run() error {
-	g, err := genesis.Load(c.Genesis)
+	load, path := genesis.Load, c.Genesis
+	if c.Terms != "" {
+		load, path = setup.LoadTerms, c.Terms
+	}
+	g, err := load(path)
 	if err != nil {
 		return err
 	}

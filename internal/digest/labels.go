@@ -75,18 +75,22 @@ const (
 
 // Genesis, the authority and blocks.
 const (
-	Genesis       Label = "sealed/1/genesis"
-	FoundingSeed  Label = "sealed/1/founding-seed"
-	Committee     Label = "sealed/1/committee"
-	Turn          Label = "sealed/1/turn"
-	Decree        Label = "sealed/1/decree"
-	DecreeLink    Label = "sealed/1/decree-link"
-	Registry      Label = "sealed/1/registry"
-	RegistryPools Label = "sealed/1/registry-pools"
-	BlockHeader   Label = "sealed/1/header"
-	BlockBody     Label = "sealed/1/body"
-	BlockEntry    Label = "sealed/1/entry"
-	Note          Label = "sealed/1/note"
+	Genesis            Label = "sealed/1/genesis"
+	GenesisTerms       Label = "sealed/1/genesis-terms"
+	FoundingValue      Label = "sealed/1/founding-value"
+	FoundingCommitment Label = "sealed/1/founding-commitment"
+	FoundingTicket     Label = "sealed/1/founding-ticket"
+	FoundingSeed       Label = "sealed/1/founding-seed"
+	Committee          Label = "sealed/1/committee"
+	Turn               Label = "sealed/1/turn"
+	Decree             Label = "sealed/1/decree"
+	DecreeLink         Label = "sealed/1/decree-link"
+	Registry           Label = "sealed/1/registry"
+	RegistryPools      Label = "sealed/1/registry-pools"
+	BlockHeader        Label = "sealed/1/header"
+	BlockBody          Label = "sealed/1/body"
+	BlockEntry         Label = "sealed/1/entry"
+	Note               Label = "sealed/1/note"
 )
 
 // Checksums of the files that people keep.

@@ -70,9 +70,10 @@ func newFakeDealers(t testing.TB, n quorum.Size) *fakeDealers {
 		moods:     make([]mood, n),
 		manifests: map[batch.ID]*batch.Manifest{}, ordered: map[string]bool{}, receipts: map[share.ID][]byte{},
 	}
-	f.genesis = &genesis.Genesis{Version: 1, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{f.authority.Public()}}}
+	f.genesis = &genesis.Genesis{Version: genesis.Version, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{f.authority.Public()}}}
 	for seat, key := range f.Signing {
 		f.genesis.Pools = append(f.genesis.Pools, []committee.Node{{Name: fmt.Sprint("n", seat), Address: fmt.Sprint("n:", seat), Key: key}})
+		f.genesis.FoundingKeys = append(f.genesis.FoundingKeys, []sign.PublicKey{key})
 		f.delivered = append(f.delivered, map[batch.ID]bool{})
 	}
 	f.chain = ledger.NewChain(f.genesis)

@@ -4,7 +4,6 @@ package genesis
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,9 +20,8 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// Version is the format of Genesis that this build writes. It also reads version 1,
-// which has no founding keys: there the founders sign with their identities.
-const Version = 2
+// Version is the format of Genesis that this build reads and writes.
+const Version = 3
 
 // MaxRound is the longest that a committee may sit.
 const MaxRound = 366 * 24 * time.Hour
@@ -38,7 +36,12 @@ type Genesis struct {
 
 	// FoundingKeys has a key for each node of Pools, in the same place. Founders sign
 	// epoch 0 with these and then destroy them, as dealers do in every later epoch.
-	FoundingKeys [][]sign.PublicKey `json:"founding_keys,omitempty"`
+	FoundingKeys [][]sign.PublicKey `json:"founding_keys"`
+
+	// Contributors commit to the random values that draw the founders. Reveals holds
+	// those values in the same order, and is empty in terms that are not yet a genesis.
+	Contributors []Contributor `json:"contributors"`
+	Reveals      []Reveal      `json:"reveals,omitempty"`
 }
 
 // Load reads and checks a genesis file.
@@ -78,6 +81,17 @@ func (g *Genesis) JSON() []byte {
 
 // Check returns the first thing wrong with g, naming its field.
 func (g *Genesis) Check() error {
+	if err := g.CheckTerms(); err != nil {
+		return err
+	}
+	if err := g.checkReveals(); err != nil {
+		return code.BadConfig.Errorf("genesis: %v", err)
+	}
+	return nil
+}
+
+// CheckTerms is Check for all but the reveals.
+func (g *Genesis) CheckTerms() error {
 	if err := g.check(); err != nil {
 		return code.BadConfig.Errorf("genesis: %v", err)
 	}
@@ -86,8 +100,8 @@ func (g *Genesis) Check() error {
 
 func (g *Genesis) check() error {
 	switch {
-	case g.Version < 1 || g.Version > Version:
-		return fmt.Errorf("version: is %d, but this build reads 1 to %d; use a matching build", g.Version, Version)
+	case g.Version != Version:
+		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", g.Version, Version)
 	case g.Name == "" || len(g.Name) > committee.MaxText:
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
 	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):
@@ -99,16 +113,13 @@ func (g *Genesis) check() error {
 	if err := g.Registry.Check(); err != nil {
 		return err
 	}
-	return g.checkFoundingKeys()
+	if err := g.checkFoundingKeys(); err != nil {
+		return err
+	}
+	return g.checkContributors()
 }
 
 func (g *Genesis) checkFoundingKeys() error {
-	if g.Version == 1 {
-		if len(g.FoundingKeys) > 0 {
-			return errors.New("founding_keys: version 1 has none; get a fresh copy")
-		}
-		return nil
-	}
 	if !slices.EqualFunc(g.FoundingKeys, g.Pools, func(keys []sign.PublicKey, pool []committee.Node) bool { return len(keys) == len(pool) }) {
 		return errors.New("founding_keys: give one for each node, laid out as the pools are")
 	}
@@ -133,31 +144,13 @@ func (g *Genesis) checkFoundingKeys() error {
 // ID names the ledger. Every signature and commitment covers it.
 func (g *Genesis) ID() digest.Hash { return digest.Of(digest.Genesis, g) }
 
-// Founders returns the committee of epoch 0, which makes the vault key and then
-// sits for round 1. No shared key exists yet to draw with, so genesis picks it:
-// whoever signs up to a genesis should look at who its founders are.
-func (g *Genesis) Founders() *committee.Committee {
-	id := g.ID()
-	c := &committee.Committee{First: 1, Seed: digest.Sum(digest.FoundingSeed, id[:])}
-	for seat, pool := range g.Pools {
-		ticket := digest.Sum(digest.FoundingSeed, id[:], digest.U64(uint64(seat)))
-		i := binary.BigEndian.Uint64(ticket[:]) % uint64(len(pool))
-		founder := committee.Seat{Node: pool[i], Signing: pool[i].Key}
-		if g.Version > 1 {
-			founder.Signing = g.FoundingKeys[seat][i]
-		}
-		c.Seats = append(c.Seats, founder)
-	}
-	return c
-}
-
 func (g *Genesis) Code(c *wire.Codec) {
 	c.Int(&g.Version, Version)
 	c.String(&g.Name, committee.MaxText)
 	c.U64(&g.RoundSeconds)
 	g.Authority.Code(c)
 	g.Registry.Code(c)
-	if g.Version > 1 {
-		wire.Each(c, &g.FoundingKeys, quorum.MaxSeats, func(keys *[]sign.PublicKey) { wire.List(c, keys, MaxPool) })
-	}
+	wire.Each(c, &g.FoundingKeys, quorum.MaxSeats, func(keys *[]sign.PublicKey) { wire.List(c, keys, MaxPool) })
+	wire.List(c, &g.Contributors, maxContributors)
+	wire.List(c, &g.Reveals, maxContributors)
 }

@@ -14,7 +14,7 @@ import (
 func (n *node) loadFoundingKey() *sign.PrivateKey {
 	c := n.now().Committee
 	seat, seated := c.SeatOf(n.self)
-	if c.Epoch > 0 || !seated || c.Seats[seat].Signing == n.self {
+	if c.Epoch > 0 || !seated {
 		return nil
 	}
 	key, err := config.LoadKey(n.FoundingKey)

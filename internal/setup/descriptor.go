@@ -1,6 +1,7 @@
 // Package setup founds a ledger among operators who share no secret. Each makes
 // its keys in a folder of its own and publishes a signed descriptor. Anyone
-// assembles genesis from the descriptors, and each operator reviews the result.
+// assembles the terms from the descriptors. Each operator reviews them and then
+// reveals a random value, and the values together draw the founders.
 package setup
 
 import (
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	version      = 1
+	version      = 2
 	maxProcesses = quorum.MaxSeats * genesis.MaxPool
 )
 
@@ -37,8 +38,14 @@ const (
 type Descriptor struct {
 	Version   int            `json:"version"`
 	Operator  string         `json:"operator"`
-	Key       sign.PublicKey `json:"key"` // the operator's; it signs descriptors and nothing else
+	Key       sign.PublicKey `json:"key"` // the operator's; it signs descriptors and the terms, and nothing else
 	Processes []Process      `json:"processes"`
+
+	// Commitment is to the operator's random value for the draw of the founders,
+	// which follows from the operator's secret key and Nonce.
+	Commitment digest.Hash `json:"commitment"`
+	Nonce      digest.Hash `json:"nonce"`
+
 	Signature sign.Signature `json:"signature"`
 }
 
@@ -154,7 +161,7 @@ func (d *Descriptor) enlistment(p Process) digest.Hash {
 
 // digest covers everything, since each enlistment covers its whole entry.
 func (d *Descriptor) digest() digest.Hash {
-	parts := [][]byte{d.Key[:], digest.U64(uint64(len(d.Processes)))}
+	parts := [][]byte{d.Key[:], d.Commitment[:], d.Nonce[:], digest.U64(uint64(len(d.Processes)))}
 	for _, p := range d.Processes {
 		h := d.enlistment(p)
 		parts = append(parts, h[:])

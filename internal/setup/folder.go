@@ -17,6 +17,7 @@ import (
 // A Folder holds one operator's secrets:
 //
 //	operator.key  descriptor.json
+//	revealed-*                      the terms for which a random value was revealed
 //	NAME/key  NAME/config.toml      for each process; move them to its machine
 //	NAME/founding.key               for each node; move it too, and keep no copy
 type Folder string
@@ -46,6 +47,7 @@ func (f Folder) Init(operator string) (*Descriptor, error) {
 		return nil, err
 	}
 	d := &Descriptor{Version: version, Operator: operator, Key: key.Public(), Processes: []Process{}}
+	d.commit(key)
 	return d, f.publish(d, key)
 }
 

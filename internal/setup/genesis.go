@@ -29,8 +29,8 @@ type Terms struct {
 	Grants    []group.Encoded // each covers every trade
 }
 
-// Assemble returns the one genesis that follows from the terms and the verified
-// descriptors, in whatever order they come.
+// Assemble returns the genesis, still without its reveals, that follows from the
+// terms and the verified descriptors in whatever order they come.
 func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 	g := &genesis.Genesis{Version: genesis.Version, Name: t.Name, RoundSeconds: uint64(max(t.Round, 0) / time.Second), Authority: t.Authority}
 	g.Authority.Keys, g.Grants = sorted(t.Authority.Keys), []genesis.Grant{}
@@ -43,6 +43,7 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 		if slices.ContainsFunc(descriptors[:i], func(e *Descriptor) bool { return e.Operator == d.Operator || e.Key == d.Key }) {
 			return nil, code.BadConfig.Errorf("operator: two descriptors share the name or the key of %s; give one for each operator", d.Operator)
 		}
+		g.Contributors = append(g.Contributors, d.contributor())
 		for _, p := range d.Processes {
 			switch {
 			case p.Role == Gateway:
@@ -58,6 +59,7 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 		return nil, code.BadConfig.Errorf("gateways: no descriptor lists one; add one with `sealed operator add-gateway`")
 	}
 	slices.SortFunc(g.Gateways, func(a, b genesis.Gateway) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(g.Contributors, func(a, b genesis.Contributor) int { return cmp.Compare(a.Operator, b.Operator) })
 	var err error
 	if g.Pools, err = layOut(nodes, t.Seats); err != nil {
 		return nil, err
@@ -68,7 +70,7 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 			g.FoundingKeys[seat] = append(g.FoundingKeys[seat], founding[node.Key])
 		}
 	}
-	return g, g.Check()
+	return g, g.CheckTerms()
 }
 
 func sorted[K ~[32]byte](keys []K) []K {
@@ -80,7 +82,7 @@ func layOut(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
 	return draw.Pools(nodes, n)
 }
 
-// Matches checks that genesis lists an operator's processes just as its
+// Matches checks that genesis lists an operator's processes and commitment just as its
 // descriptor does, and no other node under its name.
 func (d *Descriptor) Matches(g *genesis.Genesis) error {
 	const advice = "do not start; have genesis assembled again from the right descriptor"
@@ -92,7 +94,7 @@ func (d *Descriptor) Matches(g *genesis.Genesis) error {
 			return code.BadConfig.Errorf("genesis: %s %s of %s is missing or altered; %s", p.Role, p.Name, d.Operator, advice)
 		}
 		// Whoever put its own key here would vote in this node's name.
-		if p.Role == Node && p.FoundingKey != foundingKey(g, seat, node) {
+		if p.Role == Node && p.FoundingKey != g.FoundingKeys[seat][slices.Index(g.Pools[seat], node)] {
 			return code.BadConfig.Errorf("genesis: the founding key of %s of %s is missing or altered; %s", p.Name, d.Operator, advice)
 		}
 		own[p.Key] = true
@@ -104,19 +106,14 @@ func (d *Descriptor) Matches(g *genesis.Genesis) error {
 			}
 		}
 	}
+	if !slices.Contains(g.Contributors, d.contributor()) {
+		return code.BadConfig.Errorf("genesis: the commitment of %s for the draw of the founders is missing, altered or of an earlier ceremony; %s", d.Operator, advice)
+	}
 	return nil
 }
 
-// foundingKey returns that of a node in a seat's pool, or zeros if genesis has none.
-func foundingKey(g *genesis.Genesis, seat int, node committee.Node) (key sign.PublicKey) {
-	if len(g.FoundingKeys) > 0 {
-		key = g.FoundingKeys[seat][slices.Index(g.Pools[seat], node)]
-	}
-	return key
-}
-
 // Review checks genesis against the descriptors, and writes out all that an
-// operator agrees to by starting.
+// operator agrees to by revealing and starting. Terms have no ID and no founders yet.
 func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error {
 	vouched := make(map[string]string)
 	for _, d := range descriptors {
@@ -131,12 +128,21 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 		layout = "LAID OUT BY HAND: ask why"
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "ledger\t%q\nid\t%v\n", g.Name, g.ID())
+	fmt.Fprintf(w, "ledger\t%q\nterms\t%v\n", g.Name, g.TermsID())
+	founders := make(map[string][]string)
+	if len(g.Reveals) > 0 {
+		fmt.Fprintf(w, "id\t%v\n", g.ID())
+		for _, founder := range g.Founders().Seats {
+			founders[founder.Operator] = append(founders[founder.Operator], committee.Printable(founder.Name))
+		}
+	}
+	var contributors []string
+	for _, c := range g.Contributors {
+		contributors = append(contributors, committee.Printable(c.Operator))
+	}
+	fmt.Fprintf(w, "founders\tdrawn by the random values of %s\n", strings.Join(contributors, ", "))
 	fmt.Fprintf(w, "committee\t%d dealers, of which %d may be faulty, drawn anew every %v\n", n, n.Faulty(), time.Duration(g.RoundSeconds)*time.Second)
 	fmt.Fprintf(w, "pools\t%d nodes, %s\n", len(nodes), layout)
-	if len(g.FoundingKeys) == 0 {
-		fmt.Fprintln(w, "founders\tSIGN WITH THEIR IDENTITIES: whoever ever steals those can show a new client a false ledger")
-	}
 	fmt.Fprintf(w, "authority\tany %d of these keys\n", g.Authority.Threshold)
 	for _, key := range g.Authority.Keys {
 		fmt.Fprintf(w, "\t%v\n", key)
@@ -148,10 +154,9 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 		fmt.Fprintf(w, "gateway\t%v\n", gateway)
 	}
 
-	owned, reach, founders := make(map[string]int), make(map[string]quorum.Seats), make(map[string][]string)
-	for seat, founder := range g.Founders().Seats {
-		founders[founder.Operator] = append(founders[founder.Operator], committee.Printable(founder.Name))
-		for _, node := range g.Pools[seat] {
+	owned, reach := make(map[string]int), make(map[string]quorum.Seats)
+	for seat, pool := range g.Pools {
+		for _, node := range pool {
 			owned[node.Operator]++
 			reach[node.Operator] |= 1 << seat
 		}

@@ -86,7 +86,7 @@ func TestAnAssemblerCannotCheatUnseen(t *testing.T) {
 		"node a1 of a is missing or altered":            func(g *genesis.Genesis) { g.Pools[0][1].Address = "elsewhere:1" },
 		"gateway a2 of a is missing or altered":         func(g *genesis.Genesis) { g.Gateways = g.Gateways[1:] },
 		"founding key of a1 of a is missing or altered": func(g *genesis.Genesis) { g.FoundingKeys[0][1] = sign.NewKey().Public() },
-		"founding key of a0 of a is missing or altered": func(g *genesis.Genesis) { g.Version, g.FoundingKeys = 1, nil },
+		"commitment of a for the draw":                  func(g *genesis.Genesis) { g.Contributors = g.Contributors[1:] },
 		`"b0" is listed under a`:                        func(g *genesis.Genesis) { g.Pools[1][0].Operator = "a" },
 	} {
 		g, err := Assemble(terms, descriptors)
@@ -119,6 +119,7 @@ func TestDescriptorsCannotBeForged(t *testing.T) {
 		{"processes[1].enlistment:", true, func(d *Descriptor) { d.Processes[1].FoundingKey = rival.Processes[1].FoundingKey }},
 		{"processes[2].enlistment:", true, func(d *Descriptor) { d.Processes[2].Role = Node }},
 		{"processes[3].enlistment:", true, func(d *Descriptor) { d.Processes = append(d.Processes, rival.Processes[0]) }},
+		{"signature:", false, func(d *Descriptor) { d.Commitment[0]++ }},
 		{"operator:", true, func(d *Descriptor) { d.Operator = "a\x1b[2K" }},
 		{"version:", true, func(d *Descriptor) { d.Version++ }},
 	} {

@@ -22,8 +22,9 @@ interface GenesisFile {
   pools: (Listing & { operator: string })[][];
   gateways: Listing[] | null;
   grants: { key: string; from: number; to: number }[] | null;
-  /** From version 2 on. */
   founding_keys: string[][];
+  contributors: { operator: string; key: string; commitment: string }[] | null;
+  reveals?: { value: string; signature: string }[];
 }
 
 interface RosterFile {
@@ -48,25 +49,24 @@ export type Genesis = ReturnType<typeof parseGenesis>;
 export function parseGenesis(json: string) {
   return checking("bad_config", () => {
     const g: GenesisFile = JSON.parse(json);
-    ensure(
-      [1, 2].includes(g.version),
-      "bad_config",
-      `genesis: version: is ${g.version}, but this build reads 1 to 2; use a matching build`,
-    );
+    ensure(g.version === 3, "bad_config", `genesis: version: is ${g.version}, but this build reads 3; use a matching build`);
     ensure(validSeats(g.pools.length), "bad_config", "genesis: pools: there must be 4 to 64; get a fresh copy");
     const gateways = g.gateways ?? [];
-    const id = H(
-      "genesis",
+    const terms = join(
       join(u32(g.version), text(g.name), u64(g.round_seconds), u32(g.authority.threshold), list(g.authority.keys.map(key))),
       list(g.pools.map((pool) => list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), key(n.key)))))),
       list(gateways.map(listing)),
       list((g.grants ?? []).map((grant) => join(key(grant.key), u64(grant.from), u64(grant.to)))),
-      g.version > 1 ? list(g.founding_keys.map((keys) => list(keys.map(key)))) : join(),
+      list(g.founding_keys.map((keys) => list(keys.map(key)))),
+      list((g.contributors ?? []).map((c) => join(text(c.operator), key(c.key), key(c.commitment)))),
     );
+    const reveals = g.reveals ?? [];
+    const id = H("genesis", terms, list(reveals.map((r) => join(key(r.value), unhex(r.signature)))));
+    const seed = H("founding-seed", H("genesis-terms", terms, list([])), ...reveals.map((r) => key(r.value)));
     const founders = g.pools.map((pool, seat) => {
-      const ticket = bytesToNumberBE(H("founding-seed", id, u64(seat)).subarray(0, 8));
+      const ticket = bytesToNumberBE(H("founding-ticket", seed, u64(seat)).subarray(0, 8));
       const i = Number(ticket % BigInt(pool.length));
-      return { identity: key(pool[i].key), signing: key(g.version > 1 ? g.founding_keys[seat][i] : pool[i].key) };
+      return { identity: key(pool[i].key), signing: key(g.founding_keys[seat][i]) };
     });
     return { id, authority: g.authority, founders, gateways };
   });

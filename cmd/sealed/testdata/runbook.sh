@@ -61,8 +61,14 @@ sealed read --profile bakery $id | cmp school/trade.txt
 for name in ${dealers[@]:0:2}; do start $name; done
 await says 'gateway, ready'
 
-: The wrong genesis
-sed 's/"tidewater"/"elsewhere"/' public/genesis.json > other.json
+: The wrong genesis, as from a rehearsal with the same keys
+sed 's/"tidewater"/"elsewhere"/' public/terms.json > other-terms.json
+for op in north east south west coop; do
+  mkdir rehearsal-$op
+  cp $op/{operator.key,descriptor.json} rehearsal-$op
+  sealed operator reveal --dir rehearsal-$op --terms other-terms.json > rehearsal-$op/reveal
+done
+sealed genesis draw --terms other-terms.json --out other.json rehearsal-*/reveal
 sed "s|^genesis = .*|genesis = '$PWD/other.json'|; s|^dir = .*|dir = 'astray'|" $(home $victim)/config.toml > $(home $victim)/wrong.toml
 stop $victim
 sealed node --config $(home $victim)/wrong.toml 2> $(home $victim)/log & pid[$victim]=$!

@@ -65,6 +65,7 @@ func New(t testing.TB, seats int) *Ledger {
 		g.FoundingKeys[i%seats] = append(g.FoundingKeys[i%seats], founding[i].Public())
 		g.Pools[i%seats] = append(g.Pools[i%seats], committee.Node{Name: name, Operator: name, Address: name + ":1", Key: key.Public()})
 	}
+	g.DrawAlone("test")
 	l.check(g.Check())
 	for i, key := range keys {
 		p, err := handover.NewParticipant(ledger.Rules(g), key, nil, rand.Reader)

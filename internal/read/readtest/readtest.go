@@ -109,6 +109,7 @@ func New(t testing.TB, n quorum.Size) *World {
 		g.FoundingKeys = append(g.FoundingKeys, []sign.PublicKey{founders.signers[seat].Public()})
 		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key.Public()}})
 	}
+	g.DrawAlone("test")
 	w := &World{
 		Genesis: g, Verifier: ledger.NewVerifier(g), Size: n, t: t, vault: group.RandomScalar(crand.Reader),
 		epochs: []*epoch{founders}, chain: ledger.NewChain(g), saved: make(map[share.ID]place), rand: rand.New(rand.NewPCG(1, 2)),
