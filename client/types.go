@@ -67,7 +67,7 @@ const (
 	ErrBadShare        = code.BadShare        // a share fails its commitment
 	ErrBadReceipt      = code.BadReceipt      // a receipt does not prove what it says
 	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
-	ErrMalformedTrade  = code.MalformedTrade  // saved, but its author encrypted junk
+	ErrMalformedTrade  = code.MalformedTrade  // saved, but junk, or hidden from its counterparty
 	ErrUnknownID       = code.UnknownID       // no saved trade has this ID
 	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
 	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant

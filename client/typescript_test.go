@@ -236,11 +236,19 @@ func TestTypeScriptCheatingAuthors(t *testing.T) {
 		}
 	}
 
-	// A polynomial of its own: the commitment vouches for nothing, but the trade is sound.
+	// A polynomial of its own: nobody can redo the split.
 	own := s.Splitter().Deal(s.Draft(100))
 	own.F[1] = group.RandomScalar(rand.Reader)
 	own.F.AtSeats(own.KeyShares)
-	verdict("", s.Splitter().Seal(own), 0, func(*readtest.Block) readtest.Liar { return readtest.WrongShares })
+	verdict(code.MalformedTrade, s.Splitter().Seal(own), 0, func(*readtest.Block) readtest.Liar { return readtest.WrongShares })
+
+	// A hidden debt: the counterparty's tag is junk.
+	hidden := s.Draft(100)
+	hidden.Readers[1][0]++
+	hidden.Sign(readtest.Author, s.Genesis.ID())
+	_, err := s.Save(0, s.Splitter().Split(hidden))
+	must(t, err)
+	ts.expect(code.MalformedTrade, request{Profile: s.profile(t, settlement, s.good), Verb: "read", ID: hidden.ID()})
 
 	// It saves junk, and a liar hands out the pieces of a ciphertext that opens.
 	draft := s.Draft(100)

@@ -46,7 +46,7 @@ func TestTranscripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact,
+			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact, "hide": hide,
 		},
 	})
 }

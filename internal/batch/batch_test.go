@@ -121,7 +121,7 @@ func TestSaveAndRebuild(t *testing.T) {
 				}
 				for i, d := range drafts {
 					c, r := m.At(i), share.Combine(seats, keyShares[i])
-					trade, err := w.Opener.BySecret(&c, &r, ciphertexts[i])
+					trade, err := w.Opener.BySecret(w.Scope, &c, &r, ciphertexts[i])
 					if err != nil || !bytes.Equal(trade.Body, d.Body) || m.ID(i) != d.ID() {
 						t.Fatalf("trade %d: %v", i, err)
 					}

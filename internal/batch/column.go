@@ -142,7 +142,7 @@ func (m *Manifest) Run(col *Column, tree merkle.Tree, i int) Run {
 // CheckRun returns the seat's i-th piece, if the run is under the seat's root.
 //
 // That exposes a lying dealer, but not one whose root a lying gateway forged: the
-// fingerprint needs a whole column. Confirm the result with share.Vouches.
+// fingerprint needs a whole column. Confirm the result with a share.Opener.
 func (h *Header) CheckRun(seat, i int, r *Run) ([]byte, error) {
 	n, run := h.Size(), i/RunLength
 	from, to := h.runBounds(run)

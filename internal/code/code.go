@@ -26,7 +26,7 @@ const (
 	ForeignDecree   Code = "foreign_decree"  // a decree was made for another ledger, or another history of decrees
 	BadReceipt      Code = "bad_receipt"     // a receipt does not prove what it says
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
-	MalformedTrade  Code = "malformed_trade" // saved, but its author encrypted junk
+	MalformedTrade  Code = "malformed_trade" // saved, but its author did not make it by the rules
 	UnknownID       Code = "unknown_id"      // no saved trade has this ID
 	UnknownMember   Code = "unknown_member"  // not on the roster
 	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant

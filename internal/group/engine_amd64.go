@@ -66,3 +66,16 @@ func (eightLanes) newBases(points []Point) *Bases {
 	tables := lanes.NewTables(count, func(i int) *lanes.Point { return coordinates(points[i].get()) })
 	return &Bases{func(s *Scalar, out []Encoded) { lanes.MulTables(&s.v, tables, out[:count]) }}
 }
+
+func (eightLanes) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
+	lanes.MulPairs(
+		func(i int) *edwards25519.Scalar { return &scalars[i].v },
+		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
+}
+
+func (eightLanes) newBase(base *Point) *Base {
+	table := lanes.NewTable(coordinates(base.get()))
+	return &Base{func(scalars []Scalar, out []Encoded) {
+		lanes.MulTable(func(i int) *edwards25519.Scalar { return &scalars[i].v }, table, out)
+	}}
+}

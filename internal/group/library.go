@@ -56,3 +56,21 @@ func (library) newBases(points []Point) *Bases {
 		}
 	}}
 }
+
+func (library) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
+	var p Point
+	for i := range points {
+		out[i] = p.Mul(&scalars[i], &points[i]).Encode()
+	}
+}
+
+func (library) newBase(base *Point) *Base {
+	table := curve.NewRistrettoBasepointTable(base.get())
+	return &Base{func(scalars []Scalar, out []Encoded) {
+		p := Point{set: true}
+		for i := range scalars {
+			p.v.MulBasepoint(table, scalars[i].multiplier())
+			out[i] = p.Encode()
+		}
+	}}
+}

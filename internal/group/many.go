@@ -6,7 +6,9 @@ type engine interface {
 	mulEach(s *Scalar, points []Point, out []Encoded)
 	multiMul(scalars []Scalar, points []Point) Point
 	combineEach(scalars []Scalar, rows [][]Point, out []Encoded)
+	mulPairs(scalars []Scalar, points []Point, out []Encoded)
 	newBases(points []Point) *Bases
+	newBase(p *Point) *Base
 }
 
 // engineFor returns the library for so few points that it is faster. The least
@@ -27,6 +29,11 @@ func DecodeEach(in []Encoded, out []Point, ok []bool) {
 // MulEach sets out[i] to the encoding of s·points[i].
 func MulEach(s *Scalar, points []Point, out []Encoded) {
 	engineFor(len(points), 2, 3).mulEach(s, points, out[:len(points)])
+}
+
+// MulPairs sets out[i] to the encoding of scalars[i]·points[i].
+func MulPairs(scalars []Scalar, points []Point, out []Encoded) {
+	engineFor(len(points), 2, 4).mulPairs(scalars[:len(points)], points, out[:len(points)])
 }
 
 // MultiMul returns the sum of scalars[i]·points[i]. Its time depends on both.
@@ -51,3 +58,19 @@ func NewBases(points []Point) *Bases { return engineFor(len(points), 2, 4).newBa
 
 // MulEach sets out[i] to the encoding of s times the i-th base.
 func (b *Bases) MulEach(s *Scalar, out []Encoded) { b.mulEach(s, out) }
+
+// A Base is one point with a table for multiplying it by many scalars. It is safe
+// for concurrent use.
+type Base struct {
+	mulEach func(scalars []Scalar, out []Encoded)
+}
+
+// NewBase builds the table.
+func NewBase(p *Point) *Base { return fastest.newBase(p) }
+
+// MulEach returns the encoding of each scalar times the base.
+func (b *Base) MulEach(scalars []Scalar) []Encoded {
+	out := make([]Encoded, len(scalars))
+	b.mulEach(scalars, out)
+	return out
+}

@@ -77,8 +77,11 @@ func FuzzEngines(f *testing.F) {
 		rows := [][]Point{points, awkwardPoints(src, n)}
 		var sum, p, q Point
 		products, combined := make([]Encoded, n), make([]Encoded, n)
+		base, pairs, multiples := awkwardPoints(src, 1)[0], make([]Encoded, n), make([]Encoded, n)
 		for i := range points {
 			sum.Add(&sum, p.Mul(&scalars[i], &points[i]))
+			pairs[i] = p.Encode()
+			multiples[i] = p.Mul(&scalars[i], &base).Encode()
 			products[i] = p.Mul(&scalars[0], &points[i]).Encode()
 			combined[i] = p.Add(&p, q.Mul(&scalars[1], &rows[1][i])).Encode()
 		}
@@ -91,6 +94,8 @@ func FuzzEngines(f *testing.F) {
 			}
 			check("mulEach", products, func(out []Encoded) { e.mulEach(&scalars[0], points, out) })
 			check("newBases", products, func(out []Encoded) { e.newBases(points).MulEach(&scalars[0], out) })
+			check("mulPairs", pairs, func(out []Encoded) { e.mulPairs(scalars[:n], points, out) })
+			check("newBase", multiples, func(out []Encoded) { copy(out, e.newBase(&base).MulEach(scalars[:n])) })
 			check("combineEach", combined, func(out []Encoded) { e.combineEach(scalars[:2], rows, out) })
 			if got := e.multiMul(scalars[:n], points); got.Encode() != sum.Encode() {
 				t.Errorf("%T.multiMul differs", e)

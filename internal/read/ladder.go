@@ -138,7 +138,7 @@ func (c *climb) judge(r *rung) {
 			trades, attempts = append(trades, t), append(attempts, a)
 		}
 	}
-	c.sitting.opener.OpenEach(attempts)
+	c.sitting.opener.OpenEach(c.scope, attempts)
 	for i, t := range trades {
 		a := &attempts[i]
 		if errors.Is(a.Err, code.BadShare) || a.Secret == nil && !t.proven {
@@ -146,7 +146,7 @@ func (c *climb) judge(r *rung) {
 			continue
 		}
 		t.secret = a.Secret
-		if c.text == Columns || t.secret != nil && share.Vouches(c.scope, &t.Commitment, t.secret, t.ciphertext) {
+		if c.text == Columns || a.Vouched {
 			t.Trade, t.Err = a.Trade, a.Err
 		}
 	}
@@ -189,10 +189,7 @@ func (c *climb) blameShares(r *rung, slot int) {
 	var truth func(seat int) [32]byte
 	switch r.secret {
 	case KeyShares:
-		keyShares, _, ok := share.Redo(c.scope, &s.Commitment, s.secret, s.ciphertext)
-		if !ok {
-			return // its author chose some other polynomial
-		}
+		keyShares, _ := share.Redo(c.scope, &s.Commitment, s.secret, s.ciphertext) // it holds for every trade that stands
 		truth = func(seat int) [32]byte { return keyShares[seat].Bytes() }
 	case VaultShares:
 		partials := make([]group.Encoded, c.scope.Size)

@@ -343,12 +343,27 @@ func TestCheatingAuthors(t *testing.T) {
 		everyReader(t, w, w.Splitter().Seal(d), readtest.Medley, malformed(t))
 	})
 
+	// Nobody could redo its split, so nobody could prove its body from its receipt.
 	t.Run("a polynomial of its own", func(t *testing.T) {
 		w := readtest.New(t, 7)
+		everyReader(t, w, w.Splitter().Seal(dealt(w.Splitter().Deal(w.Draft(100)))), readtest.WrongShares, malformed(t))
+	})
+
+	// The dealers do not admit the counterparty, so nobody else may be shown a trade.
+	t.Run("a hidden debt", func(t *testing.T) {
+		w := readtest.New(t, 7)
 		draft := w.Draft(100)
-		everyReader(t, w, w.Splitter().Seal(dealt(w.Splitter().Deal(draft))), readtest.WrongShares, func(r read.Result) {
-			wantTrades(t, []*share.Draft{draft}, r)
-		})
+		draft.Readers[1][0]++
+		draft.Sign(readtest.Author, w.Verifier.Ledger())
+		b, err := w.Save(0, w.Splitter().Split(draft))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, road := range roads {
+			malformed(t)(readOne(t, w, newReader(w), draft.ID(), readtest.Author, road))
+			malformed(t)(readOne(t, w, newReader(w), draft.ID(), readtest.Settlement, road))
+			malformed(t)(readBlock(t, w, newReader(w), b, readtest.Settlement, road)[0])
+		}
 	})
 
 	// It saves junk, and has a liar hand out the pieces of a ciphertext that opens.

@@ -142,7 +142,7 @@ func (r *Reader) latest() (*sitting, error) {
 	if err != nil || len(commitments) == 0 {
 		return nil, code.StaleEpoch.Errorf("epoch %d has no vault key", c.Epoch)
 	}
-	opener, err := share.NewOpener(r.verifier.Ledger(), c.Vault[0])
+	opener, err := share.NewOpener(c.Vault[0])
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/subtle"
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
@@ -31,11 +32,16 @@ func encrypt(shared group.Encoded, id share.ID, plaintext []byte) []byte {
 	return aead.Seal(nil, make([]byte, 12), plaintext, nil)
 }
 
+// commitTo returns the commitment of a split that follows the recipe, for any ciphertext.
+func commitTo(w *sharetest.World, d *share.Draft, ciphertext []byte) share.Commitment {
+	return w.Splitter.Seal(share.Deal(w.Scope, w.Splitter.Deal(d).Commitment, &d.Secret, ciphertext)).Commitment
+}
+
 // verdict opens a ciphertext by both roads, and demands that they agree.
 func verdict(t *testing.T, w *sharetest.World, m *share.Commitment, r group.Scalar, ciphertext []byte) error {
 	t.Helper()
-	a, bySecret := w.Opener.BySecret(m, &r, ciphertext)
-	b, _, byVault := w.Opener.ByVault(m, sharetest.Times(w.VaultSecret, m.R), ciphertext)
+	a, bySecret := w.Opener.BySecret(w.Scope, m, &r, ciphertext)
+	b, _, byVault := w.Opener.ByVault(w.Scope, m, sharetest.Times(w.VaultSecret, m.R), ciphertext)
 	if code.Of(bySecret) != code.Of(byVault) || bySecret == nil && !bytes.Equal(a.Body, b.Body) {
 		t.Errorf("the roads part: %v and %v", bySecret, byVault)
 	}
@@ -161,7 +167,11 @@ func TestJunkIsJunkOnBothRoads(t *testing.T) {
 		ciphertexts[j.name] = encrypt(shared, d.ID(), plaintext)
 	}
 	for name, ciphertext := range ciphertexts {
-		if err := verdict(t, w, &s.Commitment, d.Secret, ciphertext); !errors.Is(err, code.MalformedTrade) {
+		m := s.Commitment
+		if len(ciphertext) == len(s.Ciphertext) {
+			m = commitTo(w, d, ciphertext) // so that the split is not what fails
+		}
+		if err := verdict(t, w, &m, d.Secret, ciphertext); !errors.Is(err, code.MalformedTrade) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -172,8 +182,9 @@ func TestJunkIsJunkOnBothRoads(t *testing.T) {
 func TestLiarsCannotSteerAReaderToAnotherKey(t *testing.T) {
 	w := sharetest.New(t, 4)
 	d, chosen := w.Draft(t, 10), sharetest.Public(w.Scalar())
-	m := w.Splitter.Split(d).Commitment
-	if _, _, err := w.Opener.ByVault(&m, chosen, encrypt(chosen, d.ID(), padded(w, d))); err == nil {
+	ciphertext := encrypt(chosen, d.ID(), padded(w, d))
+	m := commitTo(w, d, ciphertext)
+	if _, _, err := w.Opener.ByVault(w.Scope, &m, chosen, ciphertext); err == nil {
 		t.Error("the trade opened")
 	}
 }
@@ -186,12 +197,67 @@ func TestSecondCiphertextIsNotVouchedFor(t *testing.T) {
 	d.Body[0]++
 	d.Signature = w.Author.Signer().Sign(digest.Sum(digest.TradeSignature, w.Scope.Ledger[:], id[:],
 		d.Readers[0][:], d.Readers[1][:], wire.Marshal(&d.To), d.Body))
-	second := w.Splitter.Split(d).Ciphertext
-	if err := verdict(t, w, &m, d.Secret, second); err != nil {
+	second := w.Splitter.Split(d)
+	if err := verdict(t, w, &second.Commitment, d.Secret, second.Ciphertext); err != nil {
 		t.Fatalf("the attack is not mounted: %v", err)
 	}
-	if share.Vouches(w.Scope, &m, &d.Secret, second) {
-		t.Error("two ciphertexts pass for one commitment")
+	if err := verdict(t, w, &m, d.Secret, second.Ciphertext); !errors.Is(err, code.MalformedTrade) {
+		t.Errorf("one commitment stands for two bodies: %v", err)
+	}
+}
+
+// hiddenDebts lists ways in which an author can name a counterparty that cannot
+// read the trade. It signs the draft afterwards.
+var hiddenDebts = []struct {
+	name string
+	hide func(*sharetest.World, *share.Draft)
+}{
+	{"junk for the counterparty's tag", func(_ *sharetest.World, d *share.Draft) { d.Readers[1][0]++ }},
+	{"the tags in each other's place", func(_ *sharetest.World, d *share.Draft) { slices.Reverse(d.Readers[:]) }},
+	{"the tag of another member", func(w *sharetest.World, d *share.Draft) {
+		d.Readers[1] = tagFor(d, sharetest.Times(d.Secret, w.Author.Address().Read))
+	}},
+	{"the identity for a read key", func(_ *sharetest.World, d *share.Draft) {
+		d.To.Read, d.Readers[1] = group.Encoded{}, tagFor(d, group.Encoded{})
+	}},
+	{"no point for a read key", func(_ *sharetest.World, d *share.Draft) {
+		d.To.Read, d.Readers[1] = group.Encoded{1}, tagFor(d, group.Encoded{})
+	}},
+}
+
+// tagFor returns the counterparty's tag, given r times its read key.
+func tagFor(d *share.Draft, shared group.Encoded) share.Tag {
+	reader := sharetest.Public(group.HashToScalar(digest.CounterpartyKey, shared[:], d.R[:]))
+	tag := digest.Sum(digest.ReaderTag, d.R[:], []byte{1}, reader[:])
+	return share.Tag(tag[:])
+}
+
+// S6. The trades are judged in one batch, each between two honest ones.
+func TestATradeThatItsCounterpartyCannotReadIsMalformed(t *testing.T) {
+	w := sharetest.New(t, 7)
+	var attempts []share.Attempt
+	add := func(d *share.Draft) {
+		s := w.Splitter.Split(d)
+		attempts = append(attempts,
+			share.Attempt{Commitment: &s.Commitment, Ciphertext: s.Ciphertext, Secret: &d.Secret},
+			share.Attempt{Commitment: &s.Commitment, Ciphertext: s.Ciphertext, Shared: sharetest.Times(d.Secret, w.Vault)})
+	}
+	for _, debt := range hiddenDebts {
+		d := w.Draft(t, 10)
+		if tagFor(d, sharetest.Times(d.Secret, d.To.Read)) != d.Readers[1] {
+			t.Fatal("the cheater's tools do not match ours")
+		}
+		debt.hide(w, d)
+		d.Sign(w.Author, w.Scope.Ledger)
+		add(d)
+		add(w.Draft(t, 10))
+	}
+	w.Opener.OpenEach(w.Scope, attempts)
+	for i, a := range attempts {
+		_, readable := w.Counterparty.ReaderKey(a.Commitment)
+		if honest := i%4 >= 2; readable != honest || (a.Trade != nil) != honest || errors.Is(a.Err, code.MalformedTrade) == honest {
+			t.Errorf("%s, honest %v: readable %v, %v", hiddenDebts[i/4].name, honest, readable, a.Err)
+		}
 	}
 }
 
@@ -210,8 +276,11 @@ func TestSharesOffThePolynomial(t *testing.T) {
 		}
 	}
 	r, ciphertext := gather(t, shares, ^victims)
-	if m := &shares[0].Commitment; failed != victims || verdict(t, w, m, r, ciphertext) != nil {
+	if failed != victims || !r.Equal(&d.F[0]) || !bytes.Equal(ciphertext, d.Ciphertext) {
 		t.Errorf("failed at %b, want %b", failed, victims)
+	}
+	if err := verdict(t, w, &shares[0].Commitment, r, ciphertext); !errors.Is(err, code.MalformedTrade) {
+		t.Errorf("a split that cannot be redone: %v", err)
 	}
 }
 

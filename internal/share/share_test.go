@@ -52,15 +52,15 @@ func TestAnyThresholdOpensByBothRoads(t *testing.T) {
 				}
 
 				r, ciphertext := gather(t, shares, w.Seats(n.Threshold()))
-				keyShares, pieces, ok := share.Redo(w.Scope, m, &r, ciphertext)
-				if !ok || !keyShares[3].Equal(&shares[3].KeyShare) || !bytes.Equal(pieces[3], shares[3].Piece) {
+				keyShares, ok := share.Redo(w.Scope, m, &r, ciphertext)
+				if !ok || !keyShares[3].Equal(&shares[3].KeyShare) {
 					t.Error("redoing the split gives another")
 				}
-				bySecret, err := w.Opener.BySecret(m, &r, ciphertext)
+				bySecret, err := w.Opener.BySecret(w.Scope, m, &r, ciphertext)
 				if err != nil {
 					t.Fatal(err)
 				}
-				byVault, again, err := w.Opener.ByVault(m, sharetest.Times(w.VaultSecret, m.R), ciphertext)
+				byVault, again, err := w.Opener.ByVault(w.Scope, m, sharetest.Times(w.VaultSecret, m.R), ciphertext)
 				if err != nil || !again.Equal(&r) {
 					t.Fatalf("by the vault: %v", err)
 				}
@@ -80,7 +80,7 @@ func TestOneShareTooFew(t *testing.T) {
 	d := w.Splitter.Deal(w.Draft(t, 100))
 	for count, want := range map[int]bool{21: false, 22: true} {
 		r := share.Combine(quorum.Size(count).All(), d.KeyShares[:count])
-		_, err := w.Opener.BySecret(&d.Commitment, &r, d.Ciphertext)
+		_, err := w.Opener.BySecret(w.Scope, &d.Commitment, &r, d.Ciphertext)
 		if (new(group.Point).BaseMul(&r).Encode() == d.Commitment.R) != want || errors.Is(err, code.BadShare) == want {
 			t.Errorf("%d shares: %v", count, err)
 		}
@@ -105,7 +105,7 @@ func TestBadKeys(t *testing.T) {
 	for _, key := range []group.Encoded{{}, {1}} {
 		_, draft := share.NewDraft(w.Author, w.Scope.Ledger, share.Address{Read: key}, []byte("x"), w.Now, rand.Reader)
 		_, splitter := share.NewSplitter(w.Scope, key, w.Delivery)
-		_, opener := share.NewOpener(w.Scope.Ledger, key)
+		_, opener := share.NewOpener(key)
 		if draft == nil || splitter == nil || opener == nil {
 			t.Errorf("%v was taken for a key", key)
 		}
@@ -262,6 +262,6 @@ func BenchmarkTrade(b *testing.B) {
 	run("split", func() { w.Splitter.Split(d) })
 	run("scan", func() { w.Counterparty.ReaderKey(m) })
 	run("gather", func() { gather(b, shares, seats) })
-	run("vouch", func() { share.Vouches(w.Scope, m, &d.Secret, split.Ciphertext) })
-	run("open", func() { w.Opener.BySecret(m, &d.Secret, split.Ciphertext) })
+	run("redo", func() { share.Redo(w.Scope, m, &d.Secret, split.Ciphertext) })
+	run("open", func() { w.Opener.BySecret(w.Scope, m, &d.Secret, split.Ciphertext) })
 }

@@ -144,7 +144,7 @@ func TestShareVectors(t *testing.T) {
 type openVector struct {
 	Name       string           `json:"name"`
 	Code       code.Code        `json:"code"` // on both roads; empty if the trade opens
-	Ledger     digest.Hash      `json:"ledger"`
+	Scope      share.Scope      `json:"scope"`
 	Vault      group.Encoded    `json:"vault"`
 	Commitment share.Commitment `json:"commitment"`
 	Secret     group.Scalar     `json:"secret"`
@@ -153,29 +153,49 @@ type openVector struct {
 	Body       hexBytes         `json:"body"`
 }
 
+// Each vector that is malformed fails one step of the rule, and passes the others if it can.
 func TestOpenVectors(t *testing.T) {
 	w := sharetest.New(t, 4)
 	d := w.Draft(t, 10)
 	s := w.Splitter.Split(d)
-	vectors := []openVector{{
-		Name: "valid", Ledger: w.Scope.Ledger, Vault: w.Vault, Commitment: s.Commitment,
+	valid := openVector{
+		Name: "valid", Scope: w.Scope, Vault: w.Vault, Commitment: s.Commitment,
 		Secret: d.Secret, Shared: sharetest.Times(d.Secret, w.Vault), Ciphertext: s.Ciphertext, Body: d.Body,
-	}}
-	add := func(name string, shared group.Encoded, spoil func([]byte)) {
-		v, plaintext := vectors[0], padded(w, d)
-		spoil(plaintext)
-		v.Name, v.Code, v.Body = "wrong "+name, code.MalformedTrade, nil
-		v.Shared, v.Ciphertext = shared, encrypt(shared, d.ID(), plaintext)
+	}
+	vectors := []openVector{valid}
+	add := func(name string, m share.Commitment, shared group.Encoded, ciphertext []byte) {
+		v := valid
+		v.Name, v.Code, v.Body = name, code.MalformedTrade, nil
+		v.Commitment, v.Shared, v.Ciphertext = m, shared, ciphertext
 		vectors = append(vectors, v)
 	}
 	for _, j := range junk {
-		add(j.name, vectors[0].Shared, j.spoil)
+		plaintext := padded(w, d)
+		j.spoil(plaintext)
+		ciphertext := encrypt(valid.Shared, d.ID(), plaintext)
+		add("wrong "+j.name, commitTo(w, d, ciphertext), valid.Shared, ciphertext)
 	}
-	add("key, to which liars steer the vault road", w.Delivery[0], func([]byte) {})
+	steered := encrypt(w.Delivery[0], d.ID(), padded(w, d))
+	add("wrong key, to which liars steer the vault road", commitTo(w, d, steered), w.Delivery[0], steered)
+	for _, debt := range hiddenDebts {
+		hidden := *d
+		debt.hide(w, &hidden)
+		hidden.Sign(w.Author, w.Scope.Ledger)
+		s := w.Splitter.Split(&hidden)
+		add(debt.name, s.Commitment, valid.Shared, s.Ciphertext)
+	}
+	other := *d
+	other.Body = []byte("never saved")
+	other.Sign(w.Author, w.Scope.Ledger)
+	add("a second body for the commitment", s.Commitment, valid.Shared, w.Splitter.Split(&other).Ciphertext)
+	own := w.Splitter.Deal(d)
+	own.F[1] = w.Scalar()
+	own.F.AtSeats(own.KeyShares)
+	add("a polynomial of the author's own", w.Splitter.Seal(own).Commitment, valid.Shared, s.Ciphertext)
 
 	for _, v := range sharetest.Golden(t, "openings.json", vectors) {
-		trade, bySecret := w.Opener.BySecret(&v.Commitment, &v.Secret, v.Ciphertext)
-		_, _, byVault := w.Opener.ByVault(&v.Commitment, v.Shared, v.Ciphertext)
+		trade, bySecret := w.Opener.BySecret(v.Scope, &v.Commitment, &v.Secret, v.Ciphertext)
+		_, _, byVault := w.Opener.ByVault(v.Scope, &v.Commitment, v.Shared, v.Ciphertext)
 		if code.Of(bySecret) != v.Code || code.Of(byVault) != v.Code || v.Code == "" && !bytes.Equal(trade.Body, v.Body) {
 			t.Errorf("%s: %v and %v", v.Name, bySecret, byVault)
 		}

@@ -11,7 +11,7 @@ import { type Disclosure, encodeQuery, provesShare, publicShare, readDisclosure,
 import { checkManifest, holders, pieceOfColumn, pieceOfRun } from "./batch.js";
 import { decodeRows, encodeRows } from "./erasure.js";
 import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, scalarOfHash, threshold, times } from "./group.js";
-import { deal, open, pieceSize, type Scope, type Trade } from "./share.js";
+import { open, pieceSize, type Scope, type Trade } from "./share.js";
 import type { Committee, Proof, Verifier } from "./verifier.js";
 import { type Bytes, checking, decode, ensure, equal, H, hex, isZero, range, SealedError } from "./wire.js";
 
@@ -244,28 +244,25 @@ export class Climb {
     if (!this.#shared || !this.#ciphertext) return;
 
     const { commitment } = this.proof;
-    const opened = (this.#opened = open(this.#scope.ledger, this.#vault[0], commitment, this.#shared, this.#ciphertext));
+    const opened = (this.#opened = open(this.#scope, this.#vault[0], commitment, this.#shared, this.#ciphertext));
     this.#proven ||= !!opened;
     if (!this.#proven) {
       [this.#shared, this.#misled] = [undefined, true];
-    } else if (this.#text === Text.Columns) {
-      this.#verdict = opened?.trade ?? new SealedError("malformed_trade", "the trade is saved, but its author encrypted junk");
-    } else if (opened && equal(deal(this.#scope, commitment, opened.r, this.#ciphertext).binding, commitment.binding)) {
-      this.#verdict = opened.trade;
+    } else if (this.#text === Text.Columns || opened?.keyShares) {
+      this.#verdict =
+        opened?.trade ?? new SealedError("malformed_trade", "the trade is saved, but its author did not make it by the rules");
     }
   }
 
   /** Holds what was said without proof against the truth. Otherwise one who lies only when unchecked would cost every read a rung. */
   #blame() {
-    if (!this.#opened || !this.#ciphertext) return;
-    const [{ r }, { commitment }] = [this.#opened, this.proof];
+    if (!this.#opened?.keyShares || !this.#ciphertext) return;
+    const { r, keyShares } = this.#opened;
     const pieces = encodeRows(this.#scope.seats, this.#ciphertext);
-    const { binding, keyShares } = deal(this.#scope, commitment, r, this.#ciphertext);
     for (const rung of this.#rungs) {
       const lied = (seat: number) => this.memory.suspect(rung.dealers, seat, AFTER_LIE_MS);
       for (const [seat, share] of this.#misled ? rung.shares : []) {
-        // An author that chose its own polynomial must not get honest dealers blamed.
-        if (rung.secret === Secret.KeyShares && equal(binding, commitment.binding) && !equal(share, keyShares[seat])) lied(seat);
+        if (rung.secret === Secret.KeyShares && !equal(share, keyShares[seat])) lied(seat);
         if (rung.secret === Secret.VaultShares && !equal(share, times(r, publicShare(this.#vault, seat)))) lied(seat);
       }
       for (const [seat, piece] of rung.text === Text.Pieces ? rung.pieces : []) {

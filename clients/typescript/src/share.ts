@@ -152,11 +152,20 @@ export function split(scope: Scope, X: Point, deliveryKeys: Bytes[], draft: Draf
   return join(VERSION, u64(scope.epoch), commitment, T, list(z), bytes(C), list(digests), list(sealed));
 }
 
+export interface Opening {
+  /** The trade's secret, which proves the point right. */
+  r: bigint;
+  /** Each seat's true key share, if redoing the split gave the commitment. That proves C to be the saved ciphertext. */
+  keyShares?: Bytes[];
+  /** Set if the trade stands. */
+  trade?: Trade;
+}
+
 /**
- * Opens C with shared = r·X. A result proves that point right. Without one the
- * trade is malformed, provided that the point and C were right.
+ * The one rule by which a trade is judged. It opens C with shared = r·X, redoes the split, and checks that the named counterparty
+ * can read the trade and that the author signed it. Without a trade in the result it is malformed, if the point and C were right.
  */
-export function open(ledger: Bytes, X: Point, m: Front, shared: Bytes, C: Bytes): { r: bigint; trade: Trade } | undefined {
+export function open(scope: Scope, X: Point, m: Front & { binding: Bytes }, shared: Bytes, C: Bytes): Opening | undefined {
   let inside, padding;
   try {
     const d = new Decoder(cipher(m, shared).decrypt(C));
@@ -166,7 +175,14 @@ export function open(ledger: Bytes, X: Point, m: Front, shared: Bytes, C: Bytes)
   }
   const { r, author, to, signature, body } = inside;
   if (!r || classOf(body) !== m.sizeClass || !isZero(padding) || !equal(times(r, G), m.R) || !equal(times(r, X), shared)) return undefined;
-  return verify(author, signed(ledger, m, to, body), signature) ? { r, trade: { author, to, body } } : undefined;
+  if (C.length !== threshold(scope.seats) * pieceSize(m.sizeClass, scope.seats)) return { r };
+  const { binding, keyShares } = deal(scope, m, r, C);
+  if (!equal(binding, m.binding)) return { r };
+
+  const B = parseKey(to.read);
+  const readable = B && equal(readerTag(m.R, 1, Hs("counterparty-key", times(r, B), m.R)), m.tags[1]);
+  const stands = readable && verify(author, signed(scope.ledger, m, to, body), signature);
+  return { r, keyShares, trade: stands ? { author, to, body } : undefined };
 }
 
 /** Checks a share, in JSON, against the commitment that it carries. It takes no key, and throws bad_share. */

@@ -70,10 +70,10 @@ for (const { name, code, failure, share } of vectors("share", "shares")) {
 for (const v of vectors("share", "openings")) {
   test(`opening: ${v.name}`, () => {
     const [X, c] = [parseKey(unhex(v.vault))!, v.commitment];
-    const front = { birth: c.birth, sizeClass: c.class, R: unhex(c.r), tags: c.readers.map(unhex) };
+    const front = { birth: c.birth, sizeClass: c.class, R: unhex(c.r), tags: c.readers.map(unhex), binding: unhex(c.binding) };
     for (const shared of [times(parseScalar(unhex(v.secret))!, X), unhex(v.shared)]) {
-      const opened = open(unhex(v.ledger), X, front, shared, unhex(v.ciphertext));
-      assert.equal(opened && hex(opened.trade.body), v.code ? undefined : v.body);
+      const trade = open(scopeOf(v.scope), X, front, shared, unhex(v.ciphertext))?.trade;
+      assert.equal(trade && hex(trade.body), v.code ? undefined : v.body);
     }
   });
 }

@@ -63,7 +63,7 @@ type BadTrade struct {
 	Seats      quorum.Seats // that were given no valid share
 	Epoch      uint64
 	Commitment digest.Hash // zero, like the ID, if what was sent is no split
-	Junk       bool        // its shares are valid, but it opens to no trade
+	Junk       bool        // it may be saved, but every reader must find it malformed
 	Sent       int32       // bytes
 }
 

@@ -78,6 +78,7 @@ func (c cheaters) cheat(ctx context.Context, t workload.BadTrade) {
 		for seat := range p.Seats.Each() {
 			dealing.KeyShares[seat] = group.RandomScalar(rand.Reader)
 		}
+		p.Junk = p.Seats != 0 // no reader can redo such a split, so all must call it malformed
 		c.submit(ctx, p, p.splitter.Seal(dealing))
 	case workload.WithholdShare:
 		split := p.splitter.Split(p.draft)

@@ -233,18 +233,19 @@ func (p *pool) attack() *loot {
 	}
 	X := p.Order.Committees[1].Vault[0]
 	l := &loot{vault: p.solve(shares, X)}
-	opener, err := share.NewOpener(p.Order.Ledger, X)
+	opener, err := share.NewOpener(X)
 	if err != nil {
 		return l
 	}
 	for _, t := range p.targets {
+		scope := p.Order.Scope(t.sightings[0].Manifest.Epoch)
 		if r := p.solve(p.keyShares[t], t.commitment.R); r != nil {
-			if trade, _ := opener.BySecret(&t.commitment, r, t.ciphertext); p.isBody(t, trade) {
+			if trade, _ := opener.BySecret(scope, &t.commitment, r, t.ciphertext); p.isBody(t, trade) {
 				l.byKeyShares = append(l.byKeyShares, t)
 			}
 		}
 		if l.vault != nil {
-			if trade, _, _ := opener.ByVault(&t.commitment, times(l.vault, t.commitment.R), t.ciphertext); p.isBody(t, trade) {
+			if trade, _, _ := opener.ByVault(scope, &t.commitment, times(l.vault, t.commitment.R), t.ciphertext); p.isBody(t, trade) {
 				l.byVault = append(l.byVault, t)
 			}
 		}

@@ -94,7 +94,7 @@ func (r *Run) addDealers(n *needles[*find]) {
 // traitors have. None of it may lie in the clear even at the dealer that it is for.
 func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 	addScalars(n, &find{what: "the vault key"}, *x)
-	opener, err := share.NewOpener(r.Order.Ledger, r.Order.Committees[1].Vault[0])
+	opener, err := share.NewOpener(r.Order.Committees[1].Vault[0])
 	if err != nil {
 		return
 	}
@@ -103,7 +103,7 @@ func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 	var points []group.Point
 	add := func(epoch uint64, c *share.Commitment, ciphertext []byte) {
 		shared := times(x, c.R)
-		trade, secret, err := opener.ByVault(c, shared, ciphertext)
+		trade, secret, err := opener.ByVault(r.Order.Scope(epoch), c, shared, ciphertext)
 		if err != nil {
 			return
 		}
@@ -112,7 +112,7 @@ func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 		for at := 0; at < len(trade.Body); at += 64 { // within any piece, had it been left plain
 			n.add(trade.Body[at:], text)
 		}
-		keyShares, _, _ := share.Redo(r.Order.Scope(epoch), c, &secret, ciphertext)
+		keyShares, _ := share.Redo(r.Order.Scope(epoch), c, &secret, ciphertext)
 		addScalars(n, keyShare, keyShares...)
 		R, _ := c.R.Decode()
 		points = append(points, R)

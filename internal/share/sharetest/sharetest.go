@@ -51,7 +51,7 @@ func New(t testing.TB, n quorum.Size) *World {
 	if w.Splitter, err = share.NewSplitter(w.Scope, w.Vault, w.Delivery); err != nil {
 		t.Fatal(err)
 	}
-	if w.Opener, err = share.NewOpener(w.Scope.Ledger, w.Vault); err != nil {
+	if w.Opener, err = share.NewOpener(w.Vault); err != nil {
 		t.Fatal(err)
 	}
 	return w
