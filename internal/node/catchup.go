@@ -43,7 +43,11 @@ func (p *plan) tell(f func(*catchup.Planner, time.Time)) {
 }
 
 func (n *node) planView(v *view) catchup.View {
-	return catchup.View{Height: v.Tip.Height, Committee: v.Committee, Pools: v.Registry.Pools, Seat: v.seat, Dealer: v.dealer, Voting: n.voting()}
+	behind, unsure := n.behind(v)
+	return catchup.View{
+		Height: v.Tip.Height, Committee: v.Committee, Pools: v.Registry.Pools, Seat: v.seat, Dealer: v.dealer,
+		Voting: n.voting(), Behind: behind, Unsure: unsure,
+	}
 }
 
 // catchUp drives the planner for as long as the node runs.
@@ -103,7 +107,7 @@ func (n *node) askHeight(q catchup.Question) {
 	s, err := remote.At(n.Network, q.To).Status(ctx, remote.StatusRequest{})
 	ok := err == nil && s.Ledger == n.now().Ledger
 	if ok {
-		claimed = s.Height
+		claimed, ok = s.Height, !s.Behind // a dealer that has lost blocks is asked again later
 	} else if err == nil {
 		n.foreigner.Store(&q.To.Name)
 	}

@@ -2,69 +2,212 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/recovery"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store/segment"
+	"tidewater.example/sealed/internal/wire"
 )
 
-// tendHistory reports and mends damage as it comes to light. Only the latest records
-// are checked at the start. Older ones are when they are read.
+const (
+	// Reads that go on failing are tried ever less often, between these bounds,
+	// because a bad sector can hold up a disk for seconds.
+	minRetry, maxRetry = time.Second, time.Minute
+
+	// resumeRun bounds the blocks that are taken up from the log at once, so that
+	// the node can stop in the middle of a long history.
+	resumeRun = 1024
+)
+
+// A floor is the highest block that this node knows itself to have held, from its
+// log and from its record of what it signed. Damage can leave the tip below it.
+type floor struct {
+	height  uint64
+	certain bool // false while the disk will not read the end of the log
+}
+
+// raiseFloor takes in what the store knows, and a height from elsewhere. The caller
+// holds n.extending, or a block on its way to the disk would count as a lost one.
+func (n *node) raiseFloor(height uint64) {
+	reached, certain := n.store.Reached()
+	if old := n.floor.Load(); old != nil {
+		height = max(height, old.height)
+	}
+	n.floor.Store(&floor{max(height, reached), certain})
+}
+
+// behind reports whether the node once held a later block than v's, and unsure whether
+// it may have. Either way, its height is no evidence of where the ledger ends.
+func (n *node) behind(v *view) (behind, unsure bool) {
+	f := n.floor.Load()
+	return v.Tip.Height < f.height, !f.certain && !n.caughtUp.Load()
+}
+
+// tendHistory reports and mends damage as it comes to light. Damaged manifests
+// and columns are gaps like any other, which fillColumns closes.
 func (n *node) tendHistory() {
-	reported := n.store.Loss().Damaged
-	for n.ctx.Err() == nil {
-		select {
-		case height := <-n.damaged:
-			n.mend(height)
-		case <-time.After(time.Second):
-		case <-n.ctx.Done():
+	reported, suspects := n.store.Loss().Damaged, 0
+	pause, next := minRetry, time.Now()
+	for {
+		behind, unsure := n.behind(n.now())
+		if behind || unsure || n.store.Suspects() != suspects {
+			pause, next = minRetry, time.Now()
+		}
+		if !time.Now().Before(next) {
+			suspects = n.store.Suspects()
+			if n.must(n.mendHistory(), "mending history") != nil {
+				return
+			}
+			pause, next = min(2*pause, maxRetry), time.Now().Add(pause)
 		}
 		damaged := n.store.Loss().Damaged
 		n.reportLoss(HistoryDir, segment.Loss{Damaged: damaged - reported})
 		reported = damaged
+		if !follow.Sleep(n.ctx, minRetry) {
+			return
+		}
 	}
 }
 
-// mend fetches a block again if the disk has damaged it. Its damaged batches are
-// gaps like any other.
-func (n *node) mend(height uint64) {
-	v := n.now()
-	if _, err := n.store.Block(height); !absent(err) || height > v.Tip.Height {
-		return
+// mendHistory tries the disk again, and then asks other nodes for what it still lacks.
+// It returns an error only if the node's state is in doubt.
+func (n *node) mendHistory() error {
+	failing, err := n.store.Retry()
+	if err != nil {
+		return err
 	}
-	// The block after it vouches for it, so that must be mended first.
-	want := v.Tip.Hash()
-	if height < v.Tip.Height {
-		next, err := n.store.Block(height + 1)
-		if err != nil {
-			n.lacks(height+1, err)
-			return
+	if failing > 0 {
+		n.Log.Warn("the disk cannot read some records; they are tried again, and fetched from other nodes",
+			"in", n.FS.PathJoin(n.Dir, HistoryDir), "count", failing)
+	}
+	for moved := true; moved && n.ctx.Err() == nil; {
+		restored, failure := recovery.Mend(n.store, n.Genesis, func(height uint64, check func(*ledger.Block) error) (*ledger.Block, error) {
+			b, _, err := n.fetchBlock(height, check)
+			return b, err
+		})
+		if restored > 0 || failure != nil {
+			n.Log.Warn("blocks were damaged on disk", "mended", restored, "error", failure)
 		}
-		want = next.Header.Previous
+		if restored > 0 {
+			if err := n.store.Sync(); err != nil {
+				return err
+			}
+		}
+		resumed, err := n.resume()
+		if err != nil {
+			return err
+		}
+		moved = restored > 0 || resumed || n.fillHole()
+	}
+	if n.store.SuspectSnapshot() {
+		if _, err := recovery.Load(n.store, n.Genesis); err != nil { // which writes it again
+			n.Log.Warn("could not rebuild a damaged snapshot", "error", err)
+		}
+	}
+	return n.store.Err()
+}
+
+// resume moves the tip over blocks that the log held beyond a hole, as a restart
+// would, and reports whether it moved.
+func (n *node) resume() (moved bool, err error) {
+	n.extending.Lock()
+	defer n.extending.Unlock()
+	n.raiseFloor(0)
+	before := n.now()
+	if behind, _ := n.behind(before); !behind {
+		return false, nil
+	}
+	if err := n.store.Resume(resumeRun); err != nil {
+		return false, err
+	}
+	s, err := recovery.Replay(n.store, before.State)
+	if err != nil || s == before.State {
+		return false, err
+	}
+	if err := n.publishReplayed(s); err != nil {
+		return false, err
+	}
+	n.Log.Info("resumed from its own log", "from", before.Tip.Height, "height", s.Tip.Height)
+	n.changed.raise()
+	return true, nil
+}
+
+// fillHole adds the block after the tip if the node is behind, and reports whether
+// it did. Catching up would not be enough: that asks only dealers that are further
+// along, and the block may be left only with a standby, or beyond another's hole.
+func (n *node) fillHole() bool {
+	v := n.now()
+	if behind, _ := n.behind(v); !behind {
+		return false
+	}
+	b, err := n.store.HeldBlock(v.Tip.Height + 1)
+	if err != nil || v.Check(b) != nil {
+		var from remote.Node
+		if b, from, err = n.fetchBlock(v.Tip.Height+1, v.Check); err != nil {
+			return false
+		}
+		n.hint(committee.Node{Name: from.Name, Key: from.Addr.Key, Address: from.Addr.Address})
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
 	defer cancel()
-	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, 0), Width: 1, Hedge: fillHedge, BackOff: true},
+	if _, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0); err != nil {
+		return false
+	}
+	added, _ := n.addRun([]link{{Block: b}}) // a failure has stopped the node
+	return added
+}
+
+// fetchBlock asks every other node in turn for one block, until one passes check.
+func (n *node) fetchBlock(height uint64, check func(*ledger.Block) error) (found *ledger.Block, sender remote.Node, err error) {
+	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
+	defer cancel()
+	err = follow.Ask(ctx, follow.Search{Sources: n.sources(n.now(), 0), Width: 1, Hedge: fillHedge, BackOff: true},
 		func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
-			reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: height})
-			if err != nil || len(reply.Blocks) == 0 || reply.Blocks[0].Header.Hash() != want {
-				return nil, code.Unavailable
-			}
-			b := &reply.Blocks[0]
-			sealers, err := n.committeeOf(b.Header.Epoch)
+			return from.Block(ctx, height)
+		}, func(from remote.Node, b *ledger.Block, err error) (useful, enough bool) {
 			if err != nil {
-				return nil, err
+				return false, false
 			}
-			return b, b.Verify(v.Ledger, sealers)
-		}, func(_ remote.Node, b *ledger.Block, err error) (useful, enough bool) {
-			ok := err == nil && n.must(n.store.Restore(b), "restoring a block") == nil
-			return ok, ok
+			if err := check(b); err != nil {
+				n.blameIfForged(from, err)
+				return false, false
+			}
+			found, sender = b, from
+			return true, true
 		})
-	n.Log.Warn("a block was damaged on disk", "height", height, "mended", err == nil)
+	return found, sender, err
+}
+
+// blameIfForged spares a sender whose block could not be checked for a reason of this node's own.
+func (n *node) blameIfForged(from remote.Node, err error) {
+	if errors.Is(err, code.BadBlock) {
+		n.blame(from.Addr.Key, "block", err)
+	}
+}
+
+// serveBlock also serves a block beyond a hole in this node's history, so that
+// nodes with different holes mend one another.
+func (n *node) serveBlock(ctx context.Context, from sign.PublicKey, height *remote.Height) ([]byte, error) {
+	release, err := n.lookBack(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if uint64(*height) > max(n.now().Tip.Height, n.floor.Load().height) {
+		return nil, errNotHeld // or not yet durable
+	}
+	b, err := n.store.HeldBlock(uint64(*height))
+	if err != nil {
+		return nil, errNotHeld
+	}
+	return wire.Marshal(b), nil
 }
 
 func (n *node) committeeOf(epoch uint64) (*committee.Committee, error) {

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/recovery"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
@@ -21,7 +22,7 @@ import (
 // A view is the ledger as of one block, and this node's place in it.
 type view struct {
 	*ledger.State
-	block *ledger.Block // the tip, or nil before the first
+	block *ledger.Block // the tip; nil before the first, and perhaps while the node is behind its own log
 	*directory
 }
 
@@ -86,100 +87,82 @@ func (n *node) publish(v *view) error {
 	return nil
 }
 
-// claimDir refuses a directory that another node or ledger has written to.
+// claimDir refuses a directory that another node or ledger has written to. The
+// owner file says nothing that the node does not know, so a bad one is written again.
 func (n *node) claimDir() error {
 	if err := disk.MakeDir(n.FS, n.Dir); err != nil {
-		return code.BadConfig.Errorf("dir: %v; name a folder that this user may write to, on a disk with room", err)
+		return code.BadConfig.Errorf("dir: %v; check that this user may write there, and that the disk has room", err)
 	}
 	id := n.Genesis.ID()
 	owner, path := slices.Concat(id[:], n.self[:]), n.FS.PathJoin(n.Dir, OwnerFile)
 	found, err := disk.Load(n.FS, path)
-	unmarked := errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt)
+	damaged := errors.Is(err, disk.ErrCorrupt) || segment.Unreadable(err)
+	unmarked := damaged || errors.Is(err, fs.ErrNotExist)
 	switch {
-	case unmarked && !n.holdsForeignSecrets():
+	case unmarked && n.holdsForeignSecrets():
+		return code.BadConfig.Errorf("dir: %s is damaged or gone, and the secrets beside it belong to another node or ledger; %s", path, keepDir)
+	case unmarked:
+		if damaged {
+			n.Log.Warn("a file is damaged, and is written again", "file", path, "error", err)
+		}
 		return disk.Replace(n.FS, path, owner)
-	case unmarked, err == nil && !bytes.Equal(found, owner):
-		return code.BadConfig.Errorf("dir: %s belongs to another node or ledger; check the key, genesis and dir in the config, "+
-			"and delete nothing: the directory may hold a share of the vault key", n.Dir)
+	case err != nil:
+		return err
+	case !bytes.HasPrefix(found, id[:]):
+		return code.BadConfig.Errorf("dir: %s belongs to another ledger than this genesis file's; %s", path, keepDir)
+	case !bytes.Equal(found, owner):
+		return code.BadConfig.Errorf("dir: %s belongs to another node than this key's; %s", path, keepDir)
 	}
-	return err
+	return nil
 }
 
-// openHistory loads the tip and the state. History too damaged for that is set
-// aside, and fetched again like that of a new node.
-func (n *node) openHistory() error {
+const keepDir = "check key, genesis and dir in the config, and keep the folder as it is, since it may hold a share of the vault key"
+
+// openHistory loads the tip and the state. If damage hides a block that the state
+// depends on, the node starts before that block, and tendHistory fetches it.
+func (n *node) openHistory() (err error) {
 	dir := n.FS.PathJoin(n.Dir, HistoryDir)
-	err := n.loadHistory(dir)
-	if !absent(err) {
-		return err
-	}
-	aside := dir + ".damaged"
-	n.Log.Error("history is damaged, and will be fetched again", "error", err, "moved_to", aside)
-	if err := errors.Join(n.FS.RemoveAll(aside), n.FS.Rename(dir, aside), disk.SyncDir(n.FS, n.Dir)); err != nil {
-		return err
-	}
-	return n.loadHistory(dir)
-}
-
-func (n *node) loadHistory(dir string) (err error) {
 	if n.store, err = store.OpenSized(n.FS, dir, n.SegmentBytes); err != nil {
 		return err
 	}
-	s, err := n.replay()
+	s, err := recovery.Load(n.store, n.Genesis)
 	if err == nil {
-		err = n.publish(n.newView(s, n.store.Tip(), nil))
+		err = n.publishReplayed(s)
+	} else if errors.Is(err, recovery.ErrForeign) {
+		err = code.BadConfig.Errorf("dir: %s: %v; %s", dir, err, keepDir)
 	}
 	if err != nil {
 		n.store.Close()
 		return err
 	}
 	n.reportLoss(HistoryDir, n.store.Loss())
+
+	n.raiseFloor(0)
+	if behind, unsure := n.behind(n.now()); behind || unsure {
+		n.Log.Warn("damage hides blocks that this node held; it neither votes nor answers until it has them again",
+			"in", dir, "height", s.Tip.Height, "held_at_least", n.floor.Load().height)
+	}
 	return nil
+}
+
+// publishReplayed publishes a state that was rebuilt from the store.
+func (n *node) publishReplayed(s *ledger.State) error {
+	tip, err := n.store.Block(s.Tip.Height)
+	if err != nil && !absent(err) { // a state before a hole can do without its last block
+		return err
+	}
+	return n.publish(n.newView(s, tip, nil))
 }
 
 // reportLoss tells the operator what a log was found to lack. The node makes up
 // for it unaided, but a disk that loses synced records wants replacing.
 func (n *node) reportLoss(log string, loss segment.Loss) {
 	if loss.Damaged > 0 {
-		n.Log.Warn("the disk has damaged records that were synced", "in", log, "stretches", loss.Damaged)
+		n.Log.Warn("the disk has damaged records that were synced", "in", n.FS.PathJoin(n.Dir, log), "stretches", loss.Damaged)
 	}
 	if loss.Torn > 0 {
 		n.Log.Info("dropped writes that were cut short", "in", log, "stretches", loss.Torn)
 	}
-}
-
-// replay rebuilds the state from the snapshot of the epoch's start and the few
-// blocks with notes since, so it takes the same time whatever the history.
-func (n *node) replay() (*ledger.State, error) {
-	s, tip := ledger.NewState(n.Genesis), n.store.Tip()
-	if tip == nil {
-		return s, nil
-	}
-	if _, snapshot, err := n.store.Snapshot(); err == nil {
-		s = new(ledger.State)
-		if err := wire.Unmarshal(snapshot, s); err != nil {
-			return nil, fmt.Errorf("the snapshot: %w", err)
-		}
-	} else if !absent(err) {
-		return nil, err
-	}
-	heights, err := n.store.NoteHeights(s.Tip.Height + 1)
-	if err != nil {
-		return nil, err
-	}
-	for _, height := range append(heights, tip.Header.Height) {
-		if height <= s.Tip.Height {
-			continue
-		}
-		b, err := n.store.Block(height)
-		if err != nil {
-			return nil, err
-		}
-		if s, err = s.Apply(b); err != nil {
-			return nil, err
-		}
-	}
-	return s, nil
 }
 
 // A link is a sealed block whose manifests are stored, and the state that it
@@ -252,15 +235,11 @@ func (n *node) write(s *ledger.State, l *link) (err error) {
 // absent reports whether the store lacks a record, or lost it to damage.
 func absent(err error) bool { return store.Absent(err) }
 
-// lacks turns a failure to read from the block at height into a refusal, and has
-// the block and its batches fetched again.
+// lacks turns a failure to read from the block at height into a refusal. The store
+// has noted the record, which is then fetched again.
 func (n *node) lacks(height uint64, err error) error {
 	if !absent(err) {
 		return err
-	}
-	select {
-	case n.damaged <- height:
-	default:
 	}
 	return code.Unavailable.Errorf("this node lacks a part of block %d", height)
 }

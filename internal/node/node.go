@@ -71,6 +71,7 @@ type node struct {
 	checked   atomic.Uint64 // the highest block that a pull has brought to extending
 	signed    atomic.Uint64 // the epoch of the last block that was given to the disk
 	view      atomic.Pointer[view]
+	floor     atomic.Pointer[floor]
 	changed   signal // the tip moved, a term began, or the node caught up
 	arrived   signal // a manifest was stored
 
@@ -78,7 +79,6 @@ type node struct {
 	answering atomic.Bool            // that, or all that could be reached were
 	foreigner atomic.Pointer[string] // a dealer that lately answered for another ledger
 	plan      *plan
-	damaged   chan uint64        // heights at which a record failed its checksum
 	repairs   singleflight.Group // by batch
 	repairing chan struct{}      // one slot for each
 	missing   atomic.Int64
@@ -103,7 +103,6 @@ func newNode(self sign.PublicKey) *node {
 		self:        self,
 		plan:        newPlan(self),
 		repairing:   make(chan struct{}, repairSlots),
-		damaged:     make(chan uint64, 64),
 		whispers:    make(chan whisper, whispersPerSeat*quorum.MaxSeats),
 		challenges:  challenges.NewBatcher[*attestedTip](),
 		opening:     newSlots(openingSlots()),

@@ -23,6 +23,7 @@ func (n *node) serve() {
 	handle(n, remote.Status, n.status)
 	handle(n, remote.Tip, n.tip)
 	handle(n, remote.Blocks, n.blocks)
+	handle(n, remote.Block, n.serveBlock)
 	handle(n, remote.Successions, n.successions)
 	handle(n, remote.Registry, n.registry)
 	handle(n, remote.Manifest, n.serveManifest)
@@ -102,6 +103,8 @@ func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusReque
 		Seat: max(v.seat, 0), Dealer: v.dealer, CaughtUp: n.caughtUp.Load(), Voting: n.voting(),
 		Missing: int(n.missing.Load()), Handover: describe(v.Handover.Status()),
 	}
+	behind, unsure := n.behind(v)
+	s.Behind = behind || unsure
 	if t := n.term(s.Epoch); t != nil {
 		s.Dealing, s.Vault = s.CaughtUp && t.keys.Delivery != nil, t.vault.Load() != nil
 	}

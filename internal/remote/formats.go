@@ -92,6 +92,9 @@ type DenyRequest struct {
 	Challenge digest.Hash
 }
 
+// A Height is a request for one block.
+type Height uint64
+
 // A StatusRequest asks a node how it is.
 type StatusRequest struct{ Registry, Progress bool }
 
@@ -108,6 +111,7 @@ type StatusReply struct {
 	Seat     int    `json:"seat"`
 	Dealer   bool   `json:"dealer"`
 	CaughtUp bool   `json:"caught_up"`
+	Behind   bool   `json:"behind,omitempty"` // damage hides blocks above Height that it held, or may have
 	Voting   bool   `json:"voting"`
 	Dealing  bool   `json:"dealing"`  // takes deliveries
 	Vault    bool   `json:"vault"`    // holds a vault share
@@ -163,6 +167,8 @@ func (l *SuccessionList) Code(c *wire.Codec) {
 	wire.List(c, (*[]ledger.Succession)(l), MaxSuccessions)
 }
 
+func (h *Height) Code(c *wire.Codec) { c.U64((*uint64)(h)) }
+
 func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
 
 func (r *RegistryRequest) Code(c *wire.Codec) {
@@ -203,7 +209,7 @@ func (s *StatusReply) Code(c *wire.Codec) {
 		c.U64(n)
 	}
 	c.Int(&s.Seat, quorum.MaxSeats)
-	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Voting, &s.Dealing, &s.Vault} {
+	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault} {
 		c.Bool(flag)
 	}
 	c.Int(&s.Missing, 1<<20)

@@ -28,6 +28,7 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 		{remote.Vote, order.MaxMessage + wrapping, 0},
 		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},
 		{remote.Whisper, handover.MaxMessage + wrapping, 0},
+		{remote.Block, 0, order.MaxMessage},
 		{remote.Manifest, 0, batch.MaxManifest},
 		{remote.Columns, 0, read.MaxAnswer},
 		{remote.Blocks, 0, remote.ReplyBudget + order.MaxMessage + batch.MaxManifest + read.MaxAnswer},

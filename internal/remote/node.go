@@ -88,6 +88,12 @@ func (n Node) Blocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error)
 	return call[BlocksReply](ctx, n, Blocks, wire.Marshal(&r))
 }
 
+// Block returns one unchecked block. Unlike Blocks, it gets a block that the node
+// holds beyond a hole in its history.
+func (n Node) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
+	return call[ledger.Block](ctx, n, Block, wire.Marshal((*Height)(&height)))
+}
+
 // Successions returns unchecked proofs, from the one that closes an epoch.
 func (n Node) Successions(ctx context.Context, from uint64) ([]ledger.Succession, error) {
 	list, err := call[SuccessionList](ctx, n, Successions, wire.Marshal((*Epoch)(&from)))

@@ -61,6 +61,8 @@ func condition(s *remote.StatusReply) string {
 		role = "dealer"
 	}
 	switch {
+	case s.Behind:
+		return role + ", mending its history"
 	case !s.CaughtUp:
 		return role + ", catching up"
 	case s.Missing > 0:

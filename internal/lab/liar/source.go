@@ -26,6 +26,8 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 	switch r.method {
 	case remote.Blocks:
 		return edit(f.honest, r, f.blocks)
+	case remote.Block:
+		return edit(f.honest, r, func(b *ledger.Block) bool { b.Header.TimeMs++; return true })
 	case remote.Manifest:
 		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
 	case remote.Columns, remote.Repair:

@@ -62,7 +62,12 @@ type cluster struct {
 
 // newCluster marks the test as parallel, and returns a cluster that takes trades.
 // The cluster is killed when the test ends.
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T) *cluster { return newClusterSized(t, segmentKiB) }
+
+// newWarmCluster is newCluster with the stock size of a segment, so that nothing goes cold.
+func newWarmCluster(t *testing.T) *cluster { return newClusterSized(t, 0) }
+
+func newClusterSized(t *testing.T, segmentKiB int) *cluster {
 	t.Helper()
 	t.Parallel()
 	layout, err := devnet.Create(t.TempDir(), devnet.Options{

@@ -19,7 +19,9 @@
 // voted for it, and so held the block before. Any two quorums share a sound dealer,
 // one that neither lies nor lost its disk, and the survey waits for that dealer's
 // height. So the node votes at that block or later. A node that lost its own disk
-// still counts itself, and is then one of the f faulty.
+// still counts itself, and is then one of the f faulty. Nodes that know of their
+// loss do better: none of them counts itself, and the driver reports no height for
+// them. So damage on every dealer delays the survey, but does not roll the ledger back.
 //
 // The argument covers one committee. If a node catches up with dealers that are
 // all a block short of closing their epoch, it then follows later epochs as any
@@ -56,6 +58,10 @@ type View struct {
 	Seat      int  // of the node's pool, or -1 until the ledger lists it
 	Dealer    bool // whether it owns that seat
 	Voting    bool
+
+	// Behind says that the node once held a later block, so it cannot have caught up.
+	// Unsure says that it may have, so the survey does not count the node itself.
+	Behind, Unsure bool
 
 	// Outgoing is the last committee, if its dealers are to be asked too. The pools
 	// may no longer list them.

@@ -47,7 +47,7 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 	for _, dealer := range v.Committee.Seats {
 		height, heard := s.heights[dealer.Key]
 		s.progress.Highest = max(s.progress.Highest, height)
-		if heard && height <= v.Height || dealer.Key == p.self {
+		if heard && height <= v.Height || dealer.Key == p.self && !v.Unsure {
 			s.progress.Level++
 		} else if heard {
 			p.Hint(now, dealer.Node)
@@ -55,6 +55,7 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 	}
 	// With fewer than a quorum alive nobody can vote, but readers must be served.
 	switch size := v.Committee.Size(); {
+	case v.Behind:
 	case s.progress.Level >= size.Quorum():
 		p.out.MayAnswer, p.out.MayVote = true, true
 		p.audit.until = now.Add(auditEvery)

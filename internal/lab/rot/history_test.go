@@ -1,0 +1,202 @@
+package rot
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// blackout kills every process once each node has every trade. The gateway is
+// among them, so that it cannot answer from what it remembers.
+func (c *cluster) blackout() {
+	c.t.Helper()
+	c.waitFit(c.Nodes()...)
+	c.kill(c.Processes...)
+}
+
+// recovers starts every process, and demands that with no further help no answer
+// is wrong, every trade comes back, and saving goes on.
+func (c *cluster) recovers() {
+	c.t.Helper()
+	c.start(c.Processes...)
+	c.eventually(func() error {
+		c.noneClaimsTooMuch()
+		return c.unfit(c.Nodes()...)
+	})
+	c.waitWhole()
+	c.save(1, 100)
+	for _, p := range c.Nodes() {
+		if aside := c.files(p, "history.*"); len(aside) > 0 {
+			c.t.Errorf("%s set its history aside: %v", p.Name, aside)
+		}
+	}
+}
+
+// noneClaimsTooMuch fails the test if a node that lacks a saved trade says that it has caught up.
+func (c *cluster) noneClaimsTooMuch() {
+	c.t.Helper()
+	saved := uint64(len(c.trades()))
+	for i, s := range c.Statuses(context.Background(), c.Nodes()) {
+		if s != nil && (s.CaughtUp || s.Voting) && s.Trades < saved {
+			c.t.Fatalf("ROLLED BACK: %s has caught up with %d of %d trades", c.Nodes()[i].Name, s.Trades, saved)
+		}
+	}
+}
+
+// waitHeld returns once a node's log has an intact copy of each record.
+func (c *cluster) waitHeld(p devnet.Process, keys ...recordKey) {
+	c.t.Helper()
+	c.eventually(func() error {
+		held := c.held(p)
+		if i := slices.IndexFunc(keys, func(key recordKey) bool { return !held[key] }); i >= 0 {
+			return fmt.Errorf("%s lacks %v", p.Name, keys[i])
+		}
+		return nil
+	})
+}
+
+// Each node has one flipped bit, each in another recent block.
+func TestScatteredBlocks(t *testing.T) { scatteredBlocks(t, false) }
+
+func TestScatteredBlocksBeforeAHandover(t *testing.T) { scatteredBlocks(t, true) }
+
+func scatteredBlocks(t *testing.T, handover bool) {
+	c := newWarmCluster(t)
+	saved := c.save(2*seats+4, 2000)
+	if handover {
+		c.handover()
+		c.save(3, 2000)
+	}
+	nodes := slices.Concat(c.standbys(), c.dealers())
+	c.blackout()
+	for i, p := range nodes {
+		c.rot(p, blockAt(saved[i].Height))
+	}
+	c.recovers()
+}
+
+// Each block is left on one node, and so mostly beyond a hole in that node's history.
+func TestNodesWithDifferentHolesMendOneAnother(t *testing.T) {
+	c := newWarmCluster(t)
+	saved := c.save(2*seats, 2000)
+	c.blackout()
+	for i, p := range c.Nodes() {
+		for j, trade := range saved {
+			if i != j {
+				c.rot(p, blockAt(trade.Height))
+			}
+		}
+	}
+	c.recovers()
+}
+
+// No later block shows that the last one is missing, and no node can supply it.
+func TestNobodyDeniesALastBlockThatEveryNodeHasDamaged(t *testing.T) {
+	c := newWarmCluster(t)
+	last := blockAt(c.save(3, 2000)[2].Height)
+	keeper := c.standbys()[0]
+	c.blackout()
+	records := c.records(keeper)
+	kept := records[slices.IndexFunc(records, func(r record) bool { return r.recordKey == last })]
+	whole := c.contents(kept.path)
+	for _, p := range c.Nodes() {
+		c.rot(p, last)
+	}
+	c.start(c.Processes...)
+	c.must(c.WaitListening(c.within(patience), c.Nodes()...))
+	if err := c.readBack(2 * time.Second); err == nil {
+		t.Fatal("every trade was read with no copy of the last block")
+	}
+	c.noneClaimsTooMuch()
+
+	// One good copy, on a standby, is enough.
+	c.kill(keeper)
+	c.must(os.WriteFile(kept.path, whole, 0o600))
+	c.recovers()
+}
+
+// One bit of the format file is flipped on each node, each in another place.
+func TestScatteredFormat(t *testing.T) {
+	c := newCluster(t)
+	c.save(6, 2000)
+	c.blackout()
+	for i, p := range c.Nodes() {
+		c.flip(c.file(p, "history/format", 0), i*12/(2*seats-1))
+	}
+	c.recovers()
+}
+
+// Each node has one flipped bit, each in another cold block with a decree of this
+// epoch. Half of them have also lost the snapshot from which the state is rebuilt.
+func TestScatteredNotes(t *testing.T) {
+	c := newCluster(t)
+	c.save(2, 2000)
+	var decrees []recordKey
+	for range c.Nodes() {
+		decrees = append(decrees, blockAt(c.issueGrant()))
+	}
+	c.chill()
+	c.blackout()
+	snapshot := c.records(c.Nodes()[0], snapshotRecord)[0].recordKey
+	for i, p := range c.Nodes() {
+		c.rot(p, decrees[i])
+		if i%2 == 0 {
+			c.rot(p, snapshot)
+		}
+	}
+	c.recovers()
+	for i, p := range c.Nodes() {
+		c.waitHeld(p, decrees[i], snapshot)
+		if got := c.status(p).Decrees; got != uint64(len(decrees)) {
+			t.Errorf("%s knows of %d decrees", p.Name, got)
+		}
+	}
+}
+
+// issueGrant has the authority issue a grant on an idle ledger, and returns its block.
+func (c *cluster) issueGrant() (height uint64) {
+	c.t.Helper()
+	witness := c.Nodes()[0]
+	number := c.status(witness).Decrees + 1
+	seed, err := c.Seed()
+	c.must(err)
+	_, key := seed.Keys(fmt.Sprint("auditor", number)).GrantKey()
+	decree := ledger.Decree{Number: number, Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1}}
+	c.eventually(func() error {
+		if s := c.status(witness); s != nil && s.Decrees == number {
+			height = s.Height
+			return nil
+		}
+		return fmt.Errorf("decree %d is not ordered: %v", number, c.Decree(c.within(patience), decree))
+	})
+	return height
+}
+
+// The hole takes in the block that closed an epoch, which names the committee whose
+// seal is on the blocks above it. One failed read must be enough to mend it all.
+func TestAHoleAcrossAHandoverIsMendedToItsEnds(t *testing.T) {
+	c := newCluster(t)
+	first := c.save(2, 2000)[0].Height
+	c.handover()
+	last := c.save(2, 2000)[1].Height
+	c.chill()
+	victim := c.standbys()[0]
+	c.stop(victim)
+	var hole []recordKey
+	for height := first; height <= last; height++ {
+		hole = append(hole, blockAt(height))
+		c.rot(victim, blockAt(height))
+	}
+	c.start(victim)
+	c.waitFit(victim)
+	c.Remote(victim).Blocks(c.within(patience), remote.BlocksRequest{Height: last - 1})
+	c.waitHeld(victim, hole...)
+}

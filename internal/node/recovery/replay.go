@@ -1,0 +1,87 @@
+// Package recovery rebuilds what a node needs from a history that may be damaged:
+// the ledger's state, and the blocks that its disk can no longer read. It never
+// removes anything, and it stops at a hole instead of guessing what was there.
+package recovery
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A History is the part of [store.Store] that recovery uses. A read that fails
+// makes its record a suspect.
+type History interface {
+	Tip() *ledger.Block
+	Block(height uint64) (*ledger.Block, error)
+	Closing(epoch uint64) (height uint64, err error)
+	NoteHeights(from uint64) ([]uint64, error)
+	Snapshot() (height uint64, state []byte, err error)
+	PutSnapshot(height uint64, state []byte) error
+	SuspectBlocks(limit int) []uint64
+	Restore(*ledger.Block) error
+}
+
+// ErrForeign means that a history is that of another ledger.
+var ErrForeign = errors.New("it is the history of another ledger")
+
+// Load returns the state at the history's tip, or before the first hole that
+// [Replay] meets. It starts from the latest snapshot that can be read, which is
+// that of the epoch's start unless the disk has damaged it.
+func Load(h History, g *genesis.Genesis) (*ledger.State, error) {
+	s := ledger.NewState(g)
+	height, snapshot, err := h.Snapshot()
+	if err == nil {
+		s = new(ledger.State)
+		if err := wire.Unmarshal(snapshot, s); err != nil {
+			return nil, fmt.Errorf("the snapshot at block %d: %w", height, err)
+		}
+	} else if !store.Absent(err) {
+		return nil, err
+	}
+	if s.Ledger != g.ID() {
+		return nil, ErrForeign
+	}
+	return Replay(h, s)
+}
+
+// Replay advances a state towards the history's tip. Only the blocks with notes and
+// the tip are read, so that takes the same time whatever the ledger's age. If one
+// of them cannot be read, Replay returns the state before it, with no error.
+//
+// Replay writes the snapshot of each epoch whose end it passes, since a state that
+// starts before that end is a sign that the snapshot is damaged or missing.
+func Replay(h History, s *ledger.State) (*ledger.State, error) {
+	tip := h.Tip()
+	if tip == nil {
+		return s, nil
+	}
+	heights, err := h.NoteHeights(s.Tip.Height + 1)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range append(heights, tip.Header.Height) {
+		if height <= s.Tip.Height {
+			continue
+		}
+		b, err := h.Block(height)
+		if store.Absent(err) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if s, err = s.Apply(b); err != nil {
+			return nil, err
+		}
+		if b.Header.Closes() {
+			if err := h.PutSnapshot(height, wire.Marshal(s)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s, nil
+}
