@@ -20,6 +20,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |
 | **Disks** | |
 | [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |
+| [damaged-history](damaged-history.md) | Why damage once rolled the ledger back, and how a node now mends its history in place. |
 | [duplicate-index](duplicate-index.md) | Asking all history about every trade's ID within half a microsecond. |
 | **Gateways** | |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |

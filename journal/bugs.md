@@ -101,3 +101,9 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A reply queued behind a pong passed for the oldest, so under attack a prompt reader's link could be cut off first | [repeating the tests](standbys.md#a-pong-in-the-queue) | 74862e5 | `TestAPongBeginsAQueue` |
 | `sealed-lab layout` lets go of its ports when it ends, so another new cluster on the machine can take them before `start`, which does not notice that its nodes died. Taking the ports by hand gives the same message as the one failure seen, whose logs are gone: that it had this cause is an inference | `TestTranscripts/parts`, once in four runs of `make test` | none | none |
 | The bug with ports above: a cluster's ports were guarded only while the program that laid it out ran, and `sealed-lab start` waited for nothing. Each block of ports now has a lease that lasts as long as the cluster's folder, and `start` fails with the last words of a process that exits | as above | "Keep a cluster's ports for as long as its folder" | `TestAStoppedClusterKeepsItsPorts`, `TestTranscripts/parts` |
+| One flipped bit on each node rolled the ledger back, while every node said that it was ready | [an independent review](damaged-history.md) | "Mend a damaged history in place" | `TestScatteredBlocks`, `TestScatteredBlocksBeforeAHandover`, `TestNobodyDeniesALastBlockThatEveryNodeHasDamaged` |
+| One bit in `format`, or in a block with a decree, set a whole history aside, and the runbook said to delete it | the same review | the same | `TestScatteredFormat`, `TestScatteredNotes` |
+| A passing read error dropped a record from the index for good | the same review | "Keep a record whose read failed as a suspect" | `TestReadErrors`, `TestReadErrorsAtAStart` |
+| After a failed fsync, the next start trusted pages that were never written | the same review | the same | `TestRotAFailedSyncIsForgottenByARestart` |
+| A damaged closing block and its damaged successor each waited for the other to be mended | reading the code | "Mend a damaged history in place" | `TestAHoleAcrossAHandoverIsMendedToItsEnds` |
+| Another store's intact `format` file made every record look damaged | reading the code | "Keep a record whose read failed as a suspect" | `TestTheMarkerIsRecoveredFromTheLog` |

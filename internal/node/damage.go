@@ -37,10 +37,7 @@ type floor struct {
 // holds n.extending, or a block on its way to the disk would count as a lost one.
 func (n *node) raiseFloor(height uint64) {
 	reached, certain := n.store.Reached()
-	if old := n.floor.Load(); old != nil {
-		height = max(height, old.height)
-	}
-	n.floor.Store(&floor{max(height, reached), certain})
+	n.floor.Store(&floor{max(height, reached, n.floor.Load().height), certain})
 }
 
 // behind reports whether the node once held a later block than v's, and unsure whether

@@ -112,6 +112,7 @@ func newNode(self sign.PublicKey) *node {
 		following:   newRationedSlots(outsiderSlots, outsiderTurns),
 		mending:     newRationedSlots(mendingSlots, 2*fillWidth),
 	}
+	n.floor.Store(&floor{certain: true})
 	return n
 }
 

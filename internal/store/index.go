@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"iter"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -34,6 +35,12 @@ type index struct {
 
 // condemned is the name of the file that marks the index in dir for rebuilding.
 func condemned(dir string) string { return dir + ".damaged" }
+
+// doubted is the name of the file whose time is that of the index's first I/O error.
+func doubted(dir string) string { return dir + ".unreadable" }
+
+// passingError is how long I/O errors may last before they count as damage to the index.
+const passingError = 10 * time.Minute
 
 func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index, error) {
 	x := &index{fs: fsys, dir: dir, fault: fault}
@@ -72,8 +79,8 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 		return x, nil
 	}
 	// Pebble words damage in many ways. Whatever the system did not refuse is damage.
-	if _, refused := errors.AsType[syscall.Errno](err); refused && !segment.Lost(err) && !segment.Unreadable(err) {
-		return nil, fault.set(err)
+	if _, refused := errors.AsType[syscall.Errno](err); refused {
+		return nil, x.check(err)
 	}
 	return nil, x.condemn(err)
 }
@@ -87,7 +94,7 @@ func (x *index) discardIfCondemned() error {
 	if err := x.fs.RemoveAll(x.dir); err != nil {
 		return err
 	}
-	if err := disk.MakeDir(x.fs, x.dir); err != nil {
+	if err := errors.Join(disk.MakeDir(x.fs, x.dir), disk.Shred(x.fs, doubted(x.dir))); err != nil {
 		return err
 	}
 	return disk.Shred(x.fs, condemned(x.dir))
@@ -98,21 +105,44 @@ func (x *index) condemn(cause error) error {
 	if err := x.fault.Err(); err != nil {
 		return err
 	}
-	f, err := x.fs.Create(condemned(x.dir), disk.Category)
-	if err == nil {
-		err = errors.Join(f.Close(), disk.SyncDir(x.fs, x.fs.PathDir(x.dir)))
-	}
-	if err != nil {
+	if err := x.mark(condemned(x.dir)); err != nil {
 		return x.fault.set(err)
 	}
 	return x.fault.set(fmt.Errorf("%s: %w: %v", x.dir, errBadIndex, cause))
 }
 
+// doubt stops the store after an I/O error. A rebuild reads the whole history, which
+// is too much for an error that passes. But a bad sector must not stop the node at
+// every start, so an error that comes well after the first condemns the index.
+func (x *index) doubt(cause error) error {
+	first, err := x.fs.Stat(doubted(x.dir))
+	if err == nil && time.Since(first.ModTime()) > passingError {
+		return x.condemn(cause)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		cause = errors.Join(cause, x.mark(doubted(x.dir)))
+	}
+	return x.fault.set(fmt.Errorf("%s: %w", x.dir, cause))
+}
+
+// mark durably creates an empty file beside the index.
+func (x *index) mark(path string) error {
+	f, err := x.fs.Create(path, disk.Category)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), disk.SyncDir(x.fs, x.fs.PathDir(x.dir)))
+}
+
 // check turns any error of Pebble's into a fault. An index that cannot answer
-// must not be taken to have said no. One that the disk cannot read is rebuilt too:
-// that loses nothing, and a bad sector would otherwise stop the node at every start.
+// must not be taken to have said no.
 func (x *index) check(err error) error {
-	if pebble.IsCorruptionError(err) || segment.Lost(err) || segment.Unreadable(err) {
+	switch {
+	case err == nil:
+		return nil
+	case segment.Unreadable(err):
+		return x.doubt(err)
+	case pebble.IsCorruptionError(err) || segment.Lost(err):
 		return x.condemn(err)
 	}
 	return x.fault.set(err)
