@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads test-alerts fuzz plots show
+.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -13,7 +13,7 @@ build:
 
 # Go's own summary comes last. To add a check, add its target to a line.
 test: lint
-	$(MAKE) -j $(call each,8) test-planted test-seeds test-console test-typescript
+	$(MAKE) -j $(call each,8) test-planted test-seeds test-console test-typescript test-arithmetic
 	$(MAKE) test-workloads
 	$(MAKE) test-go
 
@@ -30,7 +30,6 @@ lint:
 # clusters busy, and would starve the others' of time.
 test-go:
 	go test -C tools -count 1 ./...
-	go test -count 1 -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group/... ./internal/sign ./internal/share ./internal/batch
 	go test -count 1 ./internal/store
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
@@ -58,6 +57,15 @@ test-typescript:
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:
 	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -planted
+
+# The hand-written arithmetic against outside references, on AVX-512 IFMA, AVX2, pure Go
+# and 386. A path that this machine cannot run is reported as skipped.
+test-arithmetic:
+	go test -count 1 -parallel $(call each,8) -timeout 30m -v ./internal/lab/arithmetic -run EveryPath -paths
+
+# Those tests must catch each of the bugs that this plants. Run it after changing them or the arithmetic.
+test-arithmetic-planted:
+	go test -count 1 -parallel $(call each,8) -timeout 30m -v ./internal/lab/arithmetic -run IsCaught -planted
 
 # The console's page, in headless Chromium. Add ARGS=-screenshots=DIR to see it.
 test-console:

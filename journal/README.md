@@ -35,6 +35,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
+| [arithmetic](arithmetic.md) | Holding the assembly to outside references and a proof, and the planted bugs that they catch. |
 | [faults](faults.md) | Liars, bad clients and faults on the real cluster. |
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |

@@ -107,3 +107,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | After a failed fsync, the next start trusted pages that were never written | the same review | the same | `TestRotAFailedSyncIsForgottenByARestart` |
 | A damaged closing block and its damaged successor each waited for the other to be mended | reading the code | "Mend a damaged history in place" | `TestAHoleAcrossAHandoverIsMendedToItsEnds` |
 | Another store's intact `format` file made every record look damaged | reading the code | "Keep a record whose read failed as a suspect" | `TestTheMarkerIsRecoveredFromTheLog` |
+| The lab's checker verified signatures by other rules than ZIP-215, so a liar could have raised a false alarm | [review](arithmetic.md) | "Check the arithmetic against outside references" | `TestSignaturesAreCountedAsTheDealersCountThem` |
+| The arithmetic's tests missed 7 of 13 planted bugs, and did not say when a processor left a path untested | [review](arithmetic.md) | the same | `TestEveryBugIsCaught` and `TestEveryPath` in `lab/arithmetic` |

@@ -3,11 +3,13 @@
 package sign
 
 import (
+	"crypto/rand"
 	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 
 	"filippo.io/edwards25519"
 
@@ -15,13 +17,12 @@ import (
 	"tidewater.example/sealed/internal/group/lanes"
 )
 
-func honestClaims(seed uint64, n int) (claims []claim) {
-	for i := range uint64(n) {
-		h := digest.Sum("test", digest.U64(seed), digest.U64(i))
-		key := KeyFromSeed(h)
-		claims = append(claims, claim{key: key.Public(), message: h[:], signature: key.Sign(h)})
+// leastInLanes returns the size of the smallest batch that the lanes take, or 0 if there are none.
+func leastInLanes() int {
+	if !lanes.Supported() {
+		return 0
 	}
-	return claims
+	return leastClaims
 }
 
 // agree fails unless the lanes give the verdict of the library's single checks.
@@ -121,6 +122,33 @@ func TestLanesSeeErrorsThatCancel(t *testing.T) {
 	copy(claims[1].signature[32:], a[32:])
 	if agree(t, claims) {
 		t.Fatal("swapped responses are taken")
+	}
+}
+
+// Two errors are made to cancel under the weights that the lanes are about to draw. They
+// do so only if all 128 bits of each weight are used, and only that once.
+func TestWeightsHave128RandomBits(t *testing.T) {
+	if !lanes.Supported() {
+		t.Skip("no vector unit")
+	}
+	claims := honestClaims(0, leastClaims)
+	cryptotest.SetGlobalRandom(t, 1)
+	random := make([]byte, 16*len(claims))
+	rand.Read(random)
+	weight := func(i int) *edwards25519.Scalar {
+		z, _ := new(edwards25519.Scalar).SetCanonicalBytes(slices.Concat(random[16*i:][:16], make([]byte, 16)))
+		return z
+	}
+	for i, mistake := range []*edwards25519.Scalar{weight(1), new(edwards25519.Scalar).Negate(weight(0))} {
+		s, _ := new(edwards25519.Scalar).SetCanonicalBytes(claims[i].signature[32:])
+		copy(claims[i].signature[32:], s.Add(s, mistake).Bytes())
+	}
+	cryptotest.SetGlobalRandom(t, 1)
+	if !holdInLanes(claims) {
+		t.Fatal("a weight is not the 16 random bytes that were drawn for it")
+	}
+	if holdInLanes(claims) {
+		t.Fatal("the weights repeat")
 	}
 }
 

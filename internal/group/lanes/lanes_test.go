@@ -13,7 +13,7 @@ var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19
 
 func needProcessor(t testing.TB) {
 	if !Supported() {
-		t.Skip("no AVX-512 IFMA")
+		t.Skip("this processor has neither AVX-512 IFMA nor AVX2")
 	}
 }
 

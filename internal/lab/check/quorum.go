@@ -1,13 +1,13 @@
 package check
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"runtime"
 	"slices"
 
+	"github.com/hdevalence/ed25519consensus"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
@@ -22,8 +22,9 @@ import (
 )
 
 // This file counts signatures as docs/spec describes them, with the standard
-// library. It shares no threshold, hash or verifier with the product, whose
-// clients would accept whatever its dealers wrongly took for a quorum.
+// library's hash and another implementation of ZIP-215. It shares no threshold, hash
+// or verifier with the product, whose clients would accept whatever its dealers
+// wrongly took for a quorum.
 
 const (
 	badReceipt = "P1: a receipt does not verify offline"
@@ -78,7 +79,7 @@ func signers(ledgerID digest.Hash, c *committee.Committee, h *ledger.Header, s *
 	signed, rest, keys := precommit(ledgerID, h, s), s.Signatures, make(map[[32]byte]bool)
 	for seat, dealer := range c.Seats {
 		if s.Seats>>seat&1 == 1 && len(rest) > 0 {
-			if ed25519.Verify(dealer.Signing[:], signed, rest[0][:]) {
+			if ed25519consensus.Verify(dealer.Signing[:], signed, rest[0][:]) {
 				keys[dealer.Signing] = true
 			}
 			rest = rest[1:]
@@ -99,7 +100,7 @@ func acksOf(ledgerID digest.Hash, c *committee.Committee, cert *batch.Certificat
 		}
 		key := c.Seats[a.Seat].Signing
 		signed := labelled("ack", ledgerID[:], be64(c.Epoch), cert.Batch[:], []byte{byte(a.Seat)}, a.Refused)
-		if !verify || ed25519.Verify(key[:], signed, a.Signature[:]) {
+		if !verify || ed25519consensus.Verify(key[:], signed, a.Signature[:]) {
 			keys[key], acks = true, append(acks, a)
 		}
 	}
