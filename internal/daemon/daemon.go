@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,6 +24,7 @@ import (
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/scrub"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -59,6 +61,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, Key: p.key, FoundingKey: c.FoundingKey, Dir: c.Dir, FS: o.FS,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
+			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
 	})
 }
@@ -163,6 +166,9 @@ func (p *process) nodeReady(ctx context.Context) error {
 	}
 	if !status.CaughtUp {
 		return fmt.Errorf("catching up, at block %d", status.Height)
+	}
+	if status.Damaged > 0 || status.Stuck.Count > 0 {
+		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
 	}
 	return nil
 }

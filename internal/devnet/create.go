@@ -27,7 +27,8 @@ type Options struct {
 	Members  int           // 8
 	Round    time.Duration // 15 minutes
 
-	SegmentKiB int // the size of each file of a node's history
+	SegmentKiB        int    // the size of each file of a node's history
+	ScrubEverySeconds uint32 // the least time from one pass of a node's scrub to the next
 
 	// Hosts are the machines that the nodes are dealt out to in turn, and
 	// GatewayHosts likewise. The default is this machine's loopback for the
@@ -166,7 +167,9 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	if p.IsGateway() {
 		return p, config.Write(c.file(p, "config.toml"), config.Gateway{Process: shared, Roster: "../../roster.json"})
 	}
-	return p, config.Write(c.file(p, "config.toml"), config.Node{Process: shared, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB})
+	return p, config.Write(c.file(p, "config.toml"), config.Node{
+		Process: shared, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,
+	})
 }
 
 // listenHost is all interfaces on another machine, where a name need not

@@ -33,6 +33,8 @@ const (
 	ReplaceNode                  // put Node in the place of the node with key Old, for draws not yet known
 	AdmitGateway                 // add Gateway
 	RemoveGateway                // remove the gateway with key Old
+	_
+	WriteOff // let nobody wait any longer for the trades at the positions Lost
 )
 
 // A DecreeLink names the last decree, as the ledger ordered it.
@@ -57,6 +59,7 @@ type Decree struct {
 	Node    committee.Node
 	Gateway genesis.Gateway
 	Grant   genesis.Grant
+	Lost    Spans
 
 	Endorsements []genesis.Endorsement
 }
@@ -154,6 +157,8 @@ func (d *Decree) Code(c *wire.Codec) {
 		d.Gateway.Code(c)
 	case RemoveGateway:
 		d.Old.Code(c)
+	case WriteOff:
+		d.Lost.Code(c)
 	default:
 		c.Fail("unknown act %d", d.Act)
 	}

@@ -19,6 +19,7 @@ type RegistryRecord struct {
 	Link        DecreeLink // what the next decree must name
 	PoolsDigest digest.Hash
 	genesis.Registry
+	WrittenOff Spans // the positions whose trades the authority has declared lost
 }
 
 // WithoutPools returns the short form of the record, which is all that a member needs.
@@ -75,6 +76,7 @@ func (r *RegistryRecord) Code(c *wire.Codec) {
 	r.Link.Code(c)
 	r.PoolsDigest.Code(c)
 	r.Registry.Code(c)
+	r.WrittenOff.Code(c)
 }
 
 func (p *RegistryProof) Code(c *wire.Codec) {

@@ -21,9 +21,12 @@ type State struct {
 	Link     DecreeLink // what the next decree must name
 	Handover *handover.State
 
+	// WrittenOff holds the positions whose trades the authority has declared lost. It only grows.
+	WrittenOff Spans
+
 	authority genesis.Authority
 
-	// These follow from Registry, Decrees and Link, and are computed when a decree changes those.
+	// These follow from the fields of the RegistryRecord, and are computed when a decree changes those.
 	poolsDigest, recordDigest digest.Hash
 }
 
@@ -48,7 +51,7 @@ func NewState(g *genesis.Genesis) *State {
 
 // RegistryRecord returns the record whose digest the tip holds. It is read-only.
 func (s *State) RegistryRecord() *RegistryRecord {
-	return &RegistryRecord{Decrees: s.Decrees, Link: s.Link, PoolsDigest: s.poolsDigest, Registry: *s.Registry}
+	return &RegistryRecord{Decrees: s.Decrees, Link: s.Link, PoolsDigest: s.poolsDigest, Registry: *s.Registry, WrittenOff: s.WrittenOff}
 }
 
 func (s *State) digestRegistry() {
@@ -60,7 +63,7 @@ func (s *State) digestRegistry() {
 // sealed what this build finds invalid, and the caller must stop.
 func (s *State) Apply(b *Block) (*State, error) {
 	d := s.draft(b.Header.Height, b.Header.TimeMs)
-	d.previous = b.Header.Previous
+	d.previous, d.first = b.Header.Previous, b.Header.First
 	for i := range b.Body.Notes {
 		if err := d.apply(&b.Body.Notes[i]); err != nil {
 			return nil, fmt.Errorf("note %d of sealed block %d: %w", i, b.Header.Height, err)
@@ -103,11 +106,12 @@ type draft struct {
 	State
 	height, timeMs uint64
 	previous       digest.Hash // of the block before; in a replay that is not the tip
+	first          uint64      // the block's first position
 	cloned         bool
 }
 
 func (s *State) draft(height, timeMs uint64) *draft {
-	return &draft{State: *s, height: height, timeMs: max(timeMs, s.Tip.TimeMs)}
+	return &draft{State: *s, height: height, first: s.Tip.End(), timeMs: max(timeMs, s.Tip.TimeMs)}
 }
 
 func (d *draft) env() handover.Env {
@@ -134,6 +138,13 @@ func (d *draft) apply(n *Note) error {
 	registry, err := n.Decree.Amend(d.Registry)
 	if err != nil {
 		return err
+	}
+	if n.Decree.Act == WriteOff {
+		writtenOff, err := d.WrittenOff.WriteOff(n.Decree.Lost, d.first)
+		if err != nil {
+			return err
+		}
+		d.WrittenOff = writtenOff
 	}
 	d.Registry = registry
 	d.Decrees++
@@ -171,6 +182,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.Registry.Code(c)
 	c.U64(&s.Decrees)
 	s.Link.Code(c)
+	s.WrittenOff.Code(c)
 	s.Handover.Code(c)
 	if c.Decoding() && !c.Failed() {
 		s.digestRegistry()

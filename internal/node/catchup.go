@@ -176,7 +176,7 @@ func (n *node) columnView(v *view) catchup.View {
 // outgoing returns the last committee until the sitting one has sealed a block, and
 // otherwise nil. It also returns nil while the block that names that committee is damaged.
 func (n *node) outgoing(v *view) *committee.Committee {
-	if v.Tip.Epoch == v.Committee.Epoch || v.Tip.Epoch == 0 { // the founders order no batches
+	if v.committeeHasSigned() || v.Tip.Epoch == 0 { // the founders order no batches
 		return nil
 	}
 	last, err := n.committeeOf(v.Tip.Epoch)

@@ -23,13 +23,17 @@ const (
 	fillHedge = 250 * time.Millisecond
 )
 
-// fillColumns fetches the node's column of every ordered batch that lacks one.
+// fillColumns fetches the node's column of every ordered batch that lacks one. It takes
+// the gaps a page at a time, oldest first, and moves past a page that it cannot close, so
+// that lost batches do not keep it from the others.
 func (n *node) fillColumns() {
 	type mark struct {
 		at     time.Time
 		height uint64
 	}
-	var marks []mark // where the tip stood, over the time that a gap is left alone
+	var marks []mark    // where the tip stood, over the time that a gap is left alone
+	var after store.Gap // where the page begins
+	var decrees uint64
 	reported := time.Now()
 	for n.ctx.Err() == nil {
 		v := n.now()
@@ -41,15 +45,26 @@ func (n *node) fillColumns() {
 		if hurried {
 			ripe = v.Tip.Height
 		}
-		gaps := n.store.Missing(fillPage)
-		n.missing.Store(int64(len(gaps)))
-		gaps = slices.DeleteFunc(gaps, func(g store.Gap) bool { return g.Height > ripe || v.seat < 0 })
+		if v.Decrees != decrees { // it may have written a batch off
+			decrees = v.Decrees
+			n.backlog.Wake()
+		}
+		page := n.store.MissingAfter(after, fillPage)
+		gaps := slices.DeleteFunc(slices.Clone(page), func(g store.Gap) bool {
+			return !n.backlog.Due(time.Now(), g, hurried) || g.Height > ripe || v.seat < 0
+		})
 		if len(gaps) == fillPage && time.Since(reported) > reportEvery {
 			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)
 			reported = time.Now()
 		}
 		if hurried && n.fillAll(gaps) || !hurried && n.fillUntilHurried(gaps) {
 			continue
+		}
+		if len(page) == fillPage && page[fillPage-1].Height <= ripe && v.seat >= 0 {
+			after = page[fillPage-1]
+		} else {
+			after = store.Gap{}
+			n.backlog.EndSweep()
 		}
 		select {
 		case <-n.changed.next():
@@ -59,11 +74,31 @@ func (n *node) fillColumns() {
 	}
 }
 
+// committeeHasSigned reports whether the sitting committee has sealed a block.
+func (v *view) committeeHasSigned() bool { return v.Tip.Epoch == v.Committee.Epoch }
+
+// awaitsColumns reports whether a dealer lacks a column that it must hold before it votes.
+//
+// The last committee may vanish once this one has sealed a block, so the f+1 honest signers
+// of that block must hold every earlier batch. Later votes add nothing to that, and waiting
+// then would only let one lost batch stop the ledger. A refresh keeps the same dealers, who
+// have vouched for older batches already, so it waits only for those of the last epoch.
+func (n *node) awaitsColumns(v *view) bool {
+	if v.committeeHasSigned() || !n.store.MissingUpTo(v.Committee.First-1) {
+		return false
+	}
+	last := n.outgoing(v)
+	if last == nil || last.Round != v.Committee.Round {
+		return true
+	}
+	return len(n.store.MissingAfter(store.Gap{Height: last.First}, 1)) > 0
+}
+
 // hurried reports whether the node's vote waits on its columns, or is about to.
 func (n *node) hurried(v *view) bool {
 	drawn := slices.ContainsFunc(v.Handover.Incoming(), n.is)
 	if v.dealer {
-		return n.store.MissingUpTo(v.Committee.First-1) || drawn && !n.stocked(v)
+		return !n.voting() && n.store.MissingUpTo(v.Committee.First-1) || drawn && !n.stocked(v)
 	}
 	return drawn
 }
@@ -113,7 +148,7 @@ func (n *node) fillAll(gaps []store.Gap) bool {
 	filled := make([]bool, len(gaps))
 	for i, gap := range gaps {
 		filling.Go(func() error {
-			err := n.fill(gap)
+			err := n.fillOrWaive(gap)
 			filled[i] = err == nil
 			return err
 		})
@@ -128,7 +163,25 @@ func (n *node) fillAll(gaps []store.Gap) bool {
 	return true
 }
 
-// fill closes one gap.
+// fillOrWaive closes one gap. A batch that is written off gets one more search, in case its
+// holders are back, unless a vote waits.
+func (n *node) fillOrWaive(gap store.Gap) error {
+	v := n.now()
+	writtenOff := n.writtenOff(v)
+	if len(writtenOff) > 0 && n.hurried(v) && n.waive(gap, writtenOff) {
+		n.backlog.Closed(gap)
+		return nil
+	}
+	err := n.fill(gap)
+	if err != nil && !n.waive(gap, writtenOff) {
+		n.noteFailure(gap, err)
+		return err
+	}
+	n.backlog.Closed(gap)
+	return nil
+}
+
+// fill fetches what a batch lacks.
 func (n *node) fill(gap store.Gap) error {
 	m, err := n.store.Manifest(gap.Batch)
 	if absent(err) {

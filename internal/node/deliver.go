@@ -185,6 +185,9 @@ func (n *node) post(_ context.Context, from sign.PublicKey, note *ledger.Note) (
 		if v.gateways[from] || v.dealsOrWon(from) {
 			t.post(*note, from)
 		}
+		if err == nil && note.Decree != nil && note.Decree.Act == ledger.WriteOff {
+			t.proposedWriteOff.Store(&note.Decree.Lost)
+		}
 	case code.Replayed, code.ExpiredDecree, code.ForeignDecree: // an honest gateway relays these too
 		n.metrics.stale.WithLabelValues(v.names[from]).Inc()
 		n.Log.Debug("dropped a note", "sender", v.names[from], "error", err)

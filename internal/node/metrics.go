@@ -44,7 +44,11 @@ func newMetrics(n *node) *metrics {
 		o.ConstLabels = prometheus.Labels{"phase": phase.String()}
 		with.NewGaugeFunc(prometheus.GaugeOpts(o), oneIf(func() bool { return n.now().Handover.Status().Phase == phase }))
 	}
-	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.missing.Load()) })
+	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.holes.Load().missing) })
+	gauge("damaged_records", "Blocks and batches that the disk has damaged and that are yet to be mended, up to a cap.", func() uint64 { return uint64(n.holes.Load().damaged) })
+	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.holes.Load().stuck.Count) })
+	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
+	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })
 	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })

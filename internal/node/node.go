@@ -3,7 +3,7 @@
 //
 // Every node keeps the one order (history.go), fetches the blocks (catchup.go,
 // pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
-// damaged (damage.go), and serves them to others (serve.go). It takes its part
+// damaged (damage.go, lost.go), and serves them to others (serve.go). It takes its part
 // in handovers (seat.go), and while it sits as a dealer it has a term (term.go),
 // in which it acknowledges batches (deliver.go, reserve.go), votes (vote.go,
 // ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
@@ -24,8 +24,10 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/scrub"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 )
@@ -39,6 +41,7 @@ type Config struct {
 	Network peer.Network
 	Log     *slog.Logger
 	Metrics *prometheus.Registry // optional
+	Scrub   scrub.Options
 
 	// FoundingKey is the file of the key that the node signs with in epoch 0, if it
 	// is a founder. Any node destroys that file once the epoch is over.
@@ -52,6 +55,7 @@ type Config struct {
 const (
 	OwnerFile    = "owner"     // the ledger and the node that it belongs to
 	HistoryDir   = "history"   // blocks, manifests and columns
+	ScrubFile    = "scrub"     // how far the scrub has come
 	KeySharesDir = "keyshares" // one log for each epoch at hand
 	EngineDir    = "engine"    // the engine's log and last vote
 )
@@ -81,7 +85,8 @@ type node struct {
 	plan      *plan
 	repairs   singleflight.Group // by batch
 	repairing chan struct{}      // one slot for each
-	missing   atomic.Int64
+	backlog   backlog.Backlog    // the gaps that could not be filled
+	holes     atomic.Pointer[holes]
 
 	terms       terms
 	attended    atomic.Uint64 // the first epoch that the terms do not yet reflect
@@ -113,6 +118,7 @@ func newNode(self sign.PublicKey) *node {
 		mending:     newRationedSlots(mendingSlots, 2*fillWidth),
 	}
 	n.floor.Store(&floor{certain: true})
+	n.holes.Store(new(holes))
 	return n
 }
 
@@ -141,6 +147,8 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.running.Go(func() { n.challenges.Run(n.ctx, attestInterval, n.attestTip) })
 	n.running.Go(n.catchUp)
 	n.running.Go(n.fillColumns)
+	n.running.Go(n.watchHoles)
+	n.running.Go(func() { n.newScrub().Run(n.ctx) })
 	n.running.Go(n.tendHistory)
 	n.running.Go(n.mendSecrets)
 	n.running.Go(func() { n.attend(participant) })

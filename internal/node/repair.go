@@ -140,7 +140,7 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 		if g.gather(ctx, id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
 			others := follow.Search{Sources: n.columnSources(v), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true}
 			if err := g.gather(ctx, id, 2*callTimeout, others); err != nil {
-				return nil, err
+				return nil, shortage{err, g.seats.Len()}
 			}
 		}
 		return nil, g.keep(id)

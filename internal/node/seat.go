@@ -175,11 +175,10 @@ func (n *node) beginTerms(p *handover.Participant, v *view) error {
 }
 
 // matchVoting has the dealer vote in the sitting epoch alone, and only once it
-// has caught up and holds its columns of all earlier ones: the last committee
-// may vanish as soon as this one has signed.
+// has caught up and durably holds the columns that it must wait for.
 func (n *node) matchVoting(v *view) (err error) {
 	t := n.term(v.Committee.Epoch)
-	if t != nil && t.engine.Load() == nil && n.caughtUp.Load() && !n.store.MissingUpTo(v.Committee.First-1) {
+	if t != nil && t.engine.Load() == nil && n.caughtUp.Load() && !n.awaitsColumns(v) {
 		// A gap closes when its column is written, which is before it is durable.
 		if err := n.store.Sync(); err != nil {
 			return err

@@ -96,12 +96,12 @@ func (n *node) queueOf(from sign.PublicKey) sign.PublicKey {
 }
 
 func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusRequest) ([]byte, error) {
-	v := n.now()
+	v, holes := n.now(), n.holes.Load()
 	s := remote.StatusReply{
 		Ledger: v.Ledger, Epoch: v.Committee.Epoch, Round: v.Committee.Round,
 		Height: v.Tip.Height, TipEpoch: v.Tip.Epoch, Trades: v.Tip.End() - 1, Decrees: v.Decrees,
 		Seat: max(v.seat, 0), Dealer: v.dealer, CaughtUp: n.caughtUp.Load(), Voting: n.voting(),
-		Missing: int(n.missing.Load()), Handover: describe(v.Handover.Status()),
+		Missing: holes.missing, Damaged: holes.damaged, Stuck: holes.stuck, Handover: describe(v.Handover.Status()),
 	}
 	behind, unsure := n.behind(v)
 	s.Behind = behind || unsure

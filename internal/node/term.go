@@ -44,6 +44,8 @@ type term struct {
 
 	ending atomic.Bool
 
+	proposedWriteOff atomic.Pointer[ledger.Spans] // of the last valid decree of that kind that was posted
+
 	engine atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
 
 	mu       sync.Mutex

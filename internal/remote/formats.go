@@ -118,6 +118,9 @@ type StatusReply struct {
 	Missing  int    `json:"missing"`  // columns still to fetch, up to a cap
 	Handover string `json:"handover"` // its phase, and what it waits for
 
+	Damaged int   `json:"damaged"` // blocks and batches that the disk has damaged and that are yet to be mended, up to a cap
+	Stuck   Stuck `json:"stuck,omitzero"`
+
 	Registry *genesis.Registry `json:"registry,omitempty"`
 	Progress *Progress         `json:"-"`
 }
@@ -213,6 +216,8 @@ func (s *StatusReply) Code(c *wire.Codec) {
 		c.Bool(flag)
 	}
 	c.Int(&s.Missing, 1<<20)
+	c.Int(&s.Damaged, 1<<20)
+	s.Stuck.Code(c)
 	c.String(&s.Handover, 4<<10)
 	wire.Optional(c, &s.Registry)
 	wire.Optional(c, &s.Progress)

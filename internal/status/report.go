@@ -49,6 +49,9 @@ func (o *Observer) Node(ctx context.Context, address string) (NodeReport, error)
 func (r NodeReport) print(w io.Writer) {
 	fmt.Fprintf(w, "state\t%s\nround\t%d, epoch %d\nheight\t%d\ntrades\t%d\ndecrees\t%d\nhandover\t%s\n",
 		condition(r.StatusReply), r.Round, r.Epoch, r.Height, r.Trades, r.Decrees, committee.Printable(r.Handover))
+	for _, b := range r.Stuck.Oldest {
+		fmt.Fprintf(w, "stuck\tpositions %v, batch %v of block %d, %d good columns found\n", b.Positions, b.Batch, b.Height, b.Found)
+	}
 }
 
 // condition says what a node does, and the gravest thing that ails it.
@@ -65,6 +68,10 @@ func condition(s *remote.StatusReply) string {
 		return role + ", mending its history"
 	case !s.CaughtUp:
 		return role + ", catching up"
+	case s.Stuck.Count > 0:
+		return fmt.Sprintf("%s, cannot get %d batches", role, s.Stuck.Count)
+	case s.Damaged > 0:
+		return fmt.Sprintf("%s, mending %d damaged records", role, s.Damaged)
 	case s.Missing > 0:
 		return fmt.Sprintf("%s, fetching %d columns", role, s.Missing)
 	case s.Dealer && !s.Voting:

@@ -107,6 +107,8 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 		err = errors.Join(err, s.index.set(entryKey(height, entry), wire.Marshal(&a)))
 		if !s.index.has(ordered.of(id)) {
 			err = errors.Join(err, s.index.set(ordered.of(id), number(height)))
+		} else {
+			err = errors.Join(err, s.index.set(append(repeated.of(id), number(height)...), nil))
 		}
 		err = errors.Join(err, s.reviewGap(id))
 	}

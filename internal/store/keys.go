@@ -29,6 +29,7 @@ const (
 	notes     table = 'n' // height → nothing
 	ordered   table = 'o' // batch → height of the first block that lists it
 	positions table = 'p' // a block's last position → height
+	repeated  table = 'r' // batch, height of a block that lists it again → nothing
 	trades    table = 't' // ID → position; sorts last, clear of the busy tables
 )
 

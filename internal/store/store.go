@@ -77,6 +77,7 @@ type Store struct {
 	tip           atomic.Pointer[ledger.Block]
 	seat          atomic.Uint64 // the set of the one seat whose columns are wanted, or 0 for any
 	damaged, torn atomic.Int64
+	mended        atomic.Int64
 	suspects      atomic.Int64  // the number of keys in the table of that name
 	reached       atomic.Uint64 // see Reached
 	endUnreadable atomic.Bool   // see Reached

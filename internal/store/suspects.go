@@ -30,6 +30,7 @@ func (s *Store) setSuspect(key []byte, suspect bool) (err error) {
 	case was && !suspect:
 		err = s.index.delete(suspectKey(key))
 		s.suspects.Add(-1)
+		s.mended.Add(1)
 	}
 	if t := table(key[0]); err == nil && (t == manifests || t == columns) {
 		return s.reviewGap(batch.ID(key[1:]))
@@ -94,6 +95,9 @@ func (s *Store) suspectKeys(lower, upper []byte, limit int) (keys [][]byte, err 
 
 // Suspects returns how many records failed their last read, and have not been put again.
 func (s *Store) Suspects() int { return int(s.suspects.Load()) }
+
+// Mended returns how many records have been read or put again after a failed read, since Open.
+func (s *Store) Mended() int { return int(s.mended.Load()) }
 
 // SuspectBlocks returns the heights of the lowest suspect blocks up to the tip, at
 // most limit of them. Suspect manifests and columns are listed by Missing.

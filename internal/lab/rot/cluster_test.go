@@ -62,17 +62,14 @@ type cluster struct {
 
 // newCluster marks the test as parallel, and returns a cluster that takes trades.
 // The cluster is killed when the test ends.
-func newCluster(t *testing.T) *cluster { return newClusterSized(t, segmentKiB) }
-
-// newWarmCluster is newCluster with the stock size of a segment, so that nothing goes cold.
-func newWarmCluster(t *testing.T) *cluster { return newClusterSized(t, 0) }
-
-func newClusterSized(t *testing.T, segmentKiB int) *cluster {
+func newCluster(t *testing.T, changes ...func(*devnet.Options)) *cluster {
 	t.Helper()
 	t.Parallel()
-	layout, err := devnet.Create(t.TempDir(), devnet.Options{
-		Dealers: seats, Nodes: 2 * seats, Gateways: 1, Round: 24 * time.Hour, SegmentKiB: segmentKiB,
-	})
+	options := devnet.Options{Dealers: seats, Nodes: 2 * seats, Gateways: 1, Round: 24 * time.Hour, SegmentKiB: segmentKiB}
+	for _, change := range changes {
+		change(&options)
+	}
+	layout, err := devnet.Create(t.TempDir(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,6 +81,11 @@ func newClusterSized(t *testing.T, segmentKiB int) *cluster {
 		c.markers[p.Name] = segment.Marker(c.contents(c.file(p, "history/log/*.seg", 0)))
 	}
 	return c
+}
+
+// newWarmCluster is newCluster with the stock size of a segment, so that nothing goes cold.
+func newWarmCluster(t *testing.T) *cluster {
+	return newCluster(t, func(o *devnet.Options) { o.SegmentKiB = 0 })
 }
 
 // end kills the cluster. After a failure it first shows each process's state and complaints.

@@ -1,0 +1,129 @@
+// Package backlog remembers which of a node's missing columns could not be fetched. It
+// decides when each is tried again, and which are reported to the operator. It has no clock.
+//
+// A search for a column that is lost for good asks every node of the ledger, and every
+// node makes that search. The pause between attempts therefore grows with the time that
+// they have been failing. Liars cannot use the pause to delay a vote, because it is
+// at most a second while a vote waits.
+package backlog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/store"
+)
+
+const (
+	// StuckAfter is how long attempts must fail before a gap is reported.
+	StuckAfter = 10 * time.Second
+
+	longestPause = 10 * time.Minute
+	hurriedPause = time.Second
+	// capacity bounds the memory. A gap beyond it is tried in every sweep, and is not reported.
+	capacity = 1 << 16
+)
+
+// A Backlog is safe for concurrent use. Its zero value is empty.
+type Backlog struct {
+	mu      sync.Mutex
+	failing map[store.Gap]*attempts
+}
+
+type attempts struct {
+	first, last time.Time // of those that failed
+	found       int       // the most good columns that one of them gathered
+	woken       bool      // the next one is due whatever the pause
+	seen        bool      // the gap was still open in this sweep
+}
+
+func (a *attempts) stuck() bool { return a.last.Sub(a.first) >= StuckAfter }
+
+// Due notes that a gap is still open, and reports whether to try it now.
+func (b *Backlog) Due(now time.Time, gap store.Gap, hurried bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.failing[gap]
+	if a == nil {
+		return true
+	}
+	a.seen = true
+	pause := min(a.last.Sub(a.first)/8, longestPause)
+	if hurried {
+		pause = min(pause, hurriedPause)
+	}
+	return a.woken || now.Sub(a.last) >= pause
+}
+
+// Failed notes an attempt that gathered too few columns, and reports whether the gap
+// has just become stuck.
+func (b *Backlog) Failed(now time.Time, gap store.Gap, found int) (nowStuck bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.failing[gap]
+	if a == nil {
+		if len(b.failing) == capacity {
+			return false
+		}
+		if b.failing == nil {
+			b.failing = make(map[store.Gap]*attempts)
+		}
+		a = &attempts{first: now, last: now}
+		b.failing[gap] = a
+	}
+	wasStuck := a.stuck()
+	a.last, a.found, a.woken, a.seen = now, max(a.found, found), false, true
+	return a.stuck() && !wasStuck
+}
+
+// Closed forgets a gap.
+func (b *Backlog) Closed(gap store.Gap) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.failing, gap)
+}
+
+// EndSweep is called when every open gap has been through Due. It forgets the
+// others, which were closed in some other way.
+func (b *Backlog) EndSweep() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for gap, a := range b.failing {
+		if !a.seen {
+			delete(b.failing, gap)
+		}
+		a.seen = false
+	}
+}
+
+// Wake makes every gap due once.
+func (b *Backlog) Wake() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, a := range b.failing {
+		a.woken = true
+	}
+}
+
+// A Stuck gap is one that the other nodes have not been able to fill for a while.
+type Stuck struct {
+	store.Gap
+	Found int // the most good columns that were gathered at once
+}
+
+// Stuck returns those gaps, oldest first.
+func (b *Backlog) Stuck() (stuck []Stuck) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for gap, a := range b.failing {
+		if a.stuck() {
+			stuck = append(stuck, Stuck{gap, a.found})
+		}
+	}
+	slices.SortFunc(stuck, func(a, b Stuck) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), slices.Compare(a.Batch[:], b.Batch[:]))
+	})
+	return stuck
+}
