@@ -96,6 +96,9 @@ func (c *authoritySign) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := plan.CheckExpiry(time.Now()); err != nil {
+		return err
+	}
 	key, err := config.LoadKey(c.Key)
 	if err != nil {
 		return err
@@ -126,11 +129,16 @@ func (c *authorityApply) Run(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 		defer cancel()
 		if err := c.observe(func(o *status.Observer) error {
-			s, err := authority.Post(ctx, o, plan.Decree)
-			if err == nil {
-				fmt.Printf("Decree %d is on the ledger, say %d of %d dealers.\n", plan.Decree.Number, s.Agreed, s.Committee.Size())
+			outcome, err := authority.Post(ctx, o, plan.Decree)
+			if err != nil {
+				return err
 			}
-			return err
+			fmt.Printf("Decree %d is on the ledger, in block %d. Of %d dealers, %d say that they have that block.\n",
+				plan.Decree.Number, outcome.Height, outcome.Survey.Committee.Size(), outcome.Informed)
+			if !outcome.Survey.Recent {
+				fmt.Println("Whether a later decree has undone it is unknown; see `sealed status`.")
+			}
+			return nil
 		}); err != nil {
 			return err
 		}

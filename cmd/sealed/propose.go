@@ -30,12 +30,12 @@ type proposeCommands struct {
 
 type proposeFlags struct {
 	rosterFlags
-	ValidFor time.Duration `default:"72h" help:"How long the holders have to sign and apply a decree."`
+	ValidFor time.Duration `default:"72h" help:"How long the holders have to sign and apply a decree, at most 720h."`
 	Out      string        `required:"" placeholder:"FILE" help:"The proposal to make."`
 }
 
 // propose writes a proposal. A decree is numbered and tried against the running
-// ledger, whose registry fill gets, so that nobody signs one that must fail.
+// ledger, whose proven registry fill gets, so that nobody signs one that must fail.
 func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(*authority.Proposal, *genesis.Registry) error) error {
 	return f.observe(func(o *status.Observer) error {
 		roster, err := f.roster(o.Genesis, act)
@@ -49,12 +49,15 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 			p.Roster = 1
 		}
 		if act.NeedsDecree() {
-			s, err := o.Survey(ctx)
+			s, err := o.SettledSurvey(ctx)
+			if err == nil {
+				err = s.Unconfirmed()
+			}
 			if err != nil {
 				return err
 			}
-			p.Decree, registry = s.Decrees+1, s.Registry
-			p.Follows, p.Expires = s.Link, time.Now().Add(f.ValidFor).UTC().Truncate(time.Second)
+			p.Decree, registry = s.Registry.Decrees+1, &s.Registry.Registry
+			p.Follows, p.Expires = s.Registry.Link, time.Now().Add(f.ValidFor).UTC().Truncate(time.Second)
 		}
 		if err := fill(p, registry); err != nil {
 			return err
@@ -64,6 +67,9 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 			_, err = plan.Decree.Amend(registry)
 		}
 		if err != nil {
+			return err
+		}
+		if err := plan.CheckExpiry(time.Now()); err != nil {
 			return err
 		}
 		fmt.Print(plan)

@@ -86,8 +86,13 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		bar := cli.NewProgress("blocks", func() uint64 { return claim.Height })
-		t, err := audit.Run(ctx, o.At(c.Node), o.Genesis, c.Scratch, func(t audit.Tally) { bar.Set(t.Blocks) })
+		// A node is worth auditing with all others down. Its ledger is then not known to be whole.
+		var tip follow.Tip
+		if s, err := o.SettledSurvey(ctx); err == nil {
+			tip = s.Tip
+		}
+		bar := cli.NewProgress("blocks", func() uint64 { return max(claim.Height, tip.Header.Height) })
+		t, err := audit.Run(ctx, o.At(c.Node), o.Genesis, tip, c.Scratch, func(t audit.Tally) { bar.Set(t.Blocks) })
 		switch bar.Close(); {
 		case err != nil:
 			return fmt.Errorf("after %d valid blocks: %w", t.Blocks, err)
@@ -96,6 +101,9 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		}
 		_, err = fmt.Printf("The ledger is valid from genesis to block %d, %v.\ntrades %d, certificates %d, decrees %d, rounds %d, handovers %d\n",
 			t.Blocks, t.Tip, t.Trades, t.Certificates, t.Decrees, t.Rounds, t.Handovers)
+		if err == nil && !t.Whole {
+			_, err = fmt.Println("Whether there are later blocks is unknown: too few dealers confirm where the ledger ends.")
+		}
 		return err
 	})
 }
@@ -122,8 +130,13 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		case err != nil:
 			return err
 		case c.JSON:
-			return json.NewEncoder(os.Stdout).Encode(report)
+			err = json.NewEncoder(os.Stdout).Encode(report)
+		default:
+			err = status.Print(os.Stdout, report)
 		}
-		return status.Print(os.Stdout, report)
+		if whole, ok := report.(*status.LedgerReport); ok && err == nil {
+			return whole.Err()
+		}
+		return err
 	})
 }

@@ -6,8 +6,8 @@
 // each certificate, that no trade has two positions and none was skipped, each
 // decree's signatures, and every message of every draw and handover.
 //
-// It cannot see what dealers hold, nor a fork or later blocks that the node
-// hides. To rule those two out, audit several nodes and compare their tips.
+// It cannot see what dealers hold. It holds the node to a tip that the caller has
+// from others, so the node can hide neither blocks before that tip nor a fork from it.
 package audit
 
 import (
@@ -37,19 +37,27 @@ type Tally struct {
 	Decrees      uint64      `json:"decrees"`
 	Handovers    uint64      `json:"handovers"` // the founding and refreshes included
 	Rounds       uint64      `json:"rounds"`    // each but the first began with a draw
+
+	// Whole says that every block was checked that was sealed when the audit began.
+	// Otherwise it is unknown whether there are more.
+	Whole bool `json:"whole"`
 }
 
-// Run audits the ledger that a node serves, and calls progress after each block.
+// Run audits the ledger that a node serves, which must pass through the proven tip
+// if that is not empty, and calls progress after each block.
 // Its memory does not grow with the ledger: the IDs seen go to a temporary folder
 // inside scratch, or the system's if that is empty.
-func Run(ctx context.Context, from remote.Node, g *genesis.Genesis, scratch string, progress func(Tally)) (tally Tally, err error) {
+func Run(ctx context.Context, from remote.Node, g *genesis.Genesis, tip follow.Tip, scratch string, progress func(Tally)) (tally Tally, err error) {
 	seen, err := openIDs(scratch)
 	if err != nil {
 		return tally, err
 	}
 	defer func() { err = errors.Join(err, seen.close()) }()
 	state := ledger.NewState(g)
-	err = follow.Walk(ctx, from, g, func(b *ledger.Block, manifests []*batch.Manifest) (err error) {
+	err = follow.WalkPast(ctx, from, g, tip.Header.Height, func(b *ledger.Block, manifests []*batch.Manifest) (err error) {
+		if b.Header.Height == tip.Header.Height && b.Header != tip.Header {
+			return code.BadBlock.Errorf("quorums sealed two blocks %d, so the order has forked; keep this node's data, and tell every operator", b.Header.Height)
+		}
 		if state, err = check(state, b, manifests, seen); err != nil {
 			return err
 		}
@@ -61,6 +69,7 @@ func Run(ctx context.Context, from remote.Node, g *genesis.Genesis, scratch stri
 		progress(tally)
 		return seen.add(counted(b, manifests))
 	})
+	tally.Whole = err == nil && tip.Recent
 	return tally, err
 }
 

@@ -1,11 +1,13 @@
 package audit_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/audit"
 	"tidewater.example/sealed/internal/batch"
@@ -21,7 +23,7 @@ import (
 
 func run(t *testing.T, l *ledgertest.Ledger) (audit.Tally, error) {
 	scratch := t.TempDir()
-	tally, err := audit.Run(t.Context(), remotetest.Serving(l), l.Genesis, scratch, func(audit.Tally) {})
+	tally, err := audit.Run(t.Context(), remotetest.Serving(l), l.Genesis, follow.Tip{}, scratch, func(audit.Tally) {})
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {
 		t.Errorf("left %v", left)
 	}
@@ -141,5 +143,29 @@ func TestANodesForgeriesAreCaught(t *testing.T) {
 		if _, err := run(t, l); !errors.Is(err, code.BadBlock) && !errors.Is(err, code.BadBatch) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestANodeIsHeldToTheProvenTip(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	propose := func() ledger.Proposal { return ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}} }
+	rival, _ := l.Compose(propose(), l.Signers())
+	last := l.Add(propose())
+	hidden, _ := l.Compose(propose(), l.Signers())
+	run := func(ctx context.Context, b *ledger.Block, recent bool) (audit.Tally, error) {
+		return audit.Run(ctx, remotetest.Serving(l), l.Genesis, follow.Tip{Header: b.Header, Recent: recent}, t.TempDir(), func(audit.Tally) {})
+	}
+	for _, recent := range []bool{true, false} {
+		if tally, err := run(t.Context(), last, recent); err != nil || tally.Whole != recent {
+			t.Errorf("with recent = %v: %+v, %v", recent, tally, err)
+		}
+	}
+	if _, err := run(t.Context(), rival, true); code.Of(err) != code.BadBlock {
+		t.Errorf("a fork: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if tally, err := run(ctx, hidden, true); err == nil || tally.Whole {
+		t.Errorf("a node that hides a block: %+v, %v", tally, err)
 	}
 }

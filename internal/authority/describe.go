@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/genesis"
@@ -46,6 +47,10 @@ func (plan *Plan) String() string {
 	}
 	if d := plan.Decree; d != nil {
 		line("This is decree %d, with %d of the %d signatures that it needs.", d.Number, len(d.Endorsements), g.Authority.Threshold)
+		if d.Number > 1 {
+			line("It can only follow decree %d of block %d, link %v.", d.Number-1, d.Follows.Height, d.Follows.Digest)
+		}
+		line("It expires at %s. Until then, anyone who holds it can apply it.", d.Expiry().Format(time.RFC3339))
 	}
 	if r := plan.Roster; r != nil {
 		line("This makes roster %d, of %d members, with %d of the %d signatures that it needs.", r.Number, len(r.Cards), len(r.Endorsements), g.Authority.Threshold)

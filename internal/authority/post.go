@@ -1,8 +1,9 @@
 package authority
 
 import (
-	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,44 +22,122 @@ const (
 	stragglerGrace = 3 * time.Second
 )
 
-// Post offers a signed decree until the ledger has ordered it, and returns how
-// the ledger then stands. It is safe to repeat.
-func Post(ctx context.Context, o *status.Observer, d *ledger.Decree) (*status.Survey, error) {
-	var (
-		expected *genesis.Registry // once the decree was seen to be next
-		ordered  time.Time
-		pending  error
-	)
+// An Outcome is what became of a decree that a verified block holds.
+type Outcome struct {
+	Height uint64         // of that block
+	Survey *status.Survey // the ledger at that block or later
+
+	// Informed is how many dealers say that they have the block. A dealer that
+	// lacks it still acts on the registry as it was before.
+	Informed int
+}
+
+// Post offers a signed decree until a verified block holds that very decree. It is
+// safe to repeat. An error with the code Unconfirmed means that the decree's fate is unknown.
+func Post(ctx context.Context, o *status.Observer, d *ledger.Decree) (*Outcome, error) {
+	reason := "no node answered"
 	for {
-		s, err := o.Survey(ctx)
-		switch {
-		case err != nil:
-			if pending == nil || ctx.Err() == nil { // an answer cut short says nothing
-				pending = err
-			}
-		case s.Decrees+1 < d.Number:
-			return nil, code.BadNote.Errorf("decree %d must wait for decree %d; apply that first, or propose again", d.Number, s.Decrees+1)
-		case s.Decrees < d.Number:
-			if expected, err = d.Amend(s.Registry); err != nil {
-				return nil, err
-			}
-			offer(ctx, o, s.Registry.Gateways, d)
-			pending = code.Unavailable.Errorf("decree %d is not ordered yet, and still may be; see `sealed status`, and apply it again", d.Number)
-		case !inForce(d, s.Registry, expected):
-			return nil, code.Replayed.Errorf("the ledger has had its decree %d; if this act is still wanted, propose it again", d.Number)
-		default:
-			if ordered.IsZero() {
-				ordered = time.Now()
-			}
-			if s.Agreed == s.Answered || time.Since(ordered) > stragglerGrace {
-				return s, nil
-			}
-			pending = code.Unavailable.Errorf("decree %d is ordered, but only %d dealers say so yet", d.Number, s.Agreed)
+		outcome, err := attempt(ctx, o, d)
+		undecided, ok := errors.AsType[undecidedError](err)
+		if !ok {
+			return outcome, err
+		}
+		if ctx.Err() == nil { // an answer cut short says nothing
+			reason = string(undecided)
 		}
 		if !follow.Sleep(ctx, pollInterval) {
-			return nil, pending
+			return nil, code.Unconfirmed.Errorf("whether decree %d is or will be ordered is unknown: %s; see `sealed status`, and apply it again", d.Number, reason)
 		}
 	}
+}
+
+// An undecidedError says why an attempt proved neither success nor failure.
+type undecidedError string
+
+func (e undecidedError) Error() string { return string(e) }
+
+func attempt(ctx context.Context, o *status.Observer, d *ledger.Decree) (*Outcome, error) {
+	began := uint64(time.Now().UnixMilli())
+	s, err := o.Survey(ctx)
+	if err != nil {
+		return nil, undecidedError("no node proves the registry")
+	}
+	if s.Registry.Decrees >= d.Number {
+		return confirm(ctx, o, d, s)
+	}
+	if err := refusal(d, s, began); err != nil {
+		return nil, err
+	}
+	offer(ctx, o, s.Registry.Gateways, d)
+	return nil, undecidedError(fmt.Sprintf("it is in no block up to %d, the last that could be proven", s.Header.Height))
+}
+
+// refusal returns why a decree that the surveyed ledger lacks cannot be ordered,
+// or nil if it still may be. The survey began at nowMs.
+func refusal(d *ledger.Decree, s *status.Survey, nowMs uint64) error {
+	// An idle ledger's time stands still. Dealers then refuse an expired decree by their clocks.
+	timeMs := s.Header.TimeMs
+	if s.Recent {
+		timeMs = max(timeMs, nowMs)
+	}
+	if err := d.CheckExpiry(timeMs); err != nil {
+		return err
+	}
+	if d.Number > s.Registry.Decrees+1 {
+		if !s.Recent {
+			return nil
+		}
+		return code.ForeignDecree.Errorf("decree %d follows a decree that this ledger has not ordered, for it has only %d; find out who wrote the proposal, and propose it again", d.Number, s.Registry.Decrees)
+	}
+	if err := d.CheckPlace(s.Registry.Decrees, s.Registry.Link); err != nil {
+		return err
+	}
+	_, err := d.Amend(&s.Registry.Registry)
+	return err
+}
+
+// confirm checks that the ledger's decree with the number of d is d, and waits a
+// moment for its block to reach every dealer that answers.
+func confirm(ctx context.Context, o *status.Observer, d *ledger.Decree, s *status.Survey) (*Outcome, error) {
+	ordered, height, err := find(ctx, o, d.Number, s.Registry.Link)
+	switch id := o.Genesis.ID(); {
+	case err != nil:
+		return nil, undecidedError("its number is used, but no node proves by which decree")
+	case ordered.Digest(id) != d.Digest(id):
+		return nil, code.Replayed.Errorf("the ledger has had its decree %d, another one, in block %d; if this act is still wanted, propose it again", d.Number, height)
+	case !inForce(d, &s.Registry.Registry):
+		return nil, code.Replayed.Errorf("decree %d was ordered in block %d, but a later decree has undone it; if this act is still wanted, propose it again", d.Number, height)
+	}
+	outcome := &Outcome{Height: height, Survey: s}
+	for began := time.Now(); ; {
+		answered, have := o.DealersAt(ctx, s.Committee, height)
+		outcome.Informed = max(outcome.Informed, have)
+		if have == answered || time.Since(began) > stragglerGrace || !follow.Sleep(ctx, pollInterval) {
+			return outcome, nil
+		}
+	}
+}
+
+// find follows the links back from the last decree to the one with this number,
+// and returns it with the height of its verified block.
+func find(ctx context.Context, o *status.Observer, number uint64, last ledger.DecreeLink) (*ledger.Decree, uint64, error) {
+	for height := last.Height; height > 0; {
+		b, err := o.Block(ctx, height)
+		if err != nil {
+			return nil, 0, err
+		}
+		height = 0
+		for _, note := range slices.Backward(b.Body.Notes) {
+			if note.Decree == nil {
+				continue
+			}
+			if note.Decree.Number == number {
+				return note.Decree, b.Header.Height, nil
+			}
+			height = note.Decree.Follows.Height
+		}
+	}
+	return nil, 0, code.BadBlock.Errorf("the links do not lead to decree %d", number)
 }
 
 func offer(ctx context.Context, o *status.Observer, gateways []genesis.Gateway, d *ledger.Decree) {
@@ -70,14 +149,14 @@ func offer(ctx context.Context, o *status.Observer, gateways []genesis.Gateway, 
 		posting.Go(func() {
 			gateway := o.Dial(g)
 			defer gateway.Close()
-			_ = gateway.Post(ctx, note) // only the dealers' word counts
+			_ = gateway.Post(ctx, note) // only a sealed block counts
 		})
 	}
 	posting.Wait()
 }
 
-// inForce tells a decree whose number is used from a rival that took the number.
-func inForce(d *ledger.Decree, r, expected *genesis.Registry) bool {
+// inForce reports whether the registry still shows what an ordered decree did.
+func inForce(d *ledger.Decree, r *genesis.Registry) bool {
 	switch d.Act {
 	case ledger.IssueGrant:
 		return slices.Contains(r.Grants, d.Grant)
@@ -93,6 +172,5 @@ func inForce(d *ledger.Decree, r, expected *genesis.Registry) bool {
 		_, listed := r.Gateway(d.Old)
 		return !listed
 	}
-	// Calling a round is the one act that leaves the registry as it was.
-	return expected != nil && bytes.Equal(wire.Marshal(r), wire.Marshal(expected))
+	return true // no decree undoes the other acts
 }

@@ -166,6 +166,21 @@ func (plan *Plan) workOut() (err error) {
 	return err
 }
 
+// MaxValidity bounds how long a decree may wait, signed, to be applied.
+const MaxValidity = 30 * 24 * time.Hour
+
+// CheckExpiry reports whether the plan's decree, if it has one, is fit to be signed now.
+func (plan *Plan) CheckExpiry(now time.Time) error {
+	d := plan.Decree
+	if d == nil {
+		return nil
+	}
+	if d.Expiry().After(now.Add(MaxValidity)) {
+		return code.BadConfig.Errorf("proposal: expires: is %s, over 30 days away; check this machine's clock, or propose again with a shorter --valid-for", d.Expiry().Format(time.RFC3339))
+	}
+	return d.CheckExpiry(uint64(now.UnixMilli()))
+}
+
 // Sign adds a holder's signatures to the proposal.
 func (plan *Plan) Sign(key *sign.PrivateKey) error {
 	p := plan.proposal

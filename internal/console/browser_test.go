@@ -124,7 +124,7 @@ func TestBrowserFollowsACluster(t *testing.T) {
 	ok(t, err)
 	defer c.Close()
 	p := open(t, c.URL)
-	p.shows("verdict", "No quorum: 0 dealers at work, 5 needed")
+	p.shows("verdict", "State unknown: no quorum confirms the latest block (0 dealers at work, 5 needed)")
 
 	stops := make(map[string]func())
 	for _, process := range cluster.Processes {

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/remote"
 )
 
 // Where ordinary delay ends.
@@ -39,6 +40,9 @@ type picture struct {
 	Ledger    digest.Hash `json:"ledger"`
 	NowMs     int64       `json:"now_ms"`
 	CanLookUp bool        `json:"can_look_up"`
+
+	// Recent is false if the ledger may have moved on, to other blocks, dealers and gateways.
+	Recent bool `json:"recent"`
 
 	Quorum    int    `json:"quorum"`
 	Threshold int    `json:"threshold"`
@@ -117,9 +121,12 @@ type second struct {
 
 func (s *sight) picture(now time.Time) *picture {
 	n, h := s.sitting.Size(), &s.progress
+	if !s.recent(now) { // those who agreed on it may have lost their seats
+		h = new(remote.Progress)
+	}
 	p := &picture{
 		Name: s.genesis.Name, Ledger: s.ledger, NowMs: now.UnixMilli(), Quorum: n.Quorum(), Threshold: n.Threshold(),
-		Round: s.sitting.Round, Epoch: s.sitting.Epoch, Height: s.height, Trades: s.trades,
+		Recent: s.recent(now), Round: s.sitting.Round, Epoch: s.sitting.Epoch, Height: s.height, Trades: s.trades,
 		Ailing: []node{}, Gateways: []gateway{}, Changes: s.changes(), Seconds: s.series(now),
 		Handover: progress{
 			Phase: h.Phase.String(), Round: h.Round, Refresh: h.Refresh, Waiting: h.Waiting, Lapse: h.Lapse, DueMs: h.DueMs,

@@ -13,11 +13,15 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/status"
 )
 
 const (
 	keptSeconds = 300
 	maxSkew     = 5 // seconds by which a gateway's clock may differ from ours
+
+	// recentFor is how long a quorum's word on the tip is shown as current. It outlasts a handover.
+	recentFor = 5 * time.Second
 )
 
 // A sight is all that the console has heard. It does no I/O.
@@ -26,14 +30,15 @@ type sight struct {
 	ledger  digest.Hash
 
 	// Proven.
-	successions []*ledger.Succession
-	sitting     *committee.Committee
-
-	// Agreed by more dealers than may be faulty.
-	decrees        uint64
+	successions    []*ledger.Succession
+	sitting        *committee.Committee
 	registry       *genesis.Registry
+	decrees        uint64
 	height, trades uint64
-	progress       remote.Progress
+	confirmed      time.Time // when a quorum last said that there was no later block
+
+	// Agreed by more of the sitting dealers than may be faulty.
+	progress remote.Progress
 
 	// Claimed. A process that is absent has not been asked yet.
 	accounts map[sign.PublicKey]account
@@ -89,16 +94,23 @@ func (s *sight) learn(successions []*ledger.Succession) bool {
 	return true
 }
 
-// outdated reports whether enough nodes know of a later committee or decree.
-func (s *sight) outdated() bool {
-	ahead := 0
-	for _, a := range s.accounts {
-		if a.StatusReply != nil && (a.Epoch > s.sitting.Epoch || a.Decrees > s.decrees) {
-			ahead++
-		}
+// hearSurvey takes what a survey that began at the given time has proven, and
+// reports whether the registry has changed.
+func (s *sight) hearSurvey(survey *status.Survey, began time.Time) bool {
+	if survey.Header.Height < s.height {
+		return false
 	}
-	return ahead >= s.sitting.Size().Threshold()
+	s.height, s.trades = survey.Header.Height, survey.Header.End()-1
+	if survey.Recent {
+		s.confirmed = began
+	}
+	changed := survey.Registry.Decrees > s.decrees
+	s.decrees, s.registry = survey.Registry.Decrees, &survey.Registry.Registry
+	return changed
 }
+
+// recent reports whether what is proven is also known to be the ledger's present state.
+func (s *sight) recent(now time.Time) bool { return now.Sub(s.confirmed) < recentFor }
 
 func (s *sight) hearNode(key sign.PublicKey, a account) {
 	s.accounts[key] = a
@@ -107,26 +119,17 @@ func (s *sight) hearNode(key sign.PublicKey, a account) {
 	}
 }
 
-// agree takes from a dealer's reply what enough others bear out.
+// agree takes a handover's progress from a dealer's reply, if enough others bear it out.
 func (s *sight) agree(latest *remote.StatusReply) {
-	var heights, trades []uint64
-	var same int
+	same := 0
 	for seat := range s.sitting.Seats {
-		if a := s.accounts[s.sitting.Seats[seat].Key]; a.StatusReply != nil {
-			heights, trades = append(heights, a.Height), append(trades, a.Trades)
-			if a.Height >= s.height && a.Epoch == s.sitting.Epoch && sameProgress(a.Progress, latest.Progress) {
-				same++
-			}
+		a := s.accounts[s.sitting.Seats[seat].Key]
+		if a.StatusReply != nil && a.Height >= s.height && a.Epoch == s.sitting.Epoch && sameProgress(a.Progress, latest.Progress) {
+			same++
 		}
 	}
-	enough := s.sitting.Size().Threshold()
-	if same >= enough {
+	if same >= s.sitting.Size().Threshold() {
 		s.progress = *latest.Progress
-	}
-	if len(heights) >= enough {
-		slices.Sort(heights)
-		slices.Sort(trades)
-		s.height, s.trades = max(s.height, heights[len(heights)-enough]), max(s.trades, trades[len(trades)-enough])
 	}
 }
 

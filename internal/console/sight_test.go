@@ -8,8 +8,11 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/status"
 )
 
 var noon = time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
@@ -38,8 +41,29 @@ func (s *sight) hearSeats(r *remote.StatusReply, seats ...int) {
 	}
 }
 
+// prove has a survey at noon find a block with ten trades for each of its height.
+func (s *sight) prove(height uint64, recent bool) {
+	tip := follow.Tip{Header: ledger.Header{Height: height, First: 10*height + 1}, Recent: recent}
+	s.hearSurvey(&status.Survey{Tip: tip, Registry: &ledger.RegistryRecord{Registry: s.genesis.Registry}}, noon)
+}
+
+func TestThePictureIsRecentOnlyWhileAQuorumSaysSo(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	s.prove(100, false)
+	s.hearSeats(healthy(100, remote.Progress{Status: handover.Status{Lapse: "all is lost"}}), 0, 1, 2)
+	if p := s.picture(noon); p.Recent || p.Height != 100 || p.Handover.Lapse != "" {
+		t.Errorf("with no quorum's word: %+v", p)
+	}
+	s.prove(101, true)
+	s.prove(1, false)
+	if p := s.picture(noon); !p.Recent || p.Height != 101 || s.picture(noon.Add(recentFor)).Recent {
+		t.Errorf("with a quorum's word: %+v", p)
+	}
+}
+
 func TestLiarsDoNotMoveThePicture(t *testing.T) {
 	s := newSight(layOut(t).Genesis)
+	s.prove(100, true)
 	truth := healthy(100, remote.Progress{Status: handover.Status{Phase: handover.Keying, Offered: 0b101}})
 	lie := healthy(1<<40, remote.Progress{Status: handover.Status{Phase: handover.Idle, Lapse: "all is lost"}})
 	lie.Decrees = 9
@@ -49,11 +73,12 @@ func TestLiarsDoNotMoveThePicture(t *testing.T) {
 	s.hearSeats(truth, 2, 3, 4, 5, 6)
 	s.hearSeats(lie, 0, 1)
 	p := s.picture(noon)
-	if p.Height != 100 || p.Trades != 1000 || p.Handover.Phase != "keying" || !slices.Equal(p.Handover.Offered, []int{0, 2}) || len(p.Ailing) > 0 || s.outdated() {
+	if p.Height != 100 || p.Trades != 1000 || p.Handover.Phase != "keying" || !slices.Equal(p.Handover.Offered, []int{0, 2}) || len(p.Ailing) > 0 {
 		t.Errorf("two liars of seven led to %+v", p)
 	}
-	if s.hearSeats(lie, 2); s.picture(noon).Handover.Lapse == "" || s.height != 1<<40 || !s.outdated() {
-		t.Error("three dealers of seven were not believed")
+	s.hearSeats(lie, 2)
+	if p := s.picture(noon); p.Handover.Lapse == "" || p.Height != 100 {
+		t.Errorf("three dealers of seven are believed about a handover, and never about the height: %+v", p)
 	}
 }
 
@@ -61,6 +86,7 @@ func TestConditions(t *testing.T) {
 	s := newSight(layOut(t).Genesis)
 	level, late, shareless := healthy(100, remote.Progress{}), healthy(100-lagBlocks-1, remote.Progress{}), healthy(100, remote.Progress{})
 	shareless.Vault = false
+	s.prove(100, true)
 	s.hearSeats(level, 0, 1, 2)
 	s.hearSeats(late, 3)
 	s.hearSeats(shareless, 4)

@@ -14,12 +14,13 @@ import (
 	"tidewater.example/sealed/internal/status"
 )
 
-// At 600 nodes these come to about 240 small questions a second, in all.
+// At 600 nodes these come to about 370 small questions a second, in all.
 const (
 	dealerPause  = 500 * time.Millisecond
 	standbyPause = 5 * time.Second
 	gatewayPause = time.Second
-	surveyPause  = 250 * time.Millisecond
+	surveyPause  = 500 * time.Millisecond
+	searchPause  = 2 * time.Second // a survey that finds no quorum asks every node
 
 	gatewayTimeout = 3 * time.Second
 )
@@ -70,26 +71,30 @@ func (w *watch) run(ctx context.Context) {
 				w.running.Go(func() { w.askGateway(asking, g) })
 			}
 		})
-		for follow.Sleep(ctx, surveyPause) && !w.survey(ctx) {
+		for ctx.Err() == nil && !w.survey(ctx) {
 		}
 		stop()
 	}
 }
 
-// survey gets proof of a new committee or decree, if there is word of one, and
-// reports whether it learnt anything.
-func (w *watch) survey(ctx context.Context) (learnt bool) {
-	var outdated bool
-	if w.with(func(s *sight) { outdated = s.outdated() }); !outdated {
-		return false
-	}
-	survey, err := w.observer.Survey(ctx) // even one that fails may prove a committee
+// survey gets proof of the tip, and reports whether the committee or the registry
+// has changed. If neither has, it pauses.
+func (w *watch) survey(ctx context.Context) (changed bool) {
+	began, pause := time.Now(), searchPause
+	survey, err := w.observer.Survey(ctx)
 	w.with(func(s *sight) {
-		if learnt = s.learn(w.observer.Successions()); err == nil && survey.Decrees > s.decrees {
-			s.decrees, s.registry, learnt = survey.Decrees, survey.Registry, true
+		changed = s.learn(w.observer.Successions()) // even a survey that fails may prove a committee
+		if err == nil && s.hearSurvey(survey, began) {
+			changed = true
+		}
+		if s.recent(time.Now()) {
+			pause = surveyPause
 		}
 	})
-	return learnt
+	if !changed {
+		follow.Sleep(ctx, pause)
+	}
+	return changed
 }
 
 func (w *watch) askNode(ctx context.Context, node committee.Node, dealer bool) {

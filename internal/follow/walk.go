@@ -20,6 +20,12 @@ const catchUpPatience = 30 * time.Second
 // it had caught up. It checks each block's seal and link, and its manifests,
 // which visit gets in the order of the entries.
 func Walk(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(*ledger.Block, []*batch.Manifest) error) error {
+	return WalkPast(ctx, from, g, 0, visit)
+}
+
+// WalkPast is Walk for a caller that has proof of the block at a height. It fails
+// unless the node serves the order at least that far.
+func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint64, visit func(*ledger.Block, []*batch.Manifest) error) error {
 	chain := ledger.NewChain(g)
 	var end uint64
 	for known, moved := false, time.Now(); !known || chain.Tip.Height < end; {
@@ -30,7 +36,7 @@ func Walk(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(
 			return err
 		}
 		if !known && reply.CaughtUp {
-			known, end = true, reply.Tip
+			known, end = true, max(reply.Tip, height)
 		}
 		for i := range reply.Blocks {
 			b := &reply.Blocks[i]
@@ -48,7 +54,7 @@ func Walk(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(
 		}
 		if len(reply.Blocks) == 0 && (!known || chain.Tip.Height < end) {
 			if time.Since(moved) > catchUpPatience || !Sleep(ctx, retryPause) {
-				return code.Unavailable.Errorf("the node is still catching up, at block %d; ask again later", chain.Tip.Height)
+				return code.Unavailable.Errorf("the node serves nothing after block %d, and is catching up or hides the rest; ask again later, or ask another", chain.Tip.Height)
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/ledger"
@@ -218,14 +219,18 @@ func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostRespon
 	if note.Decree == nil {
 		return nil, code.BadNote.Errorf("a gateway relays only decrees")
 	}
-	if err := g.Genesis.Authority.Verify(note.Decree.Digest(g.verifier.Ledger()), note.Decree.Endorsements); err != nil {
+	signed, now := note.Decree.Digest(g.verifier.Ledger()), time.Now()
+	if err := g.Genesis.Authority.Verify(signed, note.Decree.Endorsements); err != nil {
+		return nil, err
+	}
+	if err := note.Decree.CheckExpiry(uint64(now.UnixMilli())); err != nil {
 		return nil, err
 	}
 	e, err := g.epochFor(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	if !g.posts.allow(note.Decree.Number) {
+	if !g.posts.allow(signed, note.Decree.Number, now) {
 		return nil, overloaded(time.Second)
 	}
 	for _, d := range e.dealers {
@@ -235,21 +240,26 @@ func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostRespon
 }
 
 // posts limits the decrees relayed: anyone can replay one, and each copy goes to
-// every dealer. The newest has an allowance that replays of the others cannot use up.
+// every dealer. Each decree with the highest number has an allowance of its own,
+// which replays of older decrees, or of a rival that cannot be ordered, do not use up.
 type posts struct {
-	mu            sync.Mutex
-	number        uint64 // of the newest
-	newest, older *rate.Limiter
+	mu     sync.Mutex
+	number uint64                        // the highest seen
+	newest map[digest.Hash]*rate.Limiter // only the authority can add to it
+	older  *rate.Limiter
 }
 
-func (p *posts) allow(number uint64) bool {
+func (p *posts) allow(signed digest.Hash, number uint64, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if number > p.number || p.newest == nil {
-		p.number, p.newest, p.older = number, rate.NewLimiter(10, 20), rate.NewLimiter(10, 20)
+		p.number, p.newest, p.older = number, make(map[digest.Hash]*rate.Limiter), rate.NewLimiter(10, 20)
 	}
-	if number == p.number {
-		return p.newest.Allow()
+	if number < p.number {
+		return p.older.AllowN(now, 1)
 	}
-	return p.older.Allow()
+	if p.newest[signed] == nil {
+		p.newest[signed] = rate.NewLimiter(10, 20)
+	}
+	return p.newest[signed].AllowN(now, 1)
 }

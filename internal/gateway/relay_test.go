@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -172,7 +173,7 @@ func TestACutOffGatewayDoesNotClaimTheTip(t *testing.T) {
 func TestOnlyDecreesArePosted(t *testing.T) {
 	r := newRig(t, 4)
 	decree := func(signer *sign.PrivateKey) []byte {
-		d := &ledger.Decree{Number: 1, Act: ledger.CallRound}
+		d := &ledger.Decree{Number: 1, ExpiresMs: math.MaxInt64, Act: ledger.CallRound}
 		d.Endorsements = []genesis.Endorsement{genesis.Endorse(signer, d.Digest(r.genesis.ID()))}
 		return wire.Marshal(&ledger.Note{Decree: d})
 	}
@@ -189,7 +190,7 @@ func TestOnlyDecreesArePosted(t *testing.T) {
 func TestReplaysDoNotKeepANewDecreeOut(t *testing.T) {
 	r := newRig(t, 4)
 	post := func(number uint64) error {
-		d := &ledger.Decree{Number: number, Act: ledger.CallRound}
+		d := &ledger.Decree{Number: number, ExpiresMs: math.MaxInt64, Act: ledger.CallRound}
 		d.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, d.Digest(r.genesis.ID()))}
 		return r.client.Post(r.ctx, wire.Marshal(&ledger.Note{Decree: d}))
 	}
@@ -200,6 +201,25 @@ func TestReplaysDoNotKeepANewDecreeOut(t *testing.T) {
 		}
 		r.want(code.Overloaded, err)
 		r.must(post(2))
+	}
+}
+
+// A signed decree that can never be ordered has the same number as the one that is proposed in its place.
+func TestReplaysOfARivalDoNotKeepADecreeOut(t *testing.T) {
+	r := newRig(t, 4)
+	post := func(expiresMs uint64) error {
+		d := &ledger.Decree{Number: 1, ExpiresMs: expiresMs, Act: ledger.CallRound}
+		d.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, d.Digest(r.genesis.ID()))}
+		return r.client.Post(r.ctx, wire.Marshal(&ledger.Note{Decree: d}))
+	}
+	r.want(code.ExpiredDecree, post(1))
+	for range 10 {
+		var err error
+		for err == nil {
+			err = post(math.MaxInt64 - 1)
+		}
+		r.want(code.Overloaded, err)
+		r.must(post(math.MaxInt64))
 	}
 }
 

@@ -108,9 +108,6 @@ func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusReque
 	if t := n.term(s.Epoch); t != nil {
 		s.Dealing, s.Vault = s.CaughtUp && t.keys.Delivery != nil, t.vault.Load() != nil
 	}
-	if r.Registry {
-		s.Registry = v.Registry
-	}
 	if r.Progress {
 		s.Progress = &remote.Progress{Status: v.Handover.Status()}
 		for _, winner := range v.Handover.Incoming() {

@@ -5,7 +5,6 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
@@ -96,7 +95,7 @@ type DenyRequest struct {
 type Height uint64
 
 // A StatusRequest asks a node how it is.
-type StatusRequest struct{ Registry, Progress bool }
+type StatusRequest struct{ Progress bool }
 
 // A StatusReply is a node's account of itself.
 type StatusReply struct {
@@ -121,8 +120,7 @@ type StatusReply struct {
 	Damaged int   `json:"damaged"` // blocks and batches that the disk has damaged and that are yet to be mended, up to a cap
 	Stuck   Stuck `json:"stuck,omitzero"`
 
-	Registry *genesis.Registry `json:"registry,omitempty"`
-	Progress *Progress         `json:"-"`
+	Progress *Progress `json:"-"`
 }
 
 // Progress is how far a handover has come, seat by seat.
@@ -201,7 +199,6 @@ func (r *DenyRequest) Code(c *wire.Codec) {
 
 func (r *StatusRequest) Code(c *wire.Codec) {
 	c.Version(1)
-	c.Bool(&r.Registry)
 	c.Bool(&r.Progress)
 }
 
@@ -219,7 +216,6 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	c.Int(&s.Damaged, 1<<20)
 	s.Stuck.Code(c)
 	c.String(&s.Handover, 4<<10)
-	wire.Optional(c, &s.Registry)
 	wire.Optional(c, &s.Progress)
 }
 

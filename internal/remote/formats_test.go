@@ -13,7 +13,7 @@ import (
 func FuzzBlocksRequest(f *testing.F) { wiretest.Fuzz(f, nil, &BlocksRequest{Height: 1, WaitMs: 5}) }
 
 func FuzzStatusReply(f *testing.F) {
-	wiretest.Fuzz(f, nil, &StatusReply{Handover: "idle", Registry: ledgertest.New(f, 4).State.Registry},
+	wiretest.Fuzz(f, nil, &StatusReply{Handover: "idle"},
 		&StatusReply{Progress: &Progress{Winners: []string{"n0", "n5"}}})
 }
 

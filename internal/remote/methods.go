@@ -43,7 +43,7 @@ var (
 
 // What anyone may ask: the order is public.
 var (
-	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 1 << 20, Public: true}
+	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 64 << 10, Public: true}
 	Tip         = peer.Method{ID: 14, Name: "tip", Lane: peer.Prompt, MaxRequest: small, MaxReply: 128 << 10, Public: true}
 	Blocks      = peer.Method{ID: 10, Name: "blocks", Lane: peer.Fetch, MaxRequest: small, MaxReply: maxBatchReply + ReplyBudget, Public: true}
 	Registry    = peer.Method{ID: 20, Name: "registry", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}

@@ -56,9 +56,6 @@ func (r NodeReport) print(w io.Writer) {
 
 // condition says what a node does, and the gravest thing that ails it.
 func condition(s *remote.StatusReply) string {
-	if s == nil {
-		return "silent"
-	}
 	role := "standby"
 	if s.Dealer {
 		role = "dealer"
@@ -89,10 +86,14 @@ type GatewayReport struct{ *api.StatusResponse }
 func (o *Observer) Gateway(ctx context.Context, which string) (GatewayReport, error) {
 	is := func(g genesis.Gateway) bool { return g.Name == which || g.Address == which }
 	listed := o.Genesis.Gateways
-	if s, err := o.Survey(ctx); err == nil { // a gateway is worth asking with every node down
-		listed = s.Registry.Gateways
+	s, unknown := o.Survey(ctx)
+	if unknown == nil { // a gateway is worth asking with every node down
+		listed, unknown = s.Registry.Gateways, s.Unconfirmed()
 	}
 	i := slices.IndexFunc(listed, is)
+	if i < 0 && unknown != nil {
+		return GatewayReport{}, fmt.Errorf("no gateway %q is known so far: %w", which, unknown)
+	}
 	if i < 0 {
 		return GatewayReport{}, code.BadConfig.Errorf("gateway: the ledger lists no %q; `sealed status` shows those that it does", which)
 	}
@@ -141,6 +142,12 @@ func readiness(ready bool) string {
 
 // A LedgerReport is a Survey, with what each node and gateway says of itself.
 type LedgerReport struct {
+	// Recent says that a quorum confirmed Height as the last block. Otherwise the
+	// numbers are only lower bounds, and Grants is nil because they are unknown.
+	Recent bool `json:"recent"`
+	// Problem is empty if all that was heard says that trades can be saved.
+	Problem string `json:"problem,omitempty"`
+
 	Round     uint64          `json:"round"`
 	Epoch     uint64          `json:"epoch"`
 	Height    uint64          `json:"height"`
@@ -161,19 +168,62 @@ type Line struct {
 	State    string `json:"state"`
 }
 
-// Ledger asks everyone.
-func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) { return o.report(ctx, 3) }
+// Err returns an error unless all that was heard says that trades can be saved.
+func (r *LedgerReport) Err() error {
+	switch {
+	case r.Problem == "":
+		return nil
+	case !r.Recent:
+		return code.Unconfirmed.Errorf("the state of the ledger is unknown: %s; check this machine's network, and the dealers that are silent", r.Problem)
+	}
+	return code.Unavailable.Errorf("trades cannot be saved: %s; check the processes that are not ready", r.Problem)
+}
 
-// report starts again, so many times at most, if a handover ends while it asks.
-func (o *Observer) report(ctx context.Context, retries int) (*LedgerReport, error) {
+// Ledger asks everyone. It asks again for a moment if it finds a problem, so that
+// a handover does not pass for an outage.
+func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) {
+	for began := time.Now(); ; {
+		r, overtaken, err := o.report(ctx)
+		if err != nil || r.Problem == "" && !overtaken {
+			return r, err
+		}
+		if !overtaken && time.Since(began) > handoverPause || time.Since(began) > 3*handoverPause || !follow.Sleep(ctx, retryPause) {
+			return r, nil
+		}
+	}
+}
+
+// report also says whether a handover ended while it asked.
+func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool, err error) {
 	s, err := o.Survey(ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	r := &LedgerReport{
-		Round: s.Committee.Round, Epoch: s.Committee.Epoch, Height: s.Tip.Height, Time: time.UnixMilli(int64(s.Tip.TimeMs)).UTC(),
-		Trades: s.Tip.End() - 1, Decrees: s.Decrees, Grants: s.Registry.Grants,
+	r = &LedgerReport{
+		Recent: s.Recent, Round: s.Committee.Round, Epoch: s.Committee.Epoch, Height: s.Header.Height,
+		Time: time.UnixMilli(int64(s.Header.TimeMs)).UTC(), Trades: s.Header.End() - 1, Decrees: s.Registry.Decrees,
 	}
+	if s.Recent {
+		r.Grants = append([]genesis.Grant{}, s.Registry.Grants...)
+	}
+	dealers, overtaken := o.addNodes(ctx, r, s)
+	gateways := o.addGateways(ctx, r, s)
+	switch quorum := s.Committee.Size().Quorum(); {
+	case !s.Recent:
+		r.Problem = fmt.Sprintf("%d dealers confirm that block %d is the latest, and it takes %d", s.Attested, r.Height, quorum)
+	case s.Committee.Epoch == 0:
+		r.Problem = "the founders are still making the vault key"
+	case dealers < quorum:
+		r.Problem = fmt.Sprintf("%d dealers say that they take trades, and it takes %d", dealers, quorum)
+	case gateways == 0:
+		r.Problem = "no gateway says that it takes trades"
+	}
+	return r, overtaken, nil
+}
+
+// addNodes adds a line for each node, and returns how many dealers say that they
+// take trades, and whether some node proved a later committee.
+func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (dealing int, overtaken bool) {
 	var nodes []remote.Node
 	for seat, pool := range s.Registry.Pools {
 		if dealer := s.Committee.Seats[seat].Node; !slices.Contains(pool, dealer) { // replaced, but still seated
@@ -185,31 +235,58 @@ func (o *Observer) report(ctx context.Context, retries int) (*LedgerReport, erro
 		}
 	}
 	for i, reply := range o.ask(ctx, nodes, remote.StatusRequest{}) {
-		if retries > 0 && reply != nil && reply.Epoch > s.Committee.Epoch {
-			_ = follow.Learn(ctx, nodes[i], o.verifier, s.Committee.Epoch+1) // a claim without proof changes nothing
-			if o.verifier.Latest().Epoch > s.Committee.Epoch {
-				return o.report(ctx, retries-1)
-			}
-		}
 		line := &r.Processes[i]
-		if line.State = condition(reply); reply != nil {
-			line.Height = reply.Height
-		} else if _, seated := s.Committee.SeatOf(nodes[i].Addr.Key); seated {
-			line.State = "dealer, silent"
+		_, seated := s.Committee.SeatOf(nodes[i].Addr.Key)
+		if reply == nil {
+			line.State = "silent"
+			if seated {
+				line.State = "dealer, silent"
+			}
+			continue
+		}
+		if !overtaken && reply.Epoch > s.Committee.Epoch {
+			_ = follow.Learn(ctx, nodes[i], o.verifier, s.Committee.Epoch+1) // a claim without proof changes nothing
+			overtaken = o.verifier.Latest().Epoch > s.Committee.Epoch
+		}
+		// Who holds a seat is proven, so the node's word on that is not taken.
+		reply.Dealer, reply.CaughtUp = seated, reply.CaughtUp && reply.Epoch >= s.Committee.Epoch
+		line.Height, line.State = reply.Height, condition(reply)
+		if seated && reply.CaughtUp && reply.Voting && reply.Dealing {
+			dealing++
 		}
 	}
+	return dealing, overtaken
+}
+
+// addGateways adds a line for each gateway, and returns how many say that they are ready.
+func (o *Observer) addGateways(ctx context.Context, r *LedgerReport, s *Survey) (ready int) {
 	for _, g := range s.Registry.Gateways {
 		line := Line{Name: g.Name, Address: g.Address, State: "gateway, silent"}
 		if response, err := o.AskGateway(ctx, g); err == nil {
 			line.Height, line.State = response.Height, fmt.Sprintf("gateway, %s, roster %d", readiness(response.Ready), response.Roster)
+			if response.Ready {
+				ready++
+			}
 		}
 		r.Processes = append(r.Processes, line)
 	}
-	return r, nil
+	return ready
 }
 
 func (r *LedgerReport) print(w io.Writer) {
-	fmt.Fprintf(w, "round\t%d, epoch %d\nheight\t%d, at %s\ntrades\t%d\ndecrees\t%d\n", r.Round, r.Epoch, r.Height, r.Time.Format(time.RFC3339), r.Trades, r.Decrees)
+	saving, bound := "yes", ""
+	switch {
+	case !r.Recent:
+		saving, bound = "unknown: "+r.Problem, "unknown, at least "
+	case r.Problem != "":
+		saving = "no: " + r.Problem
+	}
+	fmt.Fprintf(w, "saving\t%s\nround\t%s%d, epoch %d\n", saving, bound, r.Round, r.Epoch)
+	fmt.Fprintf(w, "height\t%s%d, at %s\n", bound, r.Height, r.Time.Format(time.RFC3339))
+	fmt.Fprintf(w, "trades\t%s%d\ndecrees\t%[1]s%[3]d\n", bound, r.Trades, r.Decrees)
+	if !r.Recent {
+		fmt.Fprintln(w, "grants\tunknown")
+	}
 	for _, grant := range r.Grants {
 		fmt.Fprintf(w, "grant\t%v\n", grant)
 	}

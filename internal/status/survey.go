@@ -1,9 +1,12 @@
-// Package status asks a running ledger how it stands, as any stranger may.
+// Package status asks a running ledger how it stands, as any stranger may. The tip,
+// the committee and the registry are proven. The rest is each process's own word.
 package status
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -16,16 +19,20 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
 )
 
-const askTimeout = 3 * time.Second
+const (
+	askTimeout    = 3 * time.Second
+	retryPause    = 200 * time.Millisecond
+	handoverPause = 3 * time.Second // longer than a handover stops ordering
+)
 
 // An Observer asks questions of one ledger's nodes and gateways.
 type Observer struct {
 	Genesis  *genesis.Genesis
 	links    *peer.Links
 	verifier *ledger.Verifier
+	registry atomic.Pointer[ledger.RegistryRecord] // the last one proven, kept so that it is fetched only once
 }
 
 // Observe returns an Observer of the ledger of a genesis file.
@@ -38,7 +45,7 @@ func Observe(genesisPath string) (*Observer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Observer{g, links, ledger.NewVerifier(g)}, nil
+	return &Observer{Genesis: g, links: links, verifier: ledger.NewVerifier(g)}, nil
 }
 
 // Close drops the Observer's connections.
@@ -54,55 +61,108 @@ func (o *Observer) Dial(g genesis.Gateway) *api.Client {
 	return api.NewClient(api.Audience{Ledger: o.verifier.Ledger(), Gateway: g.Key}, g.Address)
 }
 
-// A Survey is the state of the ledger. The tip and the committee are proven.
-// The registry is the latest on which more dealers agree than may be faulty.
+// A Survey is the ledger as of the highest block that any node has proven.
 type Survey struct {
-	Tip       ledger.Header
+	// If the tip is not Recent, the ledger may be any distance further on. What the
+	// survey shows did happen, but nothing follows from what it lacks.
+	follow.Tip
 	Committee *committee.Committee
-	Decrees   uint64
-	Link      ledger.DecreeLink
-	Registry  *genesis.Registry
-
-	Answered, Agreed int // dealers
+	Registry  *ledger.RegistryRecord // read-only
 }
 
-// Survey asks the sitting dealers.
+// Unconfirmed returns an error that says why the survey is not recent, or nil if it is.
+func (s *Survey) Unconfirmed() error {
+	if s.Recent {
+		return nil
+	}
+	return code.Unconfirmed.Errorf("whether block %d is the latest is unknown: %d dealers confirm it, and it takes %d; see `sealed status`, and try again when more can be reached",
+		s.Header.Height, s.Attested, s.Committee.Size().Quorum())
+}
+
+// Survey finds the ledger's tip, and proves the registry against it.
 func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
-	newest, err := follow.FindTip(ctx, o.links, o.Genesis, o.verifier)
+	tip, err := follow.FindTip(ctx, o.links, o.Genesis, o.verifier)
 	if err != nil {
-		return nil, code.Unavailable.Errorf("no node of genesis serves a block; check that they run, and can be reached from here")
+		return nil, code.Unavailable.Errorf("no node of genesis proves a block; check that they run, and can be reached from here")
 	}
-	s := &Survey{Tip: newest.Header, Committee: o.verifier.Latest()}
-	s.tally(o.ask(ctx, remote.Dealers(o.links, s.Committee), remote.StatusRequest{Registry: true}))
-	if s.Registry == nil {
-		return nil, code.Unavailable.Errorf("%d dealers answer, and %d must agree; try again when more are up", s.Answered, s.Committee.Size().Threshold())
-	}
-	for _, dealer := range remote.Dealers(o.links, s.Committee) {
-		record, _, err := follow.Registry(ctx, dealer, o.verifier, &s.Tip, remote.RegistryRequest{})
-		if err == nil {
-			s.Link = record.Link
-			break
+	s := &Survey{Tip: *tip, Registry: o.registry.Load()}
+	if s.Registry == nil || s.Registry.Digest() != s.Header.Registry {
+		type proven struct {
+			record *ledger.RegistryRecord
+			at     *ledger.Header
 		}
+		found, err := fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (proven, error) {
+			record, at, err := follow.Registry(ctx, from, o.verifier, &tip.Header, remote.RegistryRequest{Pools: true})
+			return proven{record, at}, err
+		})
+		if err != nil {
+			return nil, code.Unavailable.Errorf("the state of the ledger is unknown: no node proves the registry of block %d; try again when more can be reached", s.Header.Height)
+		}
+		s.Registry, s.Header = found.record, *found.at
+		o.registry.Store(found.record)
 	}
+	s.Committee = o.verifier.Latest()
 	return s, nil
 }
 
-func (s *Survey) tally(replies []*remote.StatusReply) {
-	type claim struct {
-		decrees  uint64
-		registry string
+// SettledSurvey is Survey, but tries again for a moment if the tip is not recent,
+// since no committee confirms it in the middle of a handover.
+func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
+	for began := time.Now(); ; {
+		s, err := o.Survey(ctx)
+		if err != nil || s.Recent || time.Since(began) > handoverPause || !follow.Sleep(ctx, retryPause) {
+			return s, err
+		}
 	}
-	votes := make(map[claim]int)
-	for _, r := range replies {
-		if r == nil || r.Registry == nil {
+}
+
+// Block returns the verified block at a height that a survey has reached.
+func (o *Observer) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
+	return fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: height, Budget: 1})
+		if err != nil || len(reply.Blocks) == 0 || reply.Blocks[0].Header.Height != height {
+			return nil, code.Unavailable
+		}
+		return &reply.Blocks[0], o.verifier.Block(&reply.Blocks[0])
+	})
+}
+
+// fromAnyNode returns the first answer that prove accepts. It asks the dealers
+// first, and then the other nodes of genesis.
+func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Context, remote.Node) (T, error)) (T, error) {
+	sitting := o.verifier.Latest()
+	var standbys []remote.Node
+	for _, node := range slices.Concat(o.Genesis.Pools...) {
+		if _, seated := sitting.SeatOf(node.Key); !seated {
+			standbys = append(standbys, remote.At(o.links, node))
+		}
+	}
+	sources := append(follow.Shuffled(remote.Dealers(o.links, sitting)), follow.Shuffled(standbys)...)
+	var found T
+	err := follow.Ask(ctx, follow.Search{Sources: sources, Width: 2, Hedge: retryPause}, prove, func(_ remote.Node, answer T, err error) (useful, enough bool) {
+		if err == nil {
+			found = answer
+		}
+		return err == nil, err == nil
+	})
+	return found, err
+}
+
+// DealersAt asks the dealers of c, and returns how many answer and how many of
+// those say that they have the block at height. Neither number is proven.
+func (o *Observer) DealersAt(ctx context.Context, c *committee.Committee, height uint64) (answered, have int) {
+	for _, reply := range o.ask(ctx, remote.Dealers(o.links, c), remote.StatusRequest{}) {
+		if reply == nil {
 			continue
 		}
-		c := claim{r.Decrees, string(wire.Marshal(r.Registry))}
-		s.Answered++
-		if votes[c]++; votes[c] >= s.Committee.Size().Threshold() && r.Decrees >= s.Decrees {
-			s.Decrees, s.Registry, s.Agreed = r.Decrees, r.Registry, votes[c]
+		answered++
+		if reply.Height >= height {
+			have++
 		}
 	}
+	return answered, have
 }
 
 // Successions returns the changes of committee that surveys have proven so far.

@@ -39,6 +39,7 @@ function verdict() {
   const { seats, quorum, gateways } = picture;
   const absent = seats.length - working(), shut = gateways.filter(g => g.condition !== "ready").length;
   if ([...seats, ...gateways].some(p => p.condition === "unheard")) return ["plain", "Asking the ledger…"];
+  if (!picture.recent) return ["bad", `State unknown: no quorum confirms the latest block (${working()} dealers at work, ${quorum} needed)`];
   if (working() < quorum) return ["bad", `No quorum: ${working()} dealers at work, ${quorum} needed`];
   if (shut === gateways.length) return ["bad", "No gateway takes trades"];
   if (absent > 0) return ["warn", `Taking trades, with ${count(absent, "dealer")} out`];
@@ -51,8 +52,8 @@ function drawHeader() {
   document.title = `${p.name} · sealed`;
   fill($("name"), p.name);
   say("verdict", ...verdict());
-  fill($("where"), `round ${p.round} · epoch ${p.epoch} · block ${number(p.height)} · ledger ${p.ledger.slice(0, 8)}`);
-  fill($("total"), `${number(p.trades)} saved in all`);
+  fill($("where"), `${p.recent ? "" : "last proven: "}round ${p.round} · epoch ${p.epoch} · block ${number(p.height)} · ledger ${p.ledger.slice(0, 8)}`);
+  fill($("total"), `${p.recent ? "" : "at least "}${number(p.trades)} saved in all`);
 }
 
 function drawSeats() {

@@ -1,0 +1,37 @@
+package authority
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/status"
+)
+
+// A ledger that lacks a decree may have ordered it since, unless its tip is recent.
+func TestADecreeIsRefusedOnlyOnProof(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	tipMs := l.State.Tip.TimeMs
+	for name, c := range map[string]struct {
+		change      func(*ledger.Decree)
+		recent, old code.Code
+	}{
+		"the next":                  {func(*ledger.Decree) {}, "", ""},
+		"expired before the tip":    {func(d *ledger.Decree) { d.ExpiresMs = tipMs - 1 }, code.ExpiredDecree, code.ExpiredDecree},
+		"expired on an idle ledger": {func(d *ledger.Decree) { d.ExpiresMs = tipMs + 1 }, code.ExpiredDecree, ""},
+		"ahead of its turn":         {func(d *ledger.Decree) { d.Number++ }, code.ForeignDecree, ""},
+		"after another decree":      {func(d *ledger.Decree) { d.Follows.Digest[0]++ }, code.ForeignDecree, code.ForeignDecree},
+		"revoking no grant":         {func(d *ledger.Decree) { d.Act = ledger.RevokeGrant }, code.BadNote, code.BadNote},
+	} {
+		d := l.Decree(ledger.Decree{Act: ledger.CallRound}).Decree
+		c.change(d)
+		for recent, want := range map[bool]code.Code{true: c.recent, false: c.old} {
+			s := &status.Survey{Tip: follow.Tip{Header: l.State.Tip, Recent: recent}, Registry: l.State.RegistryRecord()}
+			if err := refusal(d, s, tipMs+60_000); code.Of(err) != want {
+				t.Errorf("%s, with recent = %v: %v", name, recent, err)
+			}
+		}
+	}
+}
