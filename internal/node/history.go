@@ -91,7 +91,7 @@ func (n *node) publish(v *view) error {
 // owner file says nothing that the node does not know, so a bad one is written again.
 func (n *node) claimDir() error {
 	if err := disk.MakeDir(n.FS, n.Dir); err != nil {
-		return code.BadConfig.Errorf("dir: %v; check that this user may write there, and that the disk has room", err)
+		return code.BadConfig.Errorf("dir: %v; name a folder that this user may write to, on a disk with room, and if the node has run before, move its whole folder there", err)
 	}
 	id := n.Genesis.ID()
 	owner, path := slices.Concat(id[:], n.self[:]), n.FS.PathJoin(n.Dir, OwnerFile)
