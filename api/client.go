@@ -86,6 +86,11 @@ func (c *Client) Registry(ctx context.Context, as *Credential, height uint64) ([
 	return r.GetProof(), err
 }
 
+// Roster returns the gateway's roster from an offset on, if it has one of at least this number.
+func (c *Client) Roster(ctx context.Context, as *Credential, atLeast, offset uint64) (*RosterResponse, error) {
+	return call(ctx, c, as, c.service.Roster, &RosterRequest{AtLeast: atLeast, Offset: offset})
+}
+
 // Post hands a note to the dealers.
 func (c *Client) Post(ctx context.Context, note []byte) error {
 	_, err := call(ctx, c, nil, c.service.Post, &PostRequest{Note: note})

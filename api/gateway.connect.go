@@ -35,6 +35,8 @@ const (
 	GatewayServiceReadProcedure = "/sealed.v1.GatewayService/Read"
 	// GatewayServiceRegistryProcedure is the procedure name of the GatewayService's Registry RPC.
 	GatewayServiceRegistryProcedure = "/sealed.v1.GatewayService/Registry"
+	// GatewayServiceRosterProcedure is the procedure name of the GatewayService's Roster RPC.
+	GatewayServiceRosterProcedure = "/sealed.v1.GatewayService/Roster"
 	// GatewayServicePostProcedure is the procedure name of the GatewayService's Post RPC.
 	GatewayServicePostProcedure = "/sealed.v1.GatewayService/Post"
 	// GatewayServiceStatusProcedure is the procedure name of the GatewayService's Status RPC.
@@ -84,6 +86,13 @@ var (
 			Procedure:  GatewayServiceRegistryProcedure,
 		}
 	})
+	gatewayServiceRosterSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Roster"),
+			Procedure:  GatewayServiceRosterProcedure,
+		}
+	})
 	gatewayServicePostSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -114,6 +123,8 @@ type GatewayServiceClient interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Registry returns the grants and the gateways, with a sealed header that proves them.
 	Registry(context.Context, *RegistryRequest) (*RegistryResponse, error)
+	// Roster returns a page of the gateway's roster.
+	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
 	// Post relays a decree of the authority to the dealers.
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Status says how the ledger looks from this gateway. It names no member.
@@ -140,6 +151,8 @@ type GatewayServiceHandler interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Registry returns the grants and the gateways, with a sealed header that proves them.
 	Registry(context.Context, *RegistryRequest) (*RegistryResponse, error)
+	// Roster returns a page of the gateway's roster.
+	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
 	// Post relays a decree of the authority to the dealers.
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Status says how the ledger looks from this gateway. It names no member.
@@ -157,6 +170,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceBlocksSpec(), Handler: adapter.blocks},
 		connect.Method{Spec: gatewayServiceReadSpec(), Handler: adapter.read},
 		connect.Method{Spec: gatewayServiceRegistrySpec(), Handler: adapter.registry},
+		connect.Method{Spec: gatewayServiceRosterSpec(), Handler: adapter.roster},
 		connect.Method{Spec: gatewayServicePostSpec(), Handler: adapter.post},
 		connect.Method{Spec: gatewayServiceStatusSpec(), Handler: adapter.status},
 	)
@@ -187,6 +201,10 @@ func (UnimplementedGatewayServiceHandler) Read(context.Context, *ReadRequest) (*
 
 func (UnimplementedGatewayServiceHandler) Registry(context.Context, *RegistryRequest) (*RegistryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Registry is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) Roster(context.Context, *RosterRequest) (*RosterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Roster is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Post(context.Context, *PostRequest) (*PostResponse, error) {
@@ -244,6 +262,14 @@ func (c *gatewayServiceClient) Read(ctx context.Context, req *ReadRequest) (*Rea
 func (c *gatewayServiceClient) Registry(ctx context.Context, req *RegistryRequest) (*RegistryResponse, error) {
 	var res RegistryResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceRegistrySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) Roster(ctx context.Context, req *RosterRequest) (*RosterResponse, error) {
+	var res RosterResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceRosterSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -333,6 +359,18 @@ func (h gatewayServiceHandler) registry(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.Registry(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) roster(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req RosterRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Roster(ctx, &req)
 	if err != nil {
 		return err
 	}

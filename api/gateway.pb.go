@@ -808,6 +808,113 @@ func (x *RegistryResponse) GetProof() []byte {
 	return nil
 }
 
+type RosterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call fails unless the gateway has a roster of this number, or a later one.
+	AtLeast uint64 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// How many bytes of the roster the caller has already.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterRequest) Reset() {
+	*x = RosterRequest{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterRequest) ProtoMessage() {}
+
+func (x *RosterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
+func (*RosterRequest) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RosterRequest) GetAtLeast() uint64 {
+	if x != nil {
+		return x.AtLeast
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type RosterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  []byte                 `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	// More bytes follow this part.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterResponse) Reset() {
+	*x = RosterResponse{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterResponse) ProtoMessage() {}
+
+func (x *RosterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterResponse.ProtoReflect.Descriptor instead.
+func (*RosterResponse) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RosterResponse) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *RosterResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type PostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Note          []byte                 `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
@@ -817,7 +924,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +936,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +949,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PostRequest) GetNote() []byte {
@@ -860,7 +967,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +979,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +992,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 type StatusRequest struct {
@@ -896,7 +1003,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1015,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1028,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 type StatusResponse struct {
@@ -951,7 +1058,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1070,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1083,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusResponse) GetLedger() []byte {
@@ -1093,7 +1200,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1212,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1225,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seat) GetName() string {
@@ -1210,7 +1317,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1329,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1342,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Second) GetUnix() uint64 {
@@ -1333,7 +1440,13 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x0fRegistryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"(\n" +
 	"\x10RegistryResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"!\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"B\n" +
+	"\rRosterRequest\x12\x19\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"8\n" +
+	"\x0eRosterResponse\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"!\n" +
 	"\vPostRequest\x12\x12\n" +
 	"\x04note\x18\x01 \x01(\fR\x04note\"\x0e\n" +
 	"\fPostResponse\"\x0f\n" +
@@ -1373,14 +1486,15 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\rR\x04shed\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\rR\arefused\x12\x15\n" +
 	"\x06p50_ms\x18\x06 \x01(\rR\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x91\x04\n" +
+	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\xd0\x04\n" +
 	"\x0eGatewayService\x12=\n" +
 	"\x06Submit\x12\x18.sealed.v1.SubmitRequest\x1a\x19.sealed.v1.SubmitResponse\x12=\n" +
 	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x12L\n" +
 	"\vSuccessions\x12\x1d.sealed.v1.SuccessionsRequest\x1a\x1e.sealed.v1.SuccessionsResponse\x12=\n" +
 	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x127\n" +
 	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x12C\n" +
-	"\bRegistry\x12\x1a.sealed.v1.RegistryRequest\x1a\x1b.sealed.v1.RegistryResponse\x127\n" +
+	"\bRegistry\x12\x1a.sealed.v1.RegistryRequest\x1a\x1b.sealed.v1.RegistryResponse\x12=\n" +
+	"\x06Roster\x12\x18.sealed.v1.RosterRequest\x1a\x19.sealed.v1.RosterResponse\x127\n" +
 	"\x04Post\x12\x16.sealed.v1.PostRequest\x1a\x17.sealed.v1.PostResponse\x12=\n" +
 	"\x06Status\x12\x18.sealed.v1.StatusRequest\x1a\x19.sealed.v1.StatusResponseB\x1eZ\x1ctidewater.example/sealed/apib\x06proto3"
 
@@ -1396,7 +1510,7 @@ func file_sealed_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_sealed_v1_gateway_proto_rawDescData
 }
 
-var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*Refusal)(nil),             // 0: sealed.v1.Refusal
 	(*SubmitRequest)(nil),       // 1: sealed.v1.SubmitRequest
@@ -1413,36 +1527,40 @@ var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*Answer)(nil),              // 12: sealed.v1.Answer
 	(*RegistryRequest)(nil),     // 13: sealed.v1.RegistryRequest
 	(*RegistryResponse)(nil),    // 14: sealed.v1.RegistryResponse
-	(*PostRequest)(nil),         // 15: sealed.v1.PostRequest
-	(*PostResponse)(nil),        // 16: sealed.v1.PostResponse
-	(*StatusRequest)(nil),       // 17: sealed.v1.StatusRequest
-	(*StatusResponse)(nil),      // 18: sealed.v1.StatusResponse
-	(*Seat)(nil),                // 19: sealed.v1.Seat
-	(*Second)(nil),              // 20: sealed.v1.Second
+	(*RosterRequest)(nil),       // 15: sealed.v1.RosterRequest
+	(*RosterResponse)(nil),      // 16: sealed.v1.RosterResponse
+	(*PostRequest)(nil),         // 17: sealed.v1.PostRequest
+	(*PostResponse)(nil),        // 18: sealed.v1.PostResponse
+	(*StatusRequest)(nil),       // 19: sealed.v1.StatusRequest
+	(*StatusResponse)(nil),      // 20: sealed.v1.StatusResponse
+	(*Seat)(nil),                // 21: sealed.v1.Seat
+	(*Second)(nil),              // 22: sealed.v1.Second
 }
 var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	9,  // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
 	12, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
-	19, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
-	20, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
+	21, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
+	22, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
 	1,  // 4: sealed.v1.GatewayService.Submit:input_type -> sealed.v1.SubmitRequest
 	3,  // 5: sealed.v1.GatewayService.Lookup:input_type -> sealed.v1.LookupRequest
 	5,  // 6: sealed.v1.GatewayService.Successions:input_type -> sealed.v1.SuccessionsRequest
 	7,  // 7: sealed.v1.GatewayService.Blocks:input_type -> sealed.v1.BlocksRequest
 	10, // 8: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
 	13, // 9: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
-	15, // 10: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
-	17, // 11: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
-	2,  // 12: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
-	4,  // 13: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
-	6,  // 14: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
-	8,  // 15: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
-	11, // 16: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
-	14, // 17: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
-	16, // 18: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
-	18, // 19: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
+	15, // 10: sealed.v1.GatewayService.Roster:input_type -> sealed.v1.RosterRequest
+	17, // 11: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
+	19, // 12: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
+	2,  // 13: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
+	4,  // 14: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
+	6,  // 15: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
+	8,  // 16: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
+	11, // 17: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
+	14, // 18: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
+	16, // 19: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
+	18, // 20: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
+	20, // 21: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1463,7 +1581,7 @@ func file_sealed_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sealed_v1_gateway_proto_rawDesc), len(file_sealed_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

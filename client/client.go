@@ -53,6 +53,7 @@ type Ledger struct {
 	reader   *read.Reader
 
 	followed  atomic.Bool // some gateway has been asked who sits now
+	roster    atomic.Pointer[Roster]
 	splitting atomic.Pointer[splitting]
 
 	saving       sync.Mutex
@@ -68,6 +69,7 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 		options.Patience = time.Second
 	}
 	l := &Ledger{genesis: g, options: options, verifier: ledger.NewVerifier(g)}
+	l.roster.Store(options.Roster)
 	l.reader = read.NewReader(l.verifier, time.Now)
 	for d := range l.paces {
 		l.paces[d] = newPace(options.Patience)
@@ -109,12 +111,9 @@ func (l *Ledger) Gateways() []Gateway {
 	return list
 }
 
-// Roster returns the roster of the Options, which may be nil.
-func (l *Ledger) Roster() *Roster { return l.options.Roster }
-
 // Resolve returns the address of the member with this name on the roster.
 func (l *Ledger) Resolve(name string) (Address, error) {
-	if card, ok := l.options.Roster.ByName(name); ok {
+	if card, ok := l.Roster().ByName(name); ok {
 		return card.Address, nil
 	}
 	return Address{}, code.UnknownMember.Errorf("%q is not on the roster; check the name, or get a newer roster", name)

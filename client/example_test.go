@@ -74,8 +74,16 @@ func ExampleMember_Settle() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		if author, ok := office.Ledger().Roster().ByKey(trade.Author); ok && !trade.Malformed {
-			fmt.Printf("%d: %s wrote %s\n", trade.Position, author.Name, trade.Body)
+		roster, err := office.RosterFor(context.Background(), trade)
+		if err != nil {
+			log.Fatal(err)
+		}
+		parties, err := roster.Parties(trade.Author, trade.To, trade.Roster)
+		if err != nil {
+			log.Fatal(err)
+		}
+		if parties.Refusal == "" {
+			fmt.Printf("%d: %s wrote %s to %s\n", trade.Position, parties.Author, trade.Body, parties.To)
 		}
 	}
 }

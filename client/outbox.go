@@ -77,12 +77,14 @@ func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body 
 }
 
 // Flush saves every trade that an earlier run left in doubt, and returns their
-// receipts. It stops at the first error.
+// receipts. It stops at the first trade that cannot be saved. A damaged slip holds up
+// no other trade, and is reported at the end.
 func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 	files, err := os.ReadDir(o.dir)
 	if err != nil {
 		return nil, err
 	}
+	var unreadable error
 	for _, f := range files {
 		if !strings.HasSuffix(f.Name(), slipSuffix) {
 			continue
@@ -92,7 +94,8 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 		if errors.Is(err, fs.ErrNotExist) || err == nil && s.Draft == nil {
 			continue
 		} else if err != nil {
-			return receipts, err
+			unreadable = errors.Join(unreadable, err)
+			continue
 		}
 		receipt, err := o.save(ctx, path, s)
 		if err != nil {
@@ -100,7 +103,7 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 		}
 		receipts = append(receipts, receipt)
 	}
-	return receipts, nil
+	return receipts, unreadable
 }
 
 // Forget frees a reference, once the caller will never retry it.
@@ -142,7 +145,9 @@ func (o *Outbox) load(path string) (*slip, error) {
 	}
 	s := new(slip)
 	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && s.Trade != o.summary(s.ID, s.Draft.To, s.Draft.Body) {
-		return nil, code.Malformed.Errorf("%s is damaged, or another member's; use `sealed find` to see whether its trade was saved, then delete it", path)
+		return nil, code.Malformed.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
+			"Do not submit it under a new reference. After the next handover, look for it with `sealed find` and `sealed read`. "+
+			"Move the file out of the outbox then, and submit the trade again only if it is not on the ledger", path)
 	}
 	return s, nil
 }
@@ -154,17 +159,24 @@ type slip struct {
 	Draft *Draft // nil once saved
 }
 
-// Code ends in a digest of the rest: a draft that rotted would be saved as junk.
+// Code ends in a checksum of the rest. Without it a damaged draft would be saved as
+// junk, and a damaged ID would pass for that of another trade.
 func (s *slip) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
 	c.Fixed(s.ID[:])
 	s.Trade.Code(c)
 	wire.Optional(c, &s.Draft)
-	if s.Draft != nil && !c.Failed() {
-		want := digest.Of(digest.OutboxDraft, s.Draft)
-		got := want
-		if got.Code(c); got != want {
-			c.Fail("the draft fails its checksum")
-		}
+	if c.Failed() {
+		return
+	}
+	var draft []byte
+	if s.Draft != nil {
+		draft = wire.Marshal(s.Draft)
+	}
+	want := digest.Sum(digest.OutboxSlip, s.ID[:], s.Trade[:], draft)
+	got := want
+	got.Code(c)
+	if got != want {
+		c.Fail("the slip fails its checksum")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -58,7 +59,7 @@ func TestAnOutboxSavesOnce(t *testing.T) {
 			if err != nil || len(flushed) != 1 || flushed[0].ID != id || flushed[0].Position != 1 {
 				t.Fatal(flushed, err)
 			}
-			if _, slip := onlySlip(t, dir); bytes.Contains(slip, body) || len(slip) != 54 {
+			if _, slip := onlySlip(t, dir); bytes.Contains(slip, body) || len(slip) != 86 {
 				t.Errorf("a saved trade left %d bytes", len(slip))
 			}
 
@@ -109,6 +110,29 @@ func TestADamagedDraftIsNeverSent(t *testing.T) {
 		if _, err := o.Flush(within(t, ample)); !errors.Is(err, client.ErrMalformed) {
 			t.Fatalf("byte %d: %v", i, err)
 		}
+	}
+}
+
+func TestADamagedSlipIsNamedAndHoldsUpNoOther(t *testing.T) {
+	s, dir, ctx := newSite(t, 4), t.TempDir(), within(t, ample)
+	o := s.restart(t, dir)
+	if _, err := o.Submit(ctx, "saved", counterparty, body); err != nil {
+		t.Fatal(err)
+	}
+	path, slip := onlySlip(t, dir)
+	for i := range slip {
+		damaged := bytes.Clone(slip)
+		damaged[i] ^= 1
+		os.WriteFile(path, damaged, 0o600)
+		_, err := o.Submit(ctx, "saved", counterparty, body)
+		if !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), path+" is damaged") {
+			t.Fatalf("byte %d: %v", i, err)
+		}
+	}
+	os.Rename(path, filepath.Join(dir, "0.slip")) // which Flush meets first
+	id := s.leaveInDoubt(t, dir, refusing(client.ErrUnavailable))
+	if flushed, err := o.Flush(ctx); len(flushed) != 1 || flushed[0].ID != id || !errors.Is(err, client.ErrMalformed) {
+		t.Error(flushed, err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/wire"
@@ -26,17 +27,18 @@ type Entry struct {
 // A Trade is a saved trade, rebuilt. Every reader gets the same.
 type Trade struct {
 	Entry
-	Author PublicKey // its signature has been checked; Roster.ByKey gives its name
+	Author PublicKey // its signature has been checked; Roster.Parties says whose it is
 	To     Address   // as the author named it
 	Body   []byte
+	Roster RosterRef // in force at its block
 
 	// Malformed is set by Settle, with nothing but the Entry, if the author
 	// encrypted junk.
 	Malformed bool
 }
 
-func newTrade(r *read.Result, at time.Time) *Trade {
-	t := &Trade{Entry: Entry{r.Position, r.Commitment.ID(), at}, Malformed: r.Trade == nil}
+func newTrade(r *read.Result, h *ledger.Header) *Trade {
+	t := &Trade{Entry: Entry{r.Position, r.Commitment.ID(), blockTime(h)}, Roster: h.Roster, Malformed: r.Trade == nil}
 	if r.Trade != nil {
 		t.Author, t.To, t.Body = r.Trade.Author, r.Trade.To, r.Trade.Body
 	}
@@ -89,7 +91,7 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	if results[0].Err != nil {
 		return nil, results[0].Err
 	}
-	return newTrade(&results[0], blockTime(&r.verified.Header)), nil
+	return newTrade(&results[0], &r.verified.Header), nil
 }
 
 // rebuild is one attempt at a job.

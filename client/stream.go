@@ -51,7 +51,7 @@ func (m *Member) settle(ctx context.Context, from uint64, follow bool, yield fun
 		for i := range results {
 			refusal := code.Of(results[i].Err)
 			if verdicts[i] = (verdict{nil, refusal, results[i].Position, b, entry}); refusal != code.NotAuthorized && refusal != code.Unconfirmed {
-				verdicts[i].trade = newTrade(&results[i], blockTime(&b.Header))
+				verdicts[i].trade = newTrade(&results[i], &b.Header)
 			}
 		}
 		return verdicts, err

@@ -3,6 +3,7 @@ package client
 import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/share"
@@ -35,8 +36,14 @@ type (
 	Gateway = genesis.Gateway
 	// A Roster is the authority's list of members.
 	Roster = member.Roster
-	// A Card is one member on a Roster.
+	// A Card is one member's name and address on a Roster.
 	Card = member.Card
+	// A RosterRef names the roster that was in force at a block.
+	RosterRef = ledger.RosterRef
+	// Parties names the members on the two sides of a trade.
+	Parties = member.Parties
+	// A Refusal is the stable name of a reason why a saved trade binds nobody.
+	Refusal = member.Refusal
 
 	// A Road is a way to a trade's key. Every road gives the same result.
 	Road = read.Road
@@ -72,6 +79,7 @@ const (
 	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
 	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant
 	ErrStaleEpoch      = code.StaleEpoch      // a Split is for a committee that no longer sits
+	ErrStaleRoster     = code.StaleRoster     // the roster is too old to judge a trade; see Member.RosterFor
 	ErrThrottled       = code.Throttled       // every gateway says that the member sent bad shares
 	ErrOverloaded      = code.Overloaded      // the gateways shed the call until its deadline
 	ErrUnavailable     = code.Unavailable     // the call could not be served by its deadline

@@ -60,7 +60,7 @@ func (t *Trade) MarshalBinary() ([]byte, error) {
 	return wire.Marshal((*encoding)(t)), nil
 }
 
-// UnmarshalBinary reverses MarshalBinary. It cannot know who wrote the body: see Open.
+// UnmarshalBinary reverses MarshalBinary. It cannot know who wrote the body: see Judge.
 func (t *Trade) UnmarshalBinary(body []byte) error {
 	var decoded Trade
 	err := wire.Unmarshal(body, (*encoding)(&decoded))
@@ -72,30 +72,6 @@ func (t *Trade) UnmarshalBinary(body []byte) error {
 	}
 	*t = decoded
 	return nil
-}
-
-// Open decodes a rebuilt trade, and checks that its two parties are its author
-// and the member who was given the right to read it. Otherwise anyone could
-// record a debt that the debtor cannot see.
-//
-// Only the author has signed. The other party can find the trade and dispute
-// it, but the ledger does not show that it agreed.
-func Open(saved *client.Trade, roster *client.Roster) (*Trade, error) {
-	t := new(Trade)
-	if err := t.UnmarshalBinary(saved.Body); err != nil {
-		return nil, err
-	}
-	author, to := saved.Author, saved.To.Sign
-	if (t.Seller != author || t.Buyer != to) && (t.Seller != to || t.Buyer != author) {
-		return nil, client.ErrMalformed.Errorf("its seller and buyer are not its author and counterparty")
-	}
-	if _, ok := roster.ByKey(author); !ok {
-		return nil, client.ErrUnknownMember.Errorf("its author is not on the roster")
-	}
-	if card, ok := roster.ByKey(to); !ok || card.Address != saved.To {
-		return nil, client.ErrUnknownMember.Errorf("it is not addressed to a member on the roster")
-	}
-	return t, nil
 }
 
 func (t *Trade) check() error {

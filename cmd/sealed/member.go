@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
 )
 
@@ -48,9 +49,14 @@ func (c *memberCard) Validate() error {
 
 func (c *memberCard) Run() error {
 	p, err := member.LoadProfile(c.Profile)
-	if err == nil {
-		_, err = os.Stdout.Write(config.JSON(member.Card{Name: c.Name, Address: p.Keys.Address()}))
+	if err != nil {
+		return err
 	}
+	g, err := genesis.Load(p.Genesis) // the card's proof holds for this ledger alone
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(config.JSON(member.SignCard(g.ID(), c.Name, p.Keys)))
 	return err
 }
 

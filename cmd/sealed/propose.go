@@ -48,13 +48,16 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 		} else if act.NeedsRoster() {
 			p.Roster = 1
 		}
-		if act.NeedsDecree() {
+		if p.NeedsDecree() {
 			s, err := o.SettledSurvey(ctx)
 			if err == nil {
 				err = s.Unconfirmed()
 			}
 			if err != nil {
 				return err
+			}
+			if inForce := s.Header.Roster; act.NeedsRoster() && inForce.Number != 0 && (roster == nil || roster.Ref() != inForce) {
+				return code.StaleRoster.Errorf("--roster: %s is not roster %d, which is in force; get that one, or apply the proposal that made it again", f.Roster, inForce.Number)
 			}
 			p.Decree, registry = s.Registry.Decrees+1, &s.Registry.Registry
 			p.Follows, p.Expires = s.Registry.Link, time.Now().Add(f.ValidFor).UTC().Truncate(time.Second)
@@ -84,7 +87,7 @@ type proposeAdmitMember struct {
 
 func (c *proposeAdmitMember) Run(ctx context.Context) error {
 	return c.propose(ctx, authority.AdmitMembers, func(p *authority.Proposal, _ *genesis.Registry) error {
-		p.Cards = make([]member.Card, len(c.Cards))
+		p.Cards = make([]member.SignedCard, len(c.Cards))
 		for i, path := range c.Cards {
 			if err := config.LoadJSON(path, "a member's card", &p.Cards[i]); err != nil {
 				return err

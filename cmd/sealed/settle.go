@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"os"
 	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/cli"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/settle"
@@ -42,18 +45,29 @@ type settleCommand struct {
 	streamFlags
 	Format settle.Format `default:"json" enum:"json,csv" help:"json or csv."`
 	Out    string        `placeholder:"FILE" help:"Add to this file, from after the last trade that it holds."`
+
+	CheckAll bool `help:"Check every line of the --out file first. Otherwise each run checks the file's end and the next 256 MiB of the rest."`
+}
+
+// checkBytes bounds what a run reads of its file before it resumes, so that the
+// cost does not grow with the file's age.
+func (c *settleCommand) checkBytes() int64 {
+	if c.CheckAll {
+		return math.MaxInt64
+	}
+	return 256 << 20
 }
 
 func (c *settleCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
 		if c.Out == "" {
-			w, err := settle.NewWriter(os.Stdout, c.Format, member.Ledger().Roster())
+			w, err := settle.NewWriter(os.Stdout, c.Format)
 			if err != nil {
 				return err
 			}
 			return c.write(ctx, member, w, max(c.From, 1))
 		}
-		f, err := settle.Open(c.Out, c.Format, member.Ledger().Roster())
+		f, err := settle.Open(c.Out, c.Format, c.checkBytes())
 		if err != nil {
 			return err
 		}
@@ -86,12 +100,28 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 		if err != nil {
 			return c.ended(ctx, err)
 		}
-		if err := w.Write(t); err != nil {
+		verdict, err := judge(ctx, member, t)
+		if err != nil {
+			return c.ended(ctx, err)
+		}
+		if err := w.Write(t, verdict); err != nil {
 			return err
 		}
 		bar.Set(t.Position + 1 - from)
 	}
 	return nil
+}
+
+// judge returns a trade's verdict, and first fetches the roster that this takes.
+func judge(ctx context.Context, member *client.Member, t *client.Trade) (energy.Verdict, error) {
+	if !member.Ledger().Roster().Covers(t.Roster) {
+		fmt.Fprintf(os.Stderr, "Trade %d was saved under roster %d. Waiting for a gateway to serve that roster.\n", t.Position, t.Roster.Number)
+	}
+	roster, err := member.RosterFor(ctx, t)
+	if err != nil {
+		return energy.Verdict{}, err
+	}
+	return energy.Judge(t, roster)
 }
 
 // claimedTrades is one gateway's word, which is good enough for a progress bar.

@@ -44,8 +44,9 @@ func sell(profile, buyer string, sale energy.Trade) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	if _, err := outbox.Flush(ctx); err != nil { // whatever the last run left in doubt
-		return err
+	_, err = outbox.Flush(ctx) // whatever the last run left in doubt
+	if err != nil {
+		log.Print(err) // those trades stay in the outbox, and need not hold up this one
 	}
 
 	to, err := seller.Ledger().Resolve(buyer)

@@ -51,20 +51,29 @@ func net(profile, day string, from uint64) (books, error) {
 		return nil, err
 	}
 	defer office.Close()
-	b, roster := make(books), office.Ledger().Roster()
-	for saved, err := range office.Settle(context.Background(), from, false) {
+	ctx, b := context.Background(), make(books)
+	office = office.WithTimeout(time.Minute)
+	for saved, err := range office.Settle(ctx, from, false) {
 		if err != nil {
 			return nil, err
 		}
-		trade, err := energy.Open(saved, roster)
+		roster, err := office.RosterFor(ctx, saved)
 		if err != nil {
-			log.Printf("left out position %d: %v", saved.Position, err)
+			return nil, err
+		}
+		verdict, err := energy.Judge(saved, roster)
+		if err != nil {
+			return nil, err
+		}
+		if verdict.Kind != energy.KindEnergy {
+			log.Printf("left out position %d: %s %s", saved.Position, verdict.Kind, verdict.Refusal)
 			continue
 		}
+		trade := verdict.Trade
 		if trade.Start.Format(time.DateOnly) != day {
 			continue
 		}
-		seller, buyer, value := b.open(roster, trade.Seller), b.open(roster, trade.Buyer), big.NewRat(trade.Value(), 1e9)
+		seller, buyer, value := b.open(verdict.Seller), b.open(verdict.Buyer), big.NewRat(trade.Value(), 1e9)
 		seller.soldWh += trade.AmountWh
 		seller.due.Add(&seller.due, value)
 		buyer.boughtWh += trade.AmountWh
@@ -74,13 +83,12 @@ func net(profile, day string, from uint64) (books, error) {
 }
 
 // open returns a member's account, with one more trade counted.
-func (b books) open(roster *client.Roster, key client.PublicKey) *account {
-	card, _ := roster.ByKey(key) // energy.Open has checked that it is there
-	if b[card.Name] == nil {
-		b[card.Name] = new(account)
+func (b books) open(name string) *account {
+	if b[name] == nil {
+		b[name] = new(account)
 	}
-	b[card.Name].trades++
-	return b[card.Name]
+	b[name].trades++
+	return b[name]
 }
 
 func (b books) print() error {

@@ -13,15 +13,18 @@ import (
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/strictjson"
 )
 
 // What each act does to a running ledger is tested in cmd/sealed/testdata.
 
-func card(i int) member.Card {
-	return member.Card{Name: fmt.Sprint("m", i), Address: share.NewKeys([32]byte{byte(i), byte(i >> 8)}).Address()}
+func keys(i int) *share.Keys { return share.NewKeys([32]byte{byte(i), byte(i >> 8)}) }
+
+func card(l *ledgertest.Ledger, i int) member.SignedCard {
+	return member.SignCard(l.State.Ledger, fmt.Sprint("m", i), keys(i))
 }
 
-func proposal(l *ledgertest.Ledger, act Act, roster uint64, cards ...member.Card) *Proposal {
+func proposal(l *ledgertest.Ledger, act Act, roster uint64, cards ...member.SignedCard) *Proposal {
 	p := New(l.Genesis, act)
 	p.Decree, p.Roster, p.Cards = 1, roster, cards
 	return p
@@ -40,9 +43,9 @@ func enact(t testing.TB, l *ledgertest.Ledger, p *Proposal, before *member.Roste
 
 func TestSignaturesHoldForOneRosterOnly(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	first := enact(t, l, proposal(l, AdmitMembers, 1, card(0)), nil)
-	rival := enact(t, l, proposal(l, AdmitMembers, 1, card(0), card(9)), nil)
-	p := proposal(l, AdmitMembers, 2, card(1))
+	first := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0)), nil)
+	rival := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0), card(l, 9)), nil)
+	p := proposal(l, AdmitMembers, 2, card(l, 1))
 	if second := enact(t, l, p, first); len(second.Cards) != 2 || len(first.Cards) != 1 {
 		t.Errorf("the rosters have %d and %d cards", len(first.Cards), len(second.Cards))
 	}
@@ -53,7 +56,7 @@ func TestSignaturesHoldForOneRosterOnly(t *testing.T) {
 
 func TestBadProposals(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	roster := enact(t, l, proposal(l, AdmitMembers, 1, card(0)), nil)
+	roster := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0)), nil)
 	for says, spoil := range map[string]func(*Proposal){
 		"version:":                      func(p *Proposal) { p.Version++ },
 		"ledger:":                       func(p *Proposal) { p.Ledger[0] ^= 1 },
@@ -61,15 +64,15 @@ func TestBadProposals(t *testing.T) {
 		"roster: it makes number 3":     func(p *Proposal) { p.Roster = 3 },
 		"decree:":                       func(p *Proposal) { p.Act, p.Decree = CallRound, 0 },
 		"cards[0].name:":                func(p *Proposal) { p.Cards[0].Name = "=1+1" },
-		"cards[0]: m1 has an unusable":  func(p *Proposal) { p.Cards[0].Sign = sign.PublicKey{} },
-		"cards[0]: the name or key":     func(p *Proposal) { p.Cards[0].Address = card(0).Address },
-		"cards[1]: the name or key":     func(p *Proposal) { p.Cards = append(p.Cards, p.Cards[0]) },
+		"cards[0].proof:":               func(p *Proposal) { p.Cards[0].Sign = sign.PublicKey{} },
+		"key: a key of m1":              func(p *Proposal) { p.Cards[0] = member.SignCard(p.Ledger, "m1", keys(0)) },
+		"name: m1 would have two cards": func(p *Proposal) { p.Cards = append(p.Cards, p.Cards[0]) },
 		"names[1]:":                     func(p *Proposal) { p.Act, p.Names = RemoveMembers, []string{"m0", "m7"} },
 		"gateway: its name or key":      func(p *Proposal) { p.Act, p.Gateway = AdmitGateway, l.Genesis.Gateways[0] },
 		"old: no gateway":               func(p *Proposal) { p.Act = RemoveGateway },
 		"old: this is the last gateway": func(p *Proposal) { p.Act, p.Old = RemoveGateway, l.Gateway.Public() },
 	} {
-		p := proposal(l, AdmitMembers, 2, card(1))
+		p := proposal(l, AdmitMembers, 2, card(l, 1))
 		spoil(p)
 		if _, err := p.Plan(l.Genesis, roster); !errors.Is(err, code.BadConfig) || !strings.Contains(err.Error(), says) {
 			t.Errorf("got %v, want %q", err, says)
@@ -77,17 +80,57 @@ func TestBadProposals(t *testing.T) {
 	}
 }
 
+// The school replaces its keys. Mallory then asks for the old ones under her own name.
+func TestACardNeedsItsKeysAndARetiredKeyStaysBound(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	id, old, mallory, bystander := l.State.Ledger, keys(1), keys(2), keys(4).Address()
+	roster := enact(t, l, proposal(l, AdmitMembers, 1, member.SignCard(id, "school", old)), nil)
+	removal := proposal(l, RemoveMembers, 2)
+	removal.Names = []string{"school"}
+	roster = enact(t, l, removal, roster)
+	replacement := proposal(l, AdmitMembers, 3, member.SignCard(id, "school", keys(3)))
+	if plan, _ := replacement.Plan(l.Genesis, roster); !strings.Contains(plan.String(), "An earlier card had this name") || plan.Decree.Roster != plan.Roster.Ref() {
+		t.Errorf("the holders are shown %s", plan)
+	}
+	roster = enact(t, l, replacement, roster)
+
+	own := member.SignCard(id, "mallory", mallory)
+	with := func(a share.Address) member.SignedCard {
+		return member.SignedCard{Name: "mallory", Address: a, Proof: own.Proof}
+	}
+	renamed := card(l, 4)
+	renamed.Name = "mallory"
+	for name, c := range map[string]member.SignedCard{
+		"the school's old public keys":            with(old.Address()),
+		"the school's old secrets":                member.SignCard(id, "mallory", old),
+		"the school's old card, replayed":         member.SignCard(id, "school", old),
+		"public keys that are yet to be admitted": with(bystander),
+		"another's signing key with her read key": with(share.Address{Sign: bystander.Sign, Read: own.Read}),
+		"her signing key with another's read key": with(share.Address{Sign: own.Sign, Read: bystander.Read}),
+		"another's card under her name":           renamed,
+		"a card that was made for another ledger": member.SignCard(l.State.Tip.Hash(), "mallory", mallory),
+	} {
+		if _, err := proposal(l, AdmitMembers, 4, c).Plan(l.Genesis, roster); !errors.Is(err, code.BadConfig) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	roster = enact(t, l, proposal(l, AdmitMembers, 4, own), roster)
+	if c, _ := roster.ByKey(old.Address().Sign); c.Name != "school" || c.Until != 2 {
+		t.Errorf("the old key is on the card %+v", c)
+	}
+}
+
 // FuzzProposal holds that nothing in a proposal can write to a holder's terminal.
 func FuzzProposal(f *testing.F) {
 	l := ledgertest.New(f, 4)
 	for _, act := range []Act{AdmitMembers, AdmitGateway, ReplaceNode, IssueGrant, RevokeGrant, CallRound} {
-		p := proposal(l, act, 1, card(0))
+		p := proposal(l, act, 1, card(l, 0))
 		p.Gateway, p.Node.Operator = genesis.Gateway{Name: "g\r", Address: "\x1b[1A"}, "\u202e"
 		f.Add(config.JSON(p))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := new(Proposal)
-		if config.ParseJSON(data, p) != nil {
+		if strictjson.Unmarshal(data, p) != nil {
 			return
 		}
 		p.Ledger = l.Genesis.ID()
@@ -105,10 +148,10 @@ func BenchmarkAdmitOneMore(b *testing.B) {
 	l := ledgertest.New(b, 4)
 	p := proposal(l, AdmitMembers, 1)
 	for i := range 40_000 {
-		p.Cards = append(p.Cards, card(i))
+		p.Cards = append(p.Cards, card(l, i))
 	}
 	roster := enact(b, l, p, nil)
-	p = proposal(l, AdmitMembers, 2, card(40_000))
+	p = proposal(l, AdmitMembers, 2, card(l, 40_000))
 	for b.Loop() {
 		plan, _ := p.Plan(l.Genesis, roster)
 		plan.Sign(l.Authority[0])

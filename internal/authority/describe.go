@@ -19,8 +19,15 @@ func (plan *Plan) String() string {
 	line("On ledger %q (%v):", g.Name, p.Ledger)
 	switch p.Act {
 	case AdmitMembers:
+		former := make(map[string]bool)
+		for _, c := range plan.Roster.Cards {
+			former[c.Name] = former[c.Name] || c.Retired()
+		}
 		for _, c := range p.Cards {
 			line("  Admit member %s, with signing key %v and read key %x.", c.Name, c.Sign, c.Read[:])
+			if former[c.Name] {
+				line("    An earlier card had this name, and its trades go to the same account. Be sure that this is the same member.")
+			}
 		}
 	case RemoveMembers:
 		for _, name := range p.Names {
@@ -53,7 +60,7 @@ func (plan *Plan) String() string {
 		line("It expires at %s. Until then, anyone who holds it can apply it.", d.Expiry().Format(time.RFC3339))
 	}
 	if r := plan.Roster; r != nil {
-		line("This makes roster %d, of %d members, with %d of the %d signatures that it needs.", r.Number, len(r.Cards), len(r.Endorsements), g.Authority.Threshold)
+		line("This makes roster %d, of %d members, with %d of the %d signatures that it needs.", r.Number, r.Members(), len(r.Endorsements), g.Authority.Threshold)
 	}
 	return b.String()
 }

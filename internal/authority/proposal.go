@@ -1,9 +1,9 @@
 // Package authority carries out what the holders of the authority's keys decide.
 //
 // Anyone writes a Proposal. Each holder reviews and signs it with no network.
-// Anyone then applies it: a change of members gives a new roster, for gateways
-// and members, and anything else is a decree that the committee orders. A change
-// of gateways is both, since nodes and members must each hear of it.
+// Anyone then applies it: the committee orders it as a decree. A change of members
+// or gateways also gives a new roster, which the decree names by its digest. Only the
+// first roster needs no decree, so that it can be made before the ledger runs.
 //
 // A proposal holds no prose. What a holder is shown is worked out from the very
 // fields that are signed, against the holder's own genesis and roster.
@@ -52,27 +52,28 @@ type Proposal struct {
 	Roster  uint64            `json:"roster,omitzero"`  // the number of the roster that it makes, if any
 
 	// Each act uses a few of these.
-	Cards   []member.Card   `json:"cards,omitempty"`
-	Names   []string        `json:"names,omitempty"`
-	Old     sign.PublicKey  `json:"old,omitzero"`
-	Node    committee.Node  `json:"node,omitzero"`
-	Gateway genesis.Gateway `json:"gateway,omitzero"`
-	Grant   genesis.Grant   `json:"grant,omitzero"`
+	Cards   []member.SignedCard `json:"cards,omitempty"`
+	Names   []string            `json:"names,omitempty"`
+	Old     sign.PublicKey      `json:"old,omitzero"`
+	Node    committee.Node      `json:"node,omitzero"`
+	Gateway genesis.Gateway     `json:"gateway,omitzero"`
+	Grant   genesis.Grant       `json:"grant,omitzero"`
 
 	DecreeEndorsements []genesis.Endorsement `json:"decree_endorsements,omitempty"`
 	RosterEndorsements []genesis.Endorsement `json:"roster_endorsements,omitempty"`
 }
 
-// decrees returns the act of a's decree, or zero if it has none.
+// decrees returns the act of a's decree, or zero if a is unknown.
 func (a Act) decrees() ledger.Act {
 	return map[Act]ledger.Act{
 		AdmitGateway: ledger.AdmitGateway, RemoveGateway: ledger.RemoveGateway, ReplaceNode: ledger.ReplaceNode,
 		IssueGrant: ledger.IssueGrant, RevokeGrant: ledger.RevokeGrant, CallRound: ledger.CallRound,
+		AdmitMembers: ledger.ChangeMembers, RemoveMembers: ledger.ChangeMembers,
 	}[a]
 }
 
-// NeedsDecree reports whether nodes must hear of a.
-func (a Act) NeedsDecree() bool { return a.decrees() != 0 }
+// NeedsDecree reports whether nodes must hear of p.
+func (p *Proposal) NeedsDecree() bool { return p.Act != AdmitMembers || p.Roster != 1 }
 
 // NeedsRoster reports whether members and gateways must hear of a.
 func (a Act) NeedsRoster() bool {
@@ -143,9 +144,9 @@ func (plan *Plan) workOut() (err error) {
 		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", p.Version, version)
 	case p.Ledger != plan.genesis.ID():
 		return fmt.Errorf("ledger: is not that of this genesis; check both files")
-	case !p.Act.NeedsDecree() && !p.Act.NeedsRoster():
+	case p.Act.decrees() == 0:
 		return fmt.Errorf("act: %q is unknown; see `sealed authority propose --help`", p.Act)
-	case p.Act.NeedsDecree() && p.Decree == 0:
+	case p.NeedsDecree() && p.Decree == 0:
 		return fmt.Errorf("decree: has no number; propose again")
 	}
 	for _, text := range []string{p.Node.Name, p.Node.Operator, p.Node.Address, p.Gateway.Name, p.Gateway.Address} {
@@ -153,7 +154,7 @@ func (plan *Plan) workOut() (err error) {
 			return fmt.Errorf("node, gateway: a name or address is over %d bytes; propose again", committee.MaxText)
 		}
 	}
-	if p.Act.NeedsDecree() {
+	if p.NeedsDecree() {
 		plan.Decree = &ledger.Decree{
 			Number: p.Decree, Follows: p.Follows, ExpiresMs: uint64(max(p.Expires.UnixMilli(), 0)),
 			Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant,
@@ -162,6 +163,9 @@ func (plan *Plan) workOut() (err error) {
 	}
 	if p.Act.NeedsRoster() {
 		plan.Roster, err = p.amend(plan.genesis, plan.before)
+	}
+	if err == nil && plan.Decree != nil && plan.Roster != nil {
+		plan.Decree.Roster = plan.Roster.Ref()
 	}
 	return err
 }

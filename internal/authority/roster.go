@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // amend returns the roster that follows before, which is nil for the first. Each
@@ -29,7 +27,7 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	case AdmitMembers:
 		return r, admit(r, p.Cards)
 	case RemoveMembers:
-		return r, remove(r, p.Names)
+		return r, retire(r, p.Names)
 	case AdmitGateway:
 		if slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Gateway.Key || g.Name == p.Gateway.Name }) {
 			return nil, errors.New("gateway: its name or key is listed already; make a new gateway")
@@ -47,38 +45,39 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	return r, nil
 }
 
-func admit(r *member.Roster, cards []member.Card) error {
+// admit adds cards to r. This is the one place where their proofs are checked.
+func admit(r *member.Roster, cards []member.SignedCard) error {
 	if len(cards) == 0 || len(r.Cards)+len(cards) > member.MaxCards {
 		return fmt.Errorf("cards: give at least one, and keep the roster within %d", member.MaxCards)
 	}
-	names, keys := make(map[string]bool), make(map[sign.PublicKey]bool)
-	for _, c := range r.Cards {
-		names[c.Name], keys[c.Sign] = true, true
+	since := r.Number
+	if since == 1 {
+		since = 0
 	}
 	for i, c := range cards {
-		if err := committee.CheckName(c.Name); err != nil {
-			return fmt.Errorf("cards[%d].name: %w", i, err)
+		if err := c.Verify(r.Ledger); err != nil {
+			return fmt.Errorf("cards[%d].%w", i, err)
 		}
-		if c.Check() != nil {
-			return fmt.Errorf("cards[%d]: %s has an unusable key; ask for a new card", i, c.Name)
-		}
-		if names[c.Name] || keys[c.Sign] {
-			return fmt.Errorf("cards[%d]: the name or key of %s is on the roster already; remove that member first", i, c.Name)
-		}
-		names[c.Name], keys[c.Sign], r.Cards = true, true, append(r.Cards, c)
+		r.Cards = append(r.Cards, member.Card{Name: c.Name, Address: c.Address, Since: since})
+	}
+	if err := r.CheckCards(); err != nil {
+		return fmt.Errorf("cards: %w", err)
 	}
 	return nil
 }
 
-func remove(r *member.Roster, names []string) error {
+// retire ends the present cards of these members. The cards stay on the roster.
+func retire(r *member.Roster, names []string) error {
 	leaving := make(map[string]bool)
 	for _, name := range names {
 		leaving[name] = true
 	}
-	r.Cards = slices.DeleteFunc(r.Cards, func(c member.Card) bool {
-		defer delete(leaving, c.Name)
-		return leaving[c.Name]
-	})
+	for i := range r.Cards {
+		if c := &r.Cards[i]; leaving[c.Name] && !c.Retired() {
+			c.Until = r.Number
+			delete(leaving, c.Name)
+		}
+	}
 	for i, name := range names {
 		if leaving[name] {
 			return fmt.Errorf("names[%d]: %q is not on the roster; check its spelling", i, name)

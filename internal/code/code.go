@@ -32,6 +32,7 @@ const (
 	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant
 	Unconfirmed     Code = "unconfirmed"     // dealers withhold a trade, but too few to rule out a new grant
 	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
+	StaleRoster     Code = "stale_roster"    // the roster at hand is too old to judge a trade
 	Throttled       Code = "throttled"       // the member sent bad shares
 	Overloaded      Code = "overloaded"      // try again after the given time
 	Unavailable     Code = "unavailable"     // cannot be served here or now

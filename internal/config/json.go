@@ -1,13 +1,11 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
-	"io"
 	"os"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/strictjson"
 )
 
 // LoadJSON reads a document that people pass around. What names its kind, for errors.
@@ -16,21 +14,8 @@ func LoadJSON(path, what string, document any) error {
 	if err != nil {
 		return code.BadConfig.Errorf("%v; give the path of %s", err, what)
 	}
-	if err := ParseJSON(data, document); err != nil {
+	if err := strictjson.Unmarshal(data, document); err != nil {
 		return code.BadConfig.Errorf("%s is not %s (%v); get a fresh copy", path, what, err)
-	}
-	return nil
-}
-
-// ParseJSON refuses whatever a person could read in data and the program ignore.
-func ParseJSON(data []byte, document any) error {
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.DisallowUnknownFields()
-	if err := d.Decode(document); err != nil {
-		return err
-	}
-	if _, err := d.Token(); err != io.EOF {
-		return errors.New("more follows its end")
 	}
 	return nil
 }

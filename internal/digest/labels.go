@@ -93,6 +93,14 @@ const (
 	Note               Label = "sealed/1/note"
 )
 
+// Members' cards.
+const (
+	Card                Label = "sealed/1/card"
+	Possession          Label = "sealed/1/possession"
+	PossessionNonce     Label = "sealed/1/possession-nonce"
+	PossessionChallenge Label = "sealed/1/possession-challenge"
+)
+
 // Checksums of the files that people keep.
 const (
 	KeyFile Label = "sealed/1/key-file"
@@ -118,7 +126,7 @@ const (
 	Checkpoint  Label = "sealed/1/checkpoint"
 	OutboxName  Label = "sealed/1/outbox-name"
 	OutboxTrade Label = "sealed/1/outbox-trade"
-	OutboxDraft Label = "sealed/1/outbox-draft"
+	OutboxSlip  Label = "sealed/1/outbox-slip"
 )
 
 // Dealers' answers to challenges.

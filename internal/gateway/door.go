@@ -33,6 +33,7 @@ var questionWeights = map[string]int{
 	api.GatewayServiceBlocksProcedure:      32,
 	api.GatewayServiceSuccessionsProcedure: 4,
 	api.GatewayServiceRegistryProcedure:    4,
+	api.GatewayServiceRosterProcedure:      16,
 	api.GatewayServicePostProcedure:        16,
 	api.GatewayServiceStatusProcedure:      1,
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // members knows who may use the gateway.
@@ -21,12 +22,18 @@ type members struct {
 	audience api.Audience
 	path     string
 	log      *slog.Logger
-	roster   atomic.Pointer[member.Roster]
+	roster   atomic.Pointer[servedRoster]
 
 	reloading sync.Mutex
 	file      os.FileInfo // as reload last saw it, or nil if it was missing
 
 	accounts sync.Map // sign.PublicKey to *account, for those who have called
+}
+
+// A servedRoster is a verified roster, and the form in which members download it.
+type servedRoster struct {
+	*member.Roster
+	encoded []byte
 }
 
 // An account is what the gateway remembers of a member.
@@ -59,7 +66,7 @@ func (m *members) reload() (changed bool, err error) {
 	case err != nil:
 		return false, err
 	case current == nil || next.Number > current.Number:
-		m.roster.Store(next)
+		m.roster.Store(&servedRoster{next, wire.Marshal(next)})
 		return true, nil
 	case next.Digest() != current.Digest():
 		return false, code.Replayed.Errorf("%s holds roster %d, which does not come after roster %d", m.path, next.Number, current.Number)
@@ -79,12 +86,12 @@ func (m *members) refresh() {
 // listed looks at the file before it says no, since a newcomer may call the
 // moment that it is admitted.
 func (m *members) listed(key sign.PublicKey) bool {
-	_, ok := m.roster.Load().ByKey(key)
+	card, ok := m.roster.Load().ByKey(key)
 	if !ok {
 		m.refresh()
-		_, ok = m.roster.Load().ByKey(key)
+		card, ok = m.roster.Load().ByKey(key)
 	}
-	return ok
+	return ok && !card.Retired()
 }
 
 func sameVersion(a, b os.FileInfo) bool {

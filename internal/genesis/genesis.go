@@ -3,11 +3,9 @@
 package genesis
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"time"
@@ -17,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/strictjson"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -50,29 +49,55 @@ func Load(path string) (*Genesis, error) {
 	if err != nil {
 		return nil, code.BadConfig.Errorf("genesis: %v; give the path of the ledger's genesis file", err)
 	}
-	return Parse(data)
+	return parse("genesis "+path, data)
+}
+
+// file is a genesis file. The ID serves as its checksum: with a flipped bit the
+// rest could still be a valid genesis, of a ledger that does not exist.
+type file struct {
+	ID digest.Hash `json:"id"`
+	*Genesis
 }
 
 // Parse decodes and checks genesis.
-func Parse(data []byte) (*Genesis, error) {
-	g := new(Genesis)
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.DisallowUnknownFields()
-	if err := d.Decode(g); err != nil {
-		return nil, code.BadConfig.Errorf("genesis is not in the expected form (%v); get a fresh copy", err)
+func Parse(data []byte) (*Genesis, error) { return parse("genesis", data) }
+
+// parse begins each of its errors with what.
+func parse(what string, data []byte) (*Genesis, error) {
+	const advice = "get a fresh copy from another party, and change no key or data"
+	f := file{Genesis: new(Genesis)}
+	err := strictjson.Unmarshal(data, &f)
+	if err == nil && !f.numbersFit() {
+		err = errors.New("a number is negative, or not below 2^53")
 	}
-	if _, err := d.Token(); err != io.EOF {
-		return nil, code.BadConfig.Errorf("genesis is not in the expected form (more follows its end); get a fresh copy")
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%s: form: it is damaged, or of another kind (%v); %s", what, err, advice)
 	}
-	if err := g.Check(); err != nil {
-		return nil, err
+	if f.ID != f.Genesis.ID() {
+		return nil, code.BadConfig.Errorf("%s: id: it is damaged, since its content does not give its ID; %s", what, advice)
 	}
-	return g, nil
+	err = f.check()
+	if err == nil {
+		err = f.checkReveals()
+	}
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%s: %v", what, err)
+	}
+	return f.Genesis, nil
+}
+
+// numbersFit reports whether JavaScript reads every number of g as Go does.
+func (g *Genesis) numbersFit() bool {
+	largest := max(uint64(g.Version), g.RoundSeconds, uint64(g.Authority.Threshold))
+	for _, grant := range g.Grants {
+		largest = max(largest, grant.From, grant.To)
+	}
+	return largest <= strictjson.MaxNumber
 }
 
 // JSON returns the content of a genesis file.
 func (g *Genesis) JSON() []byte {
-	data, err := json.MarshalIndent(g, "", "  ")
+	data, err := json.MarshalIndent(file{g.ID(), g}, "", "  ")
 	if err != nil {
 		panic(err)
 	}
@@ -106,6 +131,8 @@ func (g *Genesis) check() error {
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
 	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):
 		return fmt.Errorf("round_seconds: is %d; choose from a second to a year, such as 900", g.RoundSeconds)
+	case !g.numbersFit():
+		return errors.New("authority, grants: a number is negative, or not below 2^53; give a smaller one, or 0 for a grant with no end")
 	}
 	if err := g.Authority.check(); err != nil {
 		return err

@@ -44,6 +44,7 @@ type Header struct {
 	Body        digest.Hash
 	Next        digest.Hash // the next committee if this block closes the epoch, or zero
 	Registry    digest.Hash // of the RegistryRecord after this block
+	Roster      RosterRef   // in force for this block's trades
 }
 
 // An Entry orders the trades of one certified batch.
@@ -223,6 +224,7 @@ func (h *Header) Code(c *wire.Codec) {
 	h.Body.Code(c)
 	h.Next.Code(c)
 	h.Registry.Code(c)
+	h.Roster.Code(c)
 }
 
 func (e *Entry) Code(c *wire.Codec) {

@@ -33,8 +33,8 @@ const (
 	ReplaceNode                  // put Node in the place of the node with key Old, for draws not yet known
 	AdmitGateway                 // add Gateway
 	RemoveGateway                // remove the gateway with key Old
-	_
-	WriteOff // let nobody wait any longer for the trades at the positions Lost
+	ChangeMembers                // put Roster in force
+	WriteOff                     // let nobody wait any longer for the trades at the positions Lost
 )
 
 // A DecreeLink names the last decree, as the ledger ordered it.
@@ -60,6 +60,7 @@ type Decree struct {
 	Gateway genesis.Gateway
 	Grant   genesis.Grant
 	Lost    Spans
+	Roster  RosterRef // the roster that a change of members or gateways makes
 
 	Endorsements []genesis.Endorsement
 }
@@ -155,8 +156,12 @@ func (d *Decree) Code(c *wire.Codec) {
 		d.Node.Code(c)
 	case AdmitGateway:
 		d.Gateway.Code(c)
+		d.Roster.Code(c)
 	case RemoveGateway:
 		d.Old.Code(c)
+		d.Roster.Code(c)
+	case ChangeMembers:
+		d.Roster.Code(c)
 	case WriteOff:
 		d.Lost.Code(c)
 	default:

@@ -72,8 +72,8 @@ func (s *State) Apply(b *Block) (*State, error) {
 	if next := d.Handover.Closing(); (next != nil) != b.Header.Closes() || next != nil && next.Hash() != b.Header.Next {
 		return nil, fmt.Errorf("sealed block %d does not name the committee that its notes lead to", b.Header.Height)
 	}
-	if d.recordDigest != b.Header.Registry {
-		return nil, fmt.Errorf("sealed block %d does not name the registry that its decrees lead to", b.Header.Height)
+	if d.recordDigest != b.Header.Registry || d.roster != b.Header.Roster {
+		return nil, fmt.Errorf("sealed block %d does not name the registry and roster that its decrees lead to", b.Header.Height)
 	}
 	return d.finish(b), nil
 }
@@ -107,11 +107,12 @@ type draft struct {
 	height, timeMs uint64
 	previous       digest.Hash // of the block before; in a replay that is not the tip
 	first          uint64      // the block's first position
+	roster         RosterRef
 	cloned         bool
 }
 
 func (s *State) draft(height, timeMs uint64) *draft {
-	return &draft{State: *s, height: height, first: s.Tip.End(), timeMs: max(timeMs, s.Tip.TimeMs)}
+	return &draft{State: *s, height: height, first: s.Tip.End(), timeMs: max(timeMs, s.Tip.TimeMs), roster: s.Tip.Roster}
 }
 
 func (d *draft) env() handover.Env {
@@ -139,6 +140,10 @@ func (d *draft) apply(n *Note) error {
 	if err != nil {
 		return err
 	}
+	roster, err := n.Decree.rosterAfter(d.roster)
+	if err != nil {
+		return err
+	}
 	if n.Decree.Act == WriteOff {
 		writtenOff, err := d.WrittenOff.WriteOff(n.Decree.Lost, d.first)
 		if err != nil {
@@ -146,7 +151,7 @@ func (d *draft) apply(n *Note) error {
 		}
 		d.WrittenOff = writtenOff
 	}
-	d.Registry = registry
+	d.Registry, d.roster = registry, roster
 	d.Decrees++
 	d.Link = d.linkTo(n.Decree)
 	d.digestRegistry()

@@ -2,16 +2,19 @@ package member_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/strictjson"
 )
 
 var holders = []*sign.PrivateKey{sign.KeyFromSeed([32]byte{1}), sign.KeyFromSeed([32]byte{2}), sign.KeyFromSeed([32]byte{3})}
@@ -75,17 +78,33 @@ func TestRosterRefusals(t *testing.T) {
 }
 
 func TestNothingMayFollowARoster(t *testing.T) {
-	_, r := newRoster()
-	if _, err := member.ParseRoster(append(r.JSON(), r.JSON()...)); !errors.Is(err, code.BadConfig) {
+	g, r := newRoster()
+	path := filepath.Join(t.TempDir(), "roster.json")
+	os.WriteFile(path, append(r.JSON(), r.JSON()...), 0o600)
+	if _, err := member.LoadRoster(path, g); !errors.Is(err, code.BadConfig) {
 		t.Errorf("two rosters in one file: %v", err)
 	}
 }
 
-func TestCardCheck(t *testing.T) {
-	good, bad := card("ann", 1), card("ann", 1)
-	bad.Read = [32]byte{}
-	if good.Check() != nil || bad.Check() == nil {
-		t.Errorf("good: %v, bad: %v", good.Check(), bad.Check())
+func TestACardProvesEachKey(t *testing.T) {
+	ledger := vectorGenesis().ID()
+	sign := func(seed byte) member.SignedCard {
+		return member.SignCard(ledger, "ann", share.NewKeys([32]byte{seed}))
+	}
+	var good member.SignedCard
+	if err := errors.Join(strictjson.Unmarshal(config.JSON(sign(1)), &good), good.Verify(ledger)); err != nil {
+		t.Fatal(err)
+	}
+	for name, spoil := range map[string]func(*member.SignedCard){
+		"no proof of the signing key": func(c *member.SignedCard) { c.Proof.Sign = sign(2).Proof.Sign },
+		"no proof of the read key":    func(c *member.SignedCard) { c.Proof.Read = sign(2).Proof.Read },
+		"keys that anyone can use":    func(c *member.SignedCard) { *c = member.SignedCard{Name: "ann"} },
+	} {
+		bad := good
+		spoil(&bad)
+		if bad.Verify(ledger) == nil {
+			t.Errorf("%s: accepted", name)
+		}
 	}
 }
 
@@ -121,8 +140,26 @@ func FuzzRoster(f *testing.F) {
 	g, r := newRoster()
 	f.Add(r.JSON())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if got, err := member.ParseRoster(data); err == nil && got.Verify(g) == nil && got.Digest() != r.Digest() {
+		path := filepath.Join(t.TempDir(), "roster.json")
+		os.WriteFile(path, data, 0o600)
+		if got, err := member.LoadRoster(path, g); err == nil && got.Digest() != r.Digest() {
 			t.Fatalf("accepted a roster that nobody signed: %s", data)
 		}
 	})
+}
+
+// BenchmarkLoadRoster is what a controller pays to start, among 40,000 members.
+func BenchmarkLoadRoster(b *testing.B) {
+	g, r := newRoster()
+	for i := range 40_000 {
+		r.Cards = append(r.Cards, member.Card{Name: fmt.Sprint("m", i), Address: share.NewKeys([32]byte{0, 1, byte(i), byte(i >> 8)}).Address()})
+	}
+	endorse(r)
+	path := filepath.Join(b.TempDir(), "roster.json")
+	r.Save(path)
+	for b.Loop() {
+		if _, err := member.LoadRoster(path, g); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

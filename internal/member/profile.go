@@ -16,6 +16,9 @@ import (
 	"tidewater.example/sealed/internal/share"
 )
 
+// version is the format of a profile.
+const version = 1
+
 // The files of a profile.
 const (
 	keyFile        = "key"

@@ -1,53 +1,39 @@
 // Package member is who may trade: the roster that the authority signs, and the
 // profile in which one member keeps its key.
 //
-// The roster goes to gateways and members only. Nodes never see it, so nothing
+// The roster goes to gateways and members only. Nodes see only its digest, so nothing
 // that they hold can be matched against a list of members.
 package member
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/strictjson"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// version is the format of rosters and profiles.
-const version = 1
+// rosterVersion is the format of a roster file.
+const rosterVersion = 2
 
-// MaxCards bounds a roster.
+// MaxCards bounds a roster, retired cards included.
 const MaxCards = 1 << 20
 
-// A Card is what a member publishes to the others.
-type Card struct {
-	Name string `json:"name"`
-	share.Address
-}
+// MaxRosterBytes bounds a roster in wire form. A card takes at most 148 bytes.
+const MaxRosterBytes = 150 * MaxCards
 
-// Check reports whether the card's keys are fit for use. The authority should
-// call it before it admits a member; it is too slow for every load of a roster.
-func (c *Card) Check() error {
-	if read, err := c.Read.Decode(); err != nil || read.IsIdentity() || !c.Sign.Sound() {
-		return code.BadConfig.Errorf("the card of %q holds an unusable key; have the member make a new one", c.Name)
-	}
-	return nil
-}
-
-func (c *Card) Code(w *wire.Codec) {
-	w.String(&c.Name, committee.MaxText)
-	c.Address.Code(w)
-}
-
-// A Roster lists the members of one ledger. One with a higher Number replaces it.
+// A Roster lists every card that one ledger has ever admitted, oldest first. One
+// with a higher Number replaces it.
 type Roster struct {
 	Ledger       digest.Hash           `json:"ledger"`
 	Number       uint64                `json:"number"`
@@ -55,12 +41,14 @@ type Roster struct {
 	Gateways     []genesis.Gateway     `json:"gateways"` // if any, they replace those of genesis
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
-	byName map[string]int
+	// Verify sets these.
+	digest digest.Hash
+	byName map[string]int // each name's last card
 	byKey  map[sign.PublicKey]int
 }
 
 type rosterFile struct {
-	Version int `json:"version"`
+	Version uint64 `json:"version"`
 	*Roster
 }
 
@@ -70,31 +58,39 @@ func LoadRoster(path string, g *genesis.Genesis) (*Roster, error) {
 	if err != nil {
 		return nil, code.BadConfig.Errorf("roster: %v; give the path of the roster that the authority signed", err)
 	}
-	r, err := ParseRoster(data)
-	if err != nil {
-		return nil, err
+	r, err := parseRoster(data)
+	if err == nil {
+		err = r.verify(g)
 	}
-	if err := r.Verify(g); err != nil {
-		return nil, err
+	if err != nil {
+		return nil, code.BadConfig.Errorf("roster %s: %v", path, err)
 	}
 	return r, nil
 }
 
-// ParseRoster decodes a roster that may still lack endorsements.
-func ParseRoster(data []byte) (*Roster, error) {
+// parseRoster decodes a roster file. Its errors, like those of verify, begin with the
+// name of the rule that is broken, as docs/spec/members.md lists them.
+func parseRoster(data []byte) (*Roster, error) {
 	file := rosterFile{Roster: new(Roster)}
-	if err := config.ParseJSON(data, &file); err != nil {
-		return nil, code.BadConfig.Errorf("the roster is not in the expected form (%v); get a fresh copy", err)
+	err := strictjson.Unmarshal(data, &file)
+	largest := max(file.Version, file.Number)
+	for _, c := range file.Cards {
+		largest = max(largest, c.Since, c.Until)
 	}
-	if file.Version != version {
-		return nil, code.BadConfig.Errorf("roster: version: is %d, but this build reads %d; use a matching build", file.Version, version)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("form: it is damaged, or of another kind (%v); get a fresh copy", err)
+	case largest > strictjson.MaxNumber:
+		return nil, errors.New("form: a number is not below 2^53; get a fresh copy")
+	case file.Version != rosterVersion:
+		return nil, fmt.Errorf("version: is %d, but this build reads %d; use a matching build", file.Version, rosterVersion)
 	}
 	return file.Roster, nil
 }
 
 // JSON returns the content of a roster file.
 func (r *Roster) JSON() []byte {
-	data, err := json.MarshalIndent(rosterFile{version, r}, "", " ")
+	data, err := json.MarshalIndent(rosterFile{rosterVersion, r}, "", " ")
 	if err != nil {
 		panic(err)
 	}
@@ -122,30 +118,79 @@ func (r *content) Code(c *wire.Codec) {
 	wire.List(c, &r.Gateways, genesis.MaxGateways)
 }
 
-// Verify checks that the ledger's authority endorsed r. Until it has passed,
-// ByName and ByKey find nobody; afterwards they are safe for concurrent use.
+// Code is the form in which a gateway sends a roster.
+func (r *Roster) Code(c *wire.Codec) {
+	(*content)(r).Code(c)
+	wire.List(c, &r.Endorsements, genesis.MaxAuthorityKeys)
+}
+
+// Verify checks that r is valid and that the ledger's authority endorsed it. Until
+// it has passed, r finds nobody; afterwards it is safe for concurrent use.
 func (r *Roster) Verify(g *genesis.Genesis) error {
-	if r.Ledger != g.ID() {
-		return code.BadConfig.Errorf("roster: ledger: is not that of this genesis; get the roster of %q", g.Name)
+	if err := r.verify(g); err != nil {
+		return code.BadConfig.Errorf("roster: %v", err)
 	}
-	if len(r.Cards) > MaxCards || len(r.Gateways) > genesis.MaxGateways {
-		return code.BadConfig.Errorf("roster: list at most %d cards and %d gateways", MaxCards, genesis.MaxGateways)
-	}
-	byName, byKey := make(map[string]int, len(r.Cards)), make(map[sign.PublicKey]int, len(r.Cards))
-	for i, c := range r.Cards {
-		byName[c.Name], byKey[c.Sign] = i, i
-		if c.Name == "" || len(c.Name) > committee.MaxText || len(byName) <= i {
-			return code.BadConfig.Errorf("roster: cards[%d].name: %q is empty, too long or taken; choose another", i, c.Name)
-		}
-		if len(byKey) <= i {
-			return code.BadConfig.Errorf("roster: cards[%d].sign: another member has this key; remove one of them", i)
-		}
-	}
-	if err := g.Authority.Verify(r.Digest(), r.Endorsements); err != nil {
-		return code.BadConfig.Errorf("roster: endorsements: %v; have the authority sign it", err)
-	}
-	r.byName, r.byKey = byName, byKey
 	return nil
+}
+
+func (r *Roster) verify(g *genesis.Genesis) error {
+	if r.Ledger != g.ID() {
+		return fmt.Errorf("ledger: is not that of this genesis; get the roster of %q", g.Name)
+	}
+	long := func(g genesis.Gateway) bool { return max(len(g.Name), len(g.Address)) > committee.MaxText }
+	if len(r.Cards) > MaxCards || len(r.Gateways) > genesis.MaxGateways || slices.ContainsFunc(r.Gateways, long) {
+		return fmt.Errorf("size: list at most %d cards and %d gateways, with texts of at most %d bytes", MaxCards, genesis.MaxGateways, committee.MaxText)
+	}
+	// The endorsements come before the cards, so that damage is not taken for a mistake of the authority.
+	signed := r.Digest()
+	if err := g.Authority.Verify(signed, r.Endorsements); err != nil {
+		return fmt.Errorf("endorsements: it is damaged, or the authority did not sign it (%v); get a fresh copy", err)
+	}
+	byName, byKey, err := r.index()
+	if err != nil {
+		return err
+	}
+	r.digest, r.byName, r.byKey = signed, byName, byKey
+	return nil
+}
+
+// CheckCards applies the rules for cards to a roster that is yet to be signed.
+func (r *Roster) CheckCards() error {
+	_, _, err := r.index()
+	return err
+}
+
+// index checks that no key is on two cards, and that no name has two cards at once.
+func (r *Roster) index() (byName map[string]int, byKey map[sign.PublicKey]int, err error) {
+	byName, byKey = make(map[string]int, len(r.Cards)), make(map[sign.PublicKey]int, len(r.Cards))
+	readKeys := make(map[group.Encoded]bool, len(r.Cards))
+	for i, c := range r.Cards {
+		if err := committee.CheckName(c.Name); err != nil {
+			return nil, nil, fmt.Errorf("name: that of cards[%d] %w", i, err)
+		}
+		before, named := byName[c.Name]
+		_, listed := byKey[c.Sign]
+		switch {
+		case c.Since > r.Number || c.Retired() && (c.Until <= c.Since || c.Until > r.Number):
+			return nil, nil, fmt.Errorf("period: a card of %s cannot hold from roster %d until roster %d", c.Name, c.Since, c.Until)
+		case named && (!r.Cards[before].Retired() || r.Cards[before].Until > c.Since):
+			return nil, nil, fmt.Errorf("name: %s would have two cards at once; remove that member first", c.Name)
+		case listed || readKeys[c.Read]:
+			return nil, nil, fmt.Errorf("key: a key of %s is on an earlier card, and no key is admitted twice; ask for a card from a new profile", c.Name)
+		}
+		byName[c.Name], byKey[c.Sign], readKeys[c.Read] = i, i, true
+	}
+	return byName, byKey, nil
+}
+
+// Members counts the cards that are not retired.
+func (r *Roster) Members() (count int) {
+	for i := range r.Cards {
+		if !r.Cards[i].Retired() {
+			count++
+		}
+	}
+	return count
 }
 
 // GatewaysOf returns the gateways that members should use. The roster may be nil.
@@ -156,18 +201,19 @@ func (r *Roster) GatewaysOf(g *genesis.Genesis) []genesis.Gateway {
 	return r.Gateways
 }
 
-// ByName finds a member. A nil roster has none.
+// ByName finds a member's present card. A nil roster has none.
 func (r *Roster) ByName(name string) (Card, bool) {
 	if r == nil {
 		return Card{}, false
 	}
-	if i, ok := r.byName[name]; ok {
+	if i, ok := r.byName[name]; ok && !r.Cards[i].Retired() {
 		return r.Cards[i], true
 	}
 	return Card{}, false
 }
 
-// ByKey finds a member by its signing key. A nil roster has none.
+// ByKey finds the card with this signing key, which may be retired. A nil roster
+// has none. To judge a saved trade, use Parties.
 func (r *Roster) ByKey(key sign.PublicKey) (Card, bool) {
 	if r == nil {
 		return Card{}, false

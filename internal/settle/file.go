@@ -23,21 +23,22 @@ type File struct {
 }
 
 // Open makes a file, or readies one that an earlier run left, by cutting off a
-// last line that is not whole. It leaves any other kind of file as it is.
-func Open(path string, format Format, roster *client.Roster) (*File, error) {
+// last line that is not whole. It leaves a damaged file, or any other kind, as it is.
+// It checks the lines' checksums first, and reads about checkBytes at most to do so.
+func Open(path string, format Format, checkBytes int64) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("out: %v; choose a file that you may write to", err)
 	}
-	f := &File{Writer: &Writer{file, format, roster}, file: file}
-	if err := f.resume(); err != nil {
+	f := &File{Writer: &Writer{file, format}, file: file}
+	if err := f.resume(checkBytes); err != nil {
 		file.Close()
 		return nil, code.BadConfig.Errorf("out: %s: %v", path, err)
 	}
 	return f, nil
 }
 
-func (f *File) resume() error {
+func (f *File) resume(checkBytes int64) error {
 	if err := syscall.Flock(int(f.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return errors.New("another run is writing to it; wait for that one, or stop it")
 	}
@@ -53,17 +54,22 @@ func (f *File) resume() error {
 	whole := bytes.LastIndexByte(tail, '\n') + 1
 	if whole == 0 && offset == 0 && f.format.begins(tail) {
 		if err = f.file.Truncate(0); err == nil {
-			f.Writer, err = NewWriter(f.file, f.format, f.roster)
+			f.Writer, err = NewWriter(f.file, f.format)
 		}
+		return err
+	}
+	end := offset + int64(whole)
+	if err := f.check(end, checkBytes); err != nil {
 		return err
 	}
 	line := tail[bytes.LastIndexByte(tail[:max(whole-1, 0)], '\n')+1 : whole]
 	if f.format != CSV || string(line) != csvHeader {
-		if f.Last, err = f.format.parse(line); err != nil || f.Last.Position == 0 {
-			return fmt.Errorf("it does not end in a settled trade as %s; check --format, or choose a new file", f.format)
+		f.Last, err = f.format.parse(line)
+		if err != nil || !f.format.intact(line) {
+			return fmt.Errorf("it does not end in a settled trade as %s; check --format, or keep it and choose a new file", f.format)
 		}
 	}
-	return f.file.Truncate(offset + int64(whole))
+	return f.file.Truncate(end)
 }
 
 // begins reports whether text could be a first line that was cut short.

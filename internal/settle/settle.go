@@ -1,15 +1,18 @@
-// Package settle writes rebuilt trades one to a line, as JSON or CSV.
+// Package settle writes rebuilt trades and their verdicts one to a line, as JSON or CSV.
 //
 // A file of such lines is its own bookmark: its last whole line says where to go
-// on. So there is no second file to fall out of step with it in a crash.
+// on. So there is no second file to fall out of step with it in a crash. Each line
+// ends in a checksum of the rest of the line.
 package settle
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
-	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"strconv"
 	"strings"
@@ -17,7 +20,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/group"
 )
 
 // A Format is a way to write a trade on one line.
@@ -29,78 +32,121 @@ const (
 )
 
 // The columns from seller to end are filled for energy trades only.
-const csvHeader = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,data\n"
+const csvHeader = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,refusal,data,checksum\n"
 
 // A Writer writes each line with one call, and keeps nothing back.
 type Writer struct {
 	out    io.Writer
 	format Format
-	roster *client.Roster
 }
 
 // NewWriter starts a new output.
-func NewWriter(out io.Writer, format Format, roster *client.Roster) (w *Writer, err error) {
+func NewWriter(out io.Writer, format Format) (w *Writer, err error) {
 	if format == CSV {
 		_, err = io.WriteString(out, csvHeader)
 	}
-	return &Writer{out, format, roster}, err
+	return &Writer{out, format}, err
 }
 
-type jsonLine struct {
-	Position  uint64           `json:"position"`
-	ID        client.ID        `json:"id"`
-	Time      time.Time        `json:"time"`
-	Author    client.PublicKey `json:"author,omitzero"`
-	To        client.PublicKey `json:"to,omitzero"`
-	Data      []byte           `json:"data"`
-	Malformed bool             `json:"malformed,omitempty"` // its author encrypted junk
+// A record is what both formats say of a trade.
+type record struct {
+	Position uint64           `json:"position"`
+	ID       client.ID        `json:"id"`
+	Time     time.Time        `json:"time"`
+	Kind     energy.Kind      `json:"kind"`
+	Refusal  client.Refusal   `json:"refusal,omitempty"`
+	Author   client.PublicKey `json:"author,omitzero"`
+	To       client.PublicKey `json:"to,omitzero"`
+	ToRead   group.Encoded    `json:"to_read,omitzero"`
+
+	AuthorName string `json:"author_name,omitempty"`
+	ToName     string `json:"to_name,omitempty"`
+	*sale
+
+	Data      []byte `json:"data"`
+	Malformed bool   `json:"malformed,omitempty"` // its author encrypted junk
 }
 
-// Write adds one trade.
-func (w *Writer) Write(t *client.Trade) error {
-	if w.format == JSON {
-		line := jsonLine{t.Position, t.ID, t.Time.UTC(), t.Author, t.To.Sign, t.Body, t.Malformed}
-		if line.Data == nil {
-			line.Data = []byte{} // so that data is always base64, and never null
-		}
-		return json.NewEncoder(w.out).Encode(line)
+// A sale is the part of a record that only an energy trade has.
+type sale struct {
+	Seller   string    `json:"seller"`
+	Buyer    string    `json:"buyer"`
+	Price    int64     `json:"price_millionths_per_kwh"`
+	AmountWh uint64    `json:"amount_wh"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+}
+
+// Write adds one trade, with the verdict that energy.Judge gave it.
+func (w *Writer) Write(t *client.Trade, v energy.Verdict) error {
+	r := record{
+		Position: t.Position, ID: t.ID, Time: t.Time.UTC(), Kind: v.Kind, Refusal: v.Refusal,
+		Author: t.Author, To: t.To.Sign, ToRead: t.To.Read, AuthorName: v.Author, ToName: v.To,
+		Data: t.Body, Malformed: t.Malformed,
 	}
-	row := []string{fmt.Sprint(t.Position), t.ID.String(), t.Time.UTC().Format(time.RFC3339Nano)}
-	if t.Malformed {
-		row = append(row, "", "", "malformed", "", "", "", "", "", "")
-	} else if e, err := energy.Open(t, w.roster); err != nil {
-		row = append(row, w.name(t.Author), w.name(t.To.Sign), "other", "", "", "", "", "", "")
-	} else {
-		row = append(row, w.name(t.Author), w.name(t.To.Sign), "energy", w.name(e.Seller), w.name(e.Buyer),
-			fmt.Sprint(e.Price), fmt.Sprint(e.AmountWh), e.Start.Format(time.RFC3339), e.End.Format(time.RFC3339))
+	if e := v.Trade; e != nil {
+		r.sale = &sale{v.Seller, v.Buyer, e.Price, e.AmountWh, e.Start, e.End}
 	}
-	// No field can hold a comma, a quote or a line break, so none needs quoting.
-	_, err := io.WriteString(w.out, strings.Join(append(row, base64.StdEncoding.EncodeToString(t.Body)), ",")+"\n")
+	if r.Data == nil {
+		r.Data = []byte{} // so that data is always base64, and never null
+	}
+	fields, err := w.format.fields(&r)
+	if err != nil {
+		return err
+	}
+	_, err = w.out.Write(append(fields, w.format.ending(fields)...))
 	return err
 }
 
-func (w *Writer) name(key client.PublicKey) string {
-	if card, ok := w.roster.ByKey(key); ok && committee.CheckName(card.Name) == nil {
-		return card.Name
+// fields returns a line without its ending.
+func (f Format) fields(r *record) ([]byte, error) {
+	if f == JSON {
+		line, err := json.Marshal(r)
+		return bytes.TrimSuffix(line, []byte("}")), err
 	}
-	return key.String()
+	parties, terms := make([]string, 2), make([]string, 6)
+	if !r.Malformed {
+		parties = []string{cmp.Or(r.AuthorName, r.Author.String()), cmp.Or(r.ToName, r.To.String())}
+	}
+	if s := r.sale; s != nil {
+		terms = []string{s.Seller, s.Buyer, fmt.Sprint(s.Price), fmt.Sprint(s.AmountWh), s.Start.Format(time.RFC3339), s.End.Format(time.RFC3339)}
+	}
+	// No field can hold a comma, a quote or a line break, so none needs quoting.
+	line := fmt.Appendf(nil, "%d,%v,%s,%s,%s,%s,%s,", r.Position, r.ID, r.Time.Format(time.RFC3339Nano),
+		strings.Join(parties, ","), r.Kind, strings.Join(terms, ","), r.Refusal)
+	return base64.StdEncoding.AppendEncode(line, r.Data), nil
 }
 
-// parse returns the trade that a line is about.
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ending returns what follows a line's fields: their CRC-32C, and a line break. Its
+// length depends on the format alone.
+func (f Format) ending(fields []byte) string {
+	layout := ",%08x\n"
+	if f == JSON {
+		layout = `,"checksum":"%08x"}` + "\n"
+	}
+	return fmt.Sprintf(layout, crc32.Checksum(fields, castagnoli))
+}
+
+// intact reports whether a whole line ends in its checksum.
+func (f Format) intact(line []byte) bool {
+	split := len(line) - len(f.ending(nil))
+	return split > 0 && string(line[split:]) == f.ending(line[:split])
+}
+
+// parse returns the trade that an intact line is about.
 func (f Format) parse(line []byte) (e client.Entry, err error) {
 	if f == JSON {
-		var l jsonLine
-		err = json.Unmarshal(line, &l)
-		return client.Entry{Position: l.Position, ID: l.ID}, err
+		var r struct {
+			Position uint64    `json:"position"`
+			ID       client.ID `json:"id"`
+		}
+		err = json.Unmarshal(line, &r)
+		return client.Entry{Position: r.Position, ID: r.ID}, err
 	}
-	r := csv.NewReader(bytes.NewReader(line))
-	r.FieldsPerRecord = strings.Count(csvHeader, ",") + 1
-	row, err := r.Read()
-	if err != nil {
-		return e, err
-	}
-	if e.Position, err = strconv.ParseUint(row[0], 10, 64); err == nil {
-		e.ID, err = client.ParseID(row[1])
-	}
-	return e, err
+	position, rest, _ := strings.Cut(string(line), ",")
+	id, _, _ := strings.Cut(rest, ",")
+	e.Position, err = strconv.ParseUint(position, 10, 64)
+	return e, errors.Join(err, e.ID.UnmarshalText([]byte(id)))
 }

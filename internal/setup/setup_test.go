@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/strictjson"
 )
 
 func check(t testing.TB, err error) {
@@ -160,7 +161,7 @@ func FuzzDescriptor(f *testing.F) {
 	_, seed := operator(f, "a")
 	f.Add(config.JSON(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if d := new(Descriptor); config.ParseJSON(data, d) == nil {
+		if d := new(Descriptor); strictjson.Unmarshal(data, d) == nil {
 			d.check()
 		}
 	})

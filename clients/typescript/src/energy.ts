@@ -1,7 +1,7 @@
 // The typed trade of power that members put in the body of a sealed trade.
 // The Go package energy gives the bytes.
 
-import type { Roster } from "./genesis.js";
+import type { Roster, RosterRef } from "./roster.js";
 import type { Trade } from "./share.js";
 import { type Bytes, bytes, checking, decode, ensure, equal, join, u64, utf8, VERSION } from "./wire.js";
 
@@ -75,15 +75,15 @@ export function decodeEnergy(body: Bytes): EnergyTrade {
 }
 
 /**
- * Decodes a rebuilt trade, and checks that its two parties are its author and the member that it
- * is addressed to. Only the author has signed: the ledger does not show that the other agreed.
+ * Decodes a rebuilt trade, and judges it as the Go package energy does. The codes "malformed" and
+ * "unknown_member" are verdicts. "stale_roster" is not: the trade may be a good one.
+ * Only the author has signed: the ledger does not show that the other party agreed.
  */
-export function openEnergy({ author, to, body }: Trade, roster: Roster): EnergyTrade {
-  const t = decodeEnergy(body);
+export function openEnergy(saved: Trade & { roster: RosterRef }, roster: Roster): EnergyTrade {
+  const { author, to } = saved;
+  roster.parties(author, to, saved.roster);
+  const t = decodeEnergy(saved.body);
   const sells = (seller: Bytes, buyer: Bytes) => equal(t.seller, seller) && equal(t.buyer, buyer);
-  ensure(sells(author, to.sign) || sells(to.sign, author), "malformed", "its seller and buyer are not its author and counterparty");
-  ensure(roster.nameOf(author), "unknown_member", "its author is not on the roster");
-  const name = roster.nameOf(to.sign);
-  ensure(name && equal(roster.address(name).read, to.read), "unknown_member", "it is not addressed to a member on the roster");
+  ensure(sells(author, to.sign) || sells(to.sign, author), "malformed", "wrong_parties");
   return t;
 }

@@ -1,9 +1,9 @@
-// The two documents that a member starts from: genesis and the roster (docs/spec/ledger.md).
+// Genesis, the document that a ledger is founded with (docs/spec/ledger.md).
 
 import { bytesToNumberBE } from "@noble/curves/utils.js";
-import { validSeats, verify } from "./group.js";
-import type { Address } from "./share.js";
-import { type Bytes, checking, ensure, H, hex, join, list, text, u32, u64, unhex } from "./wire.js";
+import { parseKey, soundSigningKey, threshold, validSeats, verify } from "./group.js";
+import { binary, digits, integer, listOf, object, omitted, parseStrictly, type Shape, string } from "./json.js";
+import { type Bytes, checking, ensure, equal, H, hex, join, list, SealedError, text, u32, u64, unhex, utf8 } from "./wire.js";
 
 /** A gateway, as genesis or the roster lists it. */
 export interface Listing {
@@ -14,103 +14,129 @@ export interface Listing {
   key: string;
 }
 
-interface GenesisFile {
-  version: number;
-  name: string;
-  round_seconds: number;
-  authority: { threshold: number; keys: string[] };
-  pools: (Listing & { operator: string })[][];
-  gateways: Listing[] | null;
-  grants: { key: string; from: number; to: number }[] | null;
-  founding_keys: string[][];
-  contributors: { operator: string; key: string; commitment: string }[] | null;
-  reveals?: { value: string; signature: string }[];
+export const MAX_GATEWAYS = 1024;
+export const MAX_TEXT_BYTES = 255;
+const MAX_GRANTS = 1024;
+const MAX_POOL = 256;
+const MAX_AUTHORITY_KEYS = 32;
+const MAX_ROUND_SECONDS = 366 * 24 * 3600;
+const HOST_PORT = /^(\[[^[\]]*\]|[^:[\]]*):[^:[\]]*$/;
+
+const key = digits(32);
+export const listingShape: Shape<Listing> = object({ name: string, address: string, key });
+export const encodeListing = (g: Listing) => join(text(g.name), text(g.address), unhex(g.key));
+
+const genesisShape = object({
+  id: key,
+  version: integer,
+  name: string,
+  round_seconds: integer,
+  authority: object({ threshold: integer, keys: listOf(key) }),
+  pools: listOf(listOf(object({ name: string, operator: string, address: string, key }))),
+  gateways: listOf(listingShape),
+  grants: listOf(object({ key, from: integer, to: integer })),
+  founding_keys: listOf(listOf(key)),
+  contributors: listOf(object({ operator: string, key, commitment: binary(32) })),
+  reveals: omitted(listOf(object({ value: binary(32), signature: binary(64) })), []),
+});
+type GenesisFile = ReturnType<typeof genesisShape>;
+
+/** Parses a document, and gives every flaw of its form as the rejection "form". */
+export function parseDocument<T>(document: string, json: string, shape: Shape<T>): T {
+  try {
+    return parseStrictly(json, shape);
+  } catch (err) {
+    throw new SealedError("bad_config", `${document}: form: it is damaged, or of another kind (${err}); get a fresh copy`);
+  }
 }
 
-interface RosterFile {
-  version: number;
-  ledger: string;
-  number: number;
-  cards: { name: string; sign: string; read: string }[] | null;
-  gateways: Listing[] | null;
-  endorsements: { key: string; signature: string }[] | null;
+function rule(holds: unknown, field: string, reason: string): asserts holds {
+  ensure(holds, "bad_config", `genesis: ${field}: ${reason}`);
 }
-
-function key(digits: string): Bytes {
-  ensure(digits.length === 64, "bad_config", "a key has 64 hexadecimal digits");
-  return unhex(digits);
-}
-
-const listing = (g: Listing) => join(text(g.name), text(g.address), key(g.key));
 
 export type Genesis = ReturnType<typeof parseGenesis>;
 
 /** Genesis is the root of trust: whoever supplies it answers for it. */
 export function parseGenesis(json: string) {
   return checking("bad_config", () => {
-    const g: GenesisFile = JSON.parse(json);
-    ensure(g.version === 3, "bad_config", `genesis: version: is ${g.version}, but this build reads 3; use a matching build`);
-    ensure(validSeats(g.pools.length), "bad_config", "genesis: pools: there must be 4 to 64; get a fresh copy");
-    const gateways = g.gateways ?? [];
+    const g = parseDocument("genesis", json, genesisShape);
+    const keys = (hexKeys: string[]) => list(hexKeys.map((k) => unhex(k)));
     const terms = join(
-      join(u32(g.version), text(g.name), u64(g.round_seconds), u32(g.authority.threshold), list(g.authority.keys.map(key))),
-      list(g.pools.map((pool) => list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), key(n.key)))))),
-      list(gateways.map(listing)),
-      list((g.grants ?? []).map((grant) => join(key(grant.key), u64(grant.from), u64(grant.to)))),
-      list(g.founding_keys.map((keys) => list(keys.map(key)))),
-      list((g.contributors ?? []).map((c) => join(text(c.operator), key(c.key), key(c.commitment)))),
+      join(u32(g.version), text(g.name), u64(g.round_seconds), u32(g.authority.threshold), keys(g.authority.keys)),
+      list(g.pools.map((pool) => list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), unhex(n.key)))))),
+      list(g.gateways.map(encodeListing)),
+      list(g.grants.map((grant) => join(unhex(grant.key), u64(grant.from), u64(grant.to)))),
+      list(g.founding_keys.map(keys)),
+      list(g.contributors.map((c) => join(text(c.operator), unhex(c.key), c.commitment))),
     );
-    const reveals = g.reveals ?? [];
-    const id = H("genesis", terms, list(reveals.map((r) => join(key(r.value), unhex(r.signature)))));
-    const seed = H("founding-seed", H("genesis-terms", terms, list([])), ...reveals.map((r) => key(r.value)));
+    const termsId = H("genesis-terms", terms, list([]));
+    const id = H("genesis", terms, list(g.reveals.map((r) => join(r.value, r.signature))));
+    rule(g.id === hex(id), "id", "it is damaged, since its content does not give its ID; get a fresh copy");
+    check(g, termsId);
+    const seed = H("founding-seed", termsId, ...g.reveals.map((r) => r.value));
     const founders = g.pools.map((pool, seat) => {
       const ticket = bytesToNumberBE(H("founding-ticket", seed, u64(seat)).subarray(0, 8));
       const i = Number(ticket % BigInt(pool.length));
-      return { identity: key(pool[i].key), signing: key(g.founding_keys[seat][i]) };
+      return { identity: unhex(pool[i].key), signing: unhex(g.founding_keys[seat][i]) };
     });
-    return { id, authority: g.authority, founders, gateways };
+    return { id, authority: g.authority, founders, gateways: g.gateways };
   });
 }
 
-/** The members, as the authority endorsed them. */
-export class Roster {
-  /** If there are any, they replace those of genesis. */
-  readonly gateways: Listing[];
-  readonly #cards: (Address & { name: string })[];
-  readonly #names: Map<string, string>;
+const fits = (s: string) => s !== "" && utf8(s).length <= MAX_TEXT_BYTES;
 
-  constructor({ id, authority }: Genesis, json: string) {
-    [this.#cards, this.gateways] = checking("bad_config", () => {
-      const r: RosterFile = JSON.parse(json);
-      ensure(r.version === 1 && r.ledger === hex(id), "bad_config", "the roster is of another version or ledger; get a fresh copy");
-      const cards = (r.cards ?? []).map((c) => ({ name: c.name, sign: key(c.sign), read: key(c.read) }));
-      const gateways = r.gateways ?? [];
-      const digest = H(
-        "roster",
-        id,
-        u64(r.number),
-        list(cards.map((c) => join(text(c.name), c.sign, c.read))),
-        list(gateways.map(listing)),
-      );
-      const endorsed = (k: string) => r.endorsements?.some((e) => e.key === k && verify(key(k), digest, unhex(e.signature)));
-      ensure(
-        authority.keys.filter(endorsed).length >= authority.threshold,
-        "bad_config",
-        "roster: endorsements: too few; have the authority sign it",
-      );
-      return [cards, gateways] as const;
+/** Adds a value to a set, and returns whether it is new there. */
+export const claim = (taken: Set<string>, value: string) => taken.size < taken.add(value).size;
+
+/** Makes the checks of the Go package genesis, in the same order. */
+function check(g: GenesisFile, termsId: Bytes) {
+  rule(g.version === 3, "version", `is ${g.version}, but this build reads 3; use a matching build`);
+  rule(fits(g.name), "name", "is empty or too long");
+  rule(1 <= g.round_seconds && g.round_seconds <= MAX_ROUND_SECONDS, "round_seconds", "is not from a second to a year");
+  const { threshold: needed, keys } = g.authority;
+  rule(1 <= needed && needed <= keys.length && keys.length <= MAX_AUTHORITY_KEYS, "authority", "the threshold does not fit the keys");
+  keys.forEach((k, i) => rule(soundSigningKey(unhex(k)) && keys.indexOf(k) === i, `authority.keys[${i}]`, "is unusable or listed twice"));
+
+  rule(validSeats(g.pools.length), "pools", "there must be 4 to 64");
+  rule(g.gateways.length <= MAX_GATEWAYS && g.grants.length <= MAX_GRANTS, "gateways, grants", "there are too many");
+  const taken = new Set<string>();
+  const checkKey = (k: string, field: string) => rule(soundSigningKey(unhex(k)) && claim(taken, k), field, "is taken or unusable");
+  const checkListing = (l: Listing, field: string) => {
+    rule(fits(l.name) && claim(taken, `name ${l.name}`), `${field}.name`, "is empty, too long or taken");
+    const usable = fits(l.address) && HOST_PORT.test(l.address);
+    rule(usable && claim(taken, `address ${l.address}`), `${field}.address`, "is taken or not host:port");
+    checkKey(l.key, `${field}.key`);
+  };
+  g.pools.forEach((pool, seat) => {
+    rule(1 <= pool.length && pool.length <= MAX_POOL, `pools[${seat}]`, `must have 1 to ${MAX_POOL} nodes`);
+    pool.forEach((node, i) => {
+      rule(fits(node.operator), `pools[${seat}][${i}].operator`, "is empty or too long");
+      checkListing(node, `pools[${seat}][${i}]`);
     });
-    this.#names = new Map(this.#cards.map((c) => [hex(c.sign), c.name]));
+  });
+  for (const operator of new Set(g.pools.flat().map((node) => node.operator))) {
+    const seats = g.pools.filter((pool) => pool.some((node) => node.operator === operator)).length;
+    rule(seats < threshold(g.pools.length), "pools", "one operator could hold a third of the seats");
   }
+  g.gateways.forEach((gateway, i) => checkListing(gateway, `gateways[${i}]`));
+  g.grants.forEach((grant, i) => {
+    rule(parseKey(unhex(grant.key)), `grants[${i}].key`, "is unusable");
+    rule(grant.to === 0 || grant.to >= grant.from, `grants[${i}].to`, "lies before from");
+  });
 
-  address(name: string): Address {
-    const card = this.#cards.find((c) => c.name === name);
-    ensure(card, "unknown_member", "nobody of that name is on the roster");
-    return { sign: card.sign, read: card.read };
-  }
+  const layout = (lists: unknown[][]) => lists.map((l) => l.length).join();
+  rule(layout(g.founding_keys) === layout(g.pools), "founding_keys", "there must be one for each node");
+  g.founding_keys.forEach((pool, seat) => pool.forEach((k, i) => checkKey(k, `founding_keys[${seat}][${i}]`)));
 
-  /** The member that has this signing key, if any. */
-  nameOf(signingKey: Bytes): string | undefined {
-    return this.#names.get(hex(signingKey));
-  }
+  rule(1 <= g.contributors.length && g.contributors.length <= 64 * MAX_POOL, "contributors", "there are none, or too many");
+  g.contributors.forEach((c, i) => {
+    const usable = fits(c.operator) && claim(taken, `operator ${c.operator}`) && soundSigningKey(unhex(c.key));
+    rule(usable, `contributors[${i}]`, "its name is empty, too long or repeated, or its key is unusable");
+  });
+  rule(g.reveals.length === g.contributors.length, "reveals", "there must be one for each contributor");
+  g.reveals.forEach(({ value, signature }, i) => {
+    const [contributor, commitment] = [unhex(g.contributors[i].key), g.contributors[i].commitment];
+    const opens = equal(H("founding-commitment", contributor, value), commitment) && verify(contributor, termsId, signature);
+    rule(opens, `reveals[${i}]`, "was not revealed for these terms");
+  });
 }

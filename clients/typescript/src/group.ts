@@ -53,3 +53,12 @@ export function lagrange(seats: number[]): bigint[] {
 
 /** Ed25519 by the rules of ZIP-215, which the dealers use too. */
 export const verify = (key: Bytes, message: Bytes, signature: Bytes) => ed25519.verify(signature, message, key, { zip215: true });
+
+/** Whether only the owner of an Ed25519 key can sign for it. Under ZIP-215 anyone can sign for a point of small order. */
+export function soundSigningKey(key: Bytes): boolean {
+  try {
+    return !ed25519.Point.fromBytes(key, true).isSmallOrder();
+  } catch {
+    return false;
+  }
+}

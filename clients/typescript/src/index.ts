@@ -4,7 +4,8 @@
 export { decodeEnergy, encodeEnergy, energyValue, type EnergyTrade, openEnergy } from "./energy.js";
 export type { CallOptions } from "./failover.js";
 export type { Route } from "./gateway.js";
-export type { Listing, Roster } from "./genesis.js";
+export type { Listing } from "./genesis.js";
+export type { Roster, RosterRef } from "./roster.js";
 export type { Road } from "./ladder.js";
 export { Member, type Options, PendingError, verifyReceipt } from "./member.js";
 export { type Address, checkShare, type Trade } from "./share.js";

@@ -2,7 +2,8 @@
 
 import { type CallOptions, Failover } from "./failover.js";
 import { Gateway, type Route, type Service } from "./gateway.js";
-import { type Listing, parseGenesis, Roster } from "./genesis.js";
+import { type Listing, parseGenesis } from "./genesis.js";
+import { Roster, type RosterRef } from "./roster.js";
 import { parseKey } from "./group.js";
 import { Climb, Memory, type Road, type Source } from "./ladder.js";
 import { AGAIN } from "./race.js";
@@ -141,7 +142,7 @@ export class Member {
   async read(
     id: string,
     { road = "any", timeoutMs = 60_000, signal }: CallOptions & { road?: Road } = {},
-  ): Promise<Trade & { receipt: Receipt }> {
+  ): Promise<Trade & { receipt: Receipt; roster: RosterRef }> {
     const deadline = performance.now() + timeoutMs;
     // No grace: the gateway that is out of reach may be the only honest one.
     const receipt = await this.#lookup(id, { timeoutMs, signal });
@@ -157,7 +158,7 @@ export class Member {
       }),
     );
     if (verdict instanceof SealedError) throw verdict;
-    return { ...verdict, receipt };
+    return { ...verdict, receipt, roster: proof.header.roster };
   }
 
   /** Like the function of this name, but faster, since it starts from the committees that the member knows. */

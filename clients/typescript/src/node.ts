@@ -17,7 +17,8 @@ const HANDSHAKE_TIMEOUT_MS = 10_000;
 /** Opens a member's folder, as the sealed command does. The two share its checkpoint. */
 export function openProfile(dir: string, options?: Partial<Options>): Member {
   return checking("bad_config", () => {
-    const read = (path: unknown) => readFileSync(resolve(dir, path as string), "utf8");
+    const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }); // so that bytes which Go refuses are refused here
+    const read = (path: unknown) => decoder.decode(readFileSync(resolve(dir, path as string)));
     const { version, genesis, roster } = parse(read("profile.toml"));
     ensure(version === 1, "bad_config", `profile.toml: version: is ${version}, but this build reads 1; use a matching build`);
     const cache = resolve(dir, "checkpoint");

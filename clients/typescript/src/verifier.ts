@@ -50,6 +50,7 @@ const readHeader = (d: Decoder) =>
     body: d.hash(),
     next: d.hash(),
     registry: d.hash(),
+    roster: { number: d.u64(), digest: d.hash() },
   }));
 
 const readSuccession = (d: Decoder) => d.keep(() => ({ header: readHeader(d), seal: readSeal(d), next: readCommittee(d) }));

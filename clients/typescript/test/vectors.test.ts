@@ -15,13 +15,13 @@ import {
   readCertificate,
   readRun,
 } from "../src/batch.js";
-import { decodeEnergy, encodeEnergy, energyValue, openEnergy } from "../src/energy.js";
+import { decodeEnergy, encodeEnergy, energyValue } from "../src/energy.js";
 import { decodeRows, encodeRows } from "../src/erasure.js";
-import { parseGenesis, type Roster } from "../src/genesis.js";
+import { parseGenesis } from "../src/genesis.js";
 import { G, parseKey, parseScalar, scalarBytes, times, verify } from "../src/group.js";
 import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
-import { type Address, checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
+import { checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
 import { parseProof, Verifier } from "../src/verifier.js";
 import { type Bytes, decode, Decoder, H, hex, join, range, unhex } from "../src/wire.js";
 
@@ -123,7 +123,7 @@ test("seal", () => {
 });
 
 const ledger = vectors("ledger", "receipts");
-const genesis = JSON.stringify(ledger.genesis);
+const genesis = JSON.stringify({ id: ledger.ledger, ...ledger.genesis });
 
 function verifierOf(successions: string[]): Verifier {
   const verifier = new Verifier(parseGenesis(genesis));
@@ -200,21 +200,3 @@ for (const v of energy.valid) {
 }
 
 for (const v of energy.invalid) test(`energy: ${v.name}`, () => assert.throws(() => decodeEnergy(unhex(v.hex)), { code: "malformed" }));
-
-test("an energy trade is between its author and the member it is addressed to", () => {
-  const [ann, bob, eve] = [1, 2, 3].map((seed) => new Keys(new Uint8Array(32).fill(seed)).address);
-  const cards = new Map([ann, bob].map((address) => [hex(address.sign), address]));
-  const roster = {
-    nameOf: (key: Bytes) => (cards.has(hex(key)) ? hex(key) : undefined),
-    address: (name: string) => cards.get(name),
-  } as Roster;
-  const opening = (author: Address, to: Address, seller: Address, buyer: Address) => () => {
-    const body = encodeEnergy({ ...decodeEnergy(unhex(energy.valid[0].hex)), seller: seller.sign, buyer: buyer.sign });
-    return openEnergy({ author: author.sign, to, body }, roster);
-  };
-  opening(ann, bob, ann, bob)();
-  opening(ann, bob, bob, ann)();
-  assert.throws(opening(ann, ann, ann, bob), { code: "malformed" });
-  assert.throws(opening(eve, bob, eve, bob), { code: "unknown_member" });
-  assert.throws(opening(ann, { ...bob, read: eve.read }, ann, bob), { code: "unknown_member" });
-});

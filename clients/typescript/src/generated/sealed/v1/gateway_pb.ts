@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sealed/v1/gateway.proto.
  */
 export const file_sealed_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiGwoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDCIhCg5Mb29rdXBSZXNwb25zZRIPCgdyZWNlaXB0GAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiIQoPUmVnaXN0cnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIhChBSZWdpc3RyeVJlc3BvbnNlEg0KBXByb29mGAEgASgMIhsKC1Bvc3RSZXF1ZXN0EgwKBG5vdGUYASABKAwiDgoMUG9zdFJlc3BvbnNlIg8KDVN0YXR1c1JlcXVlc3QikAIKDlN0YXR1c1Jlc3BvbnNlEg4KBmxlZGdlchgBIAEoDBINCgVyZWFkeRgCIAEoCBINCgVyb3VuZBgDIAEoBBINCgVlcG9jaBgEIAEoBBIOCgZoZWlnaHQYBSABKAQSEwoLYmxvY2tfZXBvY2gYBiABKAQSFQoNYmxvY2tfdGltZV9tcxgHIAEoBBIQCghwb3NpdGlvbhgIIAEoBBIPCgd1bnNhdmVkGAkgASgNEg4KBndpbmRvdxgKIAEoDRIOCgZyb3N0ZXIYCyABKAQSHgoFc2VhdHMYDCADKAsyDy5zZWFsZWQudjEuU2VhdBIiCgdzZWNvbmRzGA0gAygLMhEuc2VhbGVkLnYxLlNlY29uZCLFAQoEU2VhdBIMCgRuYW1lGAEgASgJEhAKCG9wZXJhdG9yGAIgASgJEgoKAnVwGAMgASgIEhAKCGhhc19rZXlzGAQgASgIEg4KBnNpZ25lZBgFIAEoCBIOCgZhY2tfbXMYBiABKA0SFgoOcXVldWVkX2JhdGNoZXMYByABKA0SFgoObWlzc2VkX2JhdGNoZXMYCCABKAQSFwoPYWNjZXB0ZWRfc2hhcmVzGAkgASgEEhYKDnJlZnVzZWRfc2hhcmVzGAogASgEInUKBlNlY29uZBIMCgR1bml4GAEgASgEEg8KB29yZGVyZWQYAiABKA0SDQoFc2F2ZWQYAyABKA0SDAoEc2hlZBgEIAEoDRIPCgdyZWZ1c2VkGAUgASgNEg4KBnA1MF9tcxgGIAEoDRIOCgZwOTlfbXMYByABKA0ykQQKDkdhdGV3YXlTZXJ2aWNlEj0KBlN1Ym1pdBIYLnNlYWxlZC52MS5TdWJtaXRSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN1Ym1pdFJlc3BvbnNlEj0KBkxvb2t1cBIYLnNlYWxlZC52MS5Mb29rdXBSZXF1ZXN0Ghkuc2VhbGVkLnYxLkxvb2t1cFJlc3BvbnNlEkwKC1N1Y2Nlc3Npb25zEh0uc2VhbGVkLnYxLlN1Y2Nlc3Npb25zUmVxdWVzdBoeLnNlYWxlZC52MS5TdWNjZXNzaW9uc1Jlc3BvbnNlEj0KBkJsb2NrcxIYLnNlYWxlZC52MS5CbG9ja3NSZXF1ZXN0Ghkuc2VhbGVkLnYxLkJsb2Nrc1Jlc3BvbnNlEjcKBFJlYWQSFi5zZWFsZWQudjEuUmVhZFJlcXVlc3QaFy5zZWFsZWQudjEuUmVhZFJlc3BvbnNlEkMKCFJlZ2lzdHJ5Ehouc2VhbGVkLnYxLlJlZ2lzdHJ5UmVxdWVzdBobLnNlYWxlZC52MS5SZWdpc3RyeVJlc3BvbnNlEjcKBFBvc3QSFi5zZWFsZWQudjEuUG9zdFJlcXVlc3QaFy5zZWFsZWQudjEuUG9zdFJlc3BvbnNlEj0KBlN0YXR1cxIYLnNlYWxlZC52MS5TdGF0dXNSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN0YXR1c1Jlc3BvbnNlQh5aHHRpZGV3YXRlci5leGFtcGxlL3NlYWxlZC9hcGliBnByb3RvMw");
+  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiGwoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDCIhCg5Mb29rdXBSZXNwb25zZRIPCgdyZWNlaXB0GAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiIQoPUmVnaXN0cnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIhChBSZWdpc3RyeVJlc3BvbnNlEg0KBXByb29mGAEgASgMIjEKDVJvc3RlclJlcXVlc3QSEAoIYXRfbGVhc3QYASABKAQSDgoGb2Zmc2V0GAIgASgEIiwKDlJvc3RlclJlc3BvbnNlEgwKBHBhcnQYASABKAwSDAoEbW9yZRgCIAEoCCIbCgtQb3N0UmVxdWVzdBIMCgRub3RlGAEgASgMIg4KDFBvc3RSZXNwb25zZSIPCg1TdGF0dXNSZXF1ZXN0IpACCg5TdGF0dXNSZXNwb25zZRIOCgZsZWRnZXIYASABKAwSDQoFcmVhZHkYAiABKAgSDQoFcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEhMKC2Jsb2NrX2Vwb2NoGAYgASgEEhUKDWJsb2NrX3RpbWVfbXMYByABKAQSEAoIcG9zaXRpb24YCCABKAQSDwoHdW5zYXZlZBgJIAEoDRIOCgZ3aW5kb3cYCiABKA0SDgoGcm9zdGVyGAsgASgEEh4KBXNlYXRzGAwgAygLMg8uc2VhbGVkLnYxLlNlYXQSIgoHc2Vjb25kcxgNIAMoCzIRLnNlYWxlZC52MS5TZWNvbmQixQEKBFNlYXQSDAoEbmFtZRgBIAEoCRIQCghvcGVyYXRvchgCIAEoCRIKCgJ1cBgDIAEoCBIQCghoYXNfa2V5cxgEIAEoCBIOCgZzaWduZWQYBSABKAgSDgoGYWNrX21zGAYgASgNEhYKDnF1ZXVlZF9iYXRjaGVzGAcgASgNEhYKDm1pc3NlZF9iYXRjaGVzGAggASgEEhcKD2FjY2VwdGVkX3NoYXJlcxgJIAEoBBIWCg5yZWZ1c2VkX3NoYXJlcxgKIAEoBCJ1CgZTZWNvbmQSDAoEdW5peBgBIAEoBBIPCgdvcmRlcmVkGAIgASgNEg0KBXNhdmVkGAMgASgNEgwKBHNoZWQYBCABKA0SDwoHcmVmdXNlZBgFIAEoDRIOCgZwNTBfbXMYBiABKA0SDgoGcDk5X21zGAcgASgNMtAECg5HYXRld2F5U2VydmljZRI9CgZTdWJtaXQSGC5zZWFsZWQudjEuU3VibWl0UmVxdWVzdBoZLnNlYWxlZC52MS5TdWJtaXRSZXNwb25zZRI9CgZMb29rdXASGC5zZWFsZWQudjEuTG9va3VwUmVxdWVzdBoZLnNlYWxlZC52MS5Mb29rdXBSZXNwb25zZRJMCgtTdWNjZXNzaW9ucxIdLnNlYWxlZC52MS5TdWNjZXNzaW9uc1JlcXVlc3QaHi5zZWFsZWQudjEuU3VjY2Vzc2lvbnNSZXNwb25zZRI9CgZCbG9ja3MSGC5zZWFsZWQudjEuQmxvY2tzUmVxdWVzdBoZLnNlYWxlZC52MS5CbG9ja3NSZXNwb25zZRI3CgRSZWFkEhYuc2VhbGVkLnYxLlJlYWRSZXF1ZXN0Ghcuc2VhbGVkLnYxLlJlYWRSZXNwb25zZRJDCghSZWdpc3RyeRIaLnNlYWxlZC52MS5SZWdpc3RyeVJlcXVlc3QaGy5zZWFsZWQudjEuUmVnaXN0cnlSZXNwb25zZRI9CgZSb3N0ZXISGC5zZWFsZWQudjEuUm9zdGVyUmVxdWVzdBoZLnNlYWxlZC52MS5Sb3N0ZXJSZXNwb25zZRI3CgRQb3N0EhYuc2VhbGVkLnYxLlBvc3RSZXF1ZXN0Ghcuc2VhbGVkLnYxLlBvc3RSZXNwb25zZRI9CgZTdGF0dXMSGC5zZWFsZWQudjEuU3RhdHVzUmVxdWVzdBoZLnNlYWxlZC52MS5TdGF0dXNSZXNwb25zZUIeWhx0aWRld2F0ZXIuZXhhbXBsZS9zZWFsZWQvYXBpYgZwcm90bzM");
 
 /**
  * A Refusal says why a call failed.
@@ -359,6 +359,56 @@ export const RegistryResponseSchema: GenMessage<RegistryResponse> = /*@__PURE__*
   messageDesc(file_sealed_v1_gateway, 14);
 
 /**
+ * @generated from message sealed.v1.RosterRequest
+ */
+export type RosterRequest = Message<"sealed.v1.RosterRequest"> & {
+  /**
+   * The call fails unless the gateway has a roster of this number, or a later one.
+   *
+   * @generated from field: uint64 at_least = 1;
+   */
+  atLeast: bigint;
+
+  /**
+   * How many bytes of the roster the caller has already.
+   *
+   * @generated from field: uint64 offset = 2;
+   */
+  offset: bigint;
+};
+
+/**
+ * Describes the message sealed.v1.RosterRequest.
+ * Use `create(RosterRequestSchema)` to create a new message.
+ */
+export const RosterRequestSchema: GenMessage<RosterRequest> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 15);
+
+/**
+ * @generated from message sealed.v1.RosterResponse
+ */
+export type RosterResponse = Message<"sealed.v1.RosterResponse"> & {
+  /**
+   * @generated from field: bytes part = 1;
+   */
+  part: Uint8Array;
+
+  /**
+   * More bytes follow this part.
+   *
+   * @generated from field: bool more = 2;
+   */
+  more: boolean;
+};
+
+/**
+ * Describes the message sealed.v1.RosterResponse.
+ * Use `create(RosterResponseSchema)` to create a new message.
+ */
+export const RosterResponseSchema: GenMessage<RosterResponse> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 16);
+
+/**
  * @generated from message sealed.v1.PostRequest
  */
 export type PostRequest = Message<"sealed.v1.PostRequest"> & {
@@ -373,7 +423,7 @@ export type PostRequest = Message<"sealed.v1.PostRequest"> & {
  * Use `create(PostRequestSchema)` to create a new message.
  */
 export const PostRequestSchema: GenMessage<PostRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 15);
+  messageDesc(file_sealed_v1_gateway, 17);
 
 /**
  * @generated from message sealed.v1.PostResponse
@@ -386,7 +436,7 @@ export type PostResponse = Message<"sealed.v1.PostResponse"> & {
  * Use `create(PostResponseSchema)` to create a new message.
  */
 export const PostResponseSchema: GenMessage<PostResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 16);
+  messageDesc(file_sealed_v1_gateway, 18);
 
 /**
  * @generated from message sealed.v1.StatusRequest
@@ -399,7 +449,7 @@ export type StatusRequest = Message<"sealed.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 17);
+  messageDesc(file_sealed_v1_gateway, 19);
 
 /**
  * @generated from message sealed.v1.StatusResponse
@@ -488,7 +538,7 @@ export type StatusResponse = Message<"sealed.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 18);
+  messageDesc(file_sealed_v1_gateway, 20);
 
 /**
  * A Seat is one dealer, as this gateway has seen it in this epoch.
@@ -560,7 +610,7 @@ export type Seat = Message<"sealed.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 19);
+  messageDesc(file_sealed_v1_gateway, 21);
 
 /**
  * A Second sums up one second.
@@ -615,14 +665,14 @@ export type Second = Message<"sealed.v1.Second"> & {
  * Use `create(SecondSchema)` to create a new message.
  */
 export const SecondSchema: GenMessage<Second> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 20);
+  messageDesc(file_sealed_v1_gateway, 22);
 
 /**
  * A gateway is a member's way to the ledger. Nothing that it returns needs to
  * be trusted: the fields of type bytes hold the ledger's own canonical formats,
  * which the caller verifies.
  *
- * Submit, Lookup, Blocks, Read and Registry need the header "Authorization: Bearer TOKEN".
+ * Submit, Lookup, Blocks, Read, Registry and Roster need the header "Authorization: Bearer TOKEN".
  * Every error carries a Refusal as its detail.
  *
  * @generated from service sealed.v1.GatewayService
@@ -687,6 +737,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof RegistryRequestSchema;
     output: typeof RegistryResponseSchema;
+  },
+  /**
+   * Roster returns a page of the gateway's roster.
+   *
+   * @generated from rpc sealed.v1.GatewayService.Roster
+   */
+  roster: {
+    methodKind: "unary";
+    input: typeof RosterRequestSchema;
+    output: typeof RosterResponseSchema;
   },
   /**
    * Post relays a decree of the authority to the dealers.

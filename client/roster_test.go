@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A rosterGateway serves one roster in small pages, whatever it is asked for.
+type rosterGateway struct {
+	api.UnimplementedGatewayServiceHandler
+	encoded []byte
+}
+
+func (g rosterGateway) Roster(_ context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {
+	rest := g.encoded[r.Offset:]
+	return &api.RosterResponse{Part: rest[:min(len(rest), 500)], More: len(rest) > 500}, nil
+}
+
+func serveRoster(t *testing.T, r *client.Roster) client.Gateway {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := sign.NewKey()
+	admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
+	server := api.NewServer(key, rosterGateway{encoded: wire.Marshal(r)}, admit, slog.New(slog.DiscardHandler))
+	go server.ServeTLS(listener, "", "")
+	t.Cleanup(func() { server.Close() })
+	return client.Gateway{Address: listener.Addr().String(), Key: key.Public()}
+}
+
+func TestGatewaysCannotPassOffAnotherRoster(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.New(t, 4)
+	roster := func(number uint64, members int) *client.Roster {
+		r := &client.Roster{Ledger: l.Genesis.ID(), Number: number}
+		for i := range members {
+			card := client.Card{Name: fmt.Sprint("m", i)}
+			binary.BigEndian.PutUint32(card.Sign[:], uint32(i))
+			copy(card.Read[:], card.Sign[:])
+			r.Cards = append(r.Cards, card)
+		}
+		r.Endorsements = []genesis.Endorsement{genesis.Endorse(l.Authority[0], r.Digest()), genesis.Endorse(l.Authority[1], r.Digest())}
+		return r
+	}
+	older, inForce, rival, forged := roster(2, 20), roster(3, 30), roster(3, 29), roster(3, 30)
+	forged.Number = 4
+	liars := []client.Gateway{serveRoster(t, older), serveRoster(t, rival), serveRoster(t, forged)}
+	fetch := func(ctx context.Context, gateways ...client.Gateway) (*client.Roster, error) {
+		ledger, err := client.Connect(l.Genesis, client.Options{Gateways: gateways})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer ledger.Close()
+		return ledger.Member(client.NewKeys([32]byte{1})).RosterFor(ctx, &client.Trade{Roster: inForce.Ref()})
+	}
+
+	if r, err := fetch(within(t, 10*patience), liars...); !errors.Is(err, client.ErrStaleRoster) {
+		t.Errorf("from liars alone: %v, %v", r, err)
+	}
+	if r, err := fetch(within(t, ample), append(liars, serveRoster(t, inForce))...); err != nil || r.Ref() != inForce.Ref() {
+		t.Errorf("with one honest gateway: %v", err)
+	}
+}

@@ -1,0 +1,101 @@
+// The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
+
+import { claim, encodeListing, type Genesis, type Listing, listingShape, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
+import { verify } from "./group.js";
+import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
+import type { Address } from "./share.js";
+import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
+
+const MAX_CARDS = 1 << 20;
+const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
+
+const rosterShape = object({
+  version: integer,
+  ledger: digits(32),
+  number: integer,
+  cards: listOf(object({ name: string, sign: digits(32), read: digits(32), since: omitted(integer, 0), until: omitted(integer, 0) })),
+  gateways: listOf(listingShape),
+  endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
+});
+type RosterFile = ReturnType<typeof rosterShape>;
+type Card = RosterFile["cards"][number];
+
+/** Names the roster that is in force at a block. Its number is 0 until a decree has named one. */
+export interface RosterRef {
+  number: number;
+  digest: Bytes;
+}
+
+function rule(holds: unknown, name: string, reason: string): asserts holds {
+  ensure(holds, "bad_config", `roster: ${name}: ${reason}`);
+}
+
+/** The members, as the authority endorsed them. */
+export class Roster {
+  /** If there are any, they replace those of genesis. */
+  readonly gateways: Listing[];
+  readonly #ref: RosterRef;
+  readonly #byName = new Map<string, Card>(); // each name's last card
+  readonly #byKey = new Map<string, Card>();
+
+  constructor({ id, authority }: Genesis, json: string) {
+    const r = parseDocument("roster", json, rosterShape);
+    rule(r.version === 2, "version", `is ${r.version}, but this build reads 2; use a matching build`);
+    rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
+    const short = r.gateways.every((g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES);
+    rule(short && r.cards.length <= MAX_CARDS && r.gateways.length <= MAX_GATEWAYS, "size", "a list or a text is too long");
+
+    const cards = r.cards.map((c) => join(text(c.name), unhex(c.sign), unhex(c.read), u64(c.since), u64(c.until)));
+    const digest = H("roster", id, u64(r.number), list(cards), list(r.gateways.map(encodeListing)));
+    const signed = new Set<string>();
+    const endorsed = r.endorsements.every(
+      (e) => authority.keys.includes(e.key) && claim(signed, e.key) && verify(unhex(e.key), digest, e.signature),
+    );
+    rule(
+      endorsed && signed.size >= authority.threshold,
+      "endorsements",
+      "it is damaged, or the authority did not sign it; get a fresh copy",
+    );
+
+    const readKeys = new Set<string>();
+    for (const card of r.cards) {
+      const before = this.#byName.get(card.name);
+      rule(PLAIN_NAME.test(card.name), "name", "a card's name is not a plain one");
+      const inOrder = card.since <= r.number && (card.until === 0 || (card.since < card.until && card.until <= r.number));
+      rule(inOrder, "period", `a card of ${card.name} has an impossible period`);
+      rule(!before || (before.until !== 0 && before.until <= card.since), "name", `${card.name} has two cards at once`);
+      rule(!this.#byKey.has(card.sign) && claim(readKeys, card.read), "key", `a key of ${card.name} is on an earlier card`);
+      this.#byName.set(card.name, card);
+      this.#byKey.set(card.sign, card);
+    }
+    [this.gateways, this.#ref] = [r.gateways, { number: r.number, digest }];
+  }
+
+  /** The present address of a member. */
+  address(name: string): Address {
+    const card = this.#byName.get(name);
+    ensure(card?.until === 0, "unknown_member", "nobody of that name is on the roster");
+    return { sign: unhex(card.sign), read: unhex(card.read) };
+  }
+
+  /** The member to whom this signing key belongs, even if the key has been retired. */
+  nameOf(signingKey: Bytes): string | undefined {
+    return this.#byKey.get(hex(signingKey))?.name;
+  }
+
+  /** Names the parties of a trade, if both held these very keys under the roster that was in force at its block. */
+  parties(author: Bytes, to: Address, inForce: RosterRef): { author: string; to: string } {
+    const { number, digest } = this.#ref;
+    const covers = number > inForce.number || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
+    ensure(covers, "stale_roster", `the trade was saved under the ledger's roster ${inForce.number}; get that roster or a later one`);
+    const holder = (key: Bytes, party: string) => {
+      const card = this.#byKey.get(hex(key));
+      ensure(card && card.since <= inForce.number, "unknown_member", `unknown_${party}`);
+      ensure(card.until === 0 || inForce.number < card.until, "unknown_member", `retired_${party}`);
+      return card;
+    };
+    const [from, counterparty] = [holder(author, "author"), holder(to.sign, "counterparty")];
+    ensure(counterparty.read === hex(to.read), "unknown_member", "wrong_read_key");
+    return { author: from.name, to: counterparty.name };
+  }
+}

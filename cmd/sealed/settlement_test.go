@@ -1,0 +1,88 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/member"
+)
+
+// These commands serve the transcripts settlement.txt and damaged-files.txt.
+
+// sell SELLER BUYER WH [READER] saves a sale between two profiles. With READER, the
+// trade pairs the buyer's signing key with that profile's read key.
+func sell(ts *testscript.TestScript, _ bool, args []string) {
+	address := func(profile string) client.Address {
+		p, err := member.LoadProfile(ts.MkAbs(profile))
+		ts.Check(err)
+		return p.Keys.Address()
+	}
+	seller, err := client.Open(ts.MkAbs(args[0]))
+	ts.Check(err)
+	defer seller.Close()
+	to := address(args[1])
+	if len(args) > 3 {
+		to.Read = address(args[3]).Read
+	}
+	amount, err := strconv.ParseUint(args[2], 10, 64)
+	ts.Check(err)
+	noon := time.Date(2027, time.June, 1, 12, 0, 0, 0, time.UTC)
+	sale := energy.Trade{Seller: seller.Address().Sign, Buyer: to.Sign, Price: 70_000, AmountWh: amount, Start: noon, End: noon.Add(time.Hour)}
+	body, err := sale.MarshalBinary()
+	ts.Check(err)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	_, err = seller.Submit(ctx, to, body)
+	ts.Check(err)
+}
+
+// statement PROFILE runs examples/statement for the day of sell's trades.
+func statement(ts *testscript.TestScript, _ bool, args []string) {
+	cmd := exec.Command("go", "run", "../../examples/statement", "-day", "2027-06-01", "-profile", ts.MkAbs(args[0]))
+	cmd.Stdout, cmd.Stderr = ts.Stdout(), ts.Stderr()
+	ts.Check(cmd.Run())
+}
+
+// awaitLines FILE COUNT waits until a file has so many whole lines.
+func awaitLines(ts *testscript.TestScript, _ bool, args []string) {
+	want, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		text, _ := os.ReadFile(ts.MkAbs(args[0]))
+		if bytes.Count(text, []byte("\n")) >= want {
+			return
+		}
+	}
+	ts.Fatalf("%s never had %d lines", args[0], want)
+}
+
+// flip GLOB MARK OFFSET flips one bit at an offset after the first MARK in a file. It
+// picks a bit that leaves a hexadecimal digit one, so that only a checksum can notice.
+// The good content is kept in the file "good".
+func flip(ts *testscript.TestScript, _ bool, args []string) {
+	paths, _ := filepath.Glob(ts.MkAbs(args[0]))
+	if len(paths) != 1 {
+		ts.Fatalf("%s matches %v", args[0], paths)
+	}
+	data := []byte(ts.ReadFile(paths[0]))
+	ts.Check(os.WriteFile(ts.MkAbs("good"), data, 0o600))
+	offset, err := strconv.Atoi(args[2])
+	ts.Check(err)
+	at := bytes.Index(data, []byte(args[1])) + len(args[1]) + offset
+	if data[at] == 'a' || data[at] == 'f' {
+		data[at] ^= 2
+	} else {
+		data[at] ^= 1
+	}
+	ts.Check(os.WriteFile(paths[0], data, 0o600))
+	ts.Setenv("DAMAGED", paths[0])
+}

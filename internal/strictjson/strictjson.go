@@ -1,0 +1,49 @@
+// Package strictjson decodes the JSON documents that people pass around and sign,
+// so that every parser, and every person, reads the same thing in them.
+//
+// It has one rule: a document must be the same JSON value as the one that this
+// program would write for what it has read. Only spacing, the order of fields and
+// the escapes in strings may differ. So a field that is repeated, unknown, missing
+// or in another case is refused, and so is a second spelling of a key or a number.
+package strictjson
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// MaxNumber is the largest integer that JavaScript reads exactly.
+const MaxNumber = 1<<53 - 1
+
+// Unmarshal fills document, which must be a pointer to a zero value, from the whole of data.
+func Unmarshal(data []byte, document any) error {
+	if err := jsonv2.Unmarshal(data, document, jsonv2.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	written, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	given, want := jsontext.Value(bytes.Clone(data)), jsontext.Value(written)
+	if given.Compact() == nil && bytes.Equal(given, want) {
+		return nil // the usual case, which needs no sorting
+	}
+	for _, v := range []*jsontext.Value{&given, &want} {
+		if err := v.Canonicalize(jsontext.CanonicalizeRawInts(false)); err != nil {
+			return err
+		}
+	}
+	if bytes.Equal(given, want) {
+		return nil
+	}
+	at := 0
+	for at < min(len(given), len(want)) && given[at] == want[at] {
+		at++
+	}
+	near := func(v []byte) string { return string(v[max(at-20, 0):min(at+20, len(v))]) }
+	return fmt.Errorf("it has %q where %q belongs", near(given), near(want))
+}
