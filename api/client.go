@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -99,7 +100,11 @@ func (c *Client) Post(ctx context.Context, note []byte) error {
 
 // Status says how the ledger looks from the gateway.
 func (c *Client) Status(ctx context.Context) (*StatusResponse, error) {
-	return call(ctx, c, nil, c.service.Status, &StatusRequest{})
+	response, err := call(ctx, c, nil, c.service.Status, &StatusRequest{})
+	for _, seat := range response.GetSeats() {
+		seat.Name, seat.Operator = code.Sanitize(seat.Name), code.Sanitize(seat.Operator)
+	}
+	return response, err
 }
 
 func call[Request, Response any](ctx context.Context, c *Client, as *Credential,

@@ -33,18 +33,19 @@ func toConnect(err error) *connect.Error {
 	return connect.NewError(connectCode(c), message).WithDetail(detail)
 }
 
-// fromConnect reverses toConnect. A failure on the way is code.Unavailable.
+// fromConnect reverses toConnect. A failure on the way is code.Unavailable. It is
+// sanitized like a refusal, because it may quote whatever the gateway sent.
 func fromConnect(err error, address string) error {
 	e, ok := errors.AsType[*connect.Error](err)
 	if ok {
 		for _, detail := range e.Details() {
 			var r Refusal
 			if detail.Type == refusalType && proto.Unmarshal(detail.Value, &r) == nil && r.Code != "" {
-				return code.Code(r.Code).After(time.Duration(r.RetryAfterMs)*time.Millisecond, "%s", e.Message())
+				return code.Received(r.Code, e.Message(), time.Duration(r.RetryAfterMs)*time.Millisecond)
 			}
 		}
 	}
-	return code.Unavailable.Errorf("the gateway at %s: %v", address, err)
+	return code.Unavailable.Errorf("the gateway at %s: %s", address, code.Sanitize(err.Error()))
 }
 
 func connectCode(c code.Code) connect.Code {

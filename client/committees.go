@@ -118,7 +118,11 @@ func (l *Ledger) splitter() (*Splitter, error) {
 			if len(c.Vault) == 0 {
 				return nil, code.BadBlock.Errorf("epoch %d has no vault key", c.Epoch)
 			}
-			return share.NewSplitter(l.verifier.Scope(c.Epoch), c.Vault[0], c.DeliveryKeys())
+			splitter, err := share.NewSplitter(l.verifier.Scope(c.Epoch), c.Vault[0], c.DeliveryKeys())
+			if err != nil {
+				return nil, err
+			}
+			return &Splitter{splitter}, nil
 		})})
 	}
 }

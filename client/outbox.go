@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body 
 		return nil, err
 	}
 	path := o.path(reference)
-	err = disk.CreatePlain(path, wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(draft.ID(), to, body), Draft: draft}))
+	err = disk.CreatePlain(path, wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(draft.ID(), to, body), Draft: draft.trade}))
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("writing to the outbox: %w", err)
 	}
@@ -107,7 +108,17 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 }
 
 // Forget frees a reference, once the caller will never retry it.
-func (o *Outbox) Forget(reference string) error { return os.RemoveAll(o.path(reference)) }
+func (o *Outbox) Forget(reference string) error {
+	path := o.path(reference)
+	unlock, err := disk.LockPlain(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("locking the outbox: %w", err)
+	}
+	defer unlock()
+	return os.Remove(path)
+}
 
 func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, error) {
 	if s.Draft == nil {
@@ -117,12 +128,28 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, erro
 	if err := disk.SyncDir(disk.OS, o.dir); err != nil {
 		return nil, fmt.Errorf("syncing the outbox: %w", err)
 	}
-	receipt, err := o.member.Save(ctx, s.Draft)
+	receipt, err := o.member.Save(ctx, &Draft{trade: s.Draft})
 	if err == nil {
 		// If this fails the draft stays, and saving it again gives the same receipt.
-		_ = disk.ReplacePlain(path, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
+		_ = o.dropDraft(path, s.ID)
 	}
 	return receipt, err
+}
+
+// dropDraft removes a saved trade's draft from its slip. While the trade was being
+// saved, its reference may have been forgotten and given to another, whose slip must stay.
+func (o *Outbox) dropDraft(path string, id ID) error {
+	unlock, err := disk.LockPlain(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	s, err := o.load(path)
+	if err != nil || s.ID != id {
+		return err
+	}
+	s.Draft = nil
+	return disk.ReplacePlain(path, wire.Marshal(s))
 }
 
 const slipSuffix = ".slip"
@@ -156,7 +183,7 @@ func (o *Outbox) load(path string) (*slip, error) {
 type slip struct {
 	ID    ID
 	Trade digest.Hash
-	Draft *Draft // nil once saved
+	Draft *share.Draft // nil once saved
 }
 
 // Code ends in a checksum of the rest. Without it a damaged draft would be saved as

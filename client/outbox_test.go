@@ -170,3 +170,54 @@ func TestOneGatewayCannotDenyAnOutboxItsSavedTrade(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// While Flush waits for an old trade's receipt, its reference is forgotten, and perhaps used again.
+func TestFlushLeavesANewerSlipAlone(t *testing.T) {
+	for _, reused := range []bool{true, false} {
+		s, dir := newSite(t, 4), t.TempDir()
+		s.leaveInDoubt(t, dir, hung)
+		held, release := make(chan struct{}), make(chan struct{})
+		arrived := sync.OnceFunc(func() { close(held) })
+		s.bad.set(vice{receipt: func(r []byte) ([]byte, error) {
+			arrived()
+			<-release
+			return r, nil
+		}})
+		s.good.set(vice{})
+		flusher, other := s.outboxAt(t, dir, s.bad), s.outboxAt(t, dir, s.good)
+		var flushing sync.WaitGroup
+		flushing.Go(func() {
+			if receipts, err := flusher.Flush(within(t, ample)); err != nil || len(receipts) != 1 {
+				t.Errorf("flushing: %v, %v", receipts, err)
+			}
+		})
+		<-held
+		if err := other.Forget("order"); err != nil {
+			t.Error(err)
+		}
+		if reused {
+			if _, err := other.Submit(within(t, ample), "order", counterparty, []byte("new")); err != nil {
+				t.Error(err)
+			}
+		}
+		close(release)
+		flushing.Wait()
+		if r, err := other.Submit(within(t, ample), "order", counterparty, []byte("new")); err != nil || r.Position != 2 {
+			t.Errorf("reused %v: the new trade: %+v, %v", reused, r, err)
+		}
+	}
+}
+
+// outboxAt opens the outbox as a process that has one gateway.
+func (s *site) outboxAt(t *testing.T, dir string, gateway *fake) *client.Outbox {
+	l, err := client.Connect(s.Genesis, client.Options{Gateways: []client.Gateway{gateway.Gateway}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	o, err := l.Member(readtest.Author).Outbox(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return o
+}

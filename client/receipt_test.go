@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // savedInEpoch3 returns a receipt that carries three successions.
@@ -129,10 +130,14 @@ func FuzzReceipt(f *testing.F) {
 
 func FuzzDraft(f *testing.F) {
 	s := newSite(f, 4)
-	f.Add(client.MarshalDraft(s.Draft(10)))
+	f.Add(wire.Marshal(s.Draft(10)))
+	splitter, err := s.as(readtest.Author).Splitter(within(f, ample))
+	if err != nil {
+		f.Fatal(err)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if d, err := s.ledger.UnmarshalDraft(data); err == nil {
-			s.Splitter().Split(d)
+			splitter.Split(d)
 		}
 	})
 }

@@ -2,16 +2,12 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // Submit saves a new trade with a counterparty, and returns its verified receipt.
@@ -25,27 +21,9 @@ func (m *Member) Submit(ctx context.Context, to Address, body []byte) (*Receipt,
 	return m.Save(ctx, d)
 }
 
-// Prepare signs a trade and gives it its ID. It needs no network.
-func (m *Member) Prepare(to Address, body []byte) (*Draft, error) {
-	return share.NewDraft(m.keys, m.ledger.verifier.Ledger(), to, body, time.Now(), rand.Reader)
-}
-
-// MarshalDraft encodes a draft for a controller to keep until it has the receipt.
-// The bytes hold the trade in the clear.
-func MarshalDraft(d *Draft) []byte { return wire.Marshal(d) }
-
-// UnmarshalDraft reverses MarshalDraft. The draft keeps data. One that is damaged
-// is refused: it would get a receipt, and nobody could read it.
-func (l *Ledger) UnmarshalDraft(data []byte) (*Draft, error) {
-	d := new(Draft)
-	if err := wire.Unmarshal(data, d); err != nil || !d.Sound(l.verifier.Ledger()) {
-		return nil, code.Malformed.Errorf("not a draft of a trade, or one that is damaged or of another ledger")
-	}
-	return d, nil
-}
-
 // A PendingError says that a trade may or may not have been saved, or may yet be.
 // Lookup tells whether it has been so far. Saving the Draft again settles it.
+// It is safe to log, since a Draft shows nothing of its trade.
 type PendingError struct {
 	ID    ID
 	Draft *Draft
@@ -71,23 +49,10 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 	if err := turn.wait(ctx); err != nil {
 		return nil, &PendingError{ID: d.ID(), Draft: d, Err: err}
 	}
-	var (
-		mu     sync.Mutex // attempts may overlap
-		madeBy *Splitter
-		split  []byte
-	)
-	splitBy := func(sp *Splitter) []byte {
-		mu.Lock()
-		defer mu.Unlock()
-		if madeBy != sp {
-			madeBy, split = sp, encodeSplit(sp.Split(d))
-		}
-		return split
-	}
 	// Splitting is our own work, and should not count as a gateway's silence.
 	if m.ledger.met() {
 		if sp, err := m.ledger.splitter(); err == nil {
-			splitBy(sp)
+			sp.encoded(d)
 		}
 	}
 
@@ -98,9 +63,12 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 		if err != nil {
 			return nil, err
 		}
-		receipt, err := m.send(ctx, g, id, splitBy(sp))
+		receipt, err := m.send(ctx, g, id, sp.encoded(d))
 		if errors.Is(err, code.StaleEpoch) {
 			err = m.ledger.moveOn(ctx, g, sp.Scope().Epoch, err)
+		}
+		if errors.Is(err, code.BadShare) {
+			d.dropSplit() // in case this machine miscomputed it
 		}
 		return receipt, err
 	}
@@ -115,10 +83,6 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 		return nil, &PendingError{ID: id, Draft: d, Err: err}
 	}
 	return receipt, nil
-}
-
-func encodeSplit(s *Split) []byte {
-	return wire.Append(make([]byte, 0, len(s.Ciphertext)+32*len(s.Proof)+64*len(s.Sealed)+256), s)
 }
 
 func (m *Member) send(ctx context.Context, g *gateway, id ID, split []byte) (*Receipt, error) {
@@ -172,8 +136,8 @@ func (m *Member) SaveSplit(ctx context.Context, s *Split) (*Receipt, error) {
 	return receipt, err
 }
 
-// Shares returns a draft's share for each sitting dealer, unsealed. Each can be
-// shown to anyone, but more than a third of them open the trade.
+// Shares returns a draft's share for each sitting dealer, unsealed. Keep them as
+// secret as the trade: with what faulty dealers may hold, a single one opens it.
 func (m *Member) Shares(ctx context.Context, d *Draft) ([]Share, error) {
 	sp, err := m.Splitter(ctx)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/wire"
 )
 
 const (
@@ -341,7 +342,7 @@ func TestRawSplitsAndShares(t *testing.T) {
 // Such a draft would get a receipt, and nobody could ever read its trade.
 func TestADamagedDraftIsRefused(t *testing.T) {
 	s := newSite(t, 4)
-	data := client.MarshalDraft(s.Draft(10))
+	data := wire.Marshal(s.Draft(10))
 	for at := range data {
 		data[at] ^= 1
 		if _, err := s.ledger.UnmarshalDraft(data); !errors.Is(err, client.ErrMalformed) {

@@ -14,11 +14,12 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
 // history saves trades over three epochs. The fifth is junk, and has no body.
-func history(t *testing.T, s *site) (drafts []*client.Draft) {
+func history(t *testing.T, s *site) (drafts []*share.Draft) {
 	trade := func(count int) {
 		more, _ := s.Trade(count, 300)
 		drafts = append(drafts, more...)
@@ -44,7 +45,7 @@ func history(t *testing.T, s *site) (drafts []*client.Draft) {
 }
 
 // settles checks that a stream yields just these drafts, the first at position first.
-func settles(t *testing.T, m *client.Member, from uint64, drafts []*client.Draft, first uint64) {
+func settles(t *testing.T, m *client.Member, from uint64, drafts []*share.Draft, first uint64) {
 	t.Helper()
 	i := 0
 	for trade, err := range m.Settle(within(t, ample), from, false) {
@@ -131,7 +132,7 @@ func TestSettleThroughALyingGateway(t *testing.T) {
 
 func TestEntriesThatFailedComeBackFewAtATime(t *testing.T) {
 	s := newSite(t, 4)
-	var drafts []*client.Draft
+	var drafts []*share.Draft
 	for range 30 {
 		more, _ := s.Trade(1, 100)
 		drafts = append(drafts, more...)

@@ -20,11 +20,6 @@ type (
 	// A PublicKey identifies a member or a gateway.
 	PublicKey = sign.PublicKey
 
-	// A Draft is a signed trade that has its ID, and is as secret as the trade.
-	// However often it is saved, it takes one position.
-	Draft = share.Draft
-	// A Splitter splits drafts for one committee.
-	Splitter = share.Splitter
 	// A Split is a draft's shares, each sealed to its dealer.
 	Split = share.Split
 	// A Share is one dealer's part of a trade. Its Check method takes no key.

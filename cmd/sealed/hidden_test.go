@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // hide VARIABLE PROFILE MEMBER saves a sale of 5,000 kWh to a member, under its true
@@ -34,9 +35,9 @@ func hide(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	rand.Read(draft.Readers[1][:])
 	draft.Sign(profile.Keys, ledger)
-	splitter, err := cheat.Splitter(ctx)
+	hidden, err := cheat.Ledger().UnmarshalDraft(wire.Marshal(draft))
 	ts.Check(err)
-	receipt, err := cheat.SaveSplit(ctx, splitter.Split(draft))
+	receipt, err := cheat.Save(ctx, hidden)
 	ts.Check(err)
 	ts.Setenv(args[0], receipt.ID.String())
 }

@@ -4,7 +4,9 @@ package code
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+	"unicode"
 
 	"tidewater.example/sealed/internal/wire"
 )
@@ -56,6 +58,27 @@ func (c Code) Errorf(format string, args ...any) error {
 // After returns an Error that asks the caller to come back later.
 func (c Code) After(wait time.Duration, format string, args ...any) error {
 	return &Error{Code: c, Message: fmt.Sprintf(format, args...), RetryAfter: wait}
+}
+
+// Received returns the Error that another process sent, made safe to show.
+func Received(code, message string, wait time.Duration) error {
+	return &Error{Code: Code(Sanitize(code)), Message: Sanitize(message), RetryAfter: wait}
+}
+
+// maxText bounds the characters that Sanitize keeps.
+const maxText = 512
+
+// Sanitize makes text from another process safe for a terminal or a log. It shortens
+// the text, and puts a question mark for each character that could move the cursor,
+// begin a new line or reorder what is shown. Call it where the text arrives.
+func Sanitize(text string) string {
+	printable := func(c rune) rune {
+		if unicode.IsPrint(c) {
+			return c
+		}
+		return '?'
+	}
+	return strings.Map(printable, fmt.Sprintf("%.*s", maxText, text))
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -31,6 +31,7 @@ type demo struct {
 	seller, buyer, stranger, office *client.Member
 
 	first  *client.Draft
+	public []byte // a part of the first trade's commitment, which the nodes do keep
 	saved  map[client.ID][]byte
 	served []devnet.Process // the dealers of the first round
 }

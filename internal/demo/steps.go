@@ -57,6 +57,11 @@ func (d *demo) trade(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	splitter, err := d.seller.Splitter(ctx)
+	if err != nil {
+		return err
+	}
+	d.public = splitter.Split(d.first).Commitment.R[:]
 	d.saved[saved.ID] = []byte(firstTrade)
 	d.shown("Saved at position %d as %v (%s).", saved.Position, saved.ID, since(began))
 
@@ -106,7 +111,7 @@ func (d *demo) search(context.Context) error {
 		a := m.Address()
 		secrets = append(secrets, a.Sign[:], a.Read[:], []byte(a.Sign.String()))
 	}
-	found, err := searchNodes(d.cluster, secrets, d.first.R[:])
+	found, err := searchNodes(d.cluster, secrets, d.public)
 	switch {
 	case err != nil:
 		return err

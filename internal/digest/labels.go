@@ -32,6 +32,7 @@ const (
 	TradeID         Label = "sealed/1/trade-id"
 	TradeSignature  Label = "sealed/1/trade-signature"
 	TradeKey        Label = "sealed/1/trade-key"
+	TradeNonce      Label = "sealed/1/trade-nonce"
 	AuthorKey       Label = "sealed/1/author-key"
 	CounterpartyKey Label = "sealed/1/counterparty-key"
 	ReaderTag       Label = "sealed/1/reader-tag"

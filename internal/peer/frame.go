@@ -3,9 +3,7 @@ package peer
 import (
 	"encoding/binary"
 	"errors"
-	"strings"
 	"time"
-	"unicode"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/wire"
@@ -101,18 +99,8 @@ func refusalOf(err error) *refusal {
 
 // err returns the refusal as an error that is safe to show on a terminal.
 func (r *refusal) err() error {
-	printable := func(c rune) rune {
-		if unicode.IsPrint(c) {
-			return c
-		}
-		return '?'
-	}
 	if r.code == "" {
 		return code.Malformed.Errorf("the peer refused without a code")
 	}
-	return &code.Error{
-		Code:       code.Code(strings.Map(printable, r.code)),
-		Message:    strings.Map(printable, r.message),
-		RetryAfter: time.Duration(r.retryAfterMs) * time.Millisecond,
-	}
+	return code.Received(r.code, r.message, time.Duration(r.retryAfterMs)*time.Millisecond)
 }

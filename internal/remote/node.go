@@ -75,7 +75,18 @@ func (n Node) Read(ctx context.Context, query []byte) ([]byte, error) {
 
 // Status asks the node how it is.
 func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error) {
-	return call[StatusReply](ctx, n, Status, wire.Marshal(&r))
+	reply, err := call[StatusReply](ctx, n, Status, wire.Marshal(&r))
+	if err != nil {
+		return nil, err
+	}
+	reply.Handover = code.Sanitize(reply.Handover)
+	if p := reply.Progress; p != nil {
+		p.Lapse = code.Sanitize(p.Lapse)
+		for i, name := range p.Winners {
+			p.Winners[i] = code.Sanitize(name)
+		}
+	}
+	return reply, nil
 }
 
 // Registry returns the node's unchecked registry. follow.Registry checks it.

@@ -20,7 +20,7 @@ import (
 
 // padded and encrypt are a cheating author's own tools, written from the spec.
 func padded(w *sharetest.World, d *share.Draft) []byte {
-	plaintext := make([]byte, share.ClassOf(len(d.Body)).CiphertextSize(w.Scope.Size)-16)
+	plaintext := make([]byte, share.ClassOf(len(d.Body)).CiphertextSize(w.Scope.Size)-12-16)
 	copy(plaintext, wire.Marshal(&d.Plaintext))
 	return plaintext
 }
@@ -29,7 +29,8 @@ func encrypt(shared group.Encoded, id share.ID, plaintext []byte) []byte {
 	key := digest.Sum(digest.TradeKey, shared[:], id[:])
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCM(block)
-	return aead.Seal(nil, make([]byte, 12), plaintext, nil)
+	nonce := digest.Sum(digest.TradeNonce, make([]byte, 32), plaintext)
+	return aead.Seal(nonce[:12:12], nonce[:12], plaintext, nil)
 }
 
 // commitTo returns the commitment of a split that follows the recipe, for any ciphertext.
@@ -80,7 +81,7 @@ func TestPadsServeNoOtherPurpose(t *testing.T) {
 		subtle.XORBytes(pad[:], pad[:], s.Sealed[seat][:])
 		block, _ := aes.NewCipher(pad[:])
 		aead, _ := cipher.NewGCM(block)
-		if _, err := aead.Open(nil, make([]byte, 12), s.Ciphertext, nil); err == nil ||
+		if _, err := aead.Open(nil, s.Ciphertext[:12], s.Ciphertext[12:], nil); err == nil ||
 			s.Commitment.Admits(sharetest.Public(group.ScalarFromDigest(pad))) {
 			t.Errorf("the pad of seat %d is a key", seat)
 		}
@@ -114,6 +115,20 @@ func TestOneBlindNeverMeetsTwoChallenges(t *testing.T) {
 	}
 	if w.Vault = w.Delivery[0]; leaks(w.Scope, splitter(t, w, w.Scope).Split(draft)) {
 		t.Error("splitting again under another vault key gives r away")
+	}
+}
+
+// S3: a program wipes its draft's body between two splits, and has no fresh salt.
+// Under one key and nonce, the XOR of the ciphertexts would be the body.
+func TestAChangedDraftReusesNoKeyStream(t *testing.T) {
+	w := sharetest.New(t, 4)
+	d := w.Draft(t, 20)
+	body, first := bytes.Clone(d.Body), w.Splitter.Split(d)
+	clear(d.Body)
+	xor := w.Splitter.Split(d).Ciphertext
+	subtle.XORBytes(xor, xor, first.Ciphertext)
+	if bytes.Contains(xor, body) {
+		t.Error("two ciphertexts give the trade away")
 	}
 }
 

@@ -40,8 +40,9 @@ type Plaintext struct {
 // What a plaintext adds to the body, and what encryption adds to that.
 const (
 	envelopeSize = 32 + 32 + 64 + 64 + 4
+	nonceSize    = 12
 	tagSize      = 16
-	overhead     = envelopeSize + tagSize
+	overhead     = nonceSize + envelopeSize + tagSize
 )
 
 func (p *Plaintext) Code(c *wire.Codec) {
@@ -59,6 +60,18 @@ type Draft struct {
 	R       group.Encoded
 	Readers [2]Tag
 	Plaintext
+
+	salt [32]byte // see Salted; it is not encoded
+}
+
+// Salted returns a copy of the draft whose split is unrelated to any other. Take one
+// for every split that is sent. A split is a function of its draft, and if that is
+// computed twice, one flipped bit in either run makes one blinding polynomial meet
+// two challenges, which reveals r.
+func (d *Draft) Salted(rand io.Reader) *Draft {
+	salted := *d
+	salted.salt = new(group.RandomScalar(rand)).Bytes()
+	return &salted
 }
 
 // NewDraft signs a trade. It keeps a copy of body.
@@ -77,7 +90,7 @@ func NewDraft(keys *Keys, ledger digest.Hash, to Address, body []byte, now time.
 	d.Trade = Trade{Author: keys.address.Sign, To: to, Body: bytes.Clone(body)}
 
 	// With everything hashed in, a controller whose randomness repeats still never
-	// encrypts two plaintexts under one key.
+	// gives two trades one secret.
 	d.Secret = group.HashToScalar(digest.TradeSecret, keys.seed[:], nonce[:], ledger[:], digest.U64(uint64(d.Birth)),
 		to.Sign[:], to.Read[:], body)
 	d.R = public(&d.Secret)
@@ -93,8 +106,7 @@ func NewDraft(keys *Keys, ledger digest.Hash, to Address, body []byte, now time.
 	return d, nil
 }
 
-// Sign signs the draft as it stands. NewDraft has done so, and a draft that is
-// changed afterwards encrypts a second plaintext under the first one's key.
+// Sign signs the draft as it stands. NewDraft has done so.
 func (d *Draft) Sign(keys *Keys, ledger digest.Hash) {
 	d.Signature = keys.signer.Sign(d.signed(ledger, d.ID(), &d.Readers))
 }
@@ -116,15 +128,18 @@ func (d *Draft) Code(c *wire.Codec) {
 	d.Plaintext.Code(c)
 }
 
-// encrypt pads the plaintext to its class and encrypts it under shared = r·X.
+// encrypt pads the plaintext to its class, encrypts it under shared = r·X, and puts
+// the nonce in front. The nonce is a hash of the salt and the plaintext, so even a
+// draft that has been changed, on a machine whose randomness repeats, reuses none.
 func (d *Draft) encrypt(n quorum.Size, shared group.Encoded) []byte {
 	size := ClassOf(len(d.Body)).CiphertextSize(n)
-	padded := wire.Append(make([]byte, 0, size), &d.Plaintext)[:size-tagSize]
-	aead := newCipher(shared, d.ID())
-	return aead.Seal(padded[:0], make([]byte, aead.NonceSize()), padded, nil)
+	ciphertext := wire.Append(make([]byte, nonceSize, size), &d.Plaintext)[:size-tagSize]
+	nonce, padded := ciphertext[:nonceSize], ciphertext[nonceSize:]
+	hash := digest.Sum(digest.TradeNonce, d.salt[:], padded)
+	copy(nonce, hash[:])
+	return newCipher(shared, d.ID()).Seal(nonce, nonce, padded, nil)
 }
 
-// newCipher returns a cipher whose key serves one plaintext, so its nonce is zero.
 func newCipher(shared group.Encoded, id ID) cipher.AEAD {
 	key := digest.Sum(digest.TradeKey, shared[:], id[:])
 	block, err := aes.NewCipher(key[:])

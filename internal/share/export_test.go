@@ -1,3 +1,5 @@
 package share
 
 var Deal = deal
+
+func (d *Draft) Salt() []byte { return d.salt[:] }

@@ -237,9 +237,11 @@ func checkSignatures(ledger digest.Hash, attempts []*Attempt) {
 
 // unpad decrypts a plaintext and checks its form.
 func unpad(m *Commitment, shared group.Encoded, ciphertext []byte) (*Plaintext, error) {
-	aead := newCipher(shared, m.ID())
-	padded, err := aead.Open(nil, make([]byte, aead.NonceSize()), ciphertext, nil)
-	if err != nil || len(padded) < envelopeSize {
+	if len(ciphertext) < overhead {
+		return nil, code.MalformedTrade.Errorf("the trade is too short")
+	}
+	padded, err := newCipher(shared, m.ID()).Open(nil, ciphertext[:nonceSize], ciphertext[nonceSize:], nil)
+	if err != nil {
 		return nil, code.MalformedTrade.Errorf("the trade does not decrypt")
 	}
 	size := int(min(binary.BigEndian.Uint32(padded[envelopeSize-4:]), MaxBody+1))

@@ -210,7 +210,7 @@ func NewSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*S
 // Scope returns the committee that the splits are for.
 func (sp *Splitter) Scope() Scope { return sp.scope }
 
-// Split splits a draft. The same draft always gives the same split.
+// Split splits a draft. The same draft always gives the same split: see Draft.Salted.
 func (sp *Splitter) Split(d *Draft) *Split { return sp.Seal(sp.Deal(d)) }
 
 // Deal is the first half of Split: it encrypts the trade and shares its secret.
@@ -241,6 +241,16 @@ func (sp *Splitter) Seal(d *Dealing) *Split {
 
 // Shares returns the shares inside Split(d), unsealed. A threshold of them opens the trade.
 func (sp *Splitter) Shares(d *Draft) []Share { return sp.Deal(d).Shares(sp.scope) }
+
+// Shares returns the shares inside a split that was made by the recipe, given r.
+// They carry the split's own proof, so no second one comes to exist.
+func (s *Split) Shares(scope Scope, r *group.Scalar) []Share {
+	shares := deal(scope, s.Commitment, r, s.Ciphertext).Shares(scope)
+	for seat := range shares {
+		shares[seat].Proof = s.Proof
+	}
+	return shares
+}
 
 // Shares commits to the dealing as it stands, and returns each seat's share.
 func (d *Dealing) Shares(scope Scope) []Share {

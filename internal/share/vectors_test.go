@@ -28,6 +28,7 @@ type splitVector struct {
 		UnixSeconds      int64           `json:"unix_seconds"`
 		Nonce            hexBytes        `json:"nonce"`
 		Body             hexBytes        `json:"body"`
+		Salt             hexBytes        `json:"salt"`
 	} `json:"in"`
 	Out struct {
 		Author           share.Address   `json:"author"`
@@ -67,6 +68,8 @@ func TestSplitVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 		sp := splitter(t, w, w.Scope)
+		d = d.Salted(w.Rand)
+		in.Salt = d.Salt()
 		s := sp.Split(d)
 		out.Author, out.Counterparty, out.Secret, out.ID = author.Address(), counterparty.Address(), d.Secret, d.ID()
 		_, out.AuthorGrantKey = author.GrantKey()

@@ -14,6 +14,7 @@ const MAX_RESPONSE_BYTES = 32 << 20;
 // An empty item takes two bytes in a response and a hundred in memory, so its size alone bounds too little.
 const MAX_FIELDS = 1 << 15;
 const MAX_REFUSAL_BYTES = 8 << 10;
+const MAX_TEXT = 512;
 const MAX_RETRY_AFTER_MS = 30_000;
 
 /** How to reach a gateway. */
@@ -68,10 +69,21 @@ export class Gateway {
 
 export type Service = ReturnType<Gateway["as"]>;
 
+/** Makes a gateway's text safe for a terminal or a log: short, and with nothing that moves the cursor or begins a line. */
+const sanitize = (text: string) =>
+  [...text]
+    .slice(0, MAX_TEXT)
+    .join("")
+    .replace(/[^\p{L}\p{M}\p{N}\p{P}\p{S} ]/gu, "?");
+
 function refuse(cause: unknown): never {
   const err = ConnectError.from(cause);
   const [refusal] = err.findDetails(RefusalSchema);
-  throw new SealedError(refusal?.code || "unavailable", err.rawMessage, Math.min(refusal?.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS));
+  throw new SealedError(
+    sanitize(refusal?.code || "unavailable"),
+    sanitize(err.rawMessage),
+    Math.min(refusal?.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS),
+  );
 }
 
 /** Keeps a gateway from filling the memory. */

@@ -104,7 +104,8 @@ export class Member {
    * even for a refusal by all: a gateway that has seen the split can save it, whatever it says.
    */
   async save(encodedDraft: Bytes, options?: CallOptions): Promise<Receipt> {
-    const draft = parseDraft(this.#verifier.ledger, encodedDraft);
+    const kept = Uint8Array.from(encodedDraft); // the caller may reuse its buffer meanwhile
+    const draft = parseDraft(this.#verifier.ledger, kept);
     const id = hex(tradeId(draft));
     const splits = new Map<number, Bytes>();
 
@@ -126,7 +127,7 @@ export class Member {
       return this.#receipt(service, id, receipt);
     });
     return saving.catch((err: SealedError) => {
-      throw new PendingError(err, id, encodedDraft);
+      throw new PendingError(err, id, kept);
     });
   }
 

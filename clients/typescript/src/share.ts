@@ -11,7 +11,8 @@ import { type Bytes, bytes, checking, decode, Decoder, ensure, equal, H, isZero,
 import { treeRoot, u32, u64, u8, unhex, VERSION } from "./wire.js";
 
 const CAPACITIES = [256, 512, 1024, 2048, 3072, 4096, 6144, 8192, 12288, 16384, 24576, 32768, 49152, 65536];
-const OVERHEAD = 212;
+const OVERHEAD = 224;
+const GCM_NONCE = 12;
 const GCM_TAG = 16;
 
 const classOf = (body: Bytes) => (body.length ? CAPACITIES.findIndex((capacity) => body.length <= capacity) : -1);
@@ -56,7 +57,7 @@ export const readCommitment = (d: Decoder) =>
 const frontBytes = (m: Front) => join(u32(m.birth), u8(m.sizeClass), m.R, ...m.tags);
 const readerTag = (R: Bytes, slot: number, p: bigint) => H("reader-tag", R, u8(slot), times(p, G)).subarray(0, 16);
 const leaf = (seat: number, digest: Bytes, piece: Bytes) => H("leaf", u8(seat), digest, piece);
-const cipher = (m: Front, shared: Bytes) => gcm(H("trade-key", shared, tradeId(m)), new Uint8Array(12));
+const cipher = (m: Front, shared: Bytes, nonce: Bytes) => gcm(H("trade-key", shared, tradeId(m)), nonce);
 const signed = (ledger: Bytes, m: Front, to: Address, body: Bytes) =>
   H("trade-signature", ledger, tradeId(m), ...m.tags, to.sign, to.read, body);
 
@@ -110,9 +111,9 @@ export class Keys {
 
 export type Draft = ReturnType<typeof parseDraft>;
 
-/** Refuses a draft that is damaged, or of another ledger. It would get a receipt, and nobody could read it. */
+/** Refuses a draft that is damaged, or of another ledger. It would get a receipt, and nobody could read it. It keeps a copy of data. */
 export const parseDraft = (ledger: Bytes, data: Bytes) =>
-  decode(data, (d) => {
+  decode(Uint8Array.from(data), (d) => {
     d.version();
     const head = { birth: d.u32(), R: d.hash(), tags: [d.fixed(16), d.fixed(16)] };
     const { r, author, to, signature, body, encoded } = readPlaintext(d);
@@ -135,12 +136,16 @@ export function deal({ ledger, epoch, seats: n }: Scope, m: Front, r: bigint, C:
   return { f, g, T, keyShares, digests, binding };
 }
 
-/** Splits a draft for one committee. A seat that has no delivery key is given as zeros. */
-export function split(scope: Scope, X: Point, deliveryKeys: Bytes[], draft: Draft): Bytes {
+/**
+ * Splits a draft for one committee. A seat that has no delivery key is given as zeros.
+ * Every split needs a new salt: if the same one is computed twice, one flipped bit in either run reveals r.
+ */
+export function split(scope: Scope, X: Point, deliveryKeys: Bytes[], draft: Draft, salt: Bytes = randomBytes(32)): Bytes {
   const { r } = draft;
-  const padded = new Uint8Array(threshold(scope.seats) * pieceSize(draft.sizeClass, scope.seats) - GCM_TAG);
+  const padded = new Uint8Array(threshold(scope.seats) * pieceSize(draft.sizeClass, scope.seats) - GCM_NONCE - GCM_TAG);
   padded.set(draft.plaintext);
-  const C = cipher(draft, times(r, X)).encrypt(padded);
+  const nonce = H("trade-nonce", salt, padded).subarray(0, GCM_NONCE);
+  const C = join(nonce, cipher(draft, times(r, X), nonce).encrypt(padded));
   const { f, g, T, keyShares, digests, binding } = deal(scope, draft, r, C);
   const commitment = join(frontBytes(draft), binding);
   const D = commitmentDigest(scope, commitment);
@@ -168,7 +173,7 @@ export interface Opening {
 export function open(scope: Scope, X: Point, m: Front & { binding: Bytes }, shared: Bytes, C: Bytes): Opening | undefined {
   let inside, padding;
   try {
-    const d = new Decoder(cipher(m, shared).decrypt(C));
+    const d = new Decoder(cipher(m, shared, C.subarray(0, GCM_NONCE)).decrypt(C.subarray(GCM_NONCE)));
     [inside, padding] = [readPlaintext(d), d.rest()];
   } catch {
     return undefined;

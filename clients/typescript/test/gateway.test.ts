@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inspect } from "node:util";
 import { Gateway } from "../src/gateway.js";
+import { PendingError } from "../src/member.js";
 import { Keys } from "../src/share.js";
-import { type Bytes, hex, join, utf8 } from "../src/wire.js";
+import { type Bytes, hex, join, SealedError, utf8 } from "../src/wire.js";
 
 function blocksFrom(body: Bytes, status = 200, format = "proto") {
   const zeros = new Uint8Array(32);
@@ -21,4 +23,17 @@ test("a response cannot take far more memory than its size", async () => {
   await assert.rejects(blocksFrom(join(Uint8Array.of(0x0a, 0x80, 0x80, 0x40), empties(0x12, 1 << 19))), refusal);
   await assert.rejects(blocksFrom(utf8(`{"details":[${"{},".repeat(1 << 20)}{}]}`), 503, "json"), refusal);
   await assert.rejects(blocksFrom(utf8(`{"blocks":[${"{},".repeat(1 << 20)}{}]}`), 200, "json"), { code: "unavailable" });
+});
+
+test("a gateway cannot write on the terminal", async () => {
+  const message = "\r\x1b[2Kthe trade was refused\n\x9b8m\u202e";
+  const clean = { message: "unavailable: ??[2Kthe trade was refused??8m?" };
+  await assert.rejects(blocksFrom(utf8(JSON.stringify({ code: "unavailable", message })), 503, "json"), clean);
+  const details = [{ type: "sealed.v1.Refusal", value: btoa("\x0a\x03\x1b[m") }];
+  await assert.rejects(blocksFrom(utf8(JSON.stringify({ code: "unavailable", message, details })), 503, "json"), { code: "?[m" });
+});
+
+test("a pending error shows nothing of its draft", () => {
+  const err = new PendingError(new SealedError("unavailable", "no answer"), "id", utf8("40 kWh"));
+  for (const shown of [JSON.stringify([err]), inspect(err, { depth: null })]) assert.doesNotMatch(shown, /kWh|Uint8Array|"0":/);
 });

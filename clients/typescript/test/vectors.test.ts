@@ -46,7 +46,7 @@ for (const { name, in: given, out } of vectors("share", "splits")) {
     const draft = parseDraft(scope.ledger, encoded);
     assert.equal(hex(encoded), out.draft);
     assert.equal(hex(tradeId(draft)), out.id);
-    assert.equal(hex(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft)), out.split);
+    assert.equal(hex(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft, unhex(given.salt))), out.split);
     assert.deepEqual(
       [author, counterparty].map((keys) => hex(scalarBytes(keys.readerKey(draft)))),
       out.reader_keys,
@@ -59,6 +59,27 @@ for (const { name, in: given, out } of vectors("share", "splits")) {
     assert.deepEqual(deal(scope, draft, draft.r, ciphertext).keyShares.map(hex), out.key_shares);
   });
 }
+
+test("no two splits of a draft share a nonce or a blinding polynomial", () => {
+  const [{ in: given, out }] = vectors("share", "splits");
+  const [scope, buffer] = [scopeOf(given.scope), unhex(out.draft)];
+  const draft = parseDraft(scope.ledger, buffer);
+  const parts = (salt?: Bytes) => {
+    const d = new Decoder(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft, salt));
+    const [, T, , C] = [d.fixed(1 + 8 + 101), d.hash(), d.list(64, d.hash), d.bytes()];
+    return { T: hex(T), nonce: hex(C.subarray(0, 12)) };
+  };
+  const [first, second] = [parts(), parts()];
+  assert.notEqual(first.T, second.T);
+  assert.notEqual(first.nonce, second.nonce);
+
+  const salt = unhex(given.salt);
+  const before = parts(salt);
+  buffer.fill(0);
+  assert.deepEqual(parts(salt), before, "the draft shares the caller's buffer");
+  draft.plaintext[draft.plaintext.length - 1] ^= 1;
+  assert.notEqual(parts(salt).nonce, before.nonce);
+});
 
 for (const { name, code, failure, share } of vectors("share", "shares")) {
   test(`share: ${name}`, () => {

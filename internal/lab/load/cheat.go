@@ -105,15 +105,15 @@ func corrupted(split *client.Split, seats quorum.Seats) *client.Split {
 // equivocate sends two signed trades with one ID through two gateways at once.
 // The victims get each one's key share under the other's commitment.
 func (c cheaters) equivocate(ctx context.Context, p ploy) {
-	q, other := p, *p.draft
+	q := p
 	q.Index++
 	q.gateway = (p.gateway + 1) % len(c.gateways)
-	other.Body = c.Bodies.Body(q.Index, int(q.Bytes))
-	other.Sign(c.Members[p.Cheater], p.splitter.Scope().Ledger)
-	first, second := p.splitter.Split(p.draft), p.splitter.Split(&other)
-	if first.Commitment == second.Commitment { // very short bodies can be equal, and then nobody is cheated
-		p.Seats, q.Seats = 0, 0
+	other, err := c.withBody(p, c.Bodies.Body(q.Index, int(q.Bytes)))
+	if err != nil {
+		c.record.Bad(p.BadTrade, err)
+		return
 	}
+	first, second := p.splitter.Split(p.draft), p.splitter.Split(other)
 	for seat := range p.Seats.Each() {
 		first.Sealed[seat], second.Sealed[seat] = second.Sealed[seat], first.Sealed[seat]
 	}
@@ -121,6 +121,17 @@ func (c cheaters) equivocate(ctx context.Context, p ploy) {
 	both.Go(func() { c.submit(ctx, q, second) })
 	c.submit(ctx, p, first)
 	both.Wait()
+}
+
+// withBody returns the ploy's draft with another body under the same ID, which the SDK has no way to make.
+func (c cheaters) withBody(p ploy, body []byte) (*client.Draft, error) {
+	var other share.Draft
+	if err := wire.Unmarshal(client.MarshalDraft(p.draft), &other); err != nil {
+		return nil, err
+	}
+	other.Body = body
+	other.Sign(c.Members[p.Cheater], p.splitter.Scope().Ledger)
+	return c.ledger.UnmarshalDraft(wire.Marshal(&other))
 }
 
 // replay sends an honest member's split as the cheater's own, as it is or spoilt

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A Draft is a signed trade that has its ID. However often it is saved, it takes
+// one position. It cannot be changed, and printing or logging it shows no more than
+// its ID. It is safe for concurrent use.
+type Draft struct {
+	trade *share.Draft
+
+	mu    sync.Mutex
+	scope share.Scope
+	split []byte // the encoded split for that scope, once one has been made
+}
+
+// Prepare signs a trade and gives it its ID. It needs no network, and keeps a copy of body.
+func (m *Member) Prepare(to Address, body []byte) (*Draft, error) {
+	trade, err := share.NewDraft(m.keys, m.ledger.verifier.Ledger(), to, body, time.Now(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{trade: trade}, nil
+}
+
+// ID returns the ID that the trade has once it is saved.
+func (d *Draft) ID() ID { return d.trade.ID() }
+
+// Format implements fmt.Formatter, so that no verb prints the trade.
+func (d *Draft) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "draft of trade %v", d.ID()) }
+
+// MarshalDraft encodes a draft for a controller to keep until it has the receipt.
+// The bytes hold the trade in the clear.
+func MarshalDraft(d *Draft) []byte { return wire.Marshal(d.trade) }
+
+// UnmarshalDraft reverses MarshalDraft, and keeps a copy of data. A draft that is
+// damaged is refused: it would get a receipt, and nobody could read it.
+func (l *Ledger) UnmarshalDraft(data []byte) (*Draft, error) {
+	trade := new(share.Draft)
+	if err := wire.Unmarshal(bytes.Clone(data), trade); err != nil || !trade.Sound(l.verifier.Ledger()) {
+		return nil, code.Malformed.Errorf("not a draft of a trade, or one that is damaged or of another ledger")
+	}
+	return &Draft{trade: trade}, nil
+}
+
+// A Splitter splits drafts for one committee. It is safe for concurrent use.
+type Splitter struct{ splitter *share.Splitter }
+
+// Scope names the committee that the splits are for.
+func (sp *Splitter) Scope() share.Scope { return sp.splitter.Scope() }
+
+// Split returns a copy of the split that Save sends to this committee.
+func (sp *Splitter) Split(d *Draft) *Split {
+	s := new(Split)
+	if err := wire.Unmarshal(bytes.Clone(sp.encoded(d)), s); err != nil {
+		panic("client: a split of our own does not decode")
+	}
+	return s
+}
+
+// Shares returns the shares inside Split(d), unsealed. They are as secret as the trade.
+func (sp *Splitter) Shares(d *Draft) []Share { return sp.Split(d).Shares(sp.Scope(), &d.trade.Secret) }
+
+// Deal is the first half of a new split, for tools that test the dealers with shares of their own making.
+func (sp *Splitter) Deal(d *Draft) *share.Dealing {
+	return sp.splitter.Deal(d.trade.Salted(rand.Reader))
+}
+
+// Seal is the second half. Seal a dealing once: two different splits of it give the trade away.
+func (sp *Splitter) Seal(d *share.Dealing) *Split { return sp.splitter.Seal(d) }
+
+// encoded splits a draft, unless its last split was for this committee. A split is
+// never computed twice: a retry sends the same bytes, or else has a new salt.
+func (sp *Splitter) encoded(d *Draft) []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.split == nil || d.scope != sp.Scope() {
+		d.scope, d.split = sp.Scope(), encodeSplit(sp.Seal(sp.Deal(d)))
+	}
+	return d.split
+}
+
+// dropSplit makes the next attempt split the draft afresh.
+func (d *Draft) dropSplit() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.split = nil
+}
+
+func encodeSplit(s *Split) []byte {
+	return wire.Append(make([]byte, 0, len(s.Ciphertext)+32*len(s.Proof)+64*len(s.Sealed)+256), s)
+}

@@ -1,0 +1,42 @@
+//go:build unix
+
+package disk
+
+import (
+	"os"
+	"syscall"
+)
+
+// LockPlain waits for the lock on a plain file, which other processes honour too.
+// If all who replace or remove the file take it, the file stays as it is for the
+// holder. It fails with fs.ErrNotExist if there is no file.
+func LockPlain(path string) (unlock func(), err error) {
+	for {
+		f, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return nil, err
+		}
+		current, err := lockIfCurrent(f)
+		if current {
+			return func() { f.Close() }, nil
+		}
+		f.Close()
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lockIfCurrent locks f, and reports whether its path still names it. An earlier
+// holder may have put another file there.
+func lockIfCurrent(f *os.File) (bool, error) {
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX); err != nil {
+		return false, err
+	}
+	locked, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	named, err := os.Stat(f.Name())
+	return err == nil && os.SameFile(locked, named), err
+}
