@@ -35,6 +35,10 @@ groups:
         expr: increase(sealed_node_refused_total{sender!="stranger"}[10m]) > 0 or (sealed_node_refused_total{sender!="stranger"} unless sealed_node_refused_total offset 10m)
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.sender }} sent an invalid {{ $labels.what }}.", runbook: A peer that misbehaves}
+      - alert: SealedDoubleVote
+        expr: sealed_node_double_vote_proofs > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds proof that a dealer signed twice.", runbook: Double vote}
       - alert: SealedDiskFilling
         # This one needs node_exporter, and the data's own mount point.
         expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/sealed"}[1d], 14 * 86400) < 0

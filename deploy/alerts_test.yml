@@ -94,6 +94,19 @@ tests:
         eval_time: 35m
         exp_samples: []
 
+  # The alert lasts from the first proof until an operator takes it away.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_double_vote_proofs{instance="witness"}', values: 0x9 1x59 0x10}
+      - {series: 'sealed_node_double_vote_proofs{instance="other"}', values: 0x80}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedDoubleVote", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{instance="witness"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedDoubleVote", alertstate="firing"})
+        eval_time: 75m
+        exp_samples: []
+
   # At these rates one disk lasts ten days, and the other a hundred.
   - interval: 5m
     input_series:

@@ -37,6 +37,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [arithmetic](arithmetic.md) | Holding the assembly to outside references and a proof, and the planted bugs that they catch. |
 | [faults](faults.md) | Liars, bad clients and faults on the real cluster. |
+| [secrets-and-votes](secrets-and-votes.md) | Keeping vault shares through damage, telling a torn write from decay, and voting again after a lost record. |
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |

@@ -109,3 +109,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Another store's intact `format` file made every record look damaged | reading the code | "Keep a record whose read failed as a suspect" | `TestTheMarkerIsRecoveredFromTheLog` |
 | The lab's checker verified signatures by other rules than ZIP-215, so a liar could have raised a false alarm | [review](arithmetic.md) | "Check the arithmetic against outside references" | `TestSignaturesAreCountedAsTheDealersCountThem` |
 | The arithmetic's tests missed 7 of 13 planted bugs, and did not say when a processor left a path untested | [review](arithmetic.md) | the same | `TestEveryBugIsCaught` and `TestEveryPath` in `lab/arithmetic` |
+| One bit in a secrets file, or damage to any signing record, made a node erase its vault share | [review](secrets-and-votes.md) | "Never erase a vault share on suspicion" | `TestABitInEveryDealersSecretsLosesNothing`, `TestTheSigningRecordOfAFinishedEpochIsIgnored` |
+| With `owner` damaged, a node with the wrong key claimed the directory, and so locked its owner out | reading | as above | `TestANodeRefusesAnothersDirectory` |
+| One bit in the newer slot of the signing record made a dealer sign twice | [review](secrets-and-votes.md) | "Forget no signature, and keep the proof of a double vote" | `TestRotOneBitAndADealerSignsTwice`, `TestRotTwoBitsAndTheOrderForks` |
+| A deleted signing record was made afresh, so the dealer could sign twice | review | as above | `TestADealerWithoutItsEngineFolderAbstainsAndComesBack` |
+| One bit in every dealer's write-ahead log lost the block that they were locked on, and ordering stopped for good | reading | as above | `TestALockedBlockOutlivesEveryLog` |

@@ -21,6 +21,11 @@ type Input struct {
 
 // Output is what a node must do, in this order.
 type Output struct {
+	// NewlySeated says that the node has a seat in the State's epoch, and has signed
+	// nothing in it. The node must durably begin its record of what it signs before Save,
+	// after which NewlySeated is never set for that epoch again. So a record that is
+	// missing later is known to be lost.
+	NewlySeated bool
 	// Save, if not nil, must replace the secrets file durably before anything is
 	// sent, from this Output or a later one. The caller then clears it.
 	Save []byte
@@ -136,6 +141,9 @@ func (p *Participant) takeSeat(s *State) {
 		if t.signer = p.identity; seat.Signing != seat.Key {
 			t.signer = p.founding
 		}
+		if p.saved.Unkeyed <= t.epoch {
+			p.saved.Unkeyed, p.dirty, p.out.NewlySeated = t.epoch+1, true, true
+		}
 		return
 	}
 	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })
@@ -143,7 +151,7 @@ func (p *Participant) takeSeat(s *State) {
 		return
 	}
 	if !t.secrets.Seated {
-		t.secrets.Seated, p.dirty = true, true
+		t.secrets.Seated, p.dirty, p.out.NewlySeated = true, true, true
 	}
 	if t.secrets.Shares == nil {
 		t.rescue = newRescue(s.origin.deals, t.secrets)

@@ -82,6 +82,9 @@ type Saved struct {
 	// Reshared is the node's re-sharing note in the running attempt, so that a
 	// restart repeats it. The polynomials behind it are never saved.
 	Reshared []byte
+	// Unkeyed is one more than the last epoch in which the node sat without keys of its
+	// own, or 0. It does for such an epoch what [Secrets.Seated] does for the others.
+	Unkeyed uint64
 }
 
 const (
@@ -106,6 +109,7 @@ func (f *Saved) Code(c *wire.Codec) {
 		(*k).Code(c)
 	})
 	c.Bytes(&f.Reshared, MaxNote)
+	c.U64(&f.Unkeyed)
 }
 
 func (k *Secrets) Code(c *wire.Codec) {

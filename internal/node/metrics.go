@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	shares, refusedShares, reads prometheus.Counter
 	fetched, refused, stale      *prometheus.CounterVec
+	doubleVotes                  *prometheus.CounterVec
 
 	blames *rate.Limiter // a liar must not fill the log
 }
@@ -49,6 +50,7 @@ func newMetrics(n *node) *metrics {
 	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.holes.Load().stuck.Count) })
 	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
 	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })
+	gauge("double_vote_proofs", "Proofs on the disk that a dealer signed twice.", func() uint64 { return uint64(n.evidence.Len()) })
 	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })
@@ -64,6 +66,7 @@ func newMetrics(n *node) *metrics {
 		fetched:       with.NewCounterVec(opts("fetched_total", "Things taken from other nodes."), []string{"what"}),
 		refused:       with.NewCounterVec(opts("refused_total", "Messages that no honest peer would send."), []string{"what", "sender"}),
 		stale:         with.NewCounterVec(opts("stale_notes_total", "Notes that were replayed, or came too late."), []string{"sender"}),
+		doubleVotes:   with.NewCounterVec(opts("double_votes_total", "Epochs in which a dealer was seen to sign twice."), []string{"dealer"}),
 		blames:        rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
 	}
 }

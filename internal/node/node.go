@@ -22,6 +22,7 @@ import (
 
 	"tidewater.example/sealed/internal/attest/challenges"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/node/backlog"
@@ -58,14 +59,16 @@ const (
 	ScrubFile    = "scrub"     // how far the scrub has come
 	KeySharesDir = "keyshares" // one log for each epoch at hand
 	EngineDir    = "engine"    // the engine's log and last vote
+	EvidenceDir  = "evidence"  // proofs that dealers signed twice
 )
 
 type node struct {
 	Config
-	self    sign.PublicKey
-	store   *store.Store
-	keyring *keyring.Ring
-	metrics *metrics
+	self     sign.PublicKey
+	store    *store.Store
+	keyring  *keyring.Ring
+	evidence evidence.Folder
+	metrics  *metrics
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -127,6 +130,7 @@ func newNode(self sign.PublicKey) *node {
 func Run(ctx context.Context, c Config) (err error) {
 	n := newNode(c.Key.Public())
 	n.Config = c
+	n.evidence = evidence.Folder{FS: c.FS, Dir: c.FS.PathJoin(c.Dir, EvidenceDir)}
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
 	if err := n.claimDir(); err != nil {

@@ -95,6 +95,11 @@ func (n *node) act(p *handover.Participant, v *view, out handover.Output) error 
 			return err
 		}
 	}
+	if out.NewlySeated {
+		if err := n.createSigningRecord(v); err != nil {
+			return err
+		}
+	}
 	if out.Save != nil {
 		if err := n.keyring.Save(out.Save); err != nil {
 			return err

@@ -36,13 +36,18 @@ func (n *node) voting() bool {
 	return e != nil && !e.Abstaining()
 }
 
+// createSigningRecord begins the record of this dealer's votes in the sitting epoch.
+func (n *node) createSigningRecord(v *view) error {
+	return order.CreateRecord(n.FS, n.FS.PathJoin(n.Dir, EngineDir), v.Committee.Epoch, v.Committee.Seats[v.seat].Signing)
+}
+
 func (t *term) startVoting() error {
 	n := t.node
 	e, err := order.Start(order.Config{
 		Chain: ledger.SealChain(t.scope.Ledger, t.committee), First: t.committee.First, Turns: t.committee.Turns(),
 		Seat: t.keys.Seat, Key: t.keys.Signing, Tip: t.tip(), Interval: blockInterval,
 		Dir: n.FS.PathJoin(n.Dir, EngineDir), FS: n.FS,
-		App: t, Network: t, Log: n.Log,
+		App: t, Network: t, Log: n.Log, DoubleVote: t.keepEvidence,
 	})
 	if err != nil {
 		return err

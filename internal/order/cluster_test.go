@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -28,7 +29,7 @@ type route func(from, to *dealer, m *message) (delay time.Duration, ok bool)
 
 // A cluster is real engines on a fake network. Throughout, it checks that all
 // commit the same chain under good seals, that the App is called as promised,
-// and that no honest dealer signs two things at one position.
+// and that no honest dealer signs two things at one position or is accused of that.
 type cluster struct {
 	t        testing.TB
 	chain    seal.Chain
@@ -47,6 +48,7 @@ type cluster struct {
 	blocks  []Decided
 	times   []time.Time
 	signed  map[signedAt]seal.BlockID
+	proofs  []*evidence.DoubleVote
 	inboxes sync.WaitGroup
 }
 
@@ -67,6 +69,7 @@ type dealer struct {
 	engine atomic.Pointer[Engine]
 	behind chan int
 	calls  atomic.Int32
+	seated bool // its record has been begun
 
 	// Hooks, set before start.
 	noCatchUp bool
@@ -212,9 +215,18 @@ func (c *cluster) witness(m *message) {
 	}
 }
 
+func (c *cluster) accuse(proof *evidence.DoubleVote) {
+	if err := proof.Verify(c.chain); err != nil || !c.dealers[proof.Seat].liar {
+		c.t.Errorf("an honest dealer is accused, or a proof is bad, at %v: %v", proof.Position, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.proofs = append(c.proofs, proof)
+}
+
 func (d *dealer) config() Config {
 	cfg := Config{Chain: d.c.chain, First: firstHeight, Seat: d.seat, Key: d.c.keys[d.seat], Turns: d.c.turns,
-		Dir: d.dir, FS: observed{d.mem, d}, Interval: d.c.interval, App: d, Network: d}
+		Dir: d.dir, FS: observed{d.mem, d}, Interval: d.c.interval, App: d, Network: d, DoubleVote: d.c.accuse}
 	if d.c.measured {
 		cfg.FS = disk.OS
 	}
@@ -233,7 +245,14 @@ func (d *dealer) config() Config {
 func (d *dealer) start() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	e, err := Start(d.config())
+	cfg := d.config()
+	if !d.seated {
+		d.seated = true
+		if err := CreateRecord(cfg.FS, cfg.Dir, cfg.Chain.Epoch, cfg.Key.Public()); err != nil {
+			d.c.t.Fatal(err)
+		}
+	}
+	e, err := Start(cfg)
 	if err != nil {
 		d.c.t.Fatal(err)
 	}

@@ -28,6 +28,8 @@ type driver struct {
 	round  *round // nil until the machine enters one
 	waited int    // earlier rounds whose proposers were given time
 	valid  map[digest.Hash]bool
+	spare  *machine.Block // the block that an earlier process was locked on, if any
+	lock   mark           // that lock
 }
 
 func newDriver(e *Engine, h *height) *driver {
@@ -115,7 +117,12 @@ func (d *driver) start() error {
 		d.files.synced(h.number)
 	}
 	record := d.signer.remembered()
+	var spare *machine.Block
+	if record.lock.height == h.number {
+		spare = d.files.lockedBlock(d.rules, h.number, record.lock.block)
+	}
 	d.update(func(now time.Time) {
+		d.spare, d.lock = spare, record.lock
 		if record.last.height == h.number {
 			h.crowd = max(h.crowd, record.last.round) // we are honest, and were there
 		}
@@ -253,14 +260,24 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	if kind == seal.Prevote && lock.height == d.h.number && !d.h.releases(lock, round) {
 		id = lock.block
 	}
+	block := d.h.blocks[id]
 	d.mu.Unlock()
 
 	if !pointless {
 		if signature, err := d.signer.vote(kind, d.h.number, round, id); d.signed(err) {
 			d.cast(kind, round, id, signature)
+			if kind == seal.Precommit && block != nil {
+				d.keepLocked(block)
+			}
 		}
 	}
 	d.Wake()
+}
+
+func (d *driver) keepLocked(block *machine.Block) {
+	if err := d.files.keepLocked(block); err != nil {
+		d.Fail(err)
+	}
 }
 
 // Waiting implements machine.Host.

@@ -10,8 +10,8 @@ import (
 	"tidewater.example/sealed/internal/disk"
 )
 
-// files names what the engine keeps: a record for the epoch, and a log for the
-// height under way.
+// files names what the engine keeps: a record for the epoch, and a log and a spare
+// copy of the locked block for the height under way.
 type files struct {
 	fs    disk.FS
 	dir   string
@@ -20,11 +20,22 @@ type files struct {
 
 const (
 	recordName = "signed-%d"
+	lockedName = "locked-%d"
+	// An operator makes this file to have a dealer vote although its record is lost.
+	consentName = "vote-anyway-at-%d"
 	// The height has a fixed width because CometBFT finds a log's files by prefix.
 	logName = "wal-%d-%020d"
 )
 
 func (f files) record() string { return f.fs.PathJoin(f.dir, fmt.Sprintf(recordName, f.epoch)) }
+
+func (f files) recordFile() recordFile { return recordFile{f.fs, f.record(), f.epoch} }
+
+func (f files) locked() string { return f.fs.PathJoin(f.dir, fmt.Sprintf(lockedName, f.epoch)) }
+
+func (f files) consent(height uint64) string {
+	return f.fs.PathJoin(f.dir, fmt.Sprintf(consentName, height))
+}
 
 func (f files) log(height uint64) string {
 	return filepath.Join(f.dir, fmt.Sprintf(logName, f.epoch, height))
@@ -41,8 +52,11 @@ func (f files) prepare(height uint64) error {
 		return err
 	}
 	for _, name := range names {
-		var epoch uint64
-		if _, err := fmt.Sscanf(name, recordName, &epoch); err == nil && epoch+1 < f.epoch {
+		for _, format := range []string{recordName, lockedName} {
+			var epoch uint64
+			if _, err := fmt.Sscanf(name, format, &epoch); err != nil || epoch+1 >= f.epoch {
+				continue
+			}
 			if err := f.fs.Remove(f.fs.PathJoin(f.dir, name)); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
@@ -13,7 +14,7 @@ import (
 const roundsAhead = 4
 
 // A height is what a dealer knows about the choice of one block. All of it but
-// the votes that tallies hold back has been verified.
+// the sightings, and the votes that tallies hold back, has been verified.
 type height struct {
 	chain  seal.Chain
 	size   quorum.Size
@@ -31,6 +32,7 @@ type height struct {
 	offers    int // how many proposals have come, with those since dropped
 	blocks    map[seal.BlockID]*machine.Block
 	verdict   *Decided // from a peer that has finished
+	sightings map[evidence.Position]sighting
 
 	ahead quorum.Seats // claim to have finished
 	askAt time.Time    // when to send our status
@@ -58,6 +60,7 @@ func newHeight(chain seal.Chain, number uint64) *height {
 		reached:   make([]int, len(chain.Keys)),
 		tallies:   make(map[ballot]*tally),
 		proposals: make(map[int]*offer),
+		sightings: make(map[evidence.Position]sighting),
 		blocks:    make(map[seal.BlockID]*machine.Block),
 	}
 }

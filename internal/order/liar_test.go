@@ -29,7 +29,7 @@ func TestLiars(t *testing.T) {
 	junk := content{[]byte("junk"), []byte("junk")}
 	propose := func(c *cluster, e *Engine, seat int, height uint64, round int, b content) *proposal {
 		id := e.rules.Block(height, b.header, b.body).ID
-		return &proposal{round, -1, c.keys[seat].Sign(proposalDigest(c.chain, height, round, -1, id)), b}
+		return &proposal{round, -1, c.keys[seat].Sign(c.chain.ProposalDigest(height, round, -1, id)), b}
 	}
 	for name, lie := range map[string]func(c *cluster, e *Engine, seat int, height uint64) []payload{
 		"forger": func(c *cluster, e *Engine, seat int, height uint64) []payload {

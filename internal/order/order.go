@@ -22,6 +22,7 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
@@ -77,7 +78,8 @@ type Config struct {
 	Tip   *Decided // the ledger's last block, or nil if this epoch has none
 
 	// Dir is the engine's own, for all epochs. It is made in FS, for the record of
-	// what was signed, and in the real file system, for CometBFT's log.
+	// what was signed, and in the real file system, for CometBFT's log. The
+	// record must have been begun by [CreateRecord].
 	Dir string
 	FS  disk.FS
 
@@ -85,6 +87,10 @@ type Config struct {
 	App      App
 	Network  Network
 	Log      *slog.Logger
+
+	// DoubleVote, if not nil, is given the first proof against each seat that signs
+	// twice at one position. It must not block.
+	DoubleVote func(*evidence.DoubleVote)
 }
 
 func (c *Config) check() error {
@@ -126,6 +132,7 @@ type Engine struct {
 	next    *height // collects what arrives early
 	pace    pace
 	peers   []limits
+	accused quorum.Seats // proven to have signed twice
 }
 
 var errStopped = errors.New("stopped")
@@ -160,44 +167,19 @@ func Start(cfg Config) (*Engine, error) {
 	if err := e.files.prepare(number); err != nil {
 		return nil, fmt.Errorf("preparing %s: %w", cfg.Dir, err)
 	}
-	if e.signer, err = e.recoverSigner(number); err != nil {
+	signed, err := recoverRecord(&e.cfg, e.files, number)
+	if err != nil {
 		return nil, err
 	}
-	e.forgotten = e.signer.remembered().forgotten
+	e.forgotten = signed.forgotten
+	if e.signer, err = openSigner(e.files.recordFile(), signed, cfg.Chain, cfg.Key); err != nil {
+		return nil, err
+	}
 	e.current, e.next = newHeight(cfg.Chain, number), newHeight(cfg.Chain, number+1)
 	e.current.askAt = time.Now() // we may have missed blocks while we were down
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	go e.run()
 	return e, nil
-}
-
-// recoverSigner opens the record of what was signed. If that is beyond recovery, the
-// dealer abstains at every height at which it can have signed, and then votes again.
-//
-// A dealer signs at a height only once it has stored the block before. A quorum had
-// not stored block next, so no later block had a seal when this process began, and
-// nobody had signed beyond next+1.
-func (e *Engine) recoverSigner(next uint64) (*signer, error) {
-	cfg, path := &e.cfg, e.files.record()
-	s, err := openSigner(cfg.FS, path, cfg.Chain, cfg.Key)
-	if !errors.Is(err, disk.ErrCorrupt) {
-		return s, err
-	}
-	fresh := record{forgotten: next + 1}
-	cfg.Log.Error("the record of this dealer's votes is lost, so it abstains until the others have decided two blocks; "+
-		"it keeps its keys and shares", "error", err, "abstains_through", fresh.forgotten)
-	if err := writeRecord(cfg.FS, path, &fresh); err != nil {
-		return nil, fmt.Errorf("replacing %s: %w", path, err)
-	}
-	return openSigner(cfg.FS, path, cfg.Chain, cfg.Key)
-}
-
-// Abstaining reports whether the dealer withholds its vote at the current height,
-// because it has lost the record of what it may have signed there.
-func (e *Engine) Abstaining() bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.current.number <= e.forgotten
 }
 
 // Wake says that the App may have work.

@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/wire"
@@ -95,6 +96,7 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 		if p.seats != only(from) && !h.keeps(p.round) && !e.peers[from].farVotes.allow(now, farEvery) {
 			return
 		}
+		e.compareVotes(from, h, p, now, out)
 		news, forgers := h.addVotes(from, p)
 		e.shun(forgers, now)
 		if news || !h.active {
@@ -113,7 +115,7 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 		}
 	// Blocks are hashed outside the lock.
 	case *proposal:
-		if h.proposals[p.round] == nil && h.keeps(p.round) || h.missing() != nil {
+		if h.proposals[p.round] == nil && h.keeps(p.round) || h.missing() != nil || e.rivals(h, p) {
 			out.add(func() { e.receiveProposal(from, h, p) })
 		}
 	case *content:
@@ -138,15 +140,18 @@ func (e *Engine) update(change func(now time.Time)) {
 func (e *Engine) receiveProposal(from int, h *height, p *proposal) {
 	block := e.rules.Block(h.number, p.header, p.body)
 	key := e.cfg.Chain.Keys[e.proposer(h.number, p.round)]
-	genuine := key.Verify(proposalDigest(e.cfg.Chain, h.number, p.round, p.polka, block.ID), p.signature)
+	genuine := key.Verify(e.cfg.Chain.ProposalDigest(h.number, p.round, p.polka, block.ID), p.signature)
+	var out effects
 	e.update(func(now time.Time) {
 		if !genuine {
 			e.shun(only(from), now)
 			return
 		}
 		h.active = true
+		e.compareProposal(h, p.round, evidence.Statement{Block: block.ID, Cited: p.polka + 1, Signature: p.signature}, &out)
 		h.addProposal(machine.Proposal{Round: p.round, Polka: p.polka, Block: block, Signature: p.signature}, now)
 	})
+	out.run()
 }
 
 func (e *Engine) receiveContent(h *height, c *content) {

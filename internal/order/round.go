@@ -94,6 +94,10 @@ func (d *driver) step(now time.Time, out *effects) time.Time {
 		d.ask(now, out)
 		d.Wake() // asking checks the votes that were held back
 	}
+	if t := d.h.missing(); t != nil && d.spare != nil && t.agreed.block == d.spare.ID {
+		d.h.addBlock(d.spare)
+		d.Wake()
+	}
 	switch r := d.round; {
 	case r == nil || r.leaving:
 	case r.number < d.h.crowd:
@@ -170,6 +174,10 @@ func (d *driver) takeTurn(r *round, clock *alarm, out *effects) {
 		agreed := d.h.tally(seal.Prevote, polka).agreed
 		proof := agreed.message(agreed.seats)
 		out.add(func() { d.propose(r.number, block, proof) })
+	// The polka behind the lock may have gone with every log. Then the block must win a new one.
+	case d.spare != nil && !d.h.releases(d.lock, r.number):
+		r.proposed = true
+		out.add(func() { d.propose(r.number, d.spare, nil) })
 	case r.draft != nil:
 		r.proposed = true
 		out.add(func() { d.propose(r.number, r.draft, nil) })

@@ -2,15 +2,10 @@ package order
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"slices"
 	"sync"
 
-	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
@@ -47,112 +42,38 @@ func (m *mark) Code(c *wire.Codec) {
 	m.block.Code(c)
 }
 
-// A record is all that a dealer must remember to stay honest.
-type record struct {
-	last  mark
-	votes [2]mark // the last prevote and precommit, to send again after a crash
-	lock  mark    // the last precommit for a block
-
-	// forgotten is the last height at which the dealer may have signed something that
-	// the record does not show. It signs nothing up to there.
-	forgotten uint64
-}
-
-func (r *record) Code(c *wire.Codec) {
-	c.Version(2)
-	c.U64(&r.forgotten)
-	for _, m := range []*mark{&r.last, &r.votes[0], &r.votes[1], &r.lock} {
-		m.Code(c)
-	}
-}
-
-// The record's file has two slots, each a checksum and a record, written in
-// turn. A torn write spoils only the slot whose signature never left.
-const slotSize = 4096
-
-var recordSize = len(wire.Marshal(new(record)))
-
-func encodeSlot(r *record) []byte {
-	data := wire.Marshal(r)
-	return append(binary.BigEndian.AppendUint32(nil, disk.Checksum(1, data)), data...)
-}
-
-func decodeSlot(slot []byte) (r record, ok bool) {
-	data := slot[4 : 4+recordSize]
-	ok = binary.BigEndian.Uint32(slot) == disk.Checksum(1, data) && wire.Unmarshal(data, &r) == nil
-	return r, ok
-}
-
 // errSigned refuses a position that is not after the last one signed.
 var errSigned = errors.New("already signed at or after this position")
 
 // A signer signs at most once at each position and never goes back. A signature
 // costs one fdatasync, before which it does not exist.
 type signer struct {
-	chain seal.Chain
-	key   *sign.PrivateKey
+	chain  seal.Chain
+	key    *sign.PrivateKey
+	layout recordFile
 
 	mu     sync.Mutex
 	file   disk.File
 	record record
-	slot   int64 // the one that holds record
+	slot   int // the one that holds record
 	broken error
 }
 
-func openSigner(fsys disk.FS, path string, chain seal.Chain, key *sign.PrivateKey) (*signer, error) {
-	s := &signer{chain: chain, key: key}
-	_, err := fsys.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = writeRecord(fsys, path, new(record))
+// openSigner resumes from r, which it first writes to a new file. That mends any damage.
+// It also makes r durable, which a sync of the old file might not: after a failed sync,
+// the kernel may go on serving pages that it has given up writing.
+func openSigner(f recordFile, r record, chain seal.Chain, key *sign.PrivateKey) (*signer, error) {
+	if err := f.replace(&r); err != nil {
+		return nil, fmt.Errorf("replacing %s: %w", f.path, err)
 	}
-	if err == nil {
-		s.file, err = fsys.OpenReadWrite(path, disk.Category)
-	}
+	file, err := f.fs.OpenReadWrite(f.path, disk.Category)
 	if err != nil {
-		return nil, fmt.Errorf("opening %s: %w", path, err)
+		return nil, fmt.Errorf("opening %s: %w", f.path, err)
 	}
-	// A process that died may have left the file, or its last write, unsynced.
-	if err := errors.Join(s.load(), s.file.Sync(), disk.SyncDir(fsys, fsys.PathDir(path))); err != nil {
-		s.close()
-		return nil, fmt.Errorf("reading %s: %w", path, err)
-	}
-	return s, nil
+	return &signer{chain: chain, key: key, layout: f, file: file, record: r}, nil
 }
 
-func writeRecord(fsys disk.FS, path string, r *record) error {
-	f, err := fsys.Create(path+".new", disk.Category)
-	if err != nil {
-		return err
-	}
-	slot := make([]byte, slotSize)
-	copy(slot, encodeSlot(r))
-	if _, err = f.Write(slices.Repeat(slot, 2)); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	return fsys.Rename(path+".new", path)
-}
-
-func (s *signer) load() error {
-	data := make([]byte, 2*slotSize)
-	if _, err := s.file.ReadAt(data, 0); err != nil && err != io.EOF {
-		return err
-	}
-	found := false
-	for slot := range int64(2) {
-		if r, ok := decodeSlot(data[slot*slotSize:]); ok && (!found || r.last.compare(s.record.last.position) > 0) {
-			s.record, s.slot, found = r, slot, true
-		}
-	}
-	if !found {
-		return disk.ErrCorrupt
-	}
-	return nil
-}
-
-// close has no error to report, since every write has been synced.
+// close has no error to report, since every signature has been synced.
 func (s *signer) close() { _ = s.file.Close() }
 
 // remembered returns the record as it stands.
@@ -179,16 +100,24 @@ func (s *signer) claim(m mark) error {
 	if m.step == step(seal.Precommit) && !m.block.IsZero() {
 		r.lock = m
 	}
-	_, err := s.file.WriteAt(encodeSlot(&r), (1-s.slot)*slotSize)
-	if err == nil {
-		err = s.file.SyncData()
-	}
-	if err != nil {
+	if err := s.write(&r, 1-s.slot); err != nil {
 		s.broken = fmt.Errorf("recording a signature: %w", err)
 		return s.broken
 	}
 	s.record, s.slot = r, 1-s.slot
 	return nil
+}
+
+// write makes r durable in a slot, and only then gives it to the slot's witness.
+func (s *signer) write(r *record, slot int) error {
+	if _, err := s.file.WriteAt(s.layout.encode(r, slotSize), int64(slotAt(slot))); err != nil {
+		return err
+	}
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	_, err := s.file.WriteAt(s.layout.encode(r, pageSize), int64(witnessAt(slot)))
+	return err
 }
 
 func (s *signer) vote(kind seal.Kind, height uint64, round int, id seal.BlockID) (sign.Signature, error) {
@@ -207,10 +136,5 @@ func (s *signer) propose(height uint64, round, polka int, id seal.BlockID) (sign
 	if err := s.claim(mark{position{height, round, proposing}, id}); err != nil {
 		return sign.Signature{}, err
 	}
-	return s.key.Sign(proposalDigest(s.chain, height, round, polka, id)), nil
-}
-
-func proposalDigest(chain seal.Chain, height uint64, round, polka int, id seal.BlockID) digest.Hash {
-	return digest.Sum(digest.Proposal, chain.Ledger[:], digest.U64(chain.Epoch), digest.U64(height),
-		digest.U64(uint64(round)), digest.U64(uint64(polka+1)), wire.Marshal(&id))
+	return s.key.Sign(s.chain.ProposalDigest(height, round, polka, id)), nil
 }

@@ -2,6 +2,7 @@ package order
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 
 	"tidewater.example/sealed/internal/digest"
@@ -11,9 +12,24 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
+var signingKey = sign.KeyFromSeed([32]byte{})
+
+// start begins a signer at height 5 as an engine does, from whatever is on the disk.
+func start(fs disk.FS) (*signer, error) {
+	f := files{fs, "/", 0}
+	r, err := recoverRecord(&Config{Key: signingKey, Log: slog.New(slog.DiscardHandler)}, f, 5)
+	if err != nil {
+		return nil, err
+	}
+	return openSigner(f.recordFile(), r, seal.Chain{}, signingKey)
+}
+
 func reopen(t *testing.T, fs disk.FS) *signer {
 	t.Helper()
-	s, err := openSigner(fs, "/signed", seal.Chain{}, sign.KeyFromSeed([32]byte{}))
+	if err := CreateRecord(fs, "/", 0, signingKey.Public()); err != nil {
+		t.Fatal(err)
+	}
+	s, err := start(fs)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,25 +54,6 @@ func TestSignerNeverGoesBack(t *testing.T) {
 				t.Errorf("after %v, at %v: %v", p, old, err)
 			}
 		}
-	}
-}
-
-func TestSignerSurvivesATornWriteButNotTwoBadSlots(t *testing.T) {
-	mem := disktest.NewMem()
-	s := reopen(t, mem)
-	locked := mark{position{5, 0, step(seal.Precommit)}, blockA}
-	if err := errors.Join(s.claim(locked), s.claim(mark{position{5, 1, 1}, blockA}),
-		disktest.Flip(mem, "/signed", 20)); err != nil || s.slot != 0 {
-		t.Fatal(err, s.slot)
-	}
-	if r := reopen(t, mem).remembered(); r.last != locked || r.lock != locked {
-		t.Errorf("remembered %+v", r)
-	}
-	if err := disktest.Flip(mem, "/signed", slotSize+20); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := openSigner(mem, "/signed", seal.Chain{}, nil); !errors.Is(err, disk.ErrCorrupt) {
-		t.Errorf("opened with %v", err)
 	}
 }
 

@@ -82,6 +82,12 @@ func (c Chain) SignVote(key *sign.PrivateKey, kind Kind, height uint64, round in
 	return sign.Signature(ed25519.Sign(key.Std(), c.VoteBytes(kind, height, round, id)))
 }
 
+// ProposalDigest returns what a proposer signs. polka is the earlier round that it cites, or -1.
+func (c Chain) ProposalDigest(height uint64, round, polka int, id BlockID) digest.Hash {
+	return digest.Sum(digest.Proposal, c.Ledger[:], digest.U64(c.Epoch), digest.U64(height),
+		digest.U64(uint64(round)), digest.U64(uint64(polka+1)), wire.Marshal(&id))
+}
+
 // field appends a length-delimited protobuf field.
 func field(buf []byte, number byte, value []byte) []byte {
 	buf = binary.AppendUvarint(append(buf, number<<3|2), uint64(len(value)))

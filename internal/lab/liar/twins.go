@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -78,8 +79,10 @@ func copyLive(from, to string) error {
 		switch target := to + path[len(from):]; {
 		case err != nil:
 			return err
-		case entry.Name() == "index" || entry.Name() == node.EngineDir:
+		case entry.Name() == "index":
 			return fs.SkipDir
+		case filepath.Base(filepath.Dir(path)) == node.EngineDir && !strings.HasPrefix(entry.Name(), "signed-"):
+			return nil // without its signing record, though, the twin would abstain
 		case entry.IsDir():
 			return os.Mkdir(target, 0o700)
 		case entry.Name() == "lock":

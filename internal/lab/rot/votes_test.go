@@ -1,0 +1,179 @@
+package rot
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// The layout of a signing record is that of docs/spec/ordering.md.
+const (
+	pageSize = 4096
+	slotSize = 2 * pageSize
+	// In a copy of the record, the last position follows a checksum, a version and a key.
+	positionAt, positionSize = 4 + 1 + 32, 8 + 4 + 1
+)
+
+// harmEveryRecord kills all nodes at once, damages each dealer's signing record, and
+// checks that all of them vote again.
+func (c *cluster) harmEveryRecord(harm func(file []byte, newer int)) {
+	c.save(3, 100)
+	dealers := c.dealers()
+	c.kill(c.Nodes()...)
+	for _, p := range dealers {
+		path := c.file(p, "engine/signed-*", -1)
+		file, newer := c.contents(path), 0
+		if bytes.Compare(file[positionAt:][:positionSize], file[slotSize+positionAt:][:positionSize]) < 0 {
+			newer = 1
+		}
+		harm(file, newer)
+		c.must(os.WriteFile(path, file, 0o600))
+	}
+	c.start(c.Nodes()...)
+	c.carriesOn(dealers...)
+}
+
+func TestABlackoutTearsEveryDealersSigningRecord(t *testing.T) {
+	newCluster(t).harmEveryRecord(func(file []byte, newer int) {
+		// The next write goes to the older slot, and its sync carries the newer one's witness.
+		clear(file[(1-newer)*slotSize:][:slotSize])
+		clear(file[2*slotSize+newer*pageSize:][:pageSize])
+	})
+}
+
+func TestEveryDealerLosesTheNewerSlotOfItsSigningRecord(t *testing.T) {
+	newCluster(t).harmEveryRecord(func(file []byte, newer int) { clear(file[newer*slotSize:][:slotSize]) })
+}
+
+// waitAbstaining returns once the dealer has said that it abstains, and fails if it votes first.
+func (c *cluster) waitAbstaining(p devnet.Process) {
+	c.t.Helper()
+	c.eventually(func() error {
+		said := bytes.Contains(c.contents(c.LogPath(p)), []byte("abstains_through"))
+		if s := c.status(p); s != nil && s.Voting {
+			c.t.Fatalf("%s votes, though it cannot know what it has signed", p.Name)
+		}
+		if !said {
+			return errors.New("it has not said that it abstains")
+		}
+		return nil
+	})
+}
+
+func TestADealerWithoutItsEngineFolderAbstainsAndComesBack(t *testing.T) {
+	c := newCluster(t)
+	c.save(3, 100)
+	dealers := c.dealers()
+	victim, absent := dealers[0], dealers[1]
+	c.kill(victim, absent)
+	c.must(os.RemoveAll(filepath.Join(c.DataDir(victim), "engine")))
+	c.start(victim)
+	c.waitAbstaining(victim) // no block can be made meanwhile
+	c.start(absent)
+	c.waitFit(dealers...)
+	c.kill(absent)
+	c.save(1, 100)
+	c.start(absent)
+	c.carriesOn(dealers...)
+}
+
+func TestDealersThatAllLostTheirEngineFoldersStillServeReaders(t *testing.T) {
+	c := newCluster(t)
+	c.save(3, 100)
+	dealers := c.dealers()
+	c.kill(c.Nodes()...)
+	for _, p := range dealers {
+		c.must(os.RemoveAll(filepath.Join(c.DataDir(p), "engine")))
+	}
+	c.start(c.Nodes()...)
+	for _, p := range dealers {
+		c.waitAbstaining(p)
+	}
+	c.eventually(func() error { return c.readEach(patience) })
+
+	// The runbook's way out.
+	for _, p := range dealers {
+		consent := fmt.Sprint("vote-anyway-at-", c.status(p).Height+1)
+		c.must(os.WriteFile(filepath.Join(c.DataDir(p), "engine", consent), nil, 0o600))
+	}
+	c.kill(dealers...)
+	c.start(dealers...)
+	c.carriesOn(dealers...)
+}
+
+// The test takes a dealer's place, and sends another dealer two prevotes for one round.
+func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
+	c := newCluster(t)
+	receipt, err := json.Marshal(c.save(1, 100)[0].Receipt)
+	c.must(err)
+	sitting := c.Committee(c.within(patience))
+	liar, witness := c.dealers()[0], c.dealers()[1]
+	c.kill(liar)
+	var saved handover.Saved
+	c.must(wire.Unmarshal(keyring.New(disk.OS, c.DataDir(liar)).Peek(), &saved))
+	signing := sign.KeyFromSeed(saved.Secrets[len(saved.Secrets)-1].Signing)
+	identity, err := config.LoadKey(filepath.Join(c.Dir, "processes", liar.Name, "key"))
+	c.must(err)
+	links, err := peer.New(identity, peer.Options{})
+	c.must(err)
+	defer links.Close()
+
+	chain, be := ledger.SealChain(c.Genesis.ID(), sitting), binary.BigEndian
+	c.eventually(func() error {
+		if proofs, _ := c.metric(witness, "sealed_node_double_votes_total"); proofs > 0 {
+			return nil
+		}
+		height := c.status(witness).Height + 1
+		for _, b := range []byte("ab") {
+			id := seal.BlockID{Hash: digest.Hash{b}, Parts: seal.Parts{Count: 1}}
+			signature := chain.SignVote(signing, seal.Prevote, height, 0, id)
+			links.Send(c.Remote(witness).Addr, remote.Vote, slices.Concat(
+				[]byte{1}, be.AppendUint64(nil, sitting.Epoch), be.AppendUint64(nil, height), []byte{1, 1, 0, 0, 0, 0, 1}, wire.Marshal(&id),
+				be.AppendUint64(nil, 1<<liar.Seat), be.AppendUint32(nil, 1), signature[:]))
+		}
+		return errors.New("no double vote is counted")
+	})
+	c.kill(witness)
+	c.start(witness)
+	c.waitCaughtUp(witness)
+	if proofs, _ := c.metric(witness, "sealed_node_double_vote_proofs"); proofs != 1 {
+		t.Errorf("after a restart it has %v proofs", proofs)
+	}
+
+	proof, receiptPath := c.file(witness, "evidence/*.proof", 0), filepath.Join(t.TempDir(), "receipt")
+	c.must(os.WriteFile(receiptPath, receipt, 0o600))
+	convicts := func(source ...string) bool {
+		out, _ := c.run(slices.Concat([]string{"evidence", "--genesis", c.GenesisPath(), proof}, source)...)
+		return strings.HasPrefix(string(out), "Dealer "+liar.Name+" signed two versions of the prevote")
+	}
+	if !convicts("--node", witness.Address) {
+		t.Error("the proof does not hold against a node's committees")
+	}
+	c.kill(c.Processes...)
+	if !convicts("--receipt", receiptPath) {
+		t.Error("the proof does not hold with no network")
+	}
+	if convicts() {
+		t.Error("a dealer is named, though nothing shows who sat in that epoch")
+	}
+}
