@@ -45,5 +45,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Around the ledger** | |
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
+| [decrees](decrees.md) | Proving the registry against a header, and why a decree signed today cannot follow one signed tomorrow. |
+| [founders](founders.md) | Drawing the first committee by commit and reveal, and what withholding buys. |
 | [console](console.md) | Whom the console believes, and how often it asks. |
 | [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |

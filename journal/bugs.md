@@ -114,3 +114,11 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One bit in the newer slot of the signing record made a dealer sign twice | [review](secrets-and-votes.md) | "Forget no signature, and keep the proof of a double vote" | `TestRotOneBitAndADealerSignsTwice`, `TestRotTwoBitsAndTheOrderForks` |
 | A deleted signing record was made afresh, so the dealer could sign twice | review | as above | `TestADealerWithoutItsEngineFolderAbstainsAndComesBack` |
 | One bit in every dealer's write-ahead log lost the block that they were locked on, and ordering stopped for good | reading | as above | `TestALockedBlockOutlivesEveryLog` |
+| 22 ex-founders confirmed a revocation that was never ordered, and hid the grant from `sealed status` | [an independent review](decrees.md) | "Have the authority's tools, status, audit and the console believe only proofs" | `TestStandbysConfirmARevocation`, `TestFoundersConfirmARevocation` |
+| A lie of one second left the console at height 10¹² | the same review | the same | `TestStandbysPoisonTheConsole` |
+| A decree signed under a future number undid a later revocation | the same review | 2e84a5c | `TestADormantDecreeUndoesARevocation` |
+| `apply` reported a decree as ordered when a rival with the same effect had its number | reading the code | "Have the authority's tools, …" | `TestTranscripts/decrees` |
+| `sealed audit` called a ledger valid however early its node chose to stop | reading the code | the same | `TestANodeIsHeldToTheProvenTip` |
+| `sealed status` showed any node as a dealer if it said so | reading the code | the same | `TestFoundersConfirmARevocation` |
+| Replays of a signed decree that could not be ordered used up a gateway's allowance for its replacement | reading the code | the same | `TestReplaysOfARivalDoNotKeepADecreeOut` |
+| The last operator to hand in a descriptor could pick the founders | [an independent review](founders.md) | a84d9e7 | `TestTheLastDescriptorCannotPickTheFounders` |

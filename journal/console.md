@@ -24,3 +24,6 @@ trades though none was refused. It now counts with "told to retry".
 
 **The README's picture** is of `sealed console` watching `sealed-lab run --nodes 128 --dir D` at 800 trades a second, with 5% cheaters, five dealers killed and
 two handovers, on a 32-core Xeon shared with other work. The first one showed a clipped row, because it was older than the style sheet.
+
+**Later.** "What 22 dealers say" was wrong at the start, when the only dealers known are founders who may have lost their seats. The height now comes from a survey twice a
+second, which no longer fetches blocks or registries or waits for a paused dealer. See [decrees](decrees.md).

@@ -16,7 +16,7 @@ Checking that my nodes are present is not enough. An assembler could list its ow
 the limit of seats for one operator, so `genesis check` also refuses strangers under a checked name
 (`TestAnAssemblerCannotCheatUnseen`). Two things stay with people: whether two names are one company, and the
 founders, which follow from the ID and so can be ground by whoever picks the ledger's name. A beacon among the
-operators would fix the second at the price of another round. We print the founders and say so.
+operators would fix the second at the price of another round. We printed the founders and said so, which was not enough: see [founders](founders.md).
 
 ## Founding keys
 
