@@ -258,6 +258,20 @@ func TestFoundersConfirmARevocation(t *testing.T) {
 	}
 	c.apply(revocation)
 	c.fails(code.NotAuthorized, c.saveTrade()...)
+
+	// A member learns the same from a gateway, whichever dealer that asks first.
+	seed, err := c.Seed()
+	check(t, err)
+	truth, g := c.truth(), c.Genesis.Gateways[0]
+	gateway := api.NewClient(api.Audience{Ledger: c.Genesis.ID(), Gateway: g.Key}, g.Address)
+	defer gateway.Close()
+	data, err := gateway.Registry(c.ctx, api.NewCredential(seed.Keys("m2").Signer()), truth.Record.Link.Height)
+	check(t, err)
+	var proof ledger.RegistryProof
+	check(t, wire.Unmarshal(data, &proof))
+	if err := proof.Record.Verify(&truth.Header); err != nil || len(proof.Record.Pools) > 0 {
+		t.Errorf("the gateway's registry has %d pools: %v", len(proof.Record.Pools), err)
+	}
 }
 
 // A console has only the founders to ask when it starts.
