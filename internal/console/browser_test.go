@@ -180,6 +180,7 @@ func TestBrowserShowsMarkupAsText(t *testing.T) {
 	const markup = `<img id="planted" src="icon.svg">`
 	s := newSight(layOut(t).Genesis)
 	s.genesis.Name, s.registry.Gateways[0].Name, s.sitting.Seats[0].Name = markup, markup, markup
+	s.prove(1, true)
 	s.hearSeats(nil, 0)
 	s.hearSeats(healthy(1, remote.Progress{
 		Status:  handover.Status{Phase: handover.Keying, Waiting: markup, Offered: 0b1110, Struck: 1},
