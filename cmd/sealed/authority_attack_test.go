@@ -166,7 +166,7 @@ func (c *attackedCluster) corrupt(victims []devnet.Process) {
 		check(c.T, err)
 		c.Cleanup(func() { links.Close() })
 		answer := func(m peer.Method, reply func(lie ledger.RegistryProof, request []byte) wire.Value) {
-			links.Handle(m, func(_ context.Context, _ sign.PublicKey, request []byte) ([]byte, error) {
+			links.Handle(m, func(_ context.Context, _ peer.Caller, request []byte) ([]byte, error) {
 				if lie := c.lie.Load(); lie != nil {
 					return wire.Marshal(reply(*lie, request)), nil
 				}

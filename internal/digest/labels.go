@@ -8,6 +8,11 @@ const (
 	GatewayToken Label = "sealed/1/token"
 )
 
+// Links between nodes.
+const (
+	LinkProof Label = "sealed/1/link-proof"
+)
+
 // Clusters for trying and testing.
 const (
 	DevnetSecret Label = "sealed/1/devnet-secret"

@@ -169,7 +169,8 @@ func (f *fakeDealers) order(certificate []byte) {
 }
 
 func (f *fakeDealers) Handle(peer.Method, peer.Handler)         {}
-func (f *fakeDealers) Admit(func(sign.PublicKey) peer.Standing) {}
+func (f *fakeDealers) Show(sign.PublicKey, ...*sign.PrivateKey) {}
+func (f *fakeDealers) Admit(func(peer.Party) peer.Standing)     {}
 
 func (f *fakeDealers) Up(to peer.Addr) bool {
 	f.mu.Lock()

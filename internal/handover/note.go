@@ -111,6 +111,13 @@ var kinds = map[uint8]struct {
 // Kind names the note's body, for logs and metrics.
 func (n *Note) Kind() string { return kinds[n.Body.kind()].name }
 
+// UnderNodeKey reports whether an encoded note is of a kind that a node may post with no
+// seat's key at hand.
+func UnderNodeKey(note []byte) bool {
+	var n Note
+	return wire.Unmarshal(note, &n) == nil && n.Body.kind() == kindAsk
+}
+
 // Sign returns the encoded note by which a seat posts body.
 func (sc Scope) Sign(seat int, identity *sign.PrivateKey, body Body) []byte {
 	n := Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: identity.Public()}

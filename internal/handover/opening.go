@@ -110,7 +110,7 @@ func (p *Participant) plead(s *State, nowMs uint64) {
 			}
 		}
 		if len(plea.Complaints) > 0 {
-			p.out.Direct = append(p.out.Direct, Message{To: peer.Node, Body: wire.Marshal(&plea)})
+			p.out.Direct = append(p.out.Direct, Message{To: peer, Body: wire.Marshal(&plea)})
 		}
 	}
 }
@@ -174,7 +174,7 @@ func (p *Participant) answer(s *State, seat int, complaints []Complaint) error {
 		}
 	}
 	if len(reply.SubShares) > 0 {
-		p.out.Direct = append(p.out.Direct, Message{To: s.sitting.Seats[seat].Node, Body: wire.Marshal(&reply)})
+		p.out.Direct = append(p.out.Direct, Message{To: s.sitting.Seats[seat], Body: wire.Marshal(&reply)})
 	}
 	return nil
 }

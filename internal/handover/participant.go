@@ -40,7 +40,7 @@ type Output struct {
 // A Message is an encoded Opening on its way to one node. The link must be
 // private and must authenticate its sender.
 type Message struct {
-	To   committee.Node
+	To   committee.Seat
 	Body []byte
 }
 
@@ -205,6 +205,20 @@ func (p *Participant) Keys(epoch uint64) *Keys {
 	keys := &Keys{Seat: k.Seat, Signing: sign.KeyFromSeed(k.Signing), Delivery: new(k.Delivery), Storage: k.Storage}
 	if k.Shares != nil {
 		keys.Vault = &vault.Share{Seat: k.Seat, Secret: k.Shares.Vault}
+	}
+	return keys
+}
+
+// Shown returns copies of the keys by which the node's links have their standing: its node
+// key, and the voting keys of its latest seats and offers. The caller erases them.
+func (p *Participant) Shown() []*sign.PrivateKey {
+	const latest = 3 // the sitting epoch's and an offer's, with one to spare
+	keys := []*sign.PrivateKey{new(*p.identity)}
+	if p.founding != nil {
+		keys = append(keys, new(*p.founding))
+	}
+	for _, k := range p.saved.Secrets[max(0, len(p.saved.Secrets)-latest):] {
+		keys = append(keys, sign.KeyFromSeed(k.Signing))
 	}
 	return keys
 }

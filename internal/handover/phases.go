@@ -168,9 +168,9 @@ func (s *State) giveUp(env Env) {
 func (s *State) close(env Env) {
 	next := &committee.Committee{Epoch: s.sitting.Epoch + 1, Round: s.sitting.Round, First: env.Height + 1, Seed: s.seed}
 	for seat, node := range s.winners {
-		keys := committee.Seat{Node: node, Signing: node.Key}
+		keys := committee.Seat{Node: node, Signing: s.IncomingKey(seat)}
 		if offer := s.offers[seat]; offer != nil {
-			keys.Signing, keys.Delivery = offer.Signing, offer.Delivery
+			keys.Delivery = offer.Delivery
 		}
 		next.Seats = append(next.Seats, keys)
 	}

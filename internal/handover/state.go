@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 )
 
@@ -107,6 +108,17 @@ func (s *State) Scope() Scope {
 
 // Incoming returns the winners by seat, or nil if no attempt has any now.
 func (s *State) Incoming() []committee.Node { return s.winners }
+
+// NodeKey returns the key that a node holds now.
+func (s *State) NodeKey(id sign.PublicKey) sign.PublicKey { return id }
+
+// IncomingKey returns the key that a seat's winner would vote with, were the epoch to close now.
+func (s *State) IncomingKey(seat int) sign.PublicKey {
+	if offer := s.offers[seat]; offer != nil {
+		return offer.Signing
+	}
+	return s.NodeKey(s.winners[seat].Key)
+}
 
 // Closing returns the next committee once a note has completed a handover. The
 // block with that note is the epoch's last.

@@ -20,7 +20,6 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -71,7 +70,7 @@ func TestFalseHintsDoNotKeepADealerBehind(t *testing.T) {
 	laterEpoch := binary.BigEndian.AppendUint64([]byte{1}, sitting.Epoch+1)
 	for _, liar := range liars {
 		links := c.impersonate(liar, peer.Options{Listen: liar.Address})
-		links.Handle(remote.Blocks, func(ctx context.Context, _ sign.PublicKey, _ []byte) ([]byte, error) {
+		links.Handle(remote.Blocks, func(ctx context.Context, _ peer.Caller, _ []byte) ([]byte, error) {
 			fooled.Add(1)
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -118,7 +117,7 @@ func (c *cluster) hideOutcome(lucky devnet.Process, matches func(*ledger.Header)
 			}
 			// Precommits for no block must pass, or a round that came too late would never end.
 			outcome := tag == verdict || tag == votes && message[18] == precommit && message[hasIDAt] == 1
-			return height != frozen.Load() || !outcome || to == c.Remote(lucky).Addr
+			return height != frozen.Load() || !outcome || to.Key == lucky.Key
 		}}
 	}
 	return frozen

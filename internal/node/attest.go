@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -78,7 +79,7 @@ func (n *node) attestTip(ctx context.Context, root digest.Hash) (*attestedTip, e
 }
 
 // tip answers a challenge, or proves that the epoch that the asker knows has closed.
-func (n *node) tip(ctx context.Context, from sign.PublicKey, r *remote.TipRequest) ([]byte, error) {
+func (n *node) tip(ctx context.Context, from peer.Caller, r *remote.TipRequest) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)() // the batcher stops with the node
@@ -108,15 +109,15 @@ func (n *node) tip(ctx context.Context, from sign.PublicKey, r *remote.TipReques
 
 // deny signs that a trade is not saved. Only gateways may ask, and each signature
 // takes a turn among the questions.
-func (n *node) deny(ctx context.Context, from sign.PublicKey, r *remote.DenyRequest) ([]byte, error) {
-	if err := n.admitReader(from); err != nil {
+func (n *node) deny(ctx context.Context, from peer.Caller, r *remote.DenyRequest) ([]byte, error) {
+	if err := n.admitReader(from.Key); err != nil {
 		return nil, err
 	}
 	t, _, err := n.awaitVoted(ctx)
 	if err != nil {
 		return nil, err
 	}
-	release, err := n.takeQuestion(ctx, from)
+	release, err := n.takeQuestion(ctx, from.Key)
 	if err != nil {
 		return nil, err
 	}

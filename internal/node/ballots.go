@@ -5,26 +5,30 @@ import (
 	"sync"
 
 	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
 )
 
 // ballot hands a message to its epoch's engine.
-func (n *node) ballot(_ context.Context, from sign.PublicKey, message []byte) ([]byte, error) {
+func (n *node) ballot(_ context.Context, from peer.Caller, message []byte) ([]byte, error) {
 	v, epoch := n.now(), order.EpochOf(message)
 	if epoch < v.Committee.Epoch {
 		return nil, nil
 	}
 	if epoch > v.Committee.Epoch {
-		if sender, _, ok := v.Registry.Node(from); ok {
+		if sender, _, ok := v.Registry.Node(from.Key); ok {
 			n.hint(sender)
 		}
 	}
+	if from.Standing != peer.Insider {
+		return nil, nil
+	}
 	started := func() bool { t := n.term(epoch); return t != nil && t.engine.Load() != nil }
-	if !started() && v.dealsOrWon(n.self) && v.dealsOrWon(from) && n.early.hold(earlyBallot{from, message}, started) {
+	if !started() && v.dealsOrWon(n.self) && v.dealsOrWon(from.Key) && n.early.hold(earlyBallot{from.Key, message}, started) {
 		return nil, nil
 	}
 	if t := n.term(epoch); t != nil {
-		t.receive(from, message)
+		t.receive(from.Key, message)
 	}
 	return nil, nil
 }

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/quorum"
@@ -104,12 +106,21 @@ func (n *node) askHeight(q catchup.Question) {
 	ctx, cancel := context.WithTimeout(n.ctx, catchup.QuestionTimeout)
 	defer cancel()
 	var claimed uint64
-	s, err := remote.At(n.Network, q.To).Status(ctx, remote.StatusRequest{})
-	ok := err == nil && s.Ledger == n.now().Ledger
-	if ok {
-		claimed, ok = s.Height, !s.Behind // a dealer that has lost blocks is asked again later
-	} else if err == nil {
+	dealer := remote.Dealer(n.Network, committee.Seat{Node: q.To, Signing: q.Voting})
+	s, err := dealer.VotersStatus(ctx)
+	proven := !errors.Is(err, code.Unauthenticated)
+	if !proven {
+		s, err = dealer.Status(ctx, remote.StatusRequest{})
+	}
+	ok := false
+	switch v := n.now(); {
+	case err != nil:
+	case s.Ledger != v.Ledger:
 		n.foreigner.Store(&q.To.Name)
+	case proven:
+		claimed, ok = s.Height, !s.Behind // a dealer that has lost blocks is asked again later
+	case s.Height > v.Tip.Height:
+		n.hint(q.To)
 	}
 	n.plan.tell(func(p *catchup.Planner, now time.Time) { p.Answered(now, q, claimed, ok) })
 }

@@ -33,7 +33,7 @@ type hoarder struct {
 }
 
 func (h hoarder) Handle(m peer.Method, honestly peer.Handler) {
-	h.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, request []byte) ([]byte, error) {
+	h.Network.Handle(m, func(ctx context.Context, from peer.Caller, request []byte) ([]byte, error) {
 		if m == remote.Deliver && h.refuses() || (m == remote.Columns || m == remote.Repair) && h.withholds() {
 			return nil, code.Unavailable
 		}

@@ -85,19 +85,21 @@ func TestStandbysThatFloodHoldUpOnlyTheirLike(t *testing.T) {
 		{"a standby behind one liar", c.standbys[1:2], c.standbys[0], old, old},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			_, handlers := c.dealer()
+			n, handlers := c.dealer()
 			c.fs.gate = make(chan struct{})
 			c.fs.reads.Store(0)
 			var calls sync.WaitGroup
 			for i := range 1000 {
-				calls.Go(func() { handlers[remote.Blocks](context.Background(), test.liars[i%len(test.liars)], test.flood) })
+				calls.Go(func() {
+					handlers[remote.Blocks](context.Background(), n.caller(test.liars[i%len(test.liars)]), test.flood)
+				})
 			}
 			synctest.Wait()
 			reads := c.fs.reads.Load()
 			if reads == 0 || reads > 100 {
 				t.Errorf("%s: %d reads at once", test.name, reads)
 			}
-			calls.Go(func() { handlers[remote.Blocks](context.Background(), test.honest, test.request) })
+			calls.Go(func() { handlers[remote.Blocks](context.Background(), n.caller(test.honest), test.request) })
 			if synctest.Wait(); c.fs.reads.Load() == reads {
 				t.Errorf("%s waits behind the flood", test.name)
 			}
@@ -122,7 +124,7 @@ func TestCallsForARepairDoNotOutliveTheirLinks(t *testing.T) {
 			open.Add(1)
 			go func() {
 				defer open.Add(-1)
-				handlers[remote.Repair](link, c.standbys[0], c.batch[:])
+				handlers[remote.Repair](link, n.caller(c.standbys[0]), c.batch[:])
 			}()
 		}
 		synctest.Wait()

@@ -10,8 +10,8 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/recovery"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -191,7 +191,7 @@ func (n *node) blameIfForged(from remote.Node, err error) {
 
 // serveBlock also serves a block beyond a hole in this node's history, so that
 // nodes with different holes mend one another.
-func (n *node) serveBlock(ctx context.Context, from sign.PublicKey, height *remote.Height) ([]byte, error) {
+func (n *node) serveBlock(ctx context.Context, from peer.Caller, height *remote.Height) ([]byte, error) {
 	release, err := n.lookBack(ctx, from)
 	if err != nil {
 		return nil, err

@@ -9,7 +9,9 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -19,10 +21,10 @@ func openingSlots() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 
 // deliver checks this dealer's shares of a batch, syncs the valid ones to disk,
 // and only then acknowledges them. A bad share costs one bit in the ack.
-func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delivery) ([]byte, error) {
+func (n *node) deliver(ctx context.Context, from peer.Caller, d *batch.Delivery) ([]byte, error) {
 	m := &d.Manifest
-	if !n.now().gateways[from] || m.Gateway != from {
-		return nil, n.blame(from, "batch", code.Unauthenticated.Errorf("a batch must come from the gateway that it names"))
+	if !n.now().gateways[from.Key] || m.Gateway != from.Key {
+		return nil, n.blame(from.Key, "batch", code.Unauthenticated.Errorf("a batch must come from the gateway that it names"))
 	}
 	if !await(ctx, &n.changed, blockWait, n.caughtUp.Load) {
 		return nil, errCatchingUp
@@ -35,11 +37,11 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	id := m.Header.ID(t.scope.Ledger)
 
 	t.reserve.wait(ctx, id, m.Count)
-	release, err := n.opening.take(ctx, from)
+	release, err := n.opening.take(ctx, from.Key)
 	if err != nil {
 		return nil, err
 	}
-	ackless, err := t.admit(from, id, m)
+	ackless, err := t.admit(from.Key, id, m)
 	if err != nil {
 		release()
 		return nil, err
@@ -53,11 +55,11 @@ func (n *node) deliver(ctx context.Context, from sign.PublicKey, d *batch.Delive
 	t.reserve.opened(time.Since(began))
 	release()
 	if err != nil {
-		return nil, n.blame(from, "batch", err)
+		return nil, n.blame(from.Key, "batch", err)
 	}
 	defer clear(keyShares)
 	if t.contradicts(id, refused) {
-		return nil, n.blame(from, "batch", code.BadBatch.Errorf("it was delivered before, with other shares"))
+		return nil, n.blame(from.Key, "batch", code.BadBatch.Errorf("it was delivered before, with other shares"))
 	}
 
 	if err := n.keepDelivery(id, d); err != nil {
@@ -131,23 +133,23 @@ func (t *term) admit(gateway sign.PublicKey, id batch.ID, m *batch.Manifest) (ac
 }
 
 // certify puts a gateway's certificate on the agenda.
-func (n *node) certify(_ context.Context, from sign.PublicKey, c *batch.Certificate) ([]byte, error) {
+func (n *node) certify(_ context.Context, from peer.Caller, c *batch.Certificate) ([]byte, error) {
 	v := n.now()
-	if !v.gateways[from] {
-		return nil, n.blame(from, "certificate", code.Unauthenticated.Errorf("only a gateway may certify"))
+	if !v.gateways[from.Key] {
+		return nil, n.blame(from.Key, "certificate", code.Unauthenticated.Errorf("only a gateway may certify"))
 	}
 	t := n.term(c.Epoch)
 	if t == nil || t.committee != v.Committee || !t.wants(c) {
 		return nil, nil
 	}
 	if err := t.verify(c); err != nil {
-		return nil, n.blame(from, "certificate", err)
+		return nil, n.blame(from.Key, "certificate", err)
 	}
 	t.reserve.certified(c)
 	offer := func(m *batch.Manifest) {
 		// It takes up the room of the gateway that its batch names.
-		if !c.Matches(v.Ledger, &m.Header) || m.Gateway != from {
-			n.blame(from, "certificate", code.BadBatch.Errorf("it miscounts its batch, or that is another gateway's"))
+		if !c.Matches(v.Ledger, &m.Header) || m.Gateway != from.Key {
+			n.blame(from.Key, "certificate", code.BadBatch.Errorf("it miscounts its batch, or that is another gateway's"))
 			return
 		}
 		t.offer(ledger.Offer{Certificate: c, Manifest: m})
@@ -172,7 +174,7 @@ func (n *node) certify(_ context.Context, from sign.PublicKey, c *batch.Certific
 }
 
 // post puts a handover message or a decree on the agenda.
-func (n *node) post(_ context.Context, from sign.PublicKey, note *ledger.Note) ([]byte, error) {
+func (n *node) post(_ context.Context, from peer.Caller, note *ledger.Note) ([]byte, error) {
 	v := n.now()
 	t := n.term(v.Committee.Epoch)
 	if t == nil || t.knows(note) {
@@ -182,17 +184,17 @@ func (n *node) post(_ context.Context, from sign.PublicKey, note *ledger.Note) (
 	case "", code.Unavailable:
 		// Honest nodes post only their own notes, and repeat them. So a winner that
 		// this dealer does not know of yet loses a second at most.
-		if v.gateways[from] || v.dealsOrWon(from) {
-			t.post(*note, from)
+		if from.Standing == peer.Insider || handover.UnderNodeKey(note.Handover) && v.dealsOrWon(from.Key) {
+			t.post(*note, from.Key)
 		}
 		if err == nil && note.Decree != nil && note.Decree.Act == ledger.WriteOff {
 			t.proposedWriteOff.Store(&note.Decree.Lost)
 		}
 	case code.Replayed, code.ExpiredDecree, code.ForeignDecree: // an honest gateway relays these too
-		n.metrics.stale.WithLabelValues(v.names[from]).Inc()
-		n.Log.Debug("dropped a note", "sender", v.names[from], "error", err)
+		n.metrics.stale.WithLabelValues(v.names[from.Key]).Inc()
+		n.Log.Debug("dropped a note", "sender", v.names[from.Key], "error", err)
 	default:
-		n.blame(from, "note", err)
+		n.blame(from.Key, "note", err)
 	}
 	return nil, nil
 }

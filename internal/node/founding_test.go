@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/seal/sealtest"
 	"tidewater.example/sealed/internal/sign"
@@ -67,12 +68,19 @@ func TestFoundersThatLoseTheirDisks(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	keyless, wiped := c.Nodes()[0], c.Nodes()[1]
 	ok(t, os.WriteFile(c.FoundingKeyPath(keyless), make([]byte, 100), 0o600)) // as a crash in mid-erasure leaves it
-	early := c.Nodes()[:3]
-	c.start(early...)
+	// The fourth founder tells its height, since a keyless one's word counts for nothing, but is kept out of the voting.
+	early, fourth, plain := c.Nodes()[:3], c.Nodes()[3], c.network
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		return sieve{n, func(to peer.Addr, m peer.Method, _ []byte) bool {
+			return m != remote.Vote || p != fourth && to.Key != fourth.Key
+		}}
+	}
+	c.start(c.Nodes()...)
 	for _, p := range early {
 		c.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp && s.Voting == (p != keyless) })
 	}
-	c.stop(early...)
+	c.stop(c.Nodes()...)
+	c.network = plain
 	c.wipe(wiped)
 	c.up().save(2)
 

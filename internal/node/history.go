@@ -12,7 +12,6 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/recovery"
-	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/store/segment"
@@ -24,15 +23,6 @@ type view struct {
 	*ledger.State
 	block *ledger.Block // the tip; nil before the first, and perhaps while the node is behind its own log
 	*directory
-}
-
-// A directory says who is who. It changes only with a note or an epoch.
-type directory struct {
-	names     map[sign.PublicKey]string // of every node and gateway
-	gateways  map[sign.PublicKey]bool
-	standings map[sign.PublicKey]peer.Standing
-	seat      int // of this node's pool, or -1 until the ledger lists it
-	dealer    bool
 }
 
 func (n *node) now() *view { return n.view.Load() }
@@ -47,32 +37,7 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	if before != nil && before.Registry == s.Registry && before.Committee == s.Committee {
 		return &view{s, tip, before.directory}
 	}
-	d := &directory{
-		names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool),
-		standings: make(map[sign.PublicKey]peer.Standing), seat: -1,
-	}
-	for seat, pool := range s.Registry.Pools {
-		for _, member := range pool {
-			d.standings[member.Key] = peer.Outsider
-			if d.names[member.Key] = member.Name; member.Key == n.self {
-				d.seat = seat
-			}
-		}
-	}
-	// A node that was replaced after it was drawn still serves its round.
-	for seat, dealer := range s.Committee.Seats {
-		d.standings[dealer.Key] = peer.Insider
-		if d.names[dealer.Key] = dealer.Name; dealer.Key == n.self {
-			d.seat, d.dealer = seat, true
-		}
-	}
-	for _, dealer := range s.Handover.Incoming() {
-		d.names[dealer.Key], d.standings[dealer.Key] = dealer.Name, peer.Insider
-	}
-	for _, g := range s.Registry.Gateways {
-		d.names[g.Key], d.gateways[g.Key], d.standings[g.Key] = g.Name, true, peer.Insider
-	}
-	return &view{s, tip, d}
+	return &view{s, tip, newDirectory(s, n.self)}
 }
 
 // publish makes v the node's view. A node that was replaced may come back in

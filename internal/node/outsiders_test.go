@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -21,6 +22,15 @@ func bare(l *ledgertest.Ledger, self sign.PublicKey) *node {
 	n.keyring = keyring.New(disktest.NewMem(), "/")
 	n.view.Store(n.newView(l.State, nil, nil))
 	return n
+}
+
+// caller returns how n takes the true holder of an ID's keys.
+func (n *node) caller(id sign.PublicKey) peer.Caller {
+	standing := n.now().standing(peer.Party{ID: id, Holds: func(sign.PublicKey) bool { return true }})
+	if standing == peer.Stranger {
+		return peer.Caller{}
+	}
+	return peer.Caller{Key: id, Standing: standing}
 }
 
 // Early notes cannot be checked, and hundreds of standbys may lie. If each had
@@ -36,7 +46,7 @@ func TestOutsidersNotesStayOffTheAgenda(t *testing.T) {
 	next.Attempt++
 	for from, kept := range map[sign.PublicKey]bool{dealers[1].Key: true, l.Gateway.Public(): true, {1}: false} {
 		early := ledger.Note{Handover: next.Sign(0, sign.NewKey(), new(handover.Enough))}
-		if n.post(t.Context(), from, &early); own.agenda.Knows(early.Hash(), time.Now()) != kept {
+		if n.post(t.Context(), n.caller(from), &early); own.agenda.Knows(early.Hash(), time.Now()) != kept {
 			t.Errorf("a note from %v should be kept: %v", from, kept)
 		}
 	}
@@ -52,7 +62,7 @@ func TestEarlyBallotsAreHeldOnlyAmongDealers(t *testing.T) {
 		held     int
 	}{{a, b, 1}, {outsider, b, 0}, {a, outsider, 0}} {
 		n := bare(l, c.to)
-		if n.ballot(t.Context(), c.from, message); len(n.early.release(func() {})) != c.held {
+		if n.ballot(t.Context(), n.caller(c.from), message); len(n.early.release(func() {})) != c.held {
 			t.Errorf("from %v to %v, %d should be held", c.from, c.to, c.held)
 		}
 	}
@@ -66,7 +76,7 @@ func TestNobodyCanCrowdOutALateOpening(t *testing.T) {
 	n.whispers = make(chan whisper, 256)
 	for _, from := range []sign.PublicKey{{1}, l.Gateway.Public(), dealers[1].Key, dealers[2].Key} {
 		for range 1000 {
-			n.whisper(t.Context(), from, new(remote.Whispered))
+			n.whisper(t.Context(), n.caller(from), new(remote.Whispered))
 		}
 	}
 	close(n.whispers)
@@ -76,5 +86,33 @@ func TestNobodyCanCrowdOutALateOpening(t *testing.T) {
 	}
 	if len(heard) != 2 || !heard[dealers[1].Key] || !heard[dealers[2].Key] {
 		t.Errorf("heard %v, want the two dealers", heard)
+	}
+}
+
+// A dealer's node key is worth less than its voting key: whoever has the first alone
+// must not be able to speak for the seat.
+func TestANodeKeyDoesNotSpeakForASeat(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	dealers := l.State.Committee.Seats
+	n := bare(l, dealers[0].Key)
+	own := &term{node: n, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)}
+	n.terms.add(own)
+	id := dealers[1].Key
+	holding := func(held sign.PublicKey) peer.Standing {
+		return n.now().standing(peer.Party{ID: id, Holds: func(key sign.PublicKey) bool { return key == held }})
+	}
+	if holding(dealers[1].Signing) != peer.Insider || holding(dealers[2].Signing) != peer.Stranger {
+		t.Error("a seat's standing does not follow its voting key")
+	}
+
+	thief := peer.Caller{Key: id, Standing: holding(l.State.Handover.NodeKey(id))}
+	next := l.State.Handover.Scope()
+	next.Attempt++
+	early := ledger.Note{Handover: next.Sign(1, sign.NewKey(), new(handover.Enough))}
+	n.post(t.Context(), thief, &early)
+	n.ballot(t.Context(), thief, binary.BigEndian.AppendUint64([]byte{1}, l.State.Committee.Epoch))
+	n.whisper(t.Context(), thief, new(remote.Whispered))
+	if own.agenda.Knows(early.Hash(), time.Now()) || len(n.early.release(func() {})) > 0 || len(n.whispers) > 0 {
+		t.Error("a note, a vote or a late opening was taken under the node key")
 	}
 }

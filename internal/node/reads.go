@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -51,8 +52,8 @@ func (n *node) takeQuestion(ctx context.Context, gateway sign.PublicKey) (releas
 }
 
 // lookup returns a trade's receipt.
-func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([]byte, error) {
-	if err := n.admitReader(from); err != nil {
+func (n *node) lookup(ctx context.Context, from peer.Caller, id *share.ID) ([]byte, error) {
+	if err := n.admitReader(from.Key); err != nil {
 		return nil, err
 	}
 	position, saved, err := n.store.Position(*id)
@@ -67,7 +68,7 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 	} else if !saved {
 		return nil, code.UnknownID.Errorf("no trade with this ID up to block %d", n.now().Tip.Height)
 	}
-	release, err := n.takeQuestion(ctx, from)
+	release, err := n.takeQuestion(ctx, from.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -90,8 +91,8 @@ func (n *node) lookup(ctx context.Context, from sign.PublicKey, id *share.ID) ([
 
 // read answers a query. A grant is in force as soon as a quorum has voted for its
 // block, so a dealer denies a reader only as it would a trade: see awaitVoted.
-func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]byte, error) {
-	if err := n.admitReader(from); err != nil {
+func (n *node) read(ctx context.Context, from peer.Caller, q *read.Query) ([]byte, error) {
+	if err := n.admitReader(from.Key); err != nil {
 		return nil, err
 	}
 	if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= q.Height }) || q.Height == 0 {
@@ -110,9 +111,9 @@ func (n *node) read(ctx context.Context, from sign.PublicKey, q *read.Query) ([]
 		voted = e.Locked()
 	}
 	// Only a reader that would be turned away waits for the vote, and it holds no slot meanwhile.
-	answer, unsure, err := t.answer(ctx, from, q, voted)
+	answer, unsure, err := t.answer(ctx, from.Key, q, voted)
 	if unsure && e != nil && await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
-		answer, _, err = t.answer(ctx, from, q, voted)
+		answer, _, err = t.answer(ctx, from.Key, q, voted)
 	}
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -81,13 +82,13 @@ func (n *node) delegate(id batch.ID, m *batch.Manifest) (done bool, err error) {
 	return false, nil
 }
 
-func (n *node) serveRepair(ctx context.Context, from sign.PublicKey, id *batch.ID) ([]byte, error) {
+func (n *node) serveRepair(ctx context.Context, from peer.Caller, id *batch.ID) ([]byte, error) {
 	v := n.now()
-	if !v.isPoolMate(from) {
+	if !v.isPoolMate(from.Key) {
 		return nil, code.Unauthenticated.Errorf("only a pool mate may ask")
 	}
 	if _, held := n.store.Has(*id); !held {
-		release, err := n.mending.take(ctx, from)
+		release, err := n.mending.take(ctx, from.Key)
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -34,16 +35,16 @@ type whisper struct {
 
 // whisper queues a sitting dealer's late opening. Each seat has room of its own,
 // and what does not fit will be sent again.
-func (n *node) whisper(_ context.Context, from sign.PublicKey, w *remote.Whispered) ([]byte, error) {
-	seat, seated := n.now().Committee.SeatOf(from)
-	if !seated {
+func (n *node) whisper(_ context.Context, from peer.Caller, w *remote.Whispered) ([]byte, error) {
+	seat, seated := n.now().Committee.SeatOf(from.Key)
+	if !seated || from.Standing != peer.Insider {
 		return nil, nil
 	}
 	if n.whispering[seat].Add(1) > whispersPerSeat {
 		n.whispering[seat].Add(-1)
 		return nil, nil
 	}
-	n.whispers <- whisper{seat, from, *w}
+	n.whispers <- whisper{seat, from.Key, *w}
 	return nil, nil
 }
 
@@ -105,6 +106,13 @@ func (n *node) act(p *handover.Participant, v *view, out handover.Output) error 
 			return err
 		}
 	}
+	if out.KeysChanged || out.Save != nil {
+		shown := p.Shown()
+		n.Network.Show(n.self, shown...)
+		for _, key := range shown {
+			clear(key[:])
+		}
+	}
 	if out.KeysChanged {
 		if err := n.beginTerms(p, v); err != nil {
 			return err
@@ -118,14 +126,14 @@ func (n *node) act(p *handover.Participant, v *view, out handover.Output) error 
 		encoded := wire.Marshal(note)
 		for _, dealer := range remote.Dealers(n.Network, v.Committee) {
 			if dealer.Addr.Key == n.self {
-				n.post(n.ctx, n.self, note)
+				n.post(n.ctx, peer.Caller{Key: n.self, Standing: peer.Insider}, note)
 			} else {
 				dealer.Post(encoded)
 			}
 		}
 	}
 	for _, m := range out.Direct {
-		n.Network.Send(remote.At(n.Network, m.To).Addr, remote.Whisper, wire.Marshal((*remote.Whispered)(&m.Body)))
+		n.Network.Send(remote.Dealer(n.Network, m.To).Addr, remote.Whisper, wire.Marshal((*remote.Whispered)(&m.Body)))
 	}
 	// Winners dial each other ahead of time, so that their first block is prompt.
 	if incoming := v.Handover.Incoming(); slices.ContainsFunc(incoming, n.is) {

@@ -13,7 +13,6 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -40,19 +39,19 @@ func (n *node) serve() {
 	handle(n, remote.Deny, n.deny)
 	handle(n, remote.Read, n.read)
 
-	n.Network.Admit(func(key sign.PublicKey) peer.Standing { return n.now().standings[key] })
+	n.Network.Admit(func(p peer.Party) peer.Standing { return n.now().standing(p) })
 }
 
 // handle decodes a method's requests, and ties their handling to the node's life.
-func handle[T any, P wire.Pointer[T]](n *node, m peer.Method, h func(context.Context, sign.PublicKey, P) ([]byte, error)) {
-	n.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, data []byte) ([]byte, error) {
+func handle[T any, P wire.Pointer[T]](n *node, m peer.Method, h func(context.Context, peer.Caller, P) ([]byte, error)) {
+	n.Network.Handle(m, func(ctx context.Context, from peer.Caller, data []byte) ([]byte, error) {
 		if !n.running.Begin() {
 			return nil, errStopping
 		}
 		defer n.running.End()
 		request := P(new(T))
 		if err := wire.Unmarshal(data, request); err != nil {
-			return nil, n.blame(from, m.Name, code.Malformed.Errorf("%v", err))
+			return nil, n.blame(from.Key, m.Name, code.Malformed.Errorf("%v", err))
 		}
 		return h(ctx, from, request)
 	})
@@ -67,35 +66,27 @@ const (
 )
 
 // lookBack waits for a turn to read history. Dealers and gateways do not wait
-// behind standbys.
-func (n *node) lookBack(ctx context.Context, from sign.PublicKey) (release func(), err error) {
-	if n.now().standings[from] == peer.Insider {
-		return n.lookingBack.take(ctx, from)
+// behind standbys, and all strangers share one queue, since keys cost nothing.
+func (n *node) lookBack(ctx context.Context, from peer.Caller) (release func(), err error) {
+	if from.Standing == peer.Insider {
+		return n.lookingBack.take(ctx, from.Key)
 	}
-	return n.trailing.take(ctx, n.queueOf(from))
+	return n.trailing.take(ctx, from.Key)
 }
 
 // lookAt is lookBack for the blocks from a height on. Those who keep up do not
 // wait behind those who do not, and dealers and gateways then wait for nobody.
-func (n *node) lookAt(ctx context.Context, from sign.PublicKey, height uint64) (release func(), err error) {
-	switch v := n.now(); {
-	case height < v.Tip.Height:
+func (n *node) lookAt(ctx context.Context, from peer.Caller, height uint64) (release func(), err error) {
+	switch {
+	case height < n.now().Tip.Height:
 		return n.lookBack(ctx, from)
-	case v.standings[from] == peer.Insider:
+	case from.Standing == peer.Insider:
 		return func() {}, nil
 	}
-	return n.following.take(ctx, n.queueOf(from))
+	return n.following.take(ctx, from.Key)
 }
 
-// queueOf puts all strangers in one queue, since keys cost nothing.
-func (n *node) queueOf(from sign.PublicKey) sign.PublicKey {
-	if n.now().standings[from] == peer.Stranger {
-		return sign.PublicKey{}
-	}
-	return from
-}
-
-func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusRequest) ([]byte, error) {
+func (n *node) status(_ context.Context, _ peer.Caller, r *remote.StatusRequest) ([]byte, error) {
 	v, holes := n.now(), n.holes.Load()
 	s := remote.StatusReply{
 		Ledger: v.Ledger, Epoch: v.Committee.Epoch, Round: v.Committee.Round,
@@ -117,7 +108,7 @@ func (n *node) status(_ context.Context, _ sign.PublicKey, r *remote.StatusReque
 	return wire.Marshal(&s), nil
 }
 
-func (n *node) registry(_ context.Context, _ sign.PublicKey, r *remote.RegistryRequest) ([]byte, error) {
+func (n *node) registry(_ context.Context, _ peer.Caller, r *remote.RegistryRequest) ([]byte, error) {
 	v := n.now()
 	if v.block == nil {
 		return nil, errNotHeld
@@ -139,7 +130,7 @@ func describe(s handover.Status) string {
 	return s.Phase.String()
 }
 
-func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.BlocksRequest) ([]byte, error) {
+func (n *node) blocks(ctx context.Context, from peer.Caller, r *remote.BlocksRequest) ([]byte, error) {
 	v := n.now()
 	height := r.Height
 	switch {
@@ -178,7 +169,7 @@ func (n *node) blocks(ctx context.Context, from sign.PublicKey, r *remote.Blocks
 		// A pool mate keeps what it is sent, so a batch's later entries need nothing.
 		for i := 0; r.Manifests && i < len(b.Body.Entries) && room > -remote.ReplyBudget; i++ {
 			if id := b.Body.Entries[i].Certificate.Batch; !r.Columns || n.store.FirstOrdered(id) == height {
-				room -= n.attach(&reply, id, r.Columns && v.names[from] != "")
+				room -= n.attach(&reply, id, r.Columns)
 			}
 		}
 	}
@@ -228,7 +219,7 @@ func (n *node) attach(reply *remote.BlocksReply, id batch.ID, withColumn bool) i
 	return size
 }
 
-func (n *node) successions(ctx context.Context, from sign.PublicKey, first *remote.Epoch) ([]byte, error) {
+func (n *node) successions(ctx context.Context, from peer.Caller, first *remote.Epoch) ([]byte, error) {
 	release, err := n.lookBack(ctx, from)
 	if err != nil {
 		return nil, err
@@ -247,7 +238,7 @@ func (n *node) successions(ctx context.Context, from sign.PublicKey, first *remo
 
 var errNotHeld = code.Unavailable.Errorf("this node does not hold that")
 
-func (n *node) serveManifest(ctx context.Context, from sign.PublicKey, id *batch.ID) ([]byte, error) {
+func (n *node) serveManifest(ctx context.Context, from peer.Caller, id *batch.ID) ([]byte, error) {
 	release, err := n.lookBack(ctx, from)
 	if err != nil {
 		return nil, err
@@ -260,7 +251,7 @@ func (n *node) serveManifest(ctx context.Context, from sign.PublicKey, id *batch
 	return wire.Marshal(m), nil
 }
 
-func (n *node) serveColumns(ctx context.Context, from sign.PublicKey, id *batch.ID) ([]byte, error) {
+func (n *node) serveColumns(ctx context.Context, from peer.Caller, id *batch.ID) ([]byte, error) {
 	release, err := n.lookBack(ctx, from)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -27,8 +26,8 @@ type switchboard struct {
 	handlers map[peer.Method]peer.Handler
 }
 
-func (s switchboard) Handle(m peer.Method, h peer.Handler)     { s.handlers[m] = h }
-func (s switchboard) Admit(func(sign.PublicKey) peer.Standing) {}
+func (s switchboard) Handle(m peer.Method, h peer.Handler) { s.handlers[m] = h }
+func (s switchboard) Admit(func(peer.Party) peer.Standing) {}
 
 // A stuckDisk counts the reads of the log, and fails them once gate is closed.
 type stuckDisk struct {
@@ -80,7 +79,7 @@ func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
 			n.serve()
 			var calls sync.WaitGroup
 			for range 1000 {
-				calls.Go(func() { network.handlers[method](context.Background(), liar, request) })
+				calls.Go(func() { network.handlers[method](context.Background(), n.caller(liar), request) })
 			}
 			synctest.Wait()
 			if reads := fs.reads.Load(); reads == 0 || reads > 100 {

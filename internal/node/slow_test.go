@@ -20,8 +20,8 @@ type meddler struct {
 }
 
 func (n meddler) Handle(m peer.Method, h peer.Handler) {
-	n.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, data []byte) ([]byte, error) {
-		if err := n.in(ctx, m, from); err != nil {
+	n.Network.Handle(m, func(ctx context.Context, from peer.Caller, data []byte) ([]byte, error) {
+		if err := n.in(ctx, m, from.Key); err != nil {
 			return nil, err
 		}
 		return h(ctx, from, data)

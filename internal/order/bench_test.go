@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // BenchmarkCommittee runs 64 engines in one process, with real signatures and
@@ -130,10 +129,10 @@ func overTLS(c *cluster) {
 			c.t.Fatal(err)
 		}
 		c.t.Cleanup(func() { l.Close() })
-		l.Admit(func(sign.PublicKey) peer.Standing { return peer.Insider })
-		l.Handle(orderMethod, func(_ context.Context, from sign.PublicKey, msg []byte) ([]byte, error) {
+		l.Admit(func(peer.Party) peer.Standing { return peer.Insider })
+		l.Handle(orderMethod, func(_ context.Context, from peer.Caller, msg []byte) ([]byte, error) {
 			if e := d.engine.Load(); e != nil {
-				e.Receive(slices.Index(c.chain.Keys, from), msg)
+				e.Receive(slices.Index(c.chain.Keys, from.Key), msg)
 			}
 			return nil, nil
 		})

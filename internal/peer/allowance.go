@@ -3,8 +3,6 @@ package peer
 import (
 	"cmp"
 	"slices"
-
-	"tidewater.example/sealed/internal/sign"
 )
 
 // Hundreds of outsiders may lie, so what each may hold must not simply add up.
@@ -65,25 +63,26 @@ func (l *Links) account(to *guest, bytes int) {
 func (l *Links) review() {
 	type queue struct {
 		*guest
+		from  Caller
 		bytes int
 		since int64
 	}
 	var queues []queue
-	ofKey := make(map[sign.PublicKey]int)
+	ofKey := make(map[Caller]int)
 	for _, g := range l.hosted() {
-		if bytes := g.backlog(); bytes > 0 && g.ctx.Err() == nil {
+		if bytes, from := g.backlog(), g.caller.Load(); bytes > 0 && from != nil && g.ctx.Err() == nil {
 			bytes += burstSize // a writer that is stuck holds its buffer
-			queues = append(queues, queue{g, bytes, g.drained.Load()})
-			ofKey[g.key] += bytes
+			queues = append(queues, queue{g, *from, bytes, g.drained.Load()})
+			ofKey[*from] += bytes
 		}
 	}
 	slices.SortFunc(queues, func(a, b queue) int { return cmp.Compare(b.since, a.since) })
 	var pools [standings]int
 	for _, q := range queues {
-		if ofKey[q.key] <= sureUnread {
+		if ofKey[q.from] <= sureUnread {
 			continue
 		}
-		pool := &pools[q.standing.Load()]
+		pool := &pools[q.from.Standing]
 		if *pool += q.bytes; *pool > pooledUnread {
 			q.drop(errUnread)
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -23,24 +22,18 @@ func crowded(t *testing.T) (server *Links, to Addr, insider *sign.PrivateKey) {
 	}
 	t.Cleanup(func() { server.Close() })
 	server.Handle(echo, echoes)
-	server.Admit(func(key sign.PublicKey) Standing {
-		if key == insider.Public() {
+	server.Admit(func(p Party) Standing {
+		if p.Holds(insider.Public()) {
 			return Insider
 		}
 		return Outsider
 	})
-	return server, Addr{key.Public(), server.Address()}, insider
+	return server, Addr{key.Public(), server.Address(), key.Public()}, insider
 }
 
 // ask makes calls on a link of their own, and leaves the answers unread.
 func ask(t *testing.T, key *sign.PrivateKey, to Addr, m Method, calls int) *tls.Conn {
-	config := pin.Client(func(sign.PublicKey) bool { return true })
-	config.Certificates, config.NextProtos = []tls.Certificate{pin.Certificate(key)}, []string{protocol}
-	conn, err := tls.Dial("tcp", to.Address, config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { conn.NetConn().Close() })
+	conn := dialAs(t, key, to)
 	var requests []byte
 	for call := range uint32(calls) {
 		requests = header{kind: kindCall, method: m.ID, call: call}.append(requests)
@@ -139,7 +132,7 @@ func TestLiarsCannotHaveASlowReaderCutOff(t *testing.T) {
 	var answered atomic.Int32
 	serve := func(id uint8, size int) Method {
 		m, reply := Method{ID: id, MaxReply: size}, make([]byte, size)
-		server.Handle(m, func(context.Context, sign.PublicKey, []byte) ([]byte, error) {
+		server.Handle(m, func(context.Context, Caller, []byte) ([]byte, error) {
 			defer answered.Add(1)
 			return reply, nil
 		})
@@ -177,7 +170,8 @@ func queues(l *Links) (count int) {
 func TestAPongBeginsAQueue(t *testing.T) {
 	l, g := new(Links), &guest{link: newLink(t.Context())}
 	l.replied.Store(1 << 20)
-	g.known.Store(true)
+	g.hear(introduction{})
+	g.caller.Store(&Caller{Standing: Outsider})
 	g.busy.Store(true)
 	l.tick(g)
 	l.reply(g, frame{kind: kindReply}, maxQueued)

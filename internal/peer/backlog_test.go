@@ -2,12 +2,8 @@ package peer
 
 import (
 	"context"
-	"crypto/tls"
 	"sync/atomic"
 	"testing"
-
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // Hundreds of standbys may lie. What each may leave unread is bounded, but
@@ -17,18 +13,12 @@ func TestPeersThatReadNothingCannotFillMemory(t *testing.T) {
 	client, server, to := pair(t)
 	reply := make([]byte, public.MaxReply)
 	var answered atomic.Int32
-	server.Handle(public, func(context.Context, sign.PublicKey, []byte) ([]byte, error) {
+	server.Handle(public, func(context.Context, Caller, []byte) ([]byte, error) {
 		defer answered.Add(1)
 		return reply, nil
 	})
 	for i := range int32(liars) {
-		config := pin.Client(func(sign.PublicKey) bool { return true })
-		config.Certificates, config.NextProtos = pin.Server(sign.NewKey()).Certificates, []string{protocol}
-		conn, err := tls.Dial("tcp", to.Address, config)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
+		conn := dialRaw(t, to)
 		var requests []byte
 		for call := range uint32(calls) {
 			requests = header{kind: kindCall, method: public.ID, call: call}.append(requests)

@@ -30,7 +30,7 @@ func errOf(_ []byte, err error) error { return err }
 // blocks serves a method with a handler that waits to be released.
 func blocks(l *Links, m Method) (entered *atomic.Int32, release func()) {
 	entered, released := new(atomic.Int32), make(chan struct{})
-	l.Handle(m, func(ctx context.Context, _ sign.PublicKey, _ []byte) ([]byte, error) {
+	l.Handle(m, func(ctx context.Context, _ Caller, _ []byte) ([]byte, error) {
 		entered.Add(1)
 		select {
 		case <-released:
@@ -41,22 +41,10 @@ func blocks(l *Links, m Method) (entered *atomic.Int32, release func()) {
 	return entered, sync.OnceFunc(func() { close(released) })
 }
 
-func TestOnlyTheRightKeyIsTrusted(t *testing.T) {
-	client, _, to := pair(t)
-	want(t, code.Unavailable, errOf(client.Call(t.Context(), Addr{sign.NewKey().Public(), to.Address}, echo, nil)))
-	anyone := Addr{Address: to.Address}
-	want(t, code.Unavailable, errOf(client.Call(t.Context(), anyone, echo, nil)))
-	for trusted, outcome := range map[sign.PublicKey]code.Code{to.Key: "", {1}: code.Unavailable} {
-		l, _ := New(sign.NewKey(), Options{Trusts: func(key sign.PublicKey) bool { return key == trusted }})
-		defer l.Close()
-		want(t, outcome, errOf(l.Call(t.Context(), anyone, echo, nil)))
-	}
-}
-
 func TestStrangers(t *testing.T) {
 	client, server, to := pair(t)
 	want(t, "", errOf(client.Call(t.Context(), to, echo, nil)))
-	server.Admit(func(sign.PublicKey) Standing { return Stranger })
+	server.Admit(func(Party) Standing { return Stranger })
 	want(t, code.Unauthenticated, errOf(client.Call(t.Context(), to, echo, nil)))
 	want(t, code.TooLarge, errOf(client.Call(t.Context(), to, public, make([]byte, forStrangers.requestBytes+1))))
 	want(t, "", errOf(client.Call(t.Context(), to, public, nil)))
@@ -74,8 +62,8 @@ func TestSquattersKeepNobodyOut(t *testing.T) {
 	friendKey := sign.NewKey()
 	friend, _ := start(t, friendKey, "")
 	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
-	server.Admit(func(key sign.PublicKey) Standing {
-		return map[sign.PublicKey]Standing{friendKey.Public(): Insider}[key]
+	server.Admit(func(p Party) Standing {
+		return map[bool]Standing{true: Insider}[p.Holds(friendKey.Public())]
 	})
 	entered, release := blocks(server, wait)
 	survived := make(chan error, 1)
@@ -96,7 +84,7 @@ func TestSquattersKeepNobodyOut(t *testing.T) {
 
 func TestSizeLimits(t *testing.T) {
 	client, server, to := pair(t)
-	server.Handle(wait, func(context.Context, sign.PublicKey, []byte) ([]byte, error) { return make([]byte, 17), nil })
+	server.Handle(wait, func(context.Context, Caller, []byte) ([]byte, error) { return make([]byte, 17), nil })
 	lax := wait
 	lax.MaxRequest, lax.MaxReply = 100, 100
 	want(t, code.TooLarge, errOf(client.Call(t.Context(), to, wait, make([]byte, 17))))
@@ -158,7 +146,7 @@ func freezer(t *testing.T, to Addr) (via Addr, frozen *sync.RWMutex) {
 			}
 		}
 	}()
-	return Addr{to.Key, listener.Addr().String()}, frozen
+	return Addr{Key: to.Key, Address: listener.Addr().String()}, frozen
 }
 
 func TestAPausedPeerIsGivenUp(t *testing.T) {
@@ -210,14 +198,25 @@ func TestSmallRepliesPassLargeOnes(t *testing.T) {
 	}
 }
 
-func dialRaw(t testing.TB, to Addr) *tls.Conn {
+func dialRaw(t testing.TB, to Addr) *tls.Conn { return dialAs(t, sign.NewKey(), to) }
+
+// dialAs returns a link on which the test writes frames by hand.
+func dialAs(t testing.TB, key *sign.PrivateKey, to Addr) *tls.Conn {
+	conn := dialTLS(t, to)
+	if err := Introduce(conn, key.Public(), key); err != nil {
+		t.Fatal(err)
+	}
+	return conn
+}
+
+func dialTLS(t testing.TB, to Addr) *tls.Conn {
 	config := pin.Client(func(sign.PublicKey) bool { return true })
-	config.Certificates, config.NextProtos = []tls.Certificate{pin.Certificate(sign.NewKey())}, []string{protocol}
+	config.NextProtos = []string{protocol}
 	conn, err := tls.Dial("tcp", to.Address, config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { conn.Close() })
+	t.Cleanup(func() { conn.NetConn().Close() })
 	return conn
 }
 
@@ -249,7 +248,7 @@ func FuzzRefusal(f *testing.F) {
 func BenchmarkVotes(b *testing.B) {
 	client, server, to := pair(b)
 	arrived, message := make(chan struct{}, 64), make([]byte, 150)
-	server.Handle(vote, func(context.Context, sign.PublicKey, []byte) ([]byte, error) { arrived <- struct{}{}; return nil, nil })
+	server.Handle(vote, func(context.Context, Caller, []byte) ([]byte, error) { arrived <- struct{}{}; return nil, nil })
 	for b.Loop() {
 		client.Send(to, vote, message)
 		<-arrived
@@ -258,7 +257,7 @@ func BenchmarkVotes(b *testing.B) {
 
 func BenchmarkDeliveries(b *testing.B) {
 	client, server, to := pair(b)
-	server.Handle(echo, func(context.Context, sign.PublicKey, []byte) ([]byte, error) { return make([]byte, 80), nil })
+	server.Handle(echo, func(context.Context, Caller, []byte) ([]byte, error) { return make([]byte, 80), nil })
 	request := make([]byte, 500_000)
 	b.SetBytes(int64(len(request)))
 	for b.Loop() {

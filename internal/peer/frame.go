@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 	kindReply
 	kindRefusal
 	kindPong
+	// From either side.
+	kindIntroduction
 )
 
 // A header precedes size bytes of payload. The format's version is agreed in
@@ -53,6 +56,9 @@ type frame struct {
 	meter   *meter          // nil for the link's own frames
 	unless  <-chan struct{} // closed if the frame is no longer worth sending
 	linger  time.Duration   // how long it may wait for company
+
+	holds  sign.PublicKey // the frame goes only to a peer that holds this key, unless it is zero
+	refuse func()         // if not nil, is called when the peer does not
 }
 
 // weight is the memory that a queued frame holds.

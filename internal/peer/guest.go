@@ -41,12 +41,10 @@ type service struct {
 // A guest is the answering side of a link.
 type guest struct {
 	*link
-	key      sign.PublicKey // set with known, under Links.door
-	known    atomic.Bool    // the handshake is over
-	standing atomic.Int32   // as of its last request
-	busy     atomic.Bool    // the reader is within a frame, and cannot see a ping
-	idle     atomic.Int32   // ticks since the last whole frame
-	drained  atomic.Int64   // Links.replied, when a frame last found none waiting
+	caller  atomic.Pointer[Caller] // as last judged; nil during the handshake
+	busy    atomic.Bool            // the reader is within a frame, and cannot see a ping
+	idle    atomic.Int32           // ticks since the last whole frame
+	drained atomic.Int64           // Links.replied, when a frame last found none waiting
 
 	callsMu sync.Mutex
 	calls   map[uint32]context.CancelFunc
@@ -59,16 +57,7 @@ func (l *Links) Handle(m Method, h Handler) {
 }
 
 // Admit implements [Network].
-func (l *Links) Admit(admit func(sign.PublicKey) Standing) { l.admit.Store(&admit) }
-
-func (l *Links) standingOf(key sign.PublicKey) Standing {
-	if admit := l.admit.Load(); admit != nil {
-		return (*admit)(key)
-	}
-	return Stranger
-}
-
-func (g *guest) is(s Standing) bool { return Standing(g.standing.Load()) == s }
+func (l *Links) Admit(admit func(Party) Standing) { l.admit.Store(&admit) }
 
 func (l *Links) accept(config *tls.Config) {
 	for l.ctx.Err() == nil {
@@ -81,10 +70,9 @@ func (l *Links) accept(config *tls.Config) {
 			continue
 		}
 		g := &guest{link: newLink(l.ctx), calls: make(map[uint32]context.CancelFunc)}
-		g.standing.Store(int32(Outsider)) // until it is known: see welcome
 		l.door.Lock()
 		l.guests.Store(new(append(l.hosted(), g)))
-		l.evict(maxHandshakes, func(o *guest) bool { return !o.known.Load() })
+		l.evict(maxHandshakes, func(o *guest) bool { return o.caller.Load() == nil })
 		l.door.Unlock()
 		l.running.Go(func() {
 			g.drop(l.host(g, conn, config))
@@ -114,11 +102,10 @@ func (l *Links) evict(keep int, of func(*guest) bool) {
 // host serves a link until it breaks.
 func (l *Links) host(g *guest, conn net.Conn, config *tls.Config) error {
 	s := &socket{Conn: conn}
-	key, err := g.handshake(s, tls.Server(s, config))
-	if err != nil {
+	if err := g.handshake(s, tls.Server(s, config), false, &l.credentials); err != nil {
 		return err
 	}
-	l.welcome(g, key)
+	l.redial(l.judge(g).Key)
 	l.metrics.accepted.Inc()
 	defer l.metrics.accepted.Dec()
 	l.running.Go(g.writeAll)
@@ -133,6 +120,8 @@ func (l *Links) host(g *guest, conn net.Conn, config *tls.Config) error {
 			g.cancel(h.call)
 		case h.kind == kindPing && h.size == 0:
 			l.pong(g)
+		case h.kind == kindIntroduction:
+			err = g.hearFrame(h)
 		default:
 			err = code.Malformed.Errorf("an unexpected frame of kind %d", h.kind)
 		}
@@ -141,29 +130,49 @@ func (l *Links) host(g *guest, conn net.Conn, config *tls.Config) error {
 		}
 		g.busy.Store(false)
 		g.idle.Store(0)
-		if !g.is(Insider) {
+		if g.caller.Load().Standing != Insider {
 			runtime.Gosched() // one frame a turn, or a vote would wait for thousands of time slices
 		}
 	}
 	return nil
 }
 
-func (l *Links) welcome(g *guest, key sign.PublicKey) {
+// judge returns who a guest is now. If that has changed, the guest takes its place among
+// the links of its new kind, and displaces no link of another.
+func (l *Links) judge(g *guest) Caller {
+	party := g.other.Load().Party
 	// Before Admit is set the process is still starting, and its peers must not evict each other.
-	if l.admit.Load() != nil {
-		g.standing.Store(int32(l.standingOf(key)))
+	from := Caller{Key: party.ID, Standing: Outsider}
+	if admit := l.admit.Load(); admit != nil {
+		from.Standing = (*admit)(party)
 	}
-	l.door.Lock()
-	g.key = key
-	g.known.Store(true)
-	l.evict(maxStrangers, func(o *guest) bool { return o.is(Stranger) })
-	l.evict(maxLinksOfKey, func(o *guest) bool { return o.key == key })
-	l.door.Unlock()
+	room := maxLinksOfKey
+	if from.Standing == Stranger {
+		from, room = Caller{}, maxStrangers
+	}
+	if !g.is(from) {
+		l.door.Lock()
+		defer l.door.Unlock()
+		g.caller.Store(new(from))
+		l.evict(room, func(o *guest) bool { return o.is(from) })
+	}
+	return from
+}
 
+func (g *guest) is(from Caller) bool {
+	caller := g.caller.Load()
+	return caller != nil && *caller == from
+}
+
+// redial has the routes to a peer that has just called dial again without waiting.
+func (l *Links) redial(id sign.PublicKey) {
+	if id == (sign.PublicKey{}) {
+		return
+	}
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, r := range l.routes {
-		if r.Key == key {
+		if r.id == id {
 			select {
 			case r.hint <- struct{}{}:
 			default:
@@ -174,15 +183,17 @@ func (l *Links) welcome(g *guest, key sign.PublicKey) {
 
 // serve reads one request and has it handled. An error ends the link.
 func (l *Links) serve(g *guest, h header) error {
-	s, standing := l.services[h.method].Load(), l.standingOf(g.key)
-	g.standing.Store(int32(standing))
-	allowed := l.allowanceOf(standing)
+	s, from := l.services[h.method].Load(), l.judge(g)
+	if l.admit.Load() == nil {
+		from = Caller{}
+	}
+	allowed := l.allowanceOf(from.Standing)
 	var refused error
 	switch {
 	case s == nil:
 		refused = code.Unavailable.Errorf("method %d is not served here", h.method)
-	case standing == Stranger && !s.Public:
-		refused = code.Unauthenticated.Errorf("%s is not open to the key %s", s.Name, g.key)
+	case from.Standing == Stranger && !s.Public:
+		refused = code.Unauthenticated.Errorf("%s is not open to strangers", s.Name)
 	case int64(h.size) > int64(s.MaxRequest), h.size > uint32(allowed.requestBytes):
 		refused = code.TooLarge.Errorf("%s: a request of %d bytes is over the limit", s.Name, h.size)
 	case h.kind == kindCall && !g.hasRoom(int(h.size), allowed):
@@ -201,8 +212,8 @@ func (l *Links) serve(g *guest, h header) error {
 		return err
 	}
 	if h.kind == kindMessage {
-		if _, err := s.handle(g.ctx, g.key, request); err != nil {
-			l.log.Debug("refused a message", "method", s.Name, "from", g.key, "error", err)
+		if _, err := s.handle(g.ctx, from, request); err != nil {
+			l.log.Debug("refused a message", "method", s.Name, "from", from.Key, "error", err)
 		}
 		return nil
 	}
@@ -210,17 +221,17 @@ func (l *Links) serve(g *guest, h header) error {
 	if !ok {
 		return code.Replayed.Errorf("call %d is already open", h.call)
 	}
-	open := &l.open[standing]
+	open := &l.open[from.Standing]
 	open.Add(1)
 	l.running.Go(func() {
 		defer open.Add(-1)
-		l.answer(ctx, g, s, h, request, allowed)
+		l.answer(ctx, g, from, s, h, request, allowed)
 	})
 	return nil
 }
 
-func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, request []byte, allowed allowance) {
-	reply, err := s.handle(ctx, g.key, request)
+func (l *Links) answer(ctx context.Context, g *guest, from Caller, s *service, h header, request []byte, allowed allowance) {
+	reply, err := s.handle(ctx, from, request)
 	abandoned := ctx.Err() != nil
 	f := frame{kind: kindReply, call: h.call, payload: reply, meter: s.meter}
 	if last := g.end(h); !last {
@@ -230,7 +241,7 @@ func (l *Links) answer(ctx context.Context, g *guest, s *service, h header, requ
 	case abandoned:
 	case err != nil:
 		if code.Of(err) == code.Internal {
-			l.log.Warn("failed to answer a call", "method", s.Name, "from", g.key, "error", err)
+			l.log.Warn("failed to answer a call", "method", s.Name, "from", from.Key, "error", err)
 		}
 		l.refuse(g, h, err, allowed)
 	case len(reply) > s.MaxReply:
@@ -298,8 +309,11 @@ func (g *guest) cancel(call uint32) {
 func (l *Links) pong(g *guest) { l.reply(g, frame{kind: kindPong}, 0) }
 
 func (l *Links) tick(g *guest) {
+	if g.caller.Load() == nil {
+		return
+	}
+	l.judge(g) // standing ends with the key, also on a link that is quiet
 	switch {
-	case !g.known.Load():
 	case g.idle.Add(1) > 2*idleTicks:
 		g.close(errIdle)
 	case g.busy.Load():

@@ -7,10 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // A link is what both ends of a connection share: a queue, a writer that drains
@@ -20,9 +16,11 @@ type link struct {
 	close context.CancelCauseFunc
 
 	// Set by the handshake, before the reader and the writer start.
-	socket *socket
-	tls    *tls.Conn
-	head   [headerSize]byte
+	socket  *socket
+	tls     *tls.Conn
+	binding binding
+	head    [headerSize]byte
+	other   atomic.Pointer[stated] // the reader replaces it
 
 	wake   chan struct{}
 	mu     sync.Mutex
@@ -40,20 +38,26 @@ func newLink(parent context.Context) *link {
 	return k
 }
 
-// handshake secures the socket, which from now on closes with the link.
-func (k *link) handshake(s *socket, conn *tls.Conn) (sign.PublicKey, error) {
+// handshake secures the socket, which from now on closes with the link, and has the
+// two ends introduce themselves.
+func (k *link) handshake(s *socket, conn *tls.Conn, dialler bool, ours *credentials) (err error) {
 	k.socket, k.tls = s, conn
 	context.AfterFunc(k.ctx, func() { s.Close() })
-	ctx, cancel := context.WithTimeout(k.ctx, handshakeTimeout)
-	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
-		return sign.PublicKey{}, err
+	timeout := time.AfterFunc(handshakeTimeout, func() { k.close(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	if err := conn.Handshake(); err != nil {
+		return err
 	}
-	state := conn.ConnectionState()
-	if state.NegotiatedProtocol != protocol {
-		return sign.PublicKey{}, code.Malformed.Errorf("the other end does not speak %s", protocol)
+	if k.binding, err = bindingOf(conn, dialler); err != nil {
+		return err
 	}
-	return pin.Key(state)
+	first := ours.join(k)
+	context.AfterFunc(k.ctx, func() { ours.leave(k) })
+	theirs, err := exchange(conn, first)
+	if err == nil {
+		k.hear(theirs)
+	}
+	return err
 }
 
 // push queues a frame, unless that would take the queue past limit. An empty
@@ -174,6 +178,12 @@ func (k *link) write(burst []frame) error {
 	for i := range burst {
 		f := &burst[i]
 		if f.withdrawn() {
+			continue
+		}
+		if !k.reaches(f.holds) {
+			if f.refuse != nil {
+				f.refuse()
+			}
 			continue
 		}
 		if len(record)+headerSize+len(f.payload) > recordSize {

@@ -1,5 +1,5 @@
 // Package peer carries calls and one-way messages between nodes and gateways,
-// over TLS 1.3 with an Ed25519 identity key at each end.
+// over TLS 1.3. Each end proves inside the link which Ed25519 keys it holds.
 //
 // A link is one connection, from the side that asks to the side that answers,
 // for one lane. It is dialled when first needed, probed only while someone
@@ -9,7 +9,6 @@ package peer
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -23,11 +22,11 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
-// An Addr says who a peer is and where it listens. A zero Key stands for any
-// key that [Options.Trusts] accepts.
+// An Addr says where a peer listens, and what it must prove there.
 type Addr struct {
-	Key     sign.PublicKey
+	Key     sign.PublicKey // the ID of the peer that is meant; only Holds makes sure of it
 	Address string
+	Holds   sign.PublicKey // a key that the peer must hold, or zero if anyone there will do
 }
 
 // A Lane is a class of traffic with connections and queues of its own.
@@ -64,36 +63,46 @@ const (
 	standings
 )
 
+// A Caller is who sent a request, as far as the link has shown it.
+type Caller struct {
+	Key      sign.PublicKey // its ID; zero for a stranger
+	Standing Standing
+}
+
 // A Handler answers a request, which is its to keep, and must not change the
 // reply afterwards. Its context ends when the caller gives up or the link
 // breaks. A [code] error reaches the caller intact; any other is only logged.
 //
 // Each call has a goroutine of its own. One-way messages are handled in order
 // on the link's reader, so a slow handler holds up that peer's lane.
-type Handler func(ctx context.Context, from sign.PublicKey, request []byte) ([]byte, error)
+type Handler func(ctx context.Context, from Caller, request []byte) ([]byte, error)
 
 // A Network is what the roles need of [Links]. It is safe for concurrent use.
 // Requests are not copied: the caller must never change one that it has passed.
 type Network interface {
 	// Handle serves a method from now on.
 	Handle(Method, Handler)
-	// Admit says how each key stands. It is asked at each request, and must be quick.
+	// Admit says how each party stands. It is asked at each request, and must be quick.
 	// Until it is set, everyone is a stranger.
-	Admit(func(sign.PublicKey) Standing)
+	Admit(func(Party) Standing)
+	// Show replaces the ID that this process states and the keys that it proves, on every
+	// link, ahead of whatever is sent next. It keeps copies of the keys until the next Show.
+	Show(id sign.PublicKey, keys ...*sign.PrivateKey)
 	// Call returns the peer's reply or error. It fails with code.Unavailable, at once if the
-	// peer is known to be down, and with code.Overloaded if a queue is full.
+	// peer is known to be down, with code.Overloaded if a queue is full, and with
+	// code.Unauthenticated if the peer does not hold the key that the Addr asks for.
 	Call(ctx context.Context, to Addr, m Method, request []byte) ([]byte, error)
 	// Send never blocks. Messages of a lane arrive in order, or are lost when the
-	// peer is down or its queue is full.
+	// peer is down, lacks that key, or its queue is full.
 	Send(to Addr, m Method, message []byte)
-	// Up reports whether the Prompt link to a peer is alive, and starts dialling if not.
+	// Up reports whether the Prompt link to a peer is alive and the peer holds that key.
+	// It starts dialling if there is no link.
 	Up(Addr) bool
 }
 
 // Options are all optional.
 type Options struct {
-	Listen  string                    // empty for a process that only asks
-	Trusts  func(sign.PublicKey) bool // judges the peer at an Addr with no Key
+	Listen  string // empty for a process that only asks
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 	Sockets Sockets // the default is TCP
@@ -128,8 +137,7 @@ const (
 
 // Links is the real [Network].
 type Links struct {
-	certificate tls.Certificate
-	trusts      func(sign.PublicKey) bool
+	credentials credentials
 	log         *slog.Logger
 	metrics     *metrics
 	sockets     Sockets
@@ -140,7 +148,7 @@ type Links struct {
 	running sync.WaitGroup
 
 	services [256]atomic.Pointer[service]
-	admit    atomic.Pointer[func(sign.PublicKey) Standing]
+	admit    atomic.Pointer[func(Party) Standing]
 	replied  atomic.Int64            // bytes, on all links
 	open     [standings]atomic.Int32 // calls, on all links
 
@@ -152,7 +160,7 @@ type Links struct {
 	guests atomic.Pointer[[]*guest] // replaced under door
 }
 
-// New starts listening, if asked to.
+// New starts listening, if asked to. The process goes by key until it calls Show.
 func New(key *sign.PrivateKey, o Options) (*Links, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
@@ -160,17 +168,16 @@ func New(key *sign.PrivateKey, o Options) (*Links, error) {
 	if o.Sockets == nil {
 		o.Sockets = TCP{}
 	}
-	server := pin.Server(key)
-	server.ClientAuth = tls.RequireAnyClientCert
+	server := pin.Server(sign.NewKey()) // TLS needs a key, but no peer judges it
 	server.NextProtos = []string{protocol}
 	l := &Links{
-		certificate: server.Certificates[0],
-		trusts:      o.Trusts,
+		credentials: credentials{links: make(map[*link]introduction)},
 		log:         o.Log,
 		sockets:     o.Sockets,
 		routes:      make(map[routeKey]*route),
 	}
 	l.guests.Store(new([]*guest))
+	l.Show(key.Public(), key)
 	var err error
 	if o.Listen != "" {
 		if l.listener, err = o.Sockets.Listen(o.Listen); err != nil {
@@ -203,6 +210,7 @@ func (l *Links) Close() error {
 		l.listener.Close()
 	}
 	l.running.Wait()
+	l.Show(sign.PublicKey{})
 	return nil
 }
 

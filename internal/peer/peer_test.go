@@ -25,7 +25,7 @@ var (
 	public = Method{ID: 4, Name: "public", Lane: Fetch, MaxRequest: 1 << 20, MaxReply: 1 << 20, Public: true}
 )
 
-func echoes(_ context.Context, _ sign.PublicKey, request []byte) ([]byte, error) { return request, nil }
+func echoes(_ context.Context, _ Caller, request []byte) ([]byte, error) { return request, nil }
 
 func start(t testing.TB, key *sign.PrivateKey, listen string) (*Links, Addr) {
 	t.Helper()
@@ -34,10 +34,10 @@ func start(t testing.TB, key *sign.PrivateKey, listen string) (*Links, Addr) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	l.Admit(func(sign.PublicKey) Standing { return Insider })
+	l.Admit(func(Party) Standing { return Insider })
 	l.Handle(echo, echoes)
 	l.Handle(public, echoes)
-	return l, Addr{key.Public(), l.Address()}
+	return l, Addr{key.Public(), l.Address(), key.Public()}
 }
 
 func pair(t testing.TB) (client, server *Links, to Addr) {
@@ -79,7 +79,7 @@ func TestCallsOfEverySize(t *testing.T) {
 func TestMessagesArriveInOrder(t *testing.T) {
 	client, server, to := pair(t)
 	var next atomic.Uint64
-	server.Handle(vote, func(_ context.Context, _ sign.PublicKey, m []byte) ([]byte, error) {
+	server.Handle(vote, func(_ context.Context, _ Caller, m []byte) ([]byte, error) {
 		if want := digest.U64(next.Add(1) - 1); !bytes.HasPrefix(m, want) {
 			t.Errorf("got message %x, want %x", m[:8], want)
 		}
@@ -103,7 +103,7 @@ func TestErrorsCrossTheLink(t *testing.T) {
 		{code.BadShare.Errorf("\x1b[2J"), code.Error{Code: code.BadShare, Message: "?[2J"}},
 		{errors.New("a private detail"), code.Error{Code: code.Internal, Message: "the peer failed; its log says why"}},
 	} {
-		server.Handle(wait, func(context.Context, sign.PublicKey, []byte) ([]byte, error) { return nil, c.err })
+		server.Handle(wait, func(context.Context, Caller, []byte) ([]byte, error) { return nil, c.err })
 		_, err := client.Call(t.Context(), to, wait, nil)
 		if got, ok := errors.AsType[*code.Error](err); !ok || *got != c.want {
 			t.Errorf("%v arrived as %v", c.err, err)
@@ -115,7 +115,7 @@ func TestCancellationReachesTheHandler(t *testing.T) {
 	client, server, to := pair(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan struct{})
-	server.Handle(wait, func(ctx context.Context, _ sign.PublicKey, _ []byte) ([]byte, error) {
+	server.Handle(wait, func(ctx context.Context, _ Caller, _ []byte) ([]byte, error) {
 		cancel()
 		<-ctx.Done()
 		close(ended)

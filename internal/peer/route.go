@@ -28,8 +28,9 @@ var (
 )
 
 type routeKey struct {
-	Addr
-	lane Lane
+	id      sign.PublicKey
+	address string
+	lane    Lane
 }
 
 // A route is the asking side of one lane to one peer. It outlives its links.
@@ -69,7 +70,10 @@ func (l *Links) Call(ctx context.Context, to Addr, m Method, request []byte) ([]
 	if err != nil {
 		return nil, unavailable(to, err)
 	}
-	f := frame{kindCall, m.ID, id, request, c.meter, ctx.Done(), m.Linger}
+	f := frame{kind: kindCall, method: m.ID, call: id, payload: request, meter: c.meter, unless: ctx.Done(), linger: m.Linger, holds: to.Holds}
+	f.refuse = func() {
+		r.finish(id, nil, code.Unauthenticated.Errorf("%s: the peer at %s does not hold the key %s", m.Name, to.Address, to.Holds))
+	}
 	if alone {
 		f.linger = 0
 	}
@@ -102,7 +106,7 @@ func (l *Links) Send(to Addr, m Method, message []byte) {
 	r.mu.Lock()
 	k, down := r.link, r.down
 	r.mu.Unlock()
-	f := frame{kind: kindMessage, method: m.ID, payload: message, meter: meter}
+	f := frame{kind: kindMessage, method: m.ID, payload: message, meter: meter, holds: to.Holds}
 	if down != nil || len(message) > m.MaxRequest || !k.push(f, maxQueued) {
 		meter.dropped.Inc()
 	}
@@ -113,12 +117,12 @@ func (l *Links) Up(to Addr) bool {
 	r := l.route(to, Prompt)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.connected
+	return r.connected && r.link.reaches(to.Holds)
 }
 
 // route finds or starts a route, and notes that it is wanted.
 func (l *Links) route(to Addr, lane Lane) *route {
-	key := routeKey{to, lane}
+	key := routeKey{to.Key, to.Address, lane}
 	l.mu.RLock()
 	r := l.routes[key]
 	if r != nil {
@@ -162,12 +166,20 @@ func (r *route) end(id uint32) *call {
 	return c
 }
 
+// finish gives a call its outcome, if it is still open.
+func (r *route) finish(id uint32, reply []byte, err error) {
+	if c := r.end(id); c != nil {
+		c.reply, c.err = reply, err
+		close(c.done)
+	}
+}
+
 // maintain keeps a route's link up for as long as the route is wanted.
 func (l *Links) maintain(r *route) {
 	backoff := minBackoff
 	for {
 		k, began := r.link, time.Now()
-		err := l.dial(k, r.Addr)
+		err := l.dial(k, r.address)
 		dialled := err == nil
 		if dialled {
 			err = l.use(r, k)
@@ -179,7 +191,7 @@ func (l *Links) maintain(r *route) {
 		lasted := dialled && time.Since(began) > maxBackoff
 		r.mu.Lock()
 		if r.down == nil && l.ctx.Err() == nil && err != errIdle {
-			l.log.Debug("lost a link", "peer", r.Address, "lane", r.lane, "why", err)
+			l.log.Debug("lost a link", "peer", r.address, "lane", r.lane, "why", err)
 		}
 		r.link, r.connected, r.down = newLink(l.ctx), false, err
 		if lasted && err != errSilent {
@@ -215,24 +227,17 @@ func (l *Links) retire(r *route) bool {
 	return true
 }
 
-func (l *Links) dial(k *link, to Addr) error {
+func (l *Links) dial(k *link, address string) error {
 	ctx, cancel := context.WithTimeout(k.ctx, 2*time.Second)
 	defer cancel()
-	conn, err := l.sockets.Dial(ctx, to.Address)
+	conn, err := l.sockets.Dial(ctx, address)
 	if err != nil {
 		return err
 	}
-	config := pin.Client(func(key sign.PublicKey) bool {
-		if to.Key == (sign.PublicKey{}) {
-			return l.trusts != nil && l.trusts(key)
-		}
-		return key == to.Key
-	})
-	config.Certificates = []tls.Certificate{l.certificate}
+	config := pin.Client(func(sign.PublicKey) bool { return true })
 	config.NextProtos = []string{protocol}
 	s := &socket{Conn: conn}
-	_, err = k.handshake(s, tls.Client(s, config))
-	return err
+	return k.handshake(s, tls.Client(s, config), true, &l.credentials)
 }
 
 // use hands out replies until the link breaks.
@@ -250,6 +255,8 @@ func (l *Links) use(r *route, k *link) error {
 		case h.kind == kindPong && h.size == 0:
 		case h.kind == kindReply || h.kind == kindRefusal:
 			err = r.answer(k, h)
+		case h.kind == kindIntroduction:
+			err = k.hearFrame(h)
 		default:
 			err = code.Malformed.Errorf("an unexpected frame of kind %d", h.kind)
 		}
@@ -278,16 +285,14 @@ func (r *route) answer(k *link, h header) error {
 		return err
 	}
 	if h.kind == kindReply {
-		c.reply = payload
-	} else {
-		var why refusal
-		if err := wire.Unmarshal(payload, &why); err != nil {
-			return err
-		}
-		c.err = why.err()
+		r.finish(h.call, payload, nil)
+		return nil
 	}
-	r.end(h.call)
-	close(c.done)
+	var why refusal
+	if err := wire.Unmarshal(payload, &why); err != nil {
+		return err
+	}
+	r.finish(h.call, nil, why.err())
 	return nil
 }
 

@@ -38,10 +38,9 @@ var (
 	Post    = peer.Method{ID: 6, Name: "post", Lane: peer.Bulk, MaxRequest: ledger.MaxNoteBytes + small}
 	Whisper = peer.Method{ID: 7, Name: "whisper", Lane: peer.Bulk, MaxRequest: 64 << 10} // a handover's messages off the ledger
 	Repair  = peer.Method{ID: 13, Name: "repair", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply}
-	Columns = peer.Method{ID: 8, Name: "columns", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply}
 )
 
-// What anyone may ask: the order is public.
+// What anyone may ask: the order and the ciphertext are public.
 var (
 	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 64 << 10, Public: true}
 	Tip         = peer.Method{ID: 14, Name: "tip", Lane: peer.Prompt, MaxRequest: small, MaxReply: 128 << 10, Public: true}
@@ -49,5 +48,6 @@ var (
 	Registry    = peer.Method{ID: 20, Name: "registry", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
 	Block       = peer.Method{ID: 30, Name: "block", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
 	Manifest    = peer.Method{ID: 11, Name: "manifest", Lane: peer.Fetch, MaxRequest: small, MaxReply: 256 << 10, Public: true}
+	Columns     = peer.Method{ID: 8, Name: "columns", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply, Public: true}
 	Successions = peer.Method{ID: 12, Name: "successions", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
 )

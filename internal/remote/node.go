@@ -20,16 +20,25 @@ type Node struct {
 	Addr    peer.Addr
 }
 
-// At returns the way to n.
+// At returns the way to whoever listens at the address of n. That is enough for all that
+// proves itself, and works for a caller that is too far behind to know the keys of n.
 func At(network peer.Network, n committee.Node) Node {
 	return Node{Network: network, Name: n.Name, Addr: peer.Addr{Key: n.Key, Address: n.Address}}
 }
 
-// Dealers returns the way to each dealer, by seat.
+// Dealer returns the way to whoever holds the voting key of a seat. The public methods
+// still go to anyone at its address, because their answers prove themselves or are only hints.
+func Dealer(network peer.Network, seat committee.Seat) Node {
+	n := At(network, seat.Node)
+	n.Addr.Holds = seat.Signing
+	return n
+}
+
+// Dealers returns the way to each [Dealer], by seat.
 func Dealers(network peer.Network, c *committee.Committee) []Node {
 	dealers := make([]Node, len(c.Seats))
 	for seat := range c.Seats {
-		dealers[seat] = At(network, c.Seats[seat].Node)
+		dealers[seat] = Dealer(network, c.Seats[seat])
 	}
 	return dealers
 }
@@ -73,7 +82,7 @@ func (n Node) Read(ctx context.Context, query []byte) ([]byte, error) {
 	return n.Network.Call(ctx, n.Addr, Read, query)
 }
 
-// Status asks the node how it is.
+// Status asks the node how it is. Anyone at its address may answer.
 func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error) {
 	reply, err := call[StatusReply](ctx, n, Status, wire.Marshal(&r))
 	if err != nil {
@@ -92,6 +101,12 @@ func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error)
 // Registry returns the node's unchecked registry. follow.Registry checks it.
 func (n Node) Registry(ctx context.Context, r RegistryRequest) (*ledger.RegistryProof, error) {
 	return call[ledger.RegistryProof](ctx, n, Registry, wire.Marshal(&r))
+}
+
+// VotersStatus is Status for a claim that is to count towards a quorum. It fails with
+// code.Unauthenticated unless a [Dealer] holds its seat's voting key.
+func (n Node) VotersStatus(ctx context.Context) (*StatusReply, error) {
+	return callAt[StatusReply](ctx, n.Network, n.Addr, Status, wire.Marshal(new(StatusRequest)))
 }
 
 // Blocks returns unchecked blocks.
@@ -153,7 +168,14 @@ func (n Node) columns(ctx context.Context, m peer.Method, id batch.ID) ([]batch.
 }
 
 func call[T any, P wire.Pointer[T]](ctx context.Context, n Node, m peer.Method, request []byte) (*T, error) {
-	data, err := n.Network.Call(ctx, n.Addr, m, request)
+	if m.Public {
+		n.Addr.Holds = sign.PublicKey{}
+	}
+	return callAt[T, P](ctx, n.Network, n.Addr, m, request)
+}
+
+func callAt[T any, P wire.Pointer[T]](ctx context.Context, network peer.Network, to peer.Addr, m peer.Method, request []byte) (*T, error) {
+	data, err := network.Call(ctx, to, m, request)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func Observe(genesisPath string) (*Observer, error) {
 	if err != nil {
 		return nil, err
 	}
-	links, err := peer.New(sign.NewKey(), peer.Options{Trusts: func(sign.PublicKey) bool { return true }})
+	links, err := peer.New(sign.NewKey(), peer.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func (i *insider) scope(epoch uint64) share.Scope {
 // status asks the honest node within.
 func (i *insider) status() (s remote.StatusReply) {
 	if h := i.handlers[remote.Status.ID].Load(); h != nil {
-		if data, err := (*h)(context.Background(), i.self.Key.Public(), wire.Marshal(new(remote.StatusRequest))); err == nil {
+		if data, err := (*h)(context.Background(), peer.Caller{}, wire.Marshal(new(remote.StatusRequest))); err == nil {
 			_ = wire.Unmarshal(data, &s)
 		}
 	}

@@ -84,7 +84,7 @@ type liar interface {
 // A request came from a peer. Truth has the honest code handle it.
 type request struct {
 	method peer.Method
-	from   sign.PublicKey
+	from   peer.Caller
 	data   []byte
 	truth  func() ([]byte, error)
 }
@@ -155,10 +155,10 @@ type masked struct {
 
 func (n masked) Handle(m peer.Method, h peer.Handler) {
 	n.mask.handlers[m.ID].Store(&h)
-	n.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, data []byte) ([]byte, error) {
+	n.Network.Handle(m, func(ctx context.Context, from peer.Caller, data []byte) ([]byte, error) {
 		l := n.mask.worn.Load()
 		// Strangers get the truth, so that the lab's own questions count for no lie.
-		if l == nil || m.Public && !n.mask.listed(from) {
+		if l == nil || m.Public && from.Standing == peer.Stranger {
 			return h(ctx, from, data)
 		}
 		return (*l).serve(ctx, request{m, from, data, func() ([]byte, error) { return h(ctx, from, data) }})
@@ -166,7 +166,7 @@ func (n masked) Handle(m peer.Method, h peer.Handler) {
 }
 
 // Admit is the last step of a node's start.
-func (n masked) Admit(admit func(sign.PublicKey) peer.Standing) {
+func (n masked) Admit(admit func(peer.Party) peer.Standing) {
 	n.Network.Admit(admit)
 	if n.mask.self.Dir != "" {
 		close(n.mask.serving)
@@ -186,11 +186,6 @@ func (n masked) Send(to peer.Addr, m peer.Method, data []byte) {
 	} else {
 		n.Network.Send(to, m, data)
 	}
-}
-
-func (m *Mask) listed(key sign.PublicKey) bool {
-	_, _, node := m.self.Genesis.Node(key)
-	return node || slices.ContainsFunc(m.self.Genesis.Gateways, func(g genesis.Gateway) bool { return g.Key == key })
 }
 
 // Service puts the mask between a gateway and its members.

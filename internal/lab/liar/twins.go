@@ -220,7 +220,8 @@ type twin struct {
 }
 
 func (n *twin) Handle(m peer.Method, h peer.Handler)     { n.handlers[m.ID].Store(&h) }
-func (n *twin) Admit(func(sign.PublicKey) peer.Standing) {}
+func (n *twin) Admit(func(peer.Party) peer.Standing)     {}
+func (n *twin) Show(sign.PublicKey, ...*sign.PrivateKey) {}
 
 func (n *twin) Send(to peer.Addr, m peer.Method, data []byte) {
 	if m == remote.Vote {

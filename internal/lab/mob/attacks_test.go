@@ -53,14 +53,14 @@ func calls[T any, P wire.Pointer[T]](count int, m peer.Method, request P) (frame
 // mount keeps up as many links as a key may have.
 func (a attack) mount(ctx context.Context, key *sign.PrivateKey, victim devnet.Process) {
 	config := pin.Client(func(sign.PublicKey) bool { return true })
-	config.Certificates, config.NextProtos = []tls.Certificate{pin.Certificate(key)}, []string{"sealed/1"}
+	config.NextProtos = []string{"sealed/1"}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Control: narrow}, Config: config}
 	var links sync.WaitGroup
 	for range 8 {
 		links.Go(func() {
 			for pause := rand.N(spread); follow.Sleep(ctx, pause); pause = time.Second {
 				if conn, err := dialer.DialContext(ctx, "tcp", victim.Address); err == nil {
-					a.press(ctx, conn.(*tls.Conn))
+					a.press(ctx, key, conn.(*tls.Conn))
 				}
 			}
 		})
@@ -68,9 +68,12 @@ func (a attack) mount(ctx context.Context, key *sign.PrivateKey, victim devnet.P
 	links.Wait()
 }
 
-func (a attack) press(ctx context.Context, conn *tls.Conn) {
+func (a attack) press(ctx context.Context, key *sign.PrivateKey, conn *tls.Conn) {
 	defer conn.NetConn().Close()
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+	if peer.Introduce(conn, key.Public(), key) != nil {
+		return
+	}
 	if a.reads {
 		go io.Copy(io.Discard, conn)
 	}

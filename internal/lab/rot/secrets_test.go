@@ -105,7 +105,7 @@ func TestSecretsBeyondMendingAreKept(t *testing.T) {
 		c.start(c.Nodes()...)
 	}
 	flipAndRestart()
-	c.waitCaughtUp(dealers...)
+	c.waitCaughtUp(dealers[:2]...) // the others cannot: a height counts only under a voting key
 	flipAndRestart()
 	c.carriesOn(dealers...)
 }

@@ -36,7 +36,6 @@ import (
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -243,7 +242,7 @@ type network struct {
 }
 
 func (n network) Handle(m peer.Method, h peer.Handler) {
-	n.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, request []byte) ([]byte, error) {
+	n.Network.Handle(m, func(ctx context.Context, from peer.Caller, request []byte) ([]byte, error) {
 		reply, err := h(ctx, from, request)
 		n.tap.passed(Message{m.Name, request, reply})
 		return reply, err

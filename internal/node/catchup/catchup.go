@@ -13,7 +13,9 @@
 //
 // The rules say when and whom. How much a pull asks for is decided in budget.go.
 //
-// A claim proves nothing and is only ever a reason to pull, so a liar costs time.
+// A claim counts towards the survey's quorum only under the seat's voting key. Under any
+// other key it is a reason to pull and no more: a node that is far behind knows no key
+// that its peers still hold, and a dealer that has seen its epoch close has erased its own.
 //
 // Take a block that the node's committee sealed before the node started. A quorum
 // voted for it, and so held the block before. Any two quorums share a sound dealer,
@@ -92,8 +94,11 @@ const (
 // A Question asks a dealer for its height. Within [QuestionTimeout] the driver
 // calls [Planner.Answered].
 type Question struct {
-	To    committee.Node
-	audit bool
+	To committee.Node
+	// Voting is the seat's voting key, and only an answer under it counts. The driver
+	// passes on any other as a hint. It is zero if the answer is a mere hint in any case.
+	Voting sign.PublicKey
+	audit  bool
 }
 
 // Output is what the driver should do now.
@@ -131,7 +136,7 @@ func New(self sign.PublicKey, random *rand.Rand, now time.Time) *Planner {
 	return &Planner{
 		self: self, random: random, shunned: grudges{}, mute: grudges{}, delays: make(map[sign.PublicKey]delay),
 		narrow: narrowness{late: grudges{}},
-		survey: survey{began: now, heights: make(map[sign.PublicKey]uint64)},
+		survey: survey{began: now, heights: make(map[Question]uint64)},
 	}
 }
 
@@ -183,7 +188,7 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 		return
 	}
 	if p.survey.open--; ok {
-		p.survey.heights[q.To.Key] = claimed
+		p.survey.heights[q] = claimed
 	}
 }
 

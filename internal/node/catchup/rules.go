@@ -12,11 +12,15 @@ import (
 // height, and then counts those that are level with the node.
 type survey struct {
 	began    time.Time
-	heights  map[sign.PublicKey]uint64
+	heights  map[Question]uint64
 	asking   bool // a round has begun, and is yet to be counted
 	open     int  // its questions that have not ended
 	next     time.Time
 	progress Progress
+}
+
+func surveyOf(dealer committee.Seat) Question {
+	return Question{To: dealer.Node, Voting: dealer.Signing}
 }
 
 // Progress is how the last round of the survey came out.
@@ -33,8 +37,8 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 	if !s.asking && p.due(now, s.next) {
 		s.asking = true
 		for _, dealer := range v.Committee.Seats {
-			if _, heard := s.heights[dealer.Key]; !heard && dealer.Key != p.self {
-				p.out.Questions = append(p.out.Questions, Question{To: dealer.Node})
+			if _, heard := s.heights[surveyOf(dealer)]; !heard && dealer.Key != p.self {
+				p.out.Questions = append(p.out.Questions, surveyOf(dealer))
 				s.open++
 			}
 		}
@@ -45,7 +49,7 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 	s.asking, s.next, s.progress = false, now.Add(surveyPause), Progress{}
 	p.due(now, s.next)
 	for _, dealer := range v.Committee.Seats {
-		height, heard := s.heights[dealer.Key]
+		height, heard := s.heights[surveyOf(dealer)]
 		s.progress.Highest = max(s.progress.Highest, height)
 		if heard && height <= v.Height || dealer.Key == p.self && !v.Unsure {
 			s.progress.Level++

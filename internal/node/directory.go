@@ -1,0 +1,61 @@
+package node
+
+import (
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A directory says who is who. It changes only with a note or an epoch.
+type directory struct {
+	names    map[sign.PublicKey]string // of every node and gateway, by ID
+	gateways map[sign.PublicKey]bool
+	seat     int // of this node's pool, or -1 until the ledger lists it
+	dealer   bool
+
+	// By ID, the key that gives a link each standing.
+	insiders, outsiders map[sign.PublicKey]sign.PublicKey
+}
+
+func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
+	d := &directory{
+		names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool), seat: -1,
+		insiders: make(map[sign.PublicKey]sign.PublicKey), outsiders: make(map[sign.PublicKey]sign.PublicKey),
+	}
+	for seat, pool := range s.Registry.Pools {
+		for _, member := range pool {
+			d.names[member.Key], d.outsiders[member.Key] = member.Name, s.Handover.NodeKey(member.Key)
+			if member.Key == self {
+				d.seat = seat
+			}
+		}
+	}
+	// A node that was replaced after it was drawn still serves its round.
+	for seat, winner := range s.Handover.Incoming() {
+		d.names[winner.Key], d.outsiders[winner.Key] = winner.Name, s.Handover.NodeKey(winner.Key)
+		d.insiders[winner.Key] = s.Handover.IncomingKey(seat)
+	}
+	for seat, dealer := range s.Committee.Seats {
+		d.names[dealer.Key], d.outsiders[dealer.Key] = dealer.Name, s.Handover.NodeKey(dealer.Key)
+		d.insiders[dealer.Key] = dealer.Signing
+		if dealer.Key == self {
+			d.seat, d.dealer = seat, true
+		}
+	}
+	for _, g := range s.Registry.Gateways {
+		d.names[g.Key], d.gateways[g.Key], d.insiders[g.Key] = g.Name, true, g.Key
+	}
+	return d
+}
+
+// standing gives a link a dealer's standing only by the seat's voting key, and a node's only
+// by its current node key. So whoever holds an older key of a node is a stranger.
+func (d *directory) standing(p peer.Party) peer.Standing {
+	if key, listed := d.insiders[p.ID]; listed && p.Holds(key) {
+		return peer.Insider
+	}
+	if key, listed := d.outsiders[p.ID]; listed && p.Holds(key) {
+		return peer.Outsider
+	}
+	return peer.Stranger
+}

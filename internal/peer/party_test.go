@@ -1,0 +1,127 @@
+package peer
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/wire/wiretest"
+)
+
+// admitsOnly gives one ID the standing of an insider, by whatever key is stored in the result.
+func admitsOnly(l *Links, id sign.PublicKey, key *sign.PrivateKey) *atomic.Pointer[sign.PrivateKey] {
+	var current atomic.Pointer[sign.PrivateKey]
+	current.Store(key)
+	l.Admit(func(p Party) Standing {
+		if p.ID == id && p.Holds(current.Load().Public()) {
+			return Insider
+		}
+		return Stranger
+	})
+	return &current
+}
+
+func TestRequestsGoOnlyToTheHolderOfTheKey(t *testing.T) {
+	client, server, to := pair(t)
+	var arrived atomic.Int32
+	server.Handle(vote, func(context.Context, Caller, []byte) ([]byte, error) {
+		arrived.Add(1)
+		return nil, nil
+	})
+	voting := sign.NewKey()
+	dealer, anyone := Addr{to.Key, to.Address, voting.Public()}, Addr{Key: to.Key, Address: to.Address}
+
+	client.Send(dealer, vote, nil)
+	want(t, code.Unauthenticated, errOf(client.Call(t.Context(), dealer, vote, nil)))
+	want(t, "", errOf(client.Call(t.Context(), anyone, vote, nil)))
+	if arrived.Load() != 1 || client.Up(dealer) || !client.Up(anyone) {
+		t.Fatalf("%d requests arrived, and the dealer is up: %v", arrived.Load(), client.Up(dealer))
+	}
+
+	server.Show(to.Key, voting)
+	eventually(t, "the dealer is up", func() bool { return client.Up(dealer) })
+	want(t, "", errOf(client.Call(t.Context(), dealer, vote, nil)))
+	if links := len(server.hosted()); links != 1 {
+		t.Errorf("a change of keys took %d links", links)
+	}
+}
+
+func TestStandingEndsWithTheKey(t *testing.T) {
+	first, second := sign.NewKey(), sign.NewKey()
+	id := first.Public()
+	node, _ := start(t, first, "")
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	current := admitsOnly(server, id, first)
+	thief, _ := start(t, first, "")
+	want(t, "", errOf(node.Call(t.Context(), to, echo, nil)))
+	want(t, "", errOf(thief.Call(t.Context(), to, echo, nil)))
+
+	// The node is a block ahead of the server, and has erased the key that the server expects.
+	node.Show(id, second)
+	want(t, "", errOf(node.Call(t.Context(), to, echo, nil)))
+
+	current.Store(second)
+	want(t, "", errOf(node.Call(t.Context(), to, echo, nil)))
+	want(t, code.Unauthenticated, errOf(thief.Call(t.Context(), to, echo, nil)))
+}
+
+func TestRetiredKeysDisplaceNoLinkThatHasStanding(t *testing.T) {
+	retired, current := sign.NewKey(), sign.NewKey()
+	node, _ := start(t, retired, "")
+	node.Show(retired.Public(), current)
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	admitsOnly(server, retired.Public(), current)
+	entered, release := blocks(server, wait)
+	survived := make(chan error, 1)
+	go func() { survived <- errOf(node.Call(t.Context(), to, wait, nil)) }()
+	eventually(t, "the call arrives", func() bool { return entered.Load() == 1 })
+
+	for range 2 * maxStrangers {
+		dialAs(t, retired, to)
+	}
+	eventually(t, "the oldest are evicted", func() bool { return len(server.hosted()) == maxStrangers+1 })
+	release()
+	want(t, "", <-survived)
+}
+
+func TestAProofHoldsOnlyWhereItWasMade(t *testing.T) {
+	key := sign.NewKey()
+	keys, id := []sign.PrivateKey{*key}, key.Public()
+	server, to := start(t, key, "127.0.0.1:0")
+	admitsOnly(server, id, key)
+	elsewhere, _ := bindingOf(dialTLS(t, to), true)
+
+	for name, forge := range map[string]func(here binding, servers introduction) introduction{
+		"another link's": func(binding, introduction) introduction { return elsewhere.introduce(id, keys, introduction{}) },
+		"the server's":   func(_ binding, servers introduction) introduction { return servers },
+		"another ID's": func(here binding, _ introduction) introduction {
+			return introduction{id, here.introduce(sign.PublicKey{1}, keys, introduction{}).proofs}
+		},
+	} {
+		conn := dialTLS(t, to)
+		here, _ := bindingOf(conn, true)
+		servers, err := exchange(conn, introduction{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		payload := wire.Marshal(new(forge(here, servers)))
+		frames := append(header{kind: kindIntroduction, size: uint32(len(payload))}.append(nil), payload...)
+		conn.Write(header{kind: kindCall, method: echo.ID}.append(frames))
+		if h, err := next(conn); err == nil && h.kind != kindRefusal {
+			t.Errorf("%s proof was taken", name)
+		}
+		io.Copy(io.Discard, conn) // returns when the server closes the link
+	}
+}
+
+func FuzzIntroduction(f *testing.F) {
+	wiretest.Fuzz(f, func(t *testing.T, m *introduction) {
+		if len(wire.Marshal(m)) > maxIntroduction {
+			t.Error("it decodes, but is too long to send")
+		}
+	}, &introduction{proofs: make([]proof, MaxShown)})
+}
