@@ -59,10 +59,15 @@ func (c *Client) Submit(ctx context.Context, as *Credential, split []byte) ([]by
 	return r.GetReceipt(), err
 }
 
-// Lookup returns the receipt of a saved trade.
-func (c *Client) Lookup(ctx context.Context, as *Credential, id []byte) ([]byte, error) {
-	r, err := call(ctx, c, as, c.service.Lookup, &LookupRequest{Id: id})
-	return r.GetReceipt(), err
+// Lookup returns the receipt of a saved trade, or a proof that it is not saved.
+func (c *Client) Lookup(ctx context.Context, as *Credential, id, challenge []byte) (*LookupResponse, error) {
+	return call(ctx, c, as, c.service.Lookup, &LookupRequest{Id: id, Challenge: challenge})
+}
+
+// Tip returns a proof of where the ledger ends.
+func (c *Client) Tip(ctx context.Context, as *Credential, challenge []byte) ([]byte, error) {
+	r, err := call(ctx, c, as, c.service.Tip, &TipRequest{Challenge: challenge})
+	return r.GetProof(), err
 }
 
 // Successions returns the proofs of the committees that followed an epoch's.

@@ -27,6 +27,8 @@ const (
 	GatewayServiceSubmitProcedure = "/sealed.v1.GatewayService/Submit"
 	// GatewayServiceLookupProcedure is the procedure name of the GatewayService's Lookup RPC.
 	GatewayServiceLookupProcedure = "/sealed.v1.GatewayService/Lookup"
+	// GatewayServiceTipProcedure is the procedure name of the GatewayService's Tip RPC.
+	GatewayServiceTipProcedure = "/sealed.v1.GatewayService/Tip"
 	// GatewayServiceSuccessionsProcedure is the procedure name of the GatewayService's Successions RPC.
 	GatewayServiceSuccessionsProcedure = "/sealed.v1.GatewayService/Successions"
 	// GatewayServiceBlocksProcedure is the procedure name of the GatewayService's Blocks RPC.
@@ -56,6 +58,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Lookup"),
 			Procedure:  GatewayServiceLookupProcedure,
+		}
+	})
+	gatewayServiceTipSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Tip"),
+			Procedure:  GatewayServiceTipProcedure,
 		}
 	})
 	gatewayServiceSuccessionsSpec = sync.OnceValue(func() connect.Spec {
@@ -113,8 +122,10 @@ var (
 type GatewayServiceClient interface {
 	// Submit returns once the trade is saved. Sending it again is always safe.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
-	// Lookup returns the receipt of a saved trade.
+	// Lookup returns the receipt of a saved trade, or a proof that it is not saved.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Tip returns a proof of where the ledger ends, or fails with "unconfirmed".
+	Tip(context.Context, *TipRequest) (*TipResponse, error)
 	// Successions returns the proofs that lead from one committee to the next.
 	Successions(context.Context, *SuccessionsRequest) (*SuccessionsResponse, error)
 	// Blocks returns consecutive blocks, with the commitments that they order.
@@ -141,8 +152,10 @@ func NewGatewayServiceClient(client *connect.Client) GatewayServiceClient {
 type GatewayServiceHandler interface {
 	// Submit returns once the trade is saved. Sending it again is always safe.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
-	// Lookup returns the receipt of a saved trade.
+	// Lookup returns the receipt of a saved trade, or a proof that it is not saved.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Tip returns a proof of where the ledger ends, or fails with "unconfirmed".
+	Tip(context.Context, *TipRequest) (*TipResponse, error)
 	// Successions returns the proofs that lead from one committee to the next.
 	Successions(context.Context, *SuccessionsRequest) (*SuccessionsResponse, error)
 	// Blocks returns consecutive blocks, with the commitments that they order.
@@ -166,6 +179,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 	server.Register(
 		connect.Method{Spec: gatewayServiceSubmitSpec(), Handler: adapter.submit},
 		connect.Method{Spec: gatewayServiceLookupSpec(), Handler: adapter.lookup},
+		connect.Method{Spec: gatewayServiceTipSpec(), Handler: adapter.tip},
 		connect.Method{Spec: gatewayServiceSuccessionsSpec(), Handler: adapter.successions},
 		connect.Method{Spec: gatewayServiceBlocksSpec(), Handler: adapter.blocks},
 		connect.Method{Spec: gatewayServiceReadSpec(), Handler: adapter.read},
@@ -185,6 +199,10 @@ func (UnimplementedGatewayServiceHandler) Submit(context.Context, *SubmitRequest
 
 func (UnimplementedGatewayServiceHandler) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Lookup is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) Tip(context.Context, *TipRequest) (*TipResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Tip is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Successions(context.Context, *SuccessionsRequest) (*SuccessionsResponse, error) {
@@ -230,6 +248,14 @@ func (c *gatewayServiceClient) Submit(ctx context.Context, req *SubmitRequest) (
 func (c *gatewayServiceClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResponse, error) {
 	var res LookupResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceLookupSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) Tip(ctx context.Context, req *TipRequest) (*TipResponse, error) {
+	var res TipResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceTipSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -311,6 +337,18 @@ func (h gatewayServiceHandler) lookup(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.Lookup(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) tip(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req TipRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Tip(ctx, &req)
 	if err != nil {
 		return err
 	}

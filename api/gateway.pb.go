@@ -165,8 +165,10 @@ func (x *SubmitResponse) GetReceipt() []byte {
 }
 
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 32 random bytes, which dealers sign if the trade is not saved.
+	Challenge     []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,9 +210,19 @@ func (x *LookupRequest) GetId() []byte {
 	return nil
 }
 
+func (x *LookupRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+// One of the two fields is set.
 type LookupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// A quorum's signed denials.
+	Absence       []byte `protobuf:"bytes,2,opt,name=absence,proto3" json:"absence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +264,103 @@ func (x *LookupResponse) GetReceipt() []byte {
 	return nil
 }
 
+func (x *LookupResponse) GetAbsence() []byte {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
+type TipRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes.
+	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TipRequest) Reset() {
+	*x = TipRequest{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TipRequest) ProtoMessage() {}
+
+func (x *TipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TipRequest.ProtoReflect.Descriptor instead.
+func (*TipRequest) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TipRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+type TipResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A sealed header, and a quorum's signed claims that no block follows it.
+	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TipResponse) Reset() {
+	*x = TipResponse{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TipResponse) ProtoMessage() {}
+
+func (x *TipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TipResponse.ProtoReflect.Descriptor instead.
+func (*TipResponse) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TipResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type SuccessionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest epoch whose committee the caller knows.
@@ -262,7 +371,7 @@ type SuccessionsRequest struct {
 
 func (x *SuccessionsRequest) Reset() {
 	*x = SuccessionsRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[5]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +383,7 @@ func (x *SuccessionsRequest) String() string {
 func (*SuccessionsRequest) ProtoMessage() {}
 
 func (x *SuccessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[5]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +396,7 @@ func (x *SuccessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessionsRequest.ProtoReflect.Descriptor instead.
 func (*SuccessionsRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuccessionsRequest) GetFromEpoch() uint64 {
@@ -309,7 +418,7 @@ type SuccessionsResponse struct {
 
 func (x *SuccessionsResponse) Reset() {
 	*x = SuccessionsResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[6]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +430,7 @@ func (x *SuccessionsResponse) String() string {
 func (*SuccessionsResponse) ProtoMessage() {}
 
 func (x *SuccessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[6]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +443,7 @@ func (x *SuccessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessionsResponse.ProtoReflect.Descriptor instead.
 func (*SuccessionsResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SuccessionsResponse) GetSuccessions() [][]byte {
@@ -368,7 +477,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[7]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +489,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[7]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +502,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlocksRequest) GetFrom() isBlocksRequest_From {
@@ -454,7 +563,7 @@ func (*BlocksRequest_Position) isBlocksRequest_From() {}
 
 type BlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if the first block does not exist yet.
+	// Empty if the gateway does not have the first block yet. Only Tip proves that there is none.
 	Blocks []*Block `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The height of the latest block that the gateway knows.
 	Tip           uint64 `protobuf:"varint,2,opt,name=tip,proto3" json:"tip,omitempty"`
@@ -464,7 +573,7 @@ type BlocksResponse struct {
 
 func (x *BlocksResponse) Reset() {
 	*x = BlocksResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +585,7 @@ func (x *BlocksResponse) String() string {
 func (*BlocksResponse) ProtoMessage() {}
 
 func (x *BlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +598,7 @@ func (x *BlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksResponse.ProtoReflect.Descriptor instead.
 func (*BlocksResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlocksResponse) GetBlocks() []*Block {
@@ -517,7 +626,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[9]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +638,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[9]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +651,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Block) GetBlock() []byte {
@@ -572,7 +681,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[10]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +693,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[10]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +706,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetQuery() []byte {
@@ -631,7 +740,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[11]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +752,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[11]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +765,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetAnswers() []*Answer {
@@ -676,7 +785,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +797,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +810,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetSeat() uint32 {
@@ -728,7 +837,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +849,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +862,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegistryRequest) GetHeight() uint64 {
@@ -773,7 +882,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +894,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +907,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegistryResponse) GetProof() []byte {
@@ -820,7 +929,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +941,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +954,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RosterRequest) GetAtLeast() uint64 {
@@ -873,7 +982,7 @@ type RosterResponse struct {
 
 func (x *RosterResponse) Reset() {
 	*x = RosterResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +994,7 @@ func (x *RosterResponse) String() string {
 func (*RosterResponse) ProtoMessage() {}
 
 func (x *RosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1007,7 @@ func (x *RosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterResponse.ProtoReflect.Descriptor instead.
 func (*RosterResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RosterResponse) GetPart() []byte {
@@ -924,7 +1033,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1045,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1058,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PostRequest) GetNote() []byte {
@@ -967,7 +1076,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1088,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1101,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 type StatusRequest struct {
@@ -1003,7 +1112,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1124,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1137,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 type StatusResponse struct {
@@ -1058,7 +1167,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1179,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1192,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusResponse) GetLedger() []byte {
@@ -1200,7 +1309,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1321,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1334,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seat) GetName() string {
@@ -1317,7 +1426,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1438,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1451,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Second) GetUnix() uint64 {
@@ -1405,11 +1514,18 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05split\x18\x01 \x01(\fR\x05split\"*\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"\x1f\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\"=\n" +
 	"\rLookupRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"*\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
+	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"D\n" +
 	"\x0eLookupResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"3\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
+	"\aabsence\x18\x02 \x01(\fR\aabsence\"*\n" +
+	"\n" +
+	"TipRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"#\n" +
+	"\vTipResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"3\n" +
 	"\x12SuccessionsRequest\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\"M\n" +
@@ -1486,10 +1602,11 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\rR\x04shed\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\rR\arefused\x12\x15\n" +
 	"\x06p50_ms\x18\x06 \x01(\rR\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\xd0\x04\n" +
+	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x86\x05\n" +
 	"\x0eGatewayService\x12=\n" +
 	"\x06Submit\x12\x18.sealed.v1.SubmitRequest\x1a\x19.sealed.v1.SubmitResponse\x12=\n" +
-	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x12L\n" +
+	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x124\n" +
+	"\x03Tip\x12\x15.sealed.v1.TipRequest\x1a\x16.sealed.v1.TipResponse\x12L\n" +
 	"\vSuccessions\x12\x1d.sealed.v1.SuccessionsRequest\x1a\x1e.sealed.v1.SuccessionsResponse\x12=\n" +
 	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x127\n" +
 	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x12C\n" +
@@ -1510,57 +1627,61 @@ func file_sealed_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_sealed_v1_gateway_proto_rawDescData
 }
 
-var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*Refusal)(nil),             // 0: sealed.v1.Refusal
 	(*SubmitRequest)(nil),       // 1: sealed.v1.SubmitRequest
 	(*SubmitResponse)(nil),      // 2: sealed.v1.SubmitResponse
 	(*LookupRequest)(nil),       // 3: sealed.v1.LookupRequest
 	(*LookupResponse)(nil),      // 4: sealed.v1.LookupResponse
-	(*SuccessionsRequest)(nil),  // 5: sealed.v1.SuccessionsRequest
-	(*SuccessionsResponse)(nil), // 6: sealed.v1.SuccessionsResponse
-	(*BlocksRequest)(nil),       // 7: sealed.v1.BlocksRequest
-	(*BlocksResponse)(nil),      // 8: sealed.v1.BlocksResponse
-	(*Block)(nil),               // 9: sealed.v1.Block
-	(*ReadRequest)(nil),         // 10: sealed.v1.ReadRequest
-	(*ReadResponse)(nil),        // 11: sealed.v1.ReadResponse
-	(*Answer)(nil),              // 12: sealed.v1.Answer
-	(*RegistryRequest)(nil),     // 13: sealed.v1.RegistryRequest
-	(*RegistryResponse)(nil),    // 14: sealed.v1.RegistryResponse
-	(*RosterRequest)(nil),       // 15: sealed.v1.RosterRequest
-	(*RosterResponse)(nil),      // 16: sealed.v1.RosterResponse
-	(*PostRequest)(nil),         // 17: sealed.v1.PostRequest
-	(*PostResponse)(nil),        // 18: sealed.v1.PostResponse
-	(*StatusRequest)(nil),       // 19: sealed.v1.StatusRequest
-	(*StatusResponse)(nil),      // 20: sealed.v1.StatusResponse
-	(*Seat)(nil),                // 21: sealed.v1.Seat
-	(*Second)(nil),              // 22: sealed.v1.Second
+	(*TipRequest)(nil),          // 5: sealed.v1.TipRequest
+	(*TipResponse)(nil),         // 6: sealed.v1.TipResponse
+	(*SuccessionsRequest)(nil),  // 7: sealed.v1.SuccessionsRequest
+	(*SuccessionsResponse)(nil), // 8: sealed.v1.SuccessionsResponse
+	(*BlocksRequest)(nil),       // 9: sealed.v1.BlocksRequest
+	(*BlocksResponse)(nil),      // 10: sealed.v1.BlocksResponse
+	(*Block)(nil),               // 11: sealed.v1.Block
+	(*ReadRequest)(nil),         // 12: sealed.v1.ReadRequest
+	(*ReadResponse)(nil),        // 13: sealed.v1.ReadResponse
+	(*Answer)(nil),              // 14: sealed.v1.Answer
+	(*RegistryRequest)(nil),     // 15: sealed.v1.RegistryRequest
+	(*RegistryResponse)(nil),    // 16: sealed.v1.RegistryResponse
+	(*RosterRequest)(nil),       // 17: sealed.v1.RosterRequest
+	(*RosterResponse)(nil),      // 18: sealed.v1.RosterResponse
+	(*PostRequest)(nil),         // 19: sealed.v1.PostRequest
+	(*PostResponse)(nil),        // 20: sealed.v1.PostResponse
+	(*StatusRequest)(nil),       // 21: sealed.v1.StatusRequest
+	(*StatusResponse)(nil),      // 22: sealed.v1.StatusResponse
+	(*Seat)(nil),                // 23: sealed.v1.Seat
+	(*Second)(nil),              // 24: sealed.v1.Second
 }
 var file_sealed_v1_gateway_proto_depIdxs = []int32{
-	9,  // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
-	12, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
-	21, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
-	22, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
+	11, // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
+	14, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
+	23, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
+	24, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
 	1,  // 4: sealed.v1.GatewayService.Submit:input_type -> sealed.v1.SubmitRequest
 	3,  // 5: sealed.v1.GatewayService.Lookup:input_type -> sealed.v1.LookupRequest
-	5,  // 6: sealed.v1.GatewayService.Successions:input_type -> sealed.v1.SuccessionsRequest
-	7,  // 7: sealed.v1.GatewayService.Blocks:input_type -> sealed.v1.BlocksRequest
-	10, // 8: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
-	13, // 9: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
-	15, // 10: sealed.v1.GatewayService.Roster:input_type -> sealed.v1.RosterRequest
-	17, // 11: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
-	19, // 12: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
-	2,  // 13: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
-	4,  // 14: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
-	6,  // 15: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
-	8,  // 16: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
-	11, // 17: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
-	14, // 18: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
-	16, // 19: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
-	18, // 20: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
-	20, // 21: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
+	5,  // 6: sealed.v1.GatewayService.Tip:input_type -> sealed.v1.TipRequest
+	7,  // 7: sealed.v1.GatewayService.Successions:input_type -> sealed.v1.SuccessionsRequest
+	9,  // 8: sealed.v1.GatewayService.Blocks:input_type -> sealed.v1.BlocksRequest
+	12, // 9: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
+	15, // 10: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
+	17, // 11: sealed.v1.GatewayService.Roster:input_type -> sealed.v1.RosterRequest
+	19, // 12: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
+	21, // 13: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
+	2,  // 14: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
+	4,  // 15: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
+	6,  // 16: sealed.v1.GatewayService.Tip:output_type -> sealed.v1.TipResponse
+	8,  // 17: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
+	10, // 18: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
+	13, // 19: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
+	16, // 20: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
+	18, // 21: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
+	20, // 22: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
+	22, // 23: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
+	14, // [14:24] is the sub-list for method output_type
+	4,  // [4:14] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1571,7 +1692,7 @@ func file_sealed_v1_gateway_proto_init() {
 	if File_sealed_v1_gateway_proto != nil {
 		return
 	}
-	file_sealed_v1_gateway_proto_msgTypes[7].OneofWrappers = []any{
+	file_sealed_v1_gateway_proto_msgTypes[9].OneofWrappers = []any{
 		(*BlocksRequest_Height)(nil),
 		(*BlocksRequest_Position)(nil),
 	}
@@ -1581,7 +1702,7 @@ func file_sealed_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sealed_v1_gateway_proto_rawDesc), len(file_sealed_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

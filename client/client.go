@@ -54,6 +54,7 @@ type Ledger struct {
 
 	followed  atomic.Bool // some gateway has been asked who sits now
 	roster    atomic.Pointer[Roster]
+	highest   atomic.Uint64 // the height of the latest block verified
 	splitting atomic.Pointer[splitting]
 
 	saving       sync.Mutex

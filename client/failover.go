@@ -33,10 +33,11 @@ type policy struct {
 	duty duty
 
 	// refusal is a code that ends the call if every gateway gives it, besides
-	// those that refuse the member. No refusal carries a proof.
+	// those that refuse the member. It carries no proof, so it must claim nothing
+	// about the ledger.
 	refusal code.Code
 
-	// grace, if set, is how long that refusal waits for gateways that are out of reach.
+	// grace, if set, is how long that refusal waits for gateways whose attempts fail.
 	grace time.Duration
 
 	// standsBack, if set, says whether a call that is crowded out ends with errStoodBack.
@@ -309,14 +310,13 @@ func (r *race) verdict(now time.Time) error {
 	var ofCall, ofMember []error
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		// Each has the whole grace to answer, or liars could use it up before an honest one is asked.
-		outOfReach := l.running && l.err == nil && now.Sub(l.began) >= r.grace || faulty(l.err)
+		// A first attempt that is still running is waited for: it may be an honest gateway's, on a slow link.
 		switch refuses := r.refuses(l.err); {
 		case refuses && code.Of(l.err) == r.refusal:
 			ofCall = append(ofCall, l.err)
 		case refuses:
 			ofMember = append(ofMember, l.err)
-		case r.grace == 0 || !outOfReach || now.Sub(r.refused) < r.grace:
+		case r.grace == 0 || !faulty(l.err) || now.Sub(r.refused) < r.grace:
 			return nil
 		}
 	}

@@ -117,7 +117,7 @@ func TestLiarsCannotUseUpAnHonestGatewaysGrace(t *testing.T) {
 	})
 }
 
-// What one liar says is first. The call has a lookup's grace, and ten seconds.
+// What one liar says is first. The call has a grace of five seconds, and ten in all.
 func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 	throttled := code.Throttled.After(time.Minute, "calm down")
 	const down, unknown, token = code.Unavailable, code.UnknownID, code.Unauthenticated
@@ -137,7 +137,8 @@ func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 		{listing, []error{unknown, token, token}, down},
 		{listing, []error{token, unknown, unknown}, unknown},
 		{listing, []error{token, token, token}, token},
-		{listing, []error{unknown, down, nil}, unknown}, // a limit, which docs/threat-model.md states
+		{listing, []error{unknown, down, down}, unknown},
+		{listing, []error{unknown, down, nil}, down}, // the silent one may be honest and slow
 	} {
 		var err error
 		synctest.Test(t, func(t *testing.T) {
@@ -149,7 +150,7 @@ func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 				says[l.gateways[i]] = word
 			}
 			m := &Member{ledger: l, first: l.gateways[0], timeout: 10 * time.Second}
-			p := policy{duty: c.duty, refusal: unknown, grace: lookupGrace}
+			p := policy{duty: c.duty, refusal: unknown, grace: 5 * time.Second}
 			_, err = anyGateway(t.Context(), m, p, func(ctx context.Context, g *gateway) (none struct{}, _ error) {
 				if says[g] == nil {
 					<-ctx.Done()

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -11,7 +13,9 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -43,6 +47,10 @@ type vice struct {
 	answers  func(*api.ReadResponse)
 	read     func(*read.Query) *api.ReadResponse // answers in place of the dealers
 	sequence func(*api.SuccessionsResponse)
+	tip      func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
+	absence  func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
+	relays   func(*read.Query) quorum.Seats                                // the only dealers that it asks
+	registry uint64                                                        // the height that it passes off as the last
 }
 
 func newFake(t testing.TB, w *readtest.World, name string) *fake {
@@ -164,8 +172,44 @@ func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitRespo
 }
 
 func (f *fake) Lookup(_ context.Context, r *api.LookupRequest) (*api.LookupResponse, error) {
-	receipt, err := f.receipt(share.ID(r.Id))
+	id, challenge := share.ID(r.Id), digest.Hash(r.Challenge)
+	if forge := f.get().absence; forge != nil {
+		return &api.LookupResponse{Absence: wire.Marshal(forge(id, challenge))}, nil
+	}
+	if _, err := f.world.Receipt(id); errors.Is(err, code.UnknownID) {
+		seats := f.world.Vouching()
+		if seats.Len() < f.world.Size.Quorum() {
+			return nil, code.Unavailable.Errorf("no quorum")
+		}
+		return &api.LookupResponse{Absence: wire.Marshal(f.world.Deny(id, seats, challenge))}, nil
+	}
+	receipt, err := f.receipt(id)
 	return &api.LookupResponse{Receipt: receipt}, err
+}
+
+func (f *fake) Tip(_ context.Context, r *api.TipRequest) (*api.TipResponse, error) {
+	prove := f.get().tip
+	if prove == nil {
+		prove = f.honestTip
+	}
+	proof, err := prove(digest.Hash(r.Challenge))
+	if err != nil {
+		return nil, err
+	}
+	return &api.TipResponse{Proof: wire.Marshal(proof)}, nil
+}
+
+func (f *fake) honestTip(challenge digest.Hash) (*attest.TipProof, error) {
+	seats := f.world.Vouching()
+	if seats.Len() < f.world.Size.Quorum() {
+		return nil, code.Unconfirmed.Errorf("no quorum")
+	}
+	return f.world.Tip(uint64(len(f.world.Blocks())), seats, challenge), nil
+}
+
+func (f *fake) Registry(context.Context, *api.RegistryRequest) (*api.RegistryResponse, error) {
+	height := cmp.Or(f.get().registry, uint64(len(f.world.Blocks())))
+	return &api.RegistryResponse{Proof: wire.Marshal(f.world.Registry(height))}, nil
 }
 
 // Successions gives two at a time.
@@ -206,6 +250,9 @@ func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse,
 	}
 	if forge := f.get().read; forge != nil {
 		return forge(q), nil
+	}
+	if relays := f.get().relays; relays != nil {
+		r.Avoid |= ^uint64(relays(q))
 	}
 	answers, err := f.world.Ask(ctx, q, int(r.Want), quorum.Seats(r.Avoid))
 	response := new(api.ReadResponse)

@@ -1,83 +1,65 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
-	"time"
 
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read"
 )
 
-// A lookout lets a stream go past trades that too few dealers withheld to prove a
-// refusal, as it must when no quorum is up. One of those dealers is honest and has
-// the trade's block, so only a grant in a later block can cover the trade. The
-// lookout reads the later blocks.
-type lookout struct {
-	key  group.Encoded
-	turn chan struct{} // a lock that can be given up on
+// A span is the positions from first to last, both included.
+type span struct{ first, last uint64 }
 
-	walk   walk
-	after  uint64           // the walk began after this height
-	issued genesis.Registry // the grants to key that it met, and that stand
-	looked time.Time        // when its last run to the tip began
+// grants is what one key may read, by the registry that a verified header names.
+// It is not changed once it is shared.
+type grants struct {
+	key     group.Encoded
+	spans   []span
+	header  *ledger.Header // empty for genesis
+	current bool           // the header was proven to be the tip
 }
 
-func newLookout(m *Member, key group.Encoded) *lookout {
-	return &lookout{key: key, turn: make(chan struct{}, 1), walk: walk{member: m}}
+func newGrants(key group.Encoded, r *genesis.Registry, h *ledger.Header) *grants {
+	g := &grants{key: key, header: h}
+	for _, grant := range r.Grants {
+		if grant.Key == key {
+			g.spans = append(g.spans, span{grant.From, cmp.Or(grant.To, math.MaxUint64)})
+		}
+	}
+	return g
 }
 
-// check fails if a trade of block h is withheld although a later block grants it.
-func (l *lookout) check(ctx context.Context, h *ledger.Header, results []read.Result) error {
-	if !slices.ContainsFunc(results, unconfirmed) {
-		return nil
+// grantsAt returns a key's grants as of the verified header h, or of a later one.
+func (m *Member) grantsAt(ctx context.Context, g *gateway, key group.Encoded, h *ledger.Header) (*grants, error) {
+	record, at, err := m.registry(ctx, g, h)
+	if err != nil {
+		return nil, err
 	}
-	asked := time.Now()
-	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if last := l.walk.last; last == nil || h.Height < l.after || h.Height > last.Height {
-		l.walk.last, l.after, l.issued, l.looked = h, h.Height, genesis.Registry{}, time.Time{}
-	}
-	if l.looked.Before(asked) { // entries that wait together share one run
-		if err := l.runToTip(ctx); err != nil {
-			return err
-		}
-	}
-	for _, r := range results {
-		if unconfirmed(r) && l.issued.Granted(l.key, r.Position) {
-			return r.Err
-		}
-	}
-	return nil
+	return newGrants(key, &record.Registry, at), nil
 }
 
-func (l *lookout) runToTip(ctx context.Context) error {
-	began := time.Now()
-	for {
-		blocks, err := l.walk.next(ctx)
-		if err != nil {
-			return err
-		}
-		if len(blocks) == 0 {
-			l.looked = began
-			return nil
-		}
-		for _, b := range blocks {
-			for _, note := range b.Body.Notes {
-				switch d := note.Decree; {
-				case d == nil || d.Grant.Key != l.key:
-				case d.Act == ledger.IssueGrant:
-					l.issued.Grants = append(l.issued.Grants, d.Grant)
-				case d.Act == ledger.RevokeGrant:
-					l.issued.Grants = nil
-				}
-			}
+// firstFrom returns the first position that is covered, from the given one on.
+func (g *grants) firstFrom(position uint64) (first uint64, ok bool) {
+	for _, s := range g.spans {
+		if start := max(s.first, position); start <= s.last && (!ok || start < first) {
+			first, ok = start, true
 		}
 	}
+	return first, ok
+}
+
+func (g *grants) covers(position uint64) bool {
+	first, ok := g.firstFrom(position)
+	return ok && first == position
+}
+
+func (g *grants) same(other *grants) bool { return slices.Equal(g.spans, other.spans) }
+
+// outdatedBy reports whether h shows a decree that g does not reflect.
+func (g *grants) outdatedBy(h *ledger.Header) bool {
+	return h.Height > g.header.Height && h.Registry != g.header.Registry
 }

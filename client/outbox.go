@@ -122,7 +122,7 @@ func (o *Outbox) Forget(reference string) error {
 
 func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, error) {
 	if s.Draft == nil {
-		return o.member.lookup(ctx, s.ID, 0) // no grace: it is saved, and who denies that lies
+		return o.member.Lookup(ctx, s.ID) // no grace: it is saved, and who denies that lies
 	}
 	// Whoever wrote the slip may have crashed before it was durable.
 	if err := disk.SyncDir(disk.OS, o.dir); err != nil {

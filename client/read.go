@@ -49,8 +49,7 @@ func newTrade(r *read.Result, h *ledger.Header) *Trade {
 // which its grant covers. It needs no quorum, only over a third of the dealers.
 // ErrNotAuthorized does take a quorum, and without one the error is ErrUnconfirmed.
 func (m *Member) Read(ctx context.Context, id ID) (*Trade, error) {
-	// No grace: the gateway that is out of reach may be the only honest one.
-	receipt, err := m.lookup(ctx, id, 0)
+	receipt, err := m.Lookup(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -118,11 +117,10 @@ func unconfirmed(r read.Result) bool { return errors.Is(r.Err, code.Unconfirmed)
 // If a stream's whole window timed out, sending it all again would only do the same.
 const maxRereads = 4
 
-// rebuildEntry sees the trades of an entry through, from a position on.
-func (m *Member) rebuildEntry(ctx context.Context, b *block, entry int, from uint64, key *group.Scalar, ahead *lookout) ([]read.Result, error) {
-	job := read.ForEntry(b.Block, entry, &b.manifests[entry], from)
+// settleJob is anyGateway for an attempt to rebuild one entry of a stream.
+func settleJob[T any](ctx context.Context, m *Member, attempt func(context.Context, *gateway) ([]T, error)) ([]T, error) {
 	var tried atomic.Bool
-	return anyGateway(ctx, m, policy{duty: settling}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
+	return anyGateway(ctx, m, policy{duty: settling}, func(ctx context.Context, g *gateway) ([]T, error) {
 		if tried.Swap(true) {
 			select {
 			case g.rereads <- struct{}{}:
@@ -131,11 +129,7 @@ func (m *Member) rebuildEntry(ctx context.Context, b *block, entry int, from uin
 				return nil, ctx.Err()
 			}
 		}
-		results, err := m.rebuild(ctx, g, job, key)
-		if err != nil {
-			return nil, err
-		}
-		return results, ahead.check(ctx, &b.Header, results)
+		return attempt(ctx, g)
 	})
 }
 

@@ -53,7 +53,17 @@ func (l *Ledger) receiptFrom(ctx context.Context, g *gateway, id ID, proof []byt
 	if err == nil && r.ID != id {
 		return nil, code.BadReceipt.Errorf("the receipt is for another trade")
 	}
+	if err == nil {
+		l.noteSealed(r.Height)
+	}
 	return r, err
+}
+
+// noteSealed records that a block of this height exists.
+func (l *Ledger) noteSealed(height uint64) {
+	for known := l.highest.Load(); known < height; known = l.highest.Load() {
+		l.highest.CompareAndSwap(known, height)
+	}
 }
 
 // Proof returns the receipt in the ledger's own encoding, without the committees.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 )
 
@@ -95,29 +96,33 @@ func (m *Member) send(ctx context.Context, g *gateway, id ID, split []byte) (*Re
 	return m.ledger.receiptFrom(ctx, g, id, proof)
 }
 
-// lookupGrace is how long Lookup waits for gateways that are out of reach, once
-// all the others deny knowing a trade.
-const lookupGrace = 5 * time.Second
-
 // Lookup returns the receipt of a saved trade.
 //
-// Nothing can prove that a trade is not saved. ErrUnknownID means that every
-// gateway within reach says so, and a trade still in flight may yet be saved.
+// ErrUnknownID means that a quorum of dealers has signed, during this call, that the
+// trade is not saved. One that is still in flight may yet be. Without that proof or
+// a receipt, the call goes on until its context ends.
 func (m *Member) Lookup(ctx context.Context, id ID) (*Receipt, error) {
-	return m.lookup(ctx, id, lookupGrace)
-}
-
-func (m *Member) lookup(ctx context.Context, id ID, grace time.Duration) (*Receipt, error) {
-	p := policy{duty: listing, refusal: code.UnknownID, grace: grace}
-	return anyGateway(ctx, m, p, func(ctx context.Context, g *gateway) (*Receipt, error) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	receipt, err := anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*Receipt, error) {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		proof, err := g.api.Lookup(ctx, m.credential, id[:])
+		l, challenge := m.ledger, attest.NewChallenge()
+		response, err := g.api.Lookup(call, m.credential, id[:], challenge[:])
 		if err != nil {
 			return nil, err
 		}
-		return m.ledger.receiptFrom(ctx, g, id, proof)
+		if len(response.Absence) == 0 {
+			return l.receiptFrom(ctx, g, id, response.Receipt)
+		}
+		var absence attest.AbsenceProof
+		if err := wire.Unmarshal(response.Absence, &absence); err != nil {
+			return nil, code.BadReceipt.Errorf("the proof of absence: %v", err)
+		}
+		return nil, l.knowing(ctx, g, func() error { return absence.Verify(l.verifier, id, challenge) })
 	})
+	if err == nil && receipt == nil {
+		return nil, code.UnknownID.Errorf("a quorum of dealers knows of no saved trade with this ID")
+	}
+	return receipt, err
 }
 
 // Splitter returns the splitter for the latest committee known.

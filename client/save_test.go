@@ -166,9 +166,11 @@ func TestRefusals(t *testing.T) {
 	}
 
 	s.good.stop()
+	s.bad.set(refusing(client.ErrUnknownID))
 	if _, err := m.Read(within(t, brief), client.ID{1}); client.CodeOf(err) != client.ErrUnavailable {
 		t.Errorf("reading on one gateway's word: %v", err)
 	}
+	s.bad.set(vice{})
 	if _, err := m.Lookup(within(t, ample), client.ID{1}); client.CodeOf(err) != client.ErrUnknownID {
 		t.Errorf("looking up with a gateway gone for good: %v", err)
 	}

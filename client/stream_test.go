@@ -47,10 +47,20 @@ func history(t *testing.T, s *site) (drafts []*share.Draft) {
 // settles checks that a stream yields just these drafts, the first at position first.
 func settles(t *testing.T, m *client.Member, from uint64, drafts []*share.Draft, first uint64) {
 	t.Helper()
+	settlesThen(t, m, from, drafts, first, "")
+}
+
+// settlesThen is settles for a stream that must end with an error, unless end is empty.
+func settlesThen(t *testing.T, m *client.Member, from uint64, drafts []*client.Draft, first uint64, end client.Code) {
+	t.Helper()
 	i := 0
+	var ended error
 	for trade, err := range m.Settle(within(t, ample), from, false) {
-		if err != nil || i == len(drafts) {
-			t.Fatalf("after %d trades: %+v, %v", i, trade, err)
+		if ended != nil || err == nil && i == len(drafts) {
+			t.Fatalf("after %d trades and the error %v: %+v, %v", i, ended, trade, err)
+		}
+		if ended = err; err != nil {
+			continue
 		}
 		d := drafts[i]
 		if trade.Position != first+uint64(i) || trade.ID != d.ID() || !bytes.Equal(trade.Body, d.Body) || trade.Malformed != (d.Body == nil) {
@@ -58,41 +68,59 @@ func settles(t *testing.T, m *client.Member, from uint64, drafts []*share.Draft,
 		}
 		i++
 	}
-	if i != len(drafts) {
-		t.Fatalf("%d trades of %d", i, len(drafts))
+	if i != len(drafts) || client.CodeOf(ended) != end {
+		t.Fatalf("%d trades of %d, and then %v; want %q", i, len(drafts), ended, end)
 	}
 }
 
-func TestSettle(t *testing.T) {
-	s := newSite(t, 7)
-	settles(t, s.as(readtest.Settlement), 0, nil, 0)
-	drafts := history(t, s)
-	for _, f := range []readtest.Faults{{}, {Liars: 0b11, Lie: readtest.Medley, Down: 0b1100, Erased: 2}} {
-		s.Break(f)
-		for from := 0; from <= len(drafts)+1; from += 4 {
-			first := max(from, 1)
-			m := s.connect(t, client.Options{}).Member(readtest.Settlement)
-			settles(t, m, uint64(from), drafts[first-1:], uint64(first))
-		}
-		settles(t, s.as(readtest.Settlement).By(client.VaultRoad), 1, drafts, 1)
-		settles(t, s.as(readtest.Regulator), 1, drafts[2:5], 3)
-		if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[4].ID()); !errors.Is(err, client.ErrMalformedTrade) {
-			t.Errorf("reading junk: %v", err)
-		}
-		refusal := client.ErrNotAuthorized
-		if f.Down != 0 {
-			refusal = client.ErrUnconfirmed // the three honest dealers that are left are no quorum
-		}
-		if _, err := s.as(readtest.Stranger).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, refusal) {
-			t.Errorf("a stranger's read: %v", err)
-		}
-		var errs []error
-		for _, err := range s.as(readtest.Stranger).Settle(within(t, ample), 0, true) {
-			errs = append(errs, err)
-		}
-		if len(errs) != 1 || !errors.Is(errs[0], refusal) {
-			t.Errorf("a stranger's stream: %v", errs)
-		}
+// With a quorum, a stream passes over what no grant covers, and ends. Without one it
+// still yields every covered trade, but claims neither of those things.
+func TestSettleEndsAndPassesOverOnlyOnProof(t *testing.T) {
+	for name, c := range map[string]struct {
+		faults       readtest.Faults
+		end, refusal client.Code
+	}{
+		"no faults":                  {readtest.Faults{}, "", client.ErrNotAuthorized},
+		"a bare quorum beside liars": {readtest.Faults{Liars: 0b11, Lie: readtest.Medley, Erased: 2}, "", client.ErrNotAuthorized},
+		"three honest dealers of seven": {
+			readtest.Faults{Liars: 0b11, Lie: readtest.Medley, Down: 0b1100, Erased: 2}, client.ErrUnconfirmed, client.ErrUnconfirmed,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 7)
+			settles(t, s.as(readtest.Settlement), 0, nil, 0)
+			drafts := history(t, s)
+			s.Break(c.faults)
+			for from := 0; from <= len(drafts)+1; from += 4 {
+				first := max(from, 1)
+				m := s.connect(t, client.Options{}).Member(readtest.Settlement)
+				settlesThen(t, m, uint64(from), drafts[first-1:], uint64(first), c.end)
+			}
+			settlesThen(t, s.as(readtest.Settlement).By(client.VaultRoad), 1, drafts, 1, c.end)
+
+			// The regulator's grant covers 3 to 5. To yield 3 would move a bookmark past 1 and 2.
+			settlesThen(t, s.as(readtest.Regulator), 3, drafts[2:5], 3, c.end)
+			if c.end == "" {
+				settles(t, s.as(readtest.Regulator), 1, drafts[2:5], 3)
+			} else {
+				settlesThen(t, s.as(readtest.Regulator), 1, nil, 0, c.end)
+			}
+
+			if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[4].ID()); !errors.Is(err, client.ErrMalformedTrade) {
+				t.Errorf("reading junk: %v", err)
+			}
+			if _, err := s.as(readtest.Stranger).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, c.refusal) {
+				t.Errorf("a stranger's read: %v", err)
+			}
+			var errs []error
+			for _, err := range s.as(readtest.Stranger).Settle(within(t, ample), 0, true) {
+				errs = append(errs, err)
+			}
+			if len(errs) != 1 || !errors.Is(errs[0], c.refusal) {
+				t.Errorf("a stranger's stream: %v", errs)
+			}
+		})
 	}
 }
 
@@ -220,8 +248,8 @@ func TestANewGrantLeavesNoGapInARunningStream(t *testing.T) {
 	}
 }
 
-// A liar and a dealer that missed a new grant are all that is up. The stream goes
-// past what no grant covers, but waits for the trades that the new one does.
+// A liar and a dealer that missed a new grant are all that is up. The stream waits
+// for the trades that the grant covers.
 func TestSettleDoesNotPassOverAGrantThatDealersMissed(t *testing.T) {
 	s := newSite(t, 4)
 	s.Trade(2, 300)
@@ -242,7 +270,7 @@ func TestSettleDoesNotPassOverAGrantThatDealersMissed(t *testing.T) {
 		}
 	}})
 	var got []uint64
-	for trade, err := range holder.Settle(within(t, ample), 1, false) {
+	for trade, err := range holder.Settle(within(t, ample), 3, false) {
 		if err != nil {
 			t.Fatal(err)
 		}

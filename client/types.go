@@ -70,6 +70,7 @@ const (
 	ErrBadReceipt      = code.BadReceipt      // a receipt does not prove what it says
 	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
 	ErrMalformedTrade  = code.MalformedTrade  // saved, but junk, or hidden from its counterparty
+	ErrGrantExtended   = code.GrantExtended   // a new grant covers a position that Settle has gone past
 	ErrUnknownID       = code.UnknownID       // no saved trade has this ID
 	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
 	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant

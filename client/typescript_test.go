@@ -281,6 +281,15 @@ func TestTypeScriptCheatingAuthors(t *testing.T) {
 	})
 }
 
+func TestTypeScriptBelievesOnlyAProvenAbsence(t *testing.T) {
+	s, ts := scripted(t, 7)
+	drafts, _ := s.Trade(1, 100)
+	for _, v := range falseDenials(s) {
+		s.bad.set(v)
+		ts.expect(code.Unavailable, request{Profile: s.profile(t, bob, s.bad), Verb: "read", ID: drafts[0].ID(), TimeoutMs: 500})
+	}
+}
+
 func TestTypeScriptRefusals(t *testing.T) {
 	s, ts := scripted(t, 7)
 	drafts, _ := s.Trade(1, 100)

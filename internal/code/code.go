@@ -32,7 +32,8 @@ const (
 	UnknownID       Code = "unknown_id"      // no saved trade has this ID
 	UnknownMember   Code = "unknown_member"  // not on the roster
 	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant
-	Unconfirmed     Code = "unconfirmed"     // dealers withhold a trade, but too few to rule out a new grant
+	Unconfirmed     Code = "unconfirmed"     // too few dealers answer to rule out a new grant or a later block
+	GrantExtended   Code = "grant_extended"  // a new grant covers a position that a stream has gone past
 	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
 	StaleRoster     Code = "stale_roster"    // the roster at hand is too old to judge a trade
 	Throttled       Code = "throttled"       // the member sent bad shares

@@ -75,11 +75,14 @@ func (g *gateway) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.Blocks
 	return &api.BlocksResponse{Blocks: p.blocks, Tip: g.recent.tip().Header.Height}, nil
 }
 
-// atTip says that there is no later block, which ends a settlement. A gateway that
-// hears from too few dealers to be sure of an honest one cannot tell.
+// atTip says that there is no later block. A gateway cannot tell if it hears from too
+// few dealers to be sure of an honest one, or has never reached a recent tip.
 func (g *gateway) atTip() (*api.BlocksResponse, error) {
-	if e := g.sitting.Load(); !g.caughtUp.Load() || quorum.Seats(e.up.Load()).Len() < e.scope.Size.Threshold() {
+	if e := g.sitting.Load(); quorum.Seats(e.up.Load()).Len() < e.scope.Size.Threshold() {
 		return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers are within reach to tell whether there is a later block")
+	}
+	if !g.caughtUp.Load() {
+		return nil, code.Unconfirmed.After(200*time.Millisecond, "no quorum of dealers has told this gateway where the ledger ends")
 	}
 	return &api.BlocksResponse{Tip: g.recent.tip().Header.Height}, nil
 }

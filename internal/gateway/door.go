@@ -29,6 +29,7 @@ const (
 // questionWeights is the places that a question takes, by what its answer may hold.
 var questionWeights = map[string]int{
 	api.GatewayServiceLookupProcedure:      1,
+	api.GatewayServiceTipProcedure:         1,
 	api.GatewayServiceReadProcedure:        4,
 	api.GatewayServiceBlocksProcedure:      32,
 	api.GatewayServiceSuccessionsProcedure: 4,

@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/attest/challenges"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/gateway/admission"
@@ -46,12 +48,13 @@ type Config struct {
 
 type gateway struct {
 	Config
-	verifier *ledger.Verifier
-	members  *members
-	door     *door
-	recent   *recent
-	metrics  *metrics
-	posts    posts
+	verifier   *ledger.Verifier
+	members    *members
+	door       *door
+	recent     *recent
+	metrics    *metrics
+	posts      posts
+	challenges *challenges.Batcher[*attest.TipProof]
 
 	sitting  atomic.Pointer[epoch] // nil until the first block has been seen
 	started  chan struct{}         // closed when it has
@@ -80,6 +83,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	g := &gateway{
 		Config: c, verifier: ledger.NewVerifier(c.Genesis),
 		recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
+		challenges: challenges.NewBatcher[*attest.TipProof](),
 	}
 	g.members = &members{genesis: c.Genesis, path: c.Roster, log: c.Log, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
 	g.door = newDoor(g.members)
@@ -91,6 +95,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	defer g.running.Wait()
 	defer cancel()
 	g.running.Go(func() { g.keepHouse(ctx) })
+	g.running.Go(func() { g.challenges.Run(ctx, challengeInterval, g.proveTip) })
 	g.running.Go(func() {
 		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, follow.Follower{
 			Block:    func(b *ledger.Block) { g.onBlock(ctx, b) },

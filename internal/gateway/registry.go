@@ -19,12 +19,16 @@ func (g *gateway) Registry(ctx context.Context, r *api.RegistryRequest) (*api.Re
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	least := r.Height
+	if tip := g.recent.tip(); tip != nil { // or one liar could hide a new grant behind an old registry
+		least = max(least, tip.Header.Height)
+	}
 	proof, err := first(ctx, e, func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
 		proof, err := from.Registry(ctx, remote.RegistryRequest{})
 		if err != nil {
 			return nil, err
 		}
-		if proof.Header.Height < r.Height {
+		if proof.Header.Height < least {
 			return nil, code.Unavailable
 		}
 		_, err = g.verifier.Registry(proof, new(ledger.Header))

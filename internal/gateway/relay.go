@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -38,18 +39,18 @@ func (g *gateway) Lookup(ctx context.Context, r *api.LookupRequest) (*api.Lookup
 	if len(r.Id) != len(share.ID{}) {
 		return nil, code.Malformed.Errorf("an ID has %d bytes, not %d", len(share.ID{}), len(r.Id))
 	}
-	receipt, err := g.lookup(ctx, share.ID(r.Id))
+	challenge, err := parseChallenge(r.Challenge)
 	if err != nil {
 		return nil, err
 	}
-	return &api.LookupResponse{Receipt: receipt}, nil
+	return g.lookup(ctx, share.ID(r.Id), challenge)
 }
 
-// lookup believes one receipt, but a denial only from a quorum: fewer could be
+// lookup returns one dealer's receipt, or a quorum's signed denials: fewer could be
 // the liars and one honest dealer that is a block behind.
-func (g *gateway) lookup(ctx context.Context, id share.ID) (receipt []byte, err error) {
+func (g *gateway) lookup(ctx context.Context, id share.ID, challenge digest.Hash) (_ *api.LookupResponse, err error) {
 	if p, ok := g.recent.find(id); ok {
-		return p.receipt(), nil
+		return &api.LookupResponse{Receipt: p.receipt()}, nil
 	}
 	e, err := g.epochFor(ctx, 0)
 	if err != nil {
@@ -65,33 +66,78 @@ func (g *gateway) lookup(ctx context.Context, id share.ID) (receipt []byte, err 
 	// A trade that is saved is nearly always known to the first dealer asked. Only
 	// denials are a reason to ask them all: slowness is a reason not to.
 	dealers := e.ranked(0)
-	if receipt, err = g.search(ctx, e, id, dealers, 1, 2); errors.Is(err, code.UnknownID) {
-		receipt, err = g.search(ctx, e, id, dealers, len(dealers), e.scope.Size.Quorum())
+	receipt, _, err := g.search(ctx, e, dealers, 1, 2, func(ctx context.Context, from remote.Node) (finding, error) {
+		return g.receiptOrDoubt(ctx, from, id)
+	})
+	if err != nil || receipt != nil {
+		return &api.LookupResponse{Receipt: receipt}, err
 	}
-	return receipt, err
+	request := remote.DenyRequest{Epoch: e.scope.Epoch, ID: id, Challenge: challenge}
+	receipt, denials, err := g.search(ctx, e, dealers, len(dealers), e.scope.Size.Quorum(), func(ctx context.Context, from remote.Node) (finding, error) {
+		return g.receiptOrDenial(ctx, e, from, request)
+	})
+	if err != nil || receipt != nil {
+		return &api.LookupResponse{Receipt: receipt}, err
+	}
+	return &api.LookupResponse{Absence: wire.Marshal(&attest.AbsenceProof{Epoch: e.scope.Epoch, Denials: denials})}, nil
+}
+
+// A finding is one dealer's answer to a look-up: a checked receipt, or else a denial.
+type finding struct {
+	receipt []byte
+	denial  attest.Denial
 }
 
 // search asks until it has the receipt, or so many denials.
-func (g *gateway) search(ctx context.Context, e *epoch, id share.ID, dealers []remote.Node, width, denials int) ([]byte, error) {
-	var receipt []byte
-	denied, busy := 0, busyCount{size: e.scope.Size}
-	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: width, Hedge: e.hedge(lookupHedge)},
-		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return g.receiptFrom(ctx, from, id) }),
-		func(_ remote.Node, answer []byte, err error) (useful, enough bool) {
-			if receipt = answer; errors.Is(err, code.UnknownID) {
-				denied++
+func (g *gateway) search(ctx context.Context, e *epoch, dealers []remote.Node, width, wanted int,
+	ask func(context.Context, remote.Node) (finding, error)) (receipt []byte, denials []attest.Denial, _ error) {
+	busy := busyCount{size: e.scope.Size}
+	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: width, Hedge: e.hedge(lookupHedge)}, timed(e, ask),
+		func(_ remote.Node, f finding, err error) (useful, enough bool) {
+			if err != nil {
+				return false, busy.note(err)
 			}
-			return err == nil, err == nil || denied == denials || busy.note(err)
+			if f.receipt != nil {
+				receipt = f.receipt
+				return true, true
+			}
+			denials = append(denials, f.denial)
+			return false, len(denials) == wanted
 		})
 	switch {
 	case busy.proven():
-		return nil, g.door.dealersBusy(lookingUp)
+		return nil, nil, g.door.dealersBusy(lookingUp)
 	case err != nil:
-		return nil, code.Unavailable.After(200*time.Millisecond, "too few dealers answered to tell whether the trade is saved")
-	case receipt == nil:
-		return nil, code.UnknownID.Errorf("%d dealers know of no saved trade with this ID", denied)
+		return nil, nil, code.Unavailable.After(200*time.Millisecond, "too few dealers answered to tell whether the trade is saved")
 	}
-	return receipt, nil
+	return receipt, denials, nil
+}
+
+// receiptOrDoubt asks a dealer for a receipt. A denial that it returns is unsigned.
+func (g *gateway) receiptOrDoubt(ctx context.Context, from remote.Node, id share.ID) (finding, error) {
+	receipt, err := g.receiptFrom(ctx, from, id)
+	if errors.Is(err, code.UnknownID) {
+		err = nil
+	}
+	return finding{receipt: receipt}, err
+}
+
+// receiptOrDenial asks a dealer to sign that a trade is not saved, or else to prove that it is.
+func (g *gateway) receiptOrDenial(ctx context.Context, e *epoch, from remote.Node, r remote.DenyRequest) (finding, error) {
+	signature, err := from.Deny(ctx, r)
+	if errors.Is(err, code.Replayed) {
+		receipt, err := g.receiptFrom(ctx, from, r.ID)
+		return finding{receipt: receipt}, err
+	}
+	if err != nil {
+		return finding{}, err
+	}
+	seat, _ := e.committee.SeatOf(from.Addr.Key)
+	if !e.committee.Seats[seat].Signing.Verify(attest.DenialDigest(e.scope.Ledger, r.Epoch, r.ID, r.Challenge), *signature) {
+		g.Log.Warn("refused a denial with a wrong signature", "sender", from.Name)
+		return finding{}, code.BadReceipt.Errorf("the denial is not signed by the seat's key")
+	}
+	return finding{denial: attest.Denial{Seat: seat, Signature: *signature}}, nil
 }
 
 // A busyCount counts the dealers that shed one question. Once an honest one must

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
@@ -136,14 +137,19 @@ func (r *rig) submit(c *api.Client, member int, s *share.Split) outcome {
 }
 
 func (r *rig) lookup(c *api.Client, id share.ID) (uint64, error) {
-	receipt, err := c.Lookup(r.ctx, r.as(0), id[:])
-	return r.position(id, receipt, err)
+	challenge := attest.NewChallenge()
+	found, err := c.Lookup(r.ctx, r.as(0), id[:], challenge[:])
+	if err != nil || found.Absence == nil {
+		return r.position(id, found.GetReceipt(), err)
+	}
+	var absence attest.AbsenceProof
+	r.must(wire.Unmarshal(found.Absence, &absence))
+	r.learnCommittees()
+	r.must(absence.Verify(r.verifier, id, challenge))
+	return 0, code.UnknownID
 }
 
-func (r *rig) position(id share.ID, encoded []byte, err error) (uint64, error) {
-	if err != nil {
-		return 0, err
-	}
+func (r *rig) learnCommittees() {
 	r.with(func() {
 		for i := range r.blocks {
 			if s := r.blocks[i].Succession(); s != nil {
@@ -151,6 +157,13 @@ func (r *rig) position(id share.ID, encoded []byte, err error) (uint64, error) {
 			}
 		}
 	})
+}
+
+func (r *rig) position(id share.ID, encoded []byte, err error) (uint64, error) {
+	if err != nil {
+		return 0, err
+	}
+	r.learnCommittees()
 	receipt, err := r.verifier.Receipt(encoded)
 	if err != nil {
 		return 0, err

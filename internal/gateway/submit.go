@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/share"
@@ -93,9 +93,9 @@ func (t *ticket) await(ctx context.Context) (*ticket, error) {
 
 // duplicate returns the receipt of a trade that a block has shown to be saved.
 func (g *gateway) duplicate(ctx context.Context, id share.ID) ([]byte, error) {
-	receipt, err := g.lookup(ctx, id)
-	if errors.Is(err, code.UnknownID) {
+	found, err := g.lookup(ctx, id, attest.NewChallenge())
+	if err == nil && found.Receipt == nil {
 		err = code.Unavailable.After(100*time.Millisecond, "the trade is saved, but no dealer has its receipt yet")
 	}
-	return receipt, err
+	return found.GetReceipt(), err
 }

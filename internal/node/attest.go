@@ -27,7 +27,7 @@ func (n *node) awaitVoted(ctx context.Context) (*term, *view, error) {
 		return nil, nil, errNotVoting
 	}
 	e := t.engine.Load()
-	if e == nil {
+	if e == nil || !n.answering.Load() {
 		return nil, nil, errNotVoting
 	}
 	voted := e.Locked()
@@ -113,21 +113,21 @@ func (n *node) deny(ctx context.Context, from peer.Caller, r *remote.DenyRequest
 	if err := n.admitReader(from.Key); err != nil {
 		return nil, err
 	}
-	t, _, err := n.awaitVoted(ctx)
-	if err != nil {
-		return nil, err
-	}
+	// A dealer that can deny nothing still says that it has the trade.
+	t, _, unsure := n.awaitVoted(ctx)
 	release, err := n.takeQuestion(ctx, from.Key)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	_, saved, err := n.store.Position(r.ID)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if saved {
+	case saved:
 		return nil, code.Replayed.Errorf("the trade is saved")
+	case unsure != nil:
+		return nil, unsure
 	}
 	signature, ok := t.sign(attest.DenialDigest(t.scope.Ledger, t.scope.Epoch, r.ID, r.Challenge))
 	if !ok || t.scope.Epoch != r.Epoch {

@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,12 @@ func ForEntry(b *ledger.Block, entry int, m *batch.Manifest, from uint64) *Job {
 		}
 	}
 	return job
+}
+
+// Keep narrows the job to the wanted positions, and returns how many are left.
+func (j *Job) Keep(wanted func(position uint64) bool) int {
+	j.trades = slices.DeleteFunc(j.trades, func(r Result) bool { return !wanted(r.Position) })
+	return len(j.trades)
 }
 
 // A Reader rebuilds the trades of one ledger, and keeps what one read can teach

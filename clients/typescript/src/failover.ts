@@ -54,7 +54,7 @@ export class Failover {
     try {
       while (values.length === 0) {
         const now = performance.now();
-        const error = race.verdict(now) ?? (now >= deadline || signal?.aborted ? race.excuse(now) : undefined);
+        const error = race.verdict() ?? (now >= deadline || signal?.aborted ? race.excuse(now) : undefined);
         if (error) throw error;
         const lane = race.start(now);
         if (lane) void follow(lane);

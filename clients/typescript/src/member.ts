@@ -8,7 +8,7 @@ import { parseKey } from "./group.js";
 import { Climb, Memory, type Road, type Source } from "./ladder.js";
 import { AGAIN } from "./race.js";
 import { type Address, Keys, parseDraft, split, type Trade, tradeId } from "./share.js";
-import { parseProof, type Receipt, Verifier } from "./verifier.js";
+import { parseAbsence, parseProof, type Receipt, Verifier } from "./verifier.js";
 import { type Bytes, ensure, hex, SealedError, unhex } from "./wire.js";
 
 export interface Options {
@@ -54,8 +54,6 @@ export class PendingError extends SealedError {
 
 /** Checks a receipt in JSON against the text of genesis.json alone, with no network. */
 export const verifyReceipt = (genesis: string, json: string): Receipt => new Verifier(parseGenesis(genesis)).receiptFile(json);
-
-const LOOKUP_GRACE_MS = 5_000;
 
 /** Every call verifies what it returns, and goes from gateway to gateway until its time is up. */
 export class Member {
@@ -132,11 +130,22 @@ export class Member {
   }
 
   /**
-   * Returns the receipt of a saved trade. Nothing can prove that a trade is not saved:
-   * unknown_id means that every gateway within reach says so.
+   * Returns the receipt of a saved trade. unknown_id means that a quorum of dealers has signed, during this call,
+   * that the trade is not saved. One that is still in flight may yet be.
    */
-  lookup(id: string, options?: CallOptions): Promise<Receipt> {
-    return this.#lookup(id, { ...options, graceMs: LOOKUP_GRACE_MS });
+  async lookup(id: string, options?: CallOptions): Promise<Receipt> {
+    ensure(/^[0-9a-f]{40}$/.test(id), "malformed", "an ID has 40 hexadecimal digits, in lower case");
+    const receipt = await this.#call("listing", { ...options }, async (service) => {
+      const challenge = crypto.getRandomValues(new Uint8Array(32));
+      const { receipt, absence } = await service.lookup({ id: unhex(id), challenge });
+      if (absence.length === 0) return this.#receipt(service, id, receipt);
+      const proof = parseAbsence(absence);
+      if (proof.epoch > this.#verifier.latest.epoch) await this.#follow(service);
+      this.#verifier.absence(proof, unhex(id), challenge);
+      return undefined;
+    });
+    ensure(receipt, "unknown_id", "a quorum of dealers knows of no saved trade with this ID");
+    return receipt;
   }
 
   /** Rebuilds a trade of which the member is the author or the counterparty, or which its grant covers. */
@@ -145,8 +154,7 @@ export class Member {
     { road = "any", timeoutMs = 60_000, signal }: CallOptions & { road?: Road } = {},
   ): Promise<Trade & { receipt: Receipt; roster: RosterRef }> {
     const deadline = performance.now() + timeoutMs;
-    // No grace: the gateway that is out of reach may be the only honest one.
-    const receipt = await this.#lookup(id, { timeoutMs, signal });
+    const receipt = await this.lookup(id, { timeoutMs, signal });
     const proof = parseProof(receipt.proof);
     const key = this.#keys.readerKey(proof.commitment);
     const hopeUntil = performance.now() + CONFIRMATION_MS;
@@ -165,13 +173,6 @@ export class Member {
   /** Like the function of this name, but faster, since it starts from the committees that the member knows. */
   verifyReceipt(json: string): Receipt {
     return this.#verifier.receiptFile(json);
-  }
-
-  async #lookup(id: string, options: CallOptions & { graceMs?: number }): Promise<Receipt> {
-    ensure(/^[0-9a-f]{40}$/.test(id), "malformed", "an ID has 40 hexadecimal digits, in lower case");
-    return this.#call("listing", { ...options, refusal: "unknown_id" }, async (service) => {
-      return this.#receipt(service, id, (await service.lookup({ id: unhex(id) })).receipt);
-    });
   }
 
   /** Runs an attempt once some committee takes trades, and again at once if that one has left. */

@@ -6,8 +6,6 @@ import { SealedError } from "./wire.js";
 export interface Policy {
   /** A code that ends the call if every gateway gives it. No refusal carries a proof, so one gateway's word is not enough. */
   refusal?: string;
-  /** How long such a refusal waits for gateways that are out of reach. The default is to the end. */
-  graceMs?: number;
   /** Whether an honest gateway may throttle the call, as it does only to trades. */
   throttles?: boolean;
 }
@@ -39,7 +37,6 @@ const silent = (lane: Lane) => lane.standing.heardAt <= lane.began;
 
 export class Race {
   readonly #lanes: Lane[];
-  #refusedAt = Infinity;
 
   /** Shunned gateways come last. Calls pile up at one that stalls, so of the rest the least busy leads. */
   constructor(
@@ -82,10 +79,9 @@ export class Race {
 
   /** Returns when to look again, unless an attempt ends first. */
   changesAt(now: number): number {
-    const { graceMs = Infinity } = this.policy;
-    const waits = [this.pace.overdueMs, this.pace.patienceMs, FAVOUR * this.pace.patienceMs, graceMs];
+    const waits = [this.pace.overdueMs, this.pace.patienceMs, FAVOUR * this.pace.patienceMs];
     const times = this.#lanes.flatMap((lane) => (lane.running ? waits.map((wait) => lane.began + wait) : opensAt(lane)));
-    return Math.min(...[...times, this.#refusedAt + graceMs].filter((time) => time > now));
+    return Math.min(...times.filter((time) => time > now));
   }
 
   /** Shuns those that had a head start and lost. A short one may be lost by chance, unless the winner was prompt and they were silent. */
@@ -107,7 +103,6 @@ export class Race {
     if (FAULTS.includes(error.code)) lane.standing.shun(now);
     else if (SHEDS.includes(error.code)) lane.standing.holdBack(error, now);
     else lane.standing.replied(lane.began, now);
-    if (this.#refuses(lane)) this.#refusedAt = Math.min(this.#refusedAt, now);
   }
 
   end() {
@@ -127,14 +122,12 @@ export class Race {
    * Returns the refusal that ends the call, if no gateway is left to gainsay it. To refuse the member takes them all.
    * Those that do so say nothing of the question, so the policy's refusal must not be the word of fewer.
    */
-  verdict(now: number): SealedError | undefined {
-    const { refusal, graceMs = Infinity } = this.policy;
-    // Each has the whole grace to answer, or liars could use it up before an honest one is asked.
-    const outOfReach = ({ error, running, began }: Lane) => (error ? FAULTS.includes(error.code) : running && now >= began + graceMs);
-    if (!this.#lanes.every((lane) => this.#refuses(lane) || (now >= this.#refusedAt + graceMs && outOfReach(lane)))) return undefined;
+  verdict(): SealedError | undefined {
+    const { refusal } = this.policy;
     const refusing = this.#lanes.filter((lane) => this.#refuses(lane));
+    if (refusing.length < this.#lanes.length) return undefined;
     const ofCall = refusing.filter(({ error }) => error?.code === refusal);
-    if (ofCall.length === 0 && refusing.length === this.#lanes.length) return refusing[0].error;
+    if (ofCall.length === 0) return refusing[0].error;
     return 2 * ofCall.length >= refusing.length ? ofCall[0]?.error : undefined;
   }
 

@@ -2,7 +2,7 @@
 
 import { checkCertificate, has, holders, readBatchHeader, readBitmap, readCertificate } from "./batch.js";
 import type { Genesis } from "./genesis.js";
-import { quorum } from "./group.js";
+import { quorum, verify } from "./group.js";
 import { checkSeal, readSeal, type Seal } from "./seal.js";
 import { commitmentDigest, readCommitment, type Scope, tradeId } from "./share.js";
 import { base64, type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, pathRoot, range } from "./wire.js";
@@ -78,6 +78,14 @@ const readProof = (d: Decoder) =>
 export type Proof = ReturnType<typeof readProof>;
 
 export const parseProof = (data: Bytes): Proof => checking("bad_receipt", () => decode(data, readProof));
+
+const readAbsence = (d: Decoder) => ({
+  version: d.version(),
+  epoch: d.u64(),
+  denials: d.list(64, () => ({ seat: d.u32(63), signature: d.fixed(64) })),
+});
+
+export const parseAbsence = (data: Bytes) => checking("bad_receipt", () => decode(data, readAbsence));
 
 /** Proves that a trade is saved: a quorum signed the block that gives it its position, and a quorum hold valid shares of it. */
 export interface Receipt {
@@ -181,6 +189,17 @@ export class Verifier {
       successions: this.#successions.slice(0, header.epoch).map(base64),
     });
     return { ...facts, time: new Date(header.timeMs), proof: proof.encoded, toJSON };
+  }
+
+  /** Checks that a quorum denied a trade in answer to this challenge (docs/spec/attestation.md). */
+  absence({ epoch, denials }: ReturnType<typeof readAbsence>, id: Bytes, challenge: Bytes) {
+    const seats = this.committees[epoch]?.seats;
+    ensure(seats, "bad_receipt", `no proof of the committee of epoch ${epoch}`);
+    const signed = H("trade-denial", this.ledger, u64(epoch), id, challenge);
+    for (const { seat, signature } of denials) {
+      ensure(seat < seats.length && verify(seats[seat].signing, signed, signature), "bad_receipt", `seat ${seat} did not deny the trade`);
+    }
+    ensure(new Set(denials.map(({ seat }) => seat)).size >= quorum(seats.length), "bad_receipt", "too few dealers deny the trade");
   }
 
   /** Checks a receipt in JSON, with no network. */

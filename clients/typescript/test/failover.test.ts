@@ -19,16 +19,15 @@ function inTurn(...parts: (() => Promise<string>)[]) {
   };
 }
 
-/** As by default, the patience is as long as the grace. */
 const lookUp = (...parts: (() => Promise<string>)[]) =>
-  new Failover(named(parts.length), 500).run({ refusal: "unknown_id", graceMs: 500 }, inTurn(...parts));
+  new Failover(named(parts.length), 500).run({ refusal: "unknown_id", timeoutMs: 3000 }, inTurn(...parts));
 
-test("a silent gateway does not use up an honest one's grace", async () => {
+test("a refusal and a silent gateway do not keep a call from an honest one", async () => {
   assert.equal(await lookUp(deny, hang, () => sleep(10, "receipt")), "receipt");
 });
 
-test("a refusal does not wait for ever on silent gateways", async () => {
-  await assert.rejects(lookUp(deny, hang, hang), { code: "unknown_id" });
+test("one refusal beside silent gateways is not believed", async () => {
+  await assert.rejects(lookUp(deny, hang, hang), { code: "unavailable" });
 });
 
 const says =
@@ -53,7 +52,7 @@ for (const [name, throttles, parts, code, retryAfterMs] of [
   ["an answer that makes the client throw", false, [() => Promise.reject(new RangeError()), down], "unavailable", 0],
 ] as const) {
   test(`one gateway cannot choose a call's code: ${name}`, async () => {
-    const policy = { refusal: "unknown_id", graceMs: 20, timeoutMs: 400, throttles };
+    const policy = { refusal: "unknown_id", timeoutMs: 400, throttles };
     await assert.rejects(new Failover(named(parts.length), 20).run(policy, inTurn(...parts)), { code, retryAfterMs });
   });
 }

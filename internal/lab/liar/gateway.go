@@ -83,7 +83,7 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 		dealer.Certify(wire.Marshal(&c))
 	}
 	for id := trade.ID(); follow.Sleep(ctx, 100*time.Millisecond); {
-		if found, err := j.gateway.Lookup(ctx, &api.LookupRequest{Id: id[:]}); err == nil {
+		if found, err := j.gateway.Lookup(ctx, &api.LookupRequest{Id: id[:], Challenge: make([]byte, 32)}); err == nil && found.Receipt != nil {
 			j.lied()
 			return found.Receipt
 		}
@@ -149,6 +149,9 @@ func (c *counterfeiter) answer(_ context.Context, question any, truth func() (an
 		return nil, err
 	}
 	receipt := answer.(interface{ GetReceipt() []byte }).GetReceipt()
+	if receipt == nil { // a proof of absence
+		return answer, nil
+	}
 	if c.genuine.Store(&receipt); oneIn(4) {
 		c.lied()
 		return bearing(flipped(receipt)), nil

@@ -36,6 +36,11 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(f.honest, r, func(l *remote.SuccessionList) bool {
 			return len(*l) > 0 && flip((*l)[0].Next.Seats[0].Signing[:])
 		})
+	case remote.Tip:
+		return edit(f.honest, r, func(reply *remote.TipReply) bool { return reply.Claim != nil && flip(reply.Claim.Signature[:]) })
+	case remote.Deny:
+		f.lied()
+		return make([]byte, 64), nil
 	case remote.Read:
 		return edit(f.honest, r, func(a *read.Answer) bool { return f.disclosure(r.data, a) })
 	case remote.Lookup:
@@ -158,7 +163,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.Lookup:
+	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.Lookup, remote.Deny, remote.Tip:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -72,11 +72,12 @@ var bugs = []bug{
 			}`},
 	}, []string{"P4: the nodes' logs differ"}},
 
-	{"a gateway denies what it has forgotten", []edit{
+	{"a gateway denies what it has forgotten, and is believed", []edit{
 		{"internal/gateway/relay.go", "// A trade that is saved is nearly always", `if e != nil {
 				return nil, code.UnknownID.Errorf("forgotten")
 			}
 			//`},
+		{"client/save.go", "anyGateway(ctx, m, policy{duty: listing}, func(", "anyGateway(ctx, m, policy{duty: listing, refusal: code.UnknownID}, func("},
 	}, []string{"P6: unknown_id followed a receipt"}},
 
 	{"a handover loses the old trades", []edit{

@@ -7,11 +7,13 @@ import (
 	crand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -58,7 +60,8 @@ type World struct {
 	saved  map[share.ID]place
 	faults Faults
 
-	decreed atomic.Pointer[genesis.Registry]
+	record  atomic.Pointer[ledger.RegistryRecord] // after the last block
+	records []*ledger.RegistryRecord              // after each
 
 	askMu   sync.Mutex
 	rand    *rand.Rand
@@ -114,6 +117,7 @@ func New(t testing.TB, n quorum.Size) *World {
 		Genesis: g, Verifier: ledger.NewVerifier(g), Size: n, t: t, vault: group.RandomScalar(crand.Reader),
 		epochs: []*epoch{founders}, chain: ledger.NewChain(g), saved: make(map[share.ID]place), rand: rand.New(rand.NewPCG(1, 2)),
 	}
+	w.record.Store(ledger.NewState(g).RegistryRecord().WithoutPools())
 	w.Handover()
 	return w
 }
@@ -159,6 +163,7 @@ func (w *World) append(b *Block) {
 		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&e))}).Root()
 	}
 	h.Body = digest.Of(digest.BlockBody, &b.Body)
+	h.Registry, w.records = w.record.Load().Digest(), append(w.records, w.record.Load())
 	signers := make([]*sign.PrivateKey, w.Size)
 	copy(signers, w.epochs[c.Epoch].signers[:w.Size.Quorum()])
 	b.Seal = sealtest.Sign(ledger.SealChain(w.chain.Ledger, c), signers, h.Height, wire.Marshal(h), wire.Marshal(&b.Body))
@@ -273,18 +278,79 @@ func (w *World) Blocks() []*Block {
 }
 
 // Grant lets a member read from a position on, from now on.
-func (w *World) Grant(who *share.Keys, from uint64) {
+func (w *World) Grant(who *share.Keys, from uint64) { w.GrantSpan(who, from, 0) }
+
+// GrantSpan is Grant for the positions up to another.
+func (w *World) GrantSpan(who *share.Keys, from, to uint64) {
 	_, key := who.GrantKey()
-	decree := &ledger.Decree{Number: 1, Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: from}}
+	w.Decree(&ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: from, To: to}})
+}
+
+// Decree orders a decree, which needs no endorsements here.
+func (w *World) Decree(d *ledger.Decree) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.append(&Block{Block: &ledger.Block{Body: ledger.Body{Notes: []ledger.Note{{Decree: decree}}}}})
-	w.decreed.Store(&genesis.Registry{Grants: []genesis.Grant{decree.Grant}})
+	record := *w.record.Load()
+	record.Decrees++
+	d.Number, record.Grants = record.Decrees, slices.Clone(record.Grants)
+	switch d.Act {
+	case ledger.IssueGrant:
+		record.Grants = append(record.Grants, d.Grant)
+	case ledger.RevokeGrant:
+		record.Grants = slices.DeleteFunc(record.Grants, func(g genesis.Grant) bool { return g.Key == d.Grant.Key })
+	}
+	w.record.Store(&record)
+	w.append(&Block{Block: &ledger.Block{Body: ledger.Body{Notes: []ledger.Note{{Decree: d}}}}})
 }
 
 func (w *World) granted(key group.Encoded, position uint64) bool {
-	decreed := w.decreed.Load()
-	return w.Genesis.Granted(key, position) || decreed != nil && decreed.Granted(key, position)
+	return w.record.Load().Granted(key, position)
+}
+
+// Registry returns the proof of the registry after a block.
+func (w *World) Registry(height uint64) *ledger.RegistryProof {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	b := w.blocks[height-1]
+	return &ledger.RegistryProof{Header: b.Header, Seal: b.Seal, Record: *w.records[height-1]}
+}
+
+// Vouching returns the seats whose signed answers an honest gateway can use: liars
+// give it none, and dealers that lack a block sign nothing.
+func (w *World) Vouching() quorum.Seats {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.Size.All() &^ (w.faults.Down | w.faults.Liars | w.faults.Unaware | w.faults.Unsure)
+}
+
+// Tip has some seats of the committee that sat after a block claim that it is the
+// last, whether or not that is so.
+func (w *World) Tip(height uint64, seats quorum.Seats, challenge digest.Hash) *attest.TipProof {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	b, alone := w.blocks[height-1], attest.Inclusion{Count: 1}
+	p := &attest.TipProof{Tip: *b.Sealed(), Epoch: b.Header.Epoch, Inclusion: alone}
+	if b.Header.Closes() {
+		p.Epoch++
+	}
+	asked := attest.Combine([]digest.Hash{challenge}).Root()
+	signed := attest.TipDigest(w.chain.Ledger, p.Epoch, height, attest.Combine([]digest.Hash{asked}).Root())
+	for seat := range seats.Each() {
+		p.Claims = append(p.Claims, attest.TipClaim{Seat: seat, Height: height, Inclusion: alone, Signature: w.epochs[p.Epoch].signers[seat].Sign(signed)})
+	}
+	return p
+}
+
+// Deny has some sitting dealers deny a trade, whether or not it is saved.
+func (w *World) Deny(id share.ID, seats quorum.Seats, challenge digest.Hash) *attest.AbsenceProof {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	p := &attest.AbsenceProof{Epoch: w.chain.Committee.Epoch}
+	signed := attest.DenialDigest(w.chain.Ledger, p.Epoch, id, challenge)
+	for seat := range seats.Each() {
+		p.Denials = append(p.Denials, attest.Denial{Seat: seat, Signature: w.epochs[p.Epoch].signers[seat].Sign(signed)})
+	}
+	return p
 }
 
 // Break sets the faults.

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sealed/v1/gateway.proto.
  */
 export const file_sealed_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiGwoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDCIhCg5Mb29rdXBSZXNwb25zZRIPCgdyZWNlaXB0GAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiIQoPUmVnaXN0cnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIhChBSZWdpc3RyeVJlc3BvbnNlEg0KBXByb29mGAEgASgMIjEKDVJvc3RlclJlcXVlc3QSEAoIYXRfbGVhc3QYASABKAQSDgoGb2Zmc2V0GAIgASgEIiwKDlJvc3RlclJlc3BvbnNlEgwKBHBhcnQYASABKAwSDAoEbW9yZRgCIAEoCCIbCgtQb3N0UmVxdWVzdBIMCgRub3RlGAEgASgMIg4KDFBvc3RSZXNwb25zZSIPCg1TdGF0dXNSZXF1ZXN0IpACCg5TdGF0dXNSZXNwb25zZRIOCgZsZWRnZXIYASABKAwSDQoFcmVhZHkYAiABKAgSDQoFcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEhMKC2Jsb2NrX2Vwb2NoGAYgASgEEhUKDWJsb2NrX3RpbWVfbXMYByABKAQSEAoIcG9zaXRpb24YCCABKAQSDwoHdW5zYXZlZBgJIAEoDRIOCgZ3aW5kb3cYCiABKA0SDgoGcm9zdGVyGAsgASgEEh4KBXNlYXRzGAwgAygLMg8uc2VhbGVkLnYxLlNlYXQSIgoHc2Vjb25kcxgNIAMoCzIRLnNlYWxlZC52MS5TZWNvbmQixQEKBFNlYXQSDAoEbmFtZRgBIAEoCRIQCghvcGVyYXRvchgCIAEoCRIKCgJ1cBgDIAEoCBIQCghoYXNfa2V5cxgEIAEoCBIOCgZzaWduZWQYBSABKAgSDgoGYWNrX21zGAYgASgNEhYKDnF1ZXVlZF9iYXRjaGVzGAcgASgNEhYKDm1pc3NlZF9iYXRjaGVzGAggASgEEhcKD2FjY2VwdGVkX3NoYXJlcxgJIAEoBBIWCg5yZWZ1c2VkX3NoYXJlcxgKIAEoBCJ1CgZTZWNvbmQSDAoEdW5peBgBIAEoBBIPCgdvcmRlcmVkGAIgASgNEg0KBXNhdmVkGAMgASgNEgwKBHNoZWQYBCABKA0SDwoHcmVmdXNlZBgFIAEoDRIOCgZwNTBfbXMYBiABKA0SDgoGcDk5X21zGAcgASgNMtAECg5HYXRld2F5U2VydmljZRI9CgZTdWJtaXQSGC5zZWFsZWQudjEuU3VibWl0UmVxdWVzdBoZLnNlYWxlZC52MS5TdWJtaXRSZXNwb25zZRI9CgZMb29rdXASGC5zZWFsZWQudjEuTG9va3VwUmVxdWVzdBoZLnNlYWxlZC52MS5Mb29rdXBSZXNwb25zZRJMCgtTdWNjZXNzaW9ucxIdLnNlYWxlZC52MS5TdWNjZXNzaW9uc1JlcXVlc3QaHi5zZWFsZWQudjEuU3VjY2Vzc2lvbnNSZXNwb25zZRI9CgZCbG9ja3MSGC5zZWFsZWQudjEuQmxvY2tzUmVxdWVzdBoZLnNlYWxlZC52MS5CbG9ja3NSZXNwb25zZRI3CgRSZWFkEhYuc2VhbGVkLnYxLlJlYWRSZXF1ZXN0Ghcuc2VhbGVkLnYxLlJlYWRSZXNwb25zZRJDCghSZWdpc3RyeRIaLnNlYWxlZC52MS5SZWdpc3RyeVJlcXVlc3QaGy5zZWFsZWQudjEuUmVnaXN0cnlSZXNwb25zZRI9CgZSb3N0ZXISGC5zZWFsZWQudjEuUm9zdGVyUmVxdWVzdBoZLnNlYWxlZC52MS5Sb3N0ZXJSZXNwb25zZRI3CgRQb3N0EhYuc2VhbGVkLnYxLlBvc3RSZXF1ZXN0Ghcuc2VhbGVkLnYxLlBvc3RSZXNwb25zZRI9CgZTdGF0dXMSGC5zZWFsZWQudjEuU3RhdHVzUmVxdWVzdBoZLnNlYWxlZC52MS5TdGF0dXNSZXNwb25zZUIeWhx0aWRld2F0ZXIuZXhhbXBsZS9zZWFsZWQvYXBpYgZwcm90bzM");
+  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiLgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwiMgoOTG9va3VwUmVzcG9uc2USDwoHcmVjZWlwdBgBIAEoDBIPCgdhYnNlbmNlGAIgASgMIh8KClRpcFJlcXVlc3QSEQoJY2hhbGxlbmdlGAEgASgMIhwKC1RpcFJlc3BvbnNlEg0KBXByb29mGAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiIQoPUmVnaXN0cnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIhChBSZWdpc3RyeVJlc3BvbnNlEg0KBXByb29mGAEgASgMIjEKDVJvc3RlclJlcXVlc3QSEAoIYXRfbGVhc3QYASABKAQSDgoGb2Zmc2V0GAIgASgEIiwKDlJvc3RlclJlc3BvbnNlEgwKBHBhcnQYASABKAwSDAoEbW9yZRgCIAEoCCIbCgtQb3N0UmVxdWVzdBIMCgRub3RlGAEgASgMIg4KDFBvc3RSZXNwb25zZSIPCg1TdGF0dXNSZXF1ZXN0IpACCg5TdGF0dXNSZXNwb25zZRIOCgZsZWRnZXIYASABKAwSDQoFcmVhZHkYAiABKAgSDQoFcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEhMKC2Jsb2NrX2Vwb2NoGAYgASgEEhUKDWJsb2NrX3RpbWVfbXMYByABKAQSEAoIcG9zaXRpb24YCCABKAQSDwoHdW5zYXZlZBgJIAEoDRIOCgZ3aW5kb3cYCiABKA0SDgoGcm9zdGVyGAsgASgEEh4KBXNlYXRzGAwgAygLMg8uc2VhbGVkLnYxLlNlYXQSIgoHc2Vjb25kcxgNIAMoCzIRLnNlYWxlZC52MS5TZWNvbmQixQEKBFNlYXQSDAoEbmFtZRgBIAEoCRIQCghvcGVyYXRvchgCIAEoCRIKCgJ1cBgDIAEoCBIQCghoYXNfa2V5cxgEIAEoCBIOCgZzaWduZWQYBSABKAgSDgoGYWNrX21zGAYgASgNEhYKDnF1ZXVlZF9iYXRjaGVzGAcgASgNEhYKDm1pc3NlZF9iYXRjaGVzGAggASgEEhcKD2FjY2VwdGVkX3NoYXJlcxgJIAEoBBIWCg5yZWZ1c2VkX3NoYXJlcxgKIAEoBCJ1CgZTZWNvbmQSDAoEdW5peBgBIAEoBBIPCgdvcmRlcmVkGAIgASgNEg0KBXNhdmVkGAMgASgNEgwKBHNoZWQYBCABKA0SDwoHcmVmdXNlZBgFIAEoDRIOCgZwNTBfbXMYBiABKA0SDgoGcDk5X21zGAcgASgNMoYFCg5HYXRld2F5U2VydmljZRI9CgZTdWJtaXQSGC5zZWFsZWQudjEuU3VibWl0UmVxdWVzdBoZLnNlYWxlZC52MS5TdWJtaXRSZXNwb25zZRI9CgZMb29rdXASGC5zZWFsZWQudjEuTG9va3VwUmVxdWVzdBoZLnNlYWxlZC52MS5Mb29rdXBSZXNwb25zZRI0CgNUaXASFS5zZWFsZWQudjEuVGlwUmVxdWVzdBoWLnNlYWxlZC52MS5UaXBSZXNwb25zZRJMCgtTdWNjZXNzaW9ucxIdLnNlYWxlZC52MS5TdWNjZXNzaW9uc1JlcXVlc3QaHi5zZWFsZWQudjEuU3VjY2Vzc2lvbnNSZXNwb25zZRI9CgZCbG9ja3MSGC5zZWFsZWQudjEuQmxvY2tzUmVxdWVzdBoZLnNlYWxlZC52MS5CbG9ja3NSZXNwb25zZRI3CgRSZWFkEhYuc2VhbGVkLnYxLlJlYWRSZXF1ZXN0Ghcuc2VhbGVkLnYxLlJlYWRSZXNwb25zZRJDCghSZWdpc3RyeRIaLnNlYWxlZC52MS5SZWdpc3RyeVJlcXVlc3QaGy5zZWFsZWQudjEuUmVnaXN0cnlSZXNwb25zZRI9CgZSb3N0ZXISGC5zZWFsZWQudjEuUm9zdGVyUmVxdWVzdBoZLnNlYWxlZC52MS5Sb3N0ZXJSZXNwb25zZRI3CgRQb3N0EhYuc2VhbGVkLnYxLlBvc3RSZXF1ZXN0Ghcuc2VhbGVkLnYxLlBvc3RSZXNwb25zZRI9CgZTdGF0dXMSGC5zZWFsZWQudjEuU3RhdHVzUmVxdWVzdBoZLnNlYWxlZC52MS5TdGF0dXNSZXNwb25zZUIeWhx0aWRld2F0ZXIuZXhhbXBsZS9zZWFsZWQvYXBpYgZwcm90bzM");
 
 /**
  * A Refusal says why a call failed.
@@ -82,6 +82,13 @@ export type LookupRequest = Message<"sealed.v1.LookupRequest"> & {
    * @generated from field: bytes id = 1;
    */
   id: Uint8Array;
+
+  /**
+   * 32 random bytes, which dealers sign if the trade is not saved.
+   *
+   * @generated from field: bytes challenge = 2;
+   */
+  challenge: Uint8Array;
 };
 
 /**
@@ -92,6 +99,8 @@ export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 3);
 
 /**
+ * One of the two fields is set.
+ *
  * @generated from message sealed.v1.LookupResponse
  */
 export type LookupResponse = Message<"sealed.v1.LookupResponse"> & {
@@ -99,6 +108,13 @@ export type LookupResponse = Message<"sealed.v1.LookupResponse"> & {
    * @generated from field: bytes receipt = 1;
    */
   receipt: Uint8Array;
+
+  /**
+   * A quorum's signed denials.
+   *
+   * @generated from field: bytes absence = 2;
+   */
+  absence: Uint8Array;
 };
 
 /**
@@ -107,6 +123,44 @@ export type LookupResponse = Message<"sealed.v1.LookupResponse"> & {
  */
 export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 4);
+
+/**
+ * @generated from message sealed.v1.TipRequest
+ */
+export type TipRequest = Message<"sealed.v1.TipRequest"> & {
+  /**
+   * 32 random bytes.
+   *
+   * @generated from field: bytes challenge = 1;
+   */
+  challenge: Uint8Array;
+};
+
+/**
+ * Describes the message sealed.v1.TipRequest.
+ * Use `create(TipRequestSchema)` to create a new message.
+ */
+export const TipRequestSchema: GenMessage<TipRequest> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 5);
+
+/**
+ * @generated from message sealed.v1.TipResponse
+ */
+export type TipResponse = Message<"sealed.v1.TipResponse"> & {
+  /**
+   * A sealed header, and a quorum's signed claims that no block follows it.
+   *
+   * @generated from field: bytes proof = 1;
+   */
+  proof: Uint8Array;
+};
+
+/**
+ * Describes the message sealed.v1.TipResponse.
+ * Use `create(TipResponseSchema)` to create a new message.
+ */
+export const TipResponseSchema: GenMessage<TipResponse> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 6);
 
 /**
  * @generated from message sealed.v1.SuccessionsRequest
@@ -125,7 +179,7 @@ export type SuccessionsRequest = Message<"sealed.v1.SuccessionsRequest"> & {
  * Use `create(SuccessionsRequestSchema)` to create a new message.
  */
 export const SuccessionsRequestSchema: GenMessage<SuccessionsRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 5);
+  messageDesc(file_sealed_v1_gateway, 7);
 
 /**
  * @generated from message sealed.v1.SuccessionsResponse
@@ -151,7 +205,7 @@ export type SuccessionsResponse = Message<"sealed.v1.SuccessionsResponse"> & {
  * Use `create(SuccessionsResponseSchema)` to create a new message.
  */
 export const SuccessionsResponseSchema: GenMessage<SuccessionsResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 6);
+  messageDesc(file_sealed_v1_gateway, 8);
 
 /**
  * @generated from message sealed.v1.BlocksRequest
@@ -196,14 +250,14 @@ export type BlocksRequest = Message<"sealed.v1.BlocksRequest"> & {
  * Use `create(BlocksRequestSchema)` to create a new message.
  */
 export const BlocksRequestSchema: GenMessage<BlocksRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 7);
+  messageDesc(file_sealed_v1_gateway, 9);
 
 /**
  * @generated from message sealed.v1.BlocksResponse
  */
 export type BlocksResponse = Message<"sealed.v1.BlocksResponse"> & {
   /**
-   * Empty if the first block does not exist yet.
+   * Empty if the gateway does not have the first block yet. Only Tip proves that there is none.
    *
    * @generated from field: repeated sealed.v1.Block blocks = 1;
    */
@@ -222,7 +276,7 @@ export type BlocksResponse = Message<"sealed.v1.BlocksResponse"> & {
  * Use `create(BlocksResponseSchema)` to create a new message.
  */
 export const BlocksResponseSchema: GenMessage<BlocksResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 8);
+  messageDesc(file_sealed_v1_gateway, 10);
 
 /**
  * @generated from message sealed.v1.Block
@@ -246,7 +300,7 @@ export type Block = Message<"sealed.v1.Block"> & {
  * Use `create(BlockSchema)` to create a new message.
  */
 export const BlockSchema: GenMessage<Block> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 9);
+  messageDesc(file_sealed_v1_gateway, 11);
 
 /**
  * @generated from message sealed.v1.ReadRequest
@@ -277,7 +331,7 @@ export type ReadRequest = Message<"sealed.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 10);
+  messageDesc(file_sealed_v1_gateway, 12);
 
 /**
  * @generated from message sealed.v1.ReadResponse
@@ -296,7 +350,7 @@ export type ReadResponse = Message<"sealed.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 11);
+  messageDesc(file_sealed_v1_gateway, 13);
 
 /**
  * @generated from message sealed.v1.Answer
@@ -318,7 +372,7 @@ export type Answer = Message<"sealed.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 12);
+  messageDesc(file_sealed_v1_gateway, 14);
 
 /**
  * @generated from message sealed.v1.RegistryRequest
@@ -337,7 +391,7 @@ export type RegistryRequest = Message<"sealed.v1.RegistryRequest"> & {
  * Use `create(RegistryRequestSchema)` to create a new message.
  */
 export const RegistryRequestSchema: GenMessage<RegistryRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 13);
+  messageDesc(file_sealed_v1_gateway, 15);
 
 /**
  * @generated from message sealed.v1.RegistryResponse
@@ -356,7 +410,7 @@ export type RegistryResponse = Message<"sealed.v1.RegistryResponse"> & {
  * Use `create(RegistryResponseSchema)` to create a new message.
  */
 export const RegistryResponseSchema: GenMessage<RegistryResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 14);
+  messageDesc(file_sealed_v1_gateway, 16);
 
 /**
  * @generated from message sealed.v1.RosterRequest
@@ -382,7 +436,7 @@ export type RosterRequest = Message<"sealed.v1.RosterRequest"> & {
  * Use `create(RosterRequestSchema)` to create a new message.
  */
 export const RosterRequestSchema: GenMessage<RosterRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 15);
+  messageDesc(file_sealed_v1_gateway, 17);
 
 /**
  * @generated from message sealed.v1.RosterResponse
@@ -406,7 +460,7 @@ export type RosterResponse = Message<"sealed.v1.RosterResponse"> & {
  * Use `create(RosterResponseSchema)` to create a new message.
  */
 export const RosterResponseSchema: GenMessage<RosterResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 16);
+  messageDesc(file_sealed_v1_gateway, 18);
 
 /**
  * @generated from message sealed.v1.PostRequest
@@ -423,7 +477,7 @@ export type PostRequest = Message<"sealed.v1.PostRequest"> & {
  * Use `create(PostRequestSchema)` to create a new message.
  */
 export const PostRequestSchema: GenMessage<PostRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 17);
+  messageDesc(file_sealed_v1_gateway, 19);
 
 /**
  * @generated from message sealed.v1.PostResponse
@@ -436,7 +490,7 @@ export type PostResponse = Message<"sealed.v1.PostResponse"> & {
  * Use `create(PostResponseSchema)` to create a new message.
  */
 export const PostResponseSchema: GenMessage<PostResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 18);
+  messageDesc(file_sealed_v1_gateway, 20);
 
 /**
  * @generated from message sealed.v1.StatusRequest
@@ -449,7 +503,7 @@ export type StatusRequest = Message<"sealed.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 19);
+  messageDesc(file_sealed_v1_gateway, 21);
 
 /**
  * @generated from message sealed.v1.StatusResponse
@@ -538,7 +592,7 @@ export type StatusResponse = Message<"sealed.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 20);
+  messageDesc(file_sealed_v1_gateway, 22);
 
 /**
  * A Seat is one dealer, as this gateway has seen it in this epoch.
@@ -610,7 +664,7 @@ export type Seat = Message<"sealed.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 21);
+  messageDesc(file_sealed_v1_gateway, 23);
 
 /**
  * A Second sums up one second.
@@ -665,14 +719,14 @@ export type Second = Message<"sealed.v1.Second"> & {
  * Use `create(SecondSchema)` to create a new message.
  */
 export const SecondSchema: GenMessage<Second> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 22);
+  messageDesc(file_sealed_v1_gateway, 24);
 
 /**
  * A gateway is a member's way to the ledger. Nothing that it returns needs to
  * be trusted: the fields of type bytes hold the ledger's own canonical formats,
  * which the caller verifies.
  *
- * Submit, Lookup, Blocks, Read, Registry and Roster need the header "Authorization: Bearer TOKEN".
+ * Submit, Lookup, Tip, Blocks, Read, Registry and Roster need the header "Authorization: Bearer TOKEN".
  * Every error carries a Refusal as its detail.
  *
  * @generated from service sealed.v1.GatewayService
@@ -689,7 +743,7 @@ export const GatewayService: GenService<{
     output: typeof SubmitResponseSchema;
   },
   /**
-   * Lookup returns the receipt of a saved trade.
+   * Lookup returns the receipt of a saved trade, or a proof that it is not saved.
    *
    * @generated from rpc sealed.v1.GatewayService.Lookup
    */
@@ -697,6 +751,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof LookupRequestSchema;
     output: typeof LookupResponseSchema;
+  },
+  /**
+   * Tip returns a proof of where the ledger ends, or fails with "unconfirmed".
+   *
+   * @generated from rpc sealed.v1.GatewayService.Tip
+   */
+  tip: {
+    methodKind: "unary";
+    input: typeof TipRequestSchema;
+    output: typeof TipResponseSchema;
   },
   /**
    * Successions returns the proofs that lead from one committee to the next.

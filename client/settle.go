@@ -1,0 +1,237 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read"
+)
+
+// Settle yields every trade that the member's grants cover, in order, from a
+// position on. With follow it waits for more. Otherwise it ends with no error only
+// once a quorum of dealers has signed, during this call, that there is no later trade.
+// One whose author encrypted junk is yielded as Malformed.
+//
+// A position is passed over only if no grant covers it in a registry that is proven
+// to be no older than this call. If a later grant covers it, the stream goes back
+// for it, unless it has yielded a later trade since.
+//
+// An error ends the sequence, and no covered trade before the last one yielded is
+// missing unless the error is ErrGrantExtended, whose message says where to start again.
+// ErrUnconfirmed means that too few dealers answer to prove the end, or that a
+// position is not covered. ErrNotAuthorized means that there were trades and the
+// grants cover none, or that they have been revoked.
+func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*Trade, error] {
+	return func(yield func(*Trade, error) bool) {
+		s := &settlement{member: m, follow: follow, from: max(from, 1), next: max(from, 1)}
+		var public group.Encoded
+		s.key, public = m.keys.GrantKey()
+		s.grants = newGrants(public, &m.ledger.genesis.Registry, new(ledger.Header))
+		err := errRegranted
+		for err == errRegranted {
+			err = s.run(ctx, func(t *Trade) bool { return yield(t, nil) })
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// A settlement is the state of one call of Settle. Every position before next has
+// been either yielded or passed over.
+type settlement struct {
+	member *Member
+	key    group.Scalar
+	from   uint64
+	follow bool
+
+	grants  *grants
+	current bool // grants is proven to be no older than the call, and the blocks keep it so
+	next    uint64
+	yielded uint64 // the last position, or zero
+	passed  []span // in order; adjacent ones are joined, so there is at most one between two grants
+}
+
+// errRegranted ends a run whose work in progress rests on grants that have changed.
+var errRegranted = errors.New("the member's grants have changed")
+
+// A verdict is what became of one position, or else word that the grants have changed.
+type verdict struct {
+	position uint64
+	trade    *Trade // nil if the grants do not cover it
+	changed  *grants
+}
+
+// run streams from s.next on, for as long as the member's grants stay the same.
+func (s *settlement) run(ctx context.Context, yield func(*Trade) bool) error {
+	held, first := s.grants, s.next
+	work := func(ctx context.Context, b *block, entry int) ([]verdict, error) {
+		return s.member.settleEntry(ctx, b, entry, first, &s.key, held)
+	}
+	// Starting one position back shows the blocks without trades that may follow it, and so their decrees.
+	for step := range stream(ctx, s.member, max(first-1, s.from), s.follow, work) {
+		if step.err != nil {
+			return step.err
+		}
+		if step.header != nil && s.grants.outdatedBy(step.header) {
+			if err := s.refresh(ctx, step.header); err != nil {
+				return err
+			}
+		}
+		for _, v := range step.items {
+			switch {
+			case v.changed != nil:
+				if err := s.adopt(v.changed); err != nil {
+					return err
+				}
+				return errRegranted
+			case v.trade == nil:
+				if err := s.passOver(ctx, v.position); err != nil {
+					return err
+				}
+			default:
+				s.yielded, s.next = v.position, v.position+1
+				if !yield(v.trade) {
+					return nil
+				}
+			}
+		}
+	}
+	if s.yielded == 0 && len(s.passed) > 0 {
+		return s.notAuthorized(s.from)
+	}
+	return nil
+}
+
+// refresh fetches the grants as of a block that shows a new decree.
+func (s *settlement) refresh(ctx context.Context, h *ledger.Header) error {
+	held := s.grants
+	later, err := anyGateway(ctx, s.member, policy{duty: listing}, func(ctx context.Context, g *gateway) (*grants, error) {
+		return s.member.grantsAt(ctx, g, held.key, h)
+	})
+	if err != nil {
+		return err
+	}
+	return s.adopt(later)
+}
+
+// adopt moves on to a later view of the grants. If they have changed it returns
+// errRegranted, having gone back to the first position passed over that they now cover.
+func (s *settlement) adopt(later *grants) error {
+	if later.header.Height <= s.grants.header.Height {
+		return nil
+	}
+	same := later.same(s.grants)
+	s.grants = later
+	if same {
+		return nil
+	}
+	for i, gap := range s.passed {
+		position, ok := later.firstFrom(gap.first)
+		if !ok || position > gap.last {
+			continue
+		}
+		if position < s.yielded {
+			return code.GrantExtended.Errorf("a new grant covers position %d, which this stream has gone past; settle again from there, into a new file", position)
+		}
+		s.next, s.passed = gap.first, s.passed[:i]
+		break
+	}
+	return errRegranted
+}
+
+// passOver goes past a position that the grants do not cover, once they are known
+// to be current. Until then a gateway could be hiding a grant behind an old registry.
+func (s *settlement) passOver(ctx context.Context, position uint64) error {
+	if !s.current {
+		if err := s.confirm(ctx, position); err != nil {
+			return err
+		}
+	}
+	if _, more := s.grants.firstFrom(position); !more && (s.yielded == 0 || len(s.grants.spans) == 0) {
+		return s.notAuthorized(position)
+	}
+	if n := len(s.passed); n > 0 && s.passed[n-1].last+1 == position {
+		s.passed[n-1].last = position
+	} else {
+		s.passed = append(s.passed, span{position, position})
+	}
+	s.next = position + 1
+	return nil
+}
+
+// confirm fetches the grants as of a proven tip. It needs no such proof if some
+// gateway shows a grant that covers the position after all.
+func (s *settlement) confirm(ctx context.Context, position uint64) error {
+	m, held := s.member, s.grants
+	later, err := withQuorum(ctx, m, func(ctx context.Context, g *gateway) (*grants, error) {
+		offered, err := m.grantsAt(ctx, g, held.key, held.header)
+		if err != nil || offered.covers(position) {
+			return offered, err
+		}
+		tip, err := m.proveTip(ctx, g)
+		if err != nil {
+			return nil, err
+		}
+		current, err := m.grantsAt(ctx, g, held.key, tip)
+		if err == nil {
+			current.current = true
+		}
+		return current, err
+	})
+	if errors.Is(err, code.Unconfirmed) {
+		if resume, ok := held.firstFrom(position); ok {
+			return code.Unconfirmed.Errorf("no known grant covers positions %d to %d, and too few dealers answer to rule out a new one; try again, or leave them out by starting from %d", position, resume-1, resume)
+		}
+		return code.Unconfirmed.Errorf("no known grant covers position %d or any later one, and too few dealers answer to rule out a new one", position)
+	}
+	if err != nil {
+		return err
+	}
+	s.current = later.current
+	return s.adopt(later)
+}
+
+func (s *settlement) notAuthorized(from uint64) error {
+	return code.NotAuthorized.Errorf("no grant of this member covers a trade from position %d on", from)
+}
+
+// settleEntry returns a verdict for each trade of an entry from a position on. The
+// dealers are asked only for what the grants cover, and their refusal decides nothing.
+func (m *Member) settleEntry(ctx context.Context, b *block, entry int, from uint64, key *group.Scalar, held *grants) ([]verdict, error) {
+	var verdicts []verdict
+	for _, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
+		if position >= from {
+			verdicts = append(verdicts, verdict{position: position})
+		}
+	}
+	job := read.ForEntry(b.Block, entry, &b.manifests[entry], from)
+	if job.Keep(held.covers) == 0 {
+		return verdicts, nil
+	}
+	return settleJob(ctx, m, func(ctx context.Context, g *gateway) ([]verdict, error) {
+		results, err := m.rebuild(ctx, g, job, key)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(results, withheld); i >= 0 {
+			later, err := m.grantsAt(ctx, g, held.key, held.header)
+			if err == nil && later.same(held) {
+				err = code.Unconfirmed.Errorf("dealers withhold position %d, which a grant covers", results[i].Position)
+			}
+			return []verdict{{changed: later}}, err
+		}
+		rebuilt := slices.Clone(verdicts) // another gateway's attempt may be running
+		for i := range results {
+			rebuilt[results[i].Position-rebuilt[0].position].trade = newTrade(&results[i], &b.Header)
+		}
+		return rebuilt, nil
+	})
+}
+
+func withheld(r read.Result) bool { return unconfirmed(r) || errors.Is(r.Err, code.NotAuthorized) }

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A block has been verified, and so have its manifests.
+type block struct {
+	*ledger.Block
+	manifests []batch.Manifest // by entry
+}
+
+// A walk fetches consecutive blocks, starting with the one that holds a position.
+// Unless it follows, it ends at a block that the dealers have proven to be the last.
+type walk struct {
+	member *Member
+	from   uint64
+	follow bool
+	last   *ledger.Header // of the blocks fetched so far
+	end    *ledger.Header // the proven tip, once some gateway has run out of blocks
+}
+
+// done reports whether the walk has reached its proven end.
+func (w *walk) done() bool {
+	if w.last == nil {
+		return w.end != nil && w.end.End() <= w.from
+	}
+	return w.end != nil && w.end.Height <= w.last.Height
+}
+
+// errIdle is a gateway's word that no block has come yet. It ends no stream: once
+// every gateway within reach has said so, a walk that follows asks them all again.
+var errIdle = code.UnknownID.Errorf("there is no later block yet")
+
+// next returns the next blocks. It returns none if it has only learned where the
+// ledger ends, or if it follows and the ledger is idle.
+func (w *walk) next(ctx context.Context) ([]*block, error) {
+	m, was := w.member, *w
+	patience := m.ledger.options.Patience
+	request := &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: w.from}}
+	if w.last != nil {
+		request.From = &api.BlocksRequest_Height{Height: w.last.Height + 1}
+	}
+	if w.follow || w.end != nil {
+		request.WaitMs = uint32(patience.Milliseconds() / 2)
+	}
+	type progress struct {
+		blocks []*block
+		end    *ledger.Header
+	}
+	attempt := func(ctx context.Context, g *gateway) (p progress, err error) {
+		p.blocks, err = m.blocksFrom(ctx, g, request)
+		switch {
+		case err != nil:
+		case len(p.blocks) > 0:
+			err = consecutive(was.last, was.from, p.blocks)
+		case was.follow:
+			err = errIdle
+		case was.end != nil:
+			err = code.Unavailable.Errorf("the gateway has not reached block %d", was.end.Height)
+		default:
+			p.end, err = m.proveTip(ctx, g)
+		}
+		return p, err
+	}
+
+	var p progress
+	var err error
+	if w.follow {
+		soonest := time.After(patience / 10) // in case the gateways do not wait
+		p, err = anyGateway(ctx, m, policy{duty: listing, refusal: code.UnknownID, grace: 2 * patience}, attempt)
+		if errors.Is(err, code.UnknownID) {
+			select {
+			case <-soonest:
+			case <-ctx.Done():
+			}
+			return nil, nil
+		}
+	} else {
+		p, err = withQuorum(ctx, m, attempt)
+	}
+	switch {
+	case errors.Is(err, code.Unconfirmed):
+		reached := w.from
+		if w.last != nil {
+			reached = max(reached, w.last.End())
+		}
+		return nil, code.Unconfirmed.Errorf("too few dealers answer to tell whether there are trades from position %d on; try again from there", reached)
+	case err != nil:
+		return nil, err
+	case p.end != nil:
+		w.end = p.end
+	default:
+		w.last = &p.blocks[len(p.blocks)-1].Header
+	}
+	return p.blocks, nil
+}
+
+// quorumWait is how many times the Patience a stream waits for a quorum of dealers
+// to answer its challenge. None does for a moment at each handover.
+const quorumWait = 10
+
+// withQuorum is anyGateway for an attempt that may need a quorum's word. It fails
+// with Unconfirmed if no gateway that answers can get that. A gateway that is still
+// at work is waited for, so a liar cannot cut a slow and honest one short.
+func withQuorum[T any](ctx context.Context, m *Member, attempt func(context.Context, *gateway) (T, error)) (T, error) {
+	patience := m.ledger.options.Patience
+	giveUp := time.Now().Add(quorumWait * patience)
+	p := policy{duty: listing, refusal: code.Unconfirmed, grace: 2 * patience}
+	return anyGateway(ctx, m, p, func(ctx context.Context, g *gateway) (T, error) {
+		value, err := attempt(ctx, g)
+		switch {
+		case !errors.Is(err, code.Unconfirmed):
+			return value, err
+		case time.Now().Before(giveUp):
+			return value, code.Unconfirmed.After(patience/4, "no quorum of dealers answers")
+		}
+		return value, code.Unconfirmed.Errorf("no quorum of dealers answers")
+	})
+}
+
+// proveTip returns a header after which no block was sealed when it was called.
+func (m *Member) proveTip(ctx context.Context, g *gateway) (*ledger.Header, error) {
+	l, challenge := m.ledger, attest.NewChallenge()
+	known := max(l.highest.Load(), l.verifier.Latest().First-1)
+	call, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data, err := g.api.Tip(call, m.credential, challenge[:])
+	if err != nil {
+		return nil, err
+	}
+	var proof attest.TipProof
+	if err := wire.Unmarshal(data, &proof); err != nil {
+		return nil, code.BadBlock.Errorf("the proof of the tip: %v", err)
+	}
+	if err := l.knowing(ctx, g, func() error { return proof.Verify(l.verifier, challenge) }); err != nil {
+		return nil, err
+	}
+	// Only more faulty dealers than the ledger tolerates can prove this, as when all have lost blocks.
+	if height := proof.Tip.Header.Height; height < known {
+		return nil, code.BadBlock.Errorf("the dealers say that the ledger ends at block %d, but block %d was sealed", height, known)
+	}
+	return &proof.Tip.Header, nil
+}
+
+// consecutive checks that no block is left out after last, or if that is nil,
+// that no position is from the given one on.
+func consecutive(last *ledger.Header, from uint64, blocks []*block) error {
+	for _, b := range blocks {
+		h := &b.Header
+		if last == nil && (h.First > from || h.End() < from) {
+			return code.BadBlock.Errorf("block %d does not hold position %d", h.Height, from)
+		}
+		if last != nil && (h.Height != last.Height+1 || h.Previous != last.Hash() || h.First != last.End()) {
+			return code.BadBlock.Errorf("block %d does not follow block %d", h.Height, last.Height)
+		}
+		last = h
+	}
+	return nil
+}
+
+// blocksFrom fetches blocks and verifies each, but not that they are the right ones.
+func (m *Member) blocksFrom(ctx context.Context, g *gateway, request *api.BlocksRequest) ([]*block, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := g.api.Blocks(ctx, m.credential, request)
+	if err != nil {
+		return nil, err
+	}
+	l := m.ledger
+	defer l.checkpoint()
+	var blocks []*block
+	for _, sent := range response.Blocks {
+		b := &block{Block: new(ledger.Block)}
+		if err := wire.Unmarshal(sent.GetBlock(), b.Block); err != nil {
+			return nil, code.BadBlock.Errorf("%v", err)
+		}
+		if err := l.knowing(ctx, g, func() error { return l.verifier.Block(b.Block) }); err != nil {
+			return nil, err
+		}
+		if len(sent.Manifests) != len(b.Body.Entries) {
+			return nil, code.BadBlock.Errorf("block %d came without its manifests", b.Header.Height)
+		}
+		b.manifests = make([]batch.Manifest, len(sent.Manifests))
+		for i, data := range sent.Manifests {
+			manifest, scope := &b.manifests[i], l.verifier.Scope(b.Header.Epoch)
+			if wire.Unmarshal(data, manifest) != nil || !b.Body.Entries[i].Certificate.Matches(scope.Ledger, &manifest.Header) || manifest.Check(scope) != nil {
+				return nil, code.BadBlock.Errorf("block %d came with a wrong manifest", b.Header.Height)
+			}
+		}
+		l.noteSealed(b.Header.Height)
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}

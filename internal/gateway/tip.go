@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// challengeInterval bounds how often a gateway puts its members' challenges to the
+// dealers, however many members ask.
+const challengeInterval = 50 * time.Millisecond
+
+// Tip implements api.GatewayServiceHandler.
+func (g *gateway) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse, error) {
+	challenge, err := parseChallenge(r.Challenge)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := g.epochFor(ctx, 0); err != nil {
+		return nil, err
+	}
+	shared, inclusion, err := g.challenges.Ask(ctx, challenge)
+	if err != nil {
+		return nil, err
+	}
+	proof := *shared
+	proof.Inclusion = inclusion
+	return &api.TipResponse{Proof: wire.Marshal(&proof)}, nil
+}
+
+// proveTip puts the root of a batch of members' challenges to the dealers.
+func (g *gateway) proveTip(ctx context.Context, root digest.Hash) (*attest.TipProof, error) {
+	return follow.ProveTip(ctx, g.Network, g.verifier, g.verifier.Latest(), root)
+}
+
+func parseChallenge(data []byte) (digest.Hash, error) {
+	if len(data) != len(digest.Hash{}) {
+		return digest.Hash{}, code.Malformed.Errorf("a challenge has %d bytes, not %d", len(digest.Hash{}), len(data))
+	}
+	return digest.Hash(data), nil
+}
