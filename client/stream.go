@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 )
 
@@ -82,6 +84,9 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 			w := walk{member: m, from: max(from, 1), follow: follow}
 			for !w.done() {
 				blocks, err := w.next(ctx)
+				if errors.Is(err, code.Unconfirmed) && awaitedWork(ctx, window) {
+					continue // the dealers may be back by now
+				}
 				if err != nil {
 					start(func() step[T] { return step[T]{err: err} })
 					return
@@ -111,4 +116,14 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 			}
 		}
 	}
+}
+
+// awaitedWork waits until no entry is left in a stream's window, and reports whether any was.
+func awaitedWork(ctx context.Context, window *semaphore.Weighted) bool {
+	busy := !window.TryAcquire(windowBytes)
+	if busy && window.Acquire(ctx, windowBytes) != nil {
+		return false
+	}
+	window.Release(windowBytes)
+	return busy
 }

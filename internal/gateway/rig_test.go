@@ -36,6 +36,14 @@ type rig struct {
 const rigMembers = 40
 
 func newRig(t *testing.T, n quorum.Size) *rig {
+	r := newIdleRig(t, n)
+	r.writeRoster(1, r.members[:rigMembers], r.authority)
+	r.client = r.startGateway()
+	return r
+}
+
+// newIdleRig returns a rig that has no roster and no gateway yet.
+func newIdleRig(t *testing.T, n quorum.Size) *rig {
 	t.Parallel()
 	r := &rig{fakeDealers: newFakeDealers(t, n), t: t, roster: filepath.Join(t.TempDir(), "roster.json")}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -44,8 +52,6 @@ func newRig(t *testing.T, n quorum.Size) *rig {
 	for i := range rigMembers + 1 { // the last is not on the roster
 		r.members = append(r.members, share.NewKeys([32]byte{'m', byte(i)}))
 	}
-	r.writeRoster(1, r.members[:rigMembers], r.authority)
-	r.client = r.startGateway()
 	return r
 }
 
