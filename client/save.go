@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // Submit saves a new trade with a counterparty, and returns its verified receipt.

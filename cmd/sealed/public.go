@@ -64,13 +64,25 @@ type logCommand struct{ nodeFlags }
 
 func (c *logCommand) Run(ctx context.Context) error {
 	return c.observe(func(o *status.Observer) error {
-		out := bufio.NewWriter(os.Stdout)
+		survey, surveyErr := o.Survey(ctx)
+		out, next := bufio.NewWriter(os.Stdout), uint64(1)
 		// Every block is checked against genesis, so it does not matter who serves it.
 		err := follow.Order(ctx, o.At(c.Node), o.Genesis, func(position uint64, id share.ID) error {
+			next = position + 1
 			_, err := fmt.Fprintln(out, position, id)
 			return err
 		})
-		return errors.Join(err, out.Flush())
+		if err := errors.Join(err, out.Flush()); err != nil {
+			return err
+		}
+		// The command prints one node's order, so a ledger that is longer is no failure.
+		switch {
+		case surveyErr == nil && survey.Header.End() > next:
+			fmt.Fprintf(os.Stderr, "This node's order has %d trades, and the ledger has at least %d.\n", next-1, survey.Header.End()-1)
+		case surveyErr != nil || !survey.Recent:
+			fmt.Fprintln(os.Stderr, "Whether there are later trades is unknown: too few dealers confirm where the ledger ends.")
+		}
+		return nil
 	})
 }
 
