@@ -51,7 +51,7 @@ func settles(t *testing.T, m *client.Member, from uint64, drafts []*share.Draft,
 }
 
 // settlesThen is settles for a stream that must end with an error, unless end is empty.
-func settlesThen(t *testing.T, m *client.Member, from uint64, drafts []*client.Draft, first uint64, end client.Code) {
+func settlesThen(t *testing.T, m *client.Member, from uint64, drafts []*share.Draft, first uint64, end client.Code) {
 	t.Helper()
 	i := 0
 	var ended error

@@ -38,7 +38,6 @@ const (
 // are made on demand. All the founders and half of the other standbys lie: they answer
 // at once that block 1 is the last, and sign that with the identity keys that they keep.
 type aged struct {
-	peer.Network
 	*rig
 	identities map[sign.PublicKey]*sign.PrivateKey
 	liars      map[sign.PublicKey]bool
@@ -96,10 +95,8 @@ func (a *aged) block(height uint64) *ledger.Block {
 	return b
 }
 
-func (a *aged) Handle(peer.Method, peer.Handler)         {}
-func (a *aged) Admit(func(sign.PublicKey) peer.Standing) {}
-func (a *aged) Send(peer.Addr, peer.Method, []byte)      {}
-func (a *aged) Up(peer.Addr) bool                        { return true }
+func (a *aged) Send(peer.Addr, peer.Method, []byte) {}
+func (a *aged) Up(peer.Addr) bool                   { return true }
 
 func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	node, tip := remotetest.Dealer{Ledger: a.genesis.ID()}, a.height.Load()

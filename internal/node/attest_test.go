@@ -28,7 +28,7 @@ type overheard struct {
 }
 
 func (o overheard) Handle(m peer.Method, h peer.Handler) {
-	o.Network.Handle(m, func(ctx context.Context, from sign.PublicKey, request []byte) ([]byte, error) {
+	o.Network.Handle(m, func(ctx context.Context, from peer.Caller, request []byte) ([]byte, error) {
 		if m == o.method {
 			o.arrived <- struct{}{}
 		}
@@ -114,7 +114,7 @@ func TestWithoutAQuorumTradesAreReadButNothingIsRuledOut(t *testing.T) {
 	c := newCluster(t, 4, 8)
 	c.up().save(3)
 	c.whole(c.Nodes()...)
-	stranger, err := peer.New(sign.NewKey(), peer.Options{Trusts: func(sign.PublicKey) bool { return true }})
+	stranger, err := peer.New(sign.NewKey(), peer.Options{})
 	ok(t, err)
 	defer stranger.Close()
 	office, _ := c.holder(devnet.Settlement)
