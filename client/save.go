@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/strictjson"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -156,7 +156,7 @@ func (m *Member) Shares(ctx context.Context, d *Draft) ([]Share, error) {
 // takes no key and no network.
 func CheckShare(data []byte) error {
 	var s Share
-	if err := json.Unmarshal(data, &s); err != nil {
+	if err := strictjson.Unmarshal(data, &s); err != nil {
 		return code.Malformed.Errorf("not a share: %v", err)
 	}
 	return s.Check()

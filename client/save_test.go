@@ -325,6 +325,9 @@ func TestRawSplitsAndShares(t *testing.T) {
 	if err := client.CheckShare(good); err != nil || !errors.Is(client.CheckShare(bad), client.ErrBadShare) {
 		t.Errorf("good: %v, bad: %v", err, client.CheckShare(bad))
 	}
+	if err := client.CheckShare(append([]byte(`{"Seat":3,`), good[1:]...)); !errors.Is(err, client.ErrMalformed) {
+		t.Errorf("a share that names two seats: %v", err)
+	}
 
 	s.Handover()
 	for _, want := range []client.Code{client.ErrStaleEpoch, ""} {

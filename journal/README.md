@@ -47,5 +47,6 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
 | [decrees](decrees.md) | Proving the registry against a header, and why a decree signed today cannot follow one signed tomorrow. |
 | [founders](founders.md) | Drawing the first committee by commit and reveal, and what withholding buys. |
+| [rosters](rosters.md) | Which roster judges a trade, who checks a card's proof, strict JSON, and checking settlement's file. |
 | [console](console.md) | Whom the console believes, and how often it asks. |
 | [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |

@@ -122,3 +122,9 @@ One line for each bug that was found in code that had been thought finished. Lin
 | `sealed status` showed any node as a dealer if it said so | reading the code | the same | `TestFoundersConfirmARevocation` |
 | Replays of a signed decree that could not be ordered used up a gateway's allowance for its replacement | reading the code | the same | `TestReplaysOfARivalDoNotKeepADecreeOut` |
 | The last operator to hand in a descriptor could pick the founders | [an independent review](founders.md) | a84d9e7 | `TestTheLastDescriptorCannotPickTheFounders` |
+| Settlement dropped the price of a new member's trades, and of all earlier trades of a member whose key was replaced | [an independent review](rosters.md) | 21399a1 | `TestTranscripts/settlement` |
+| Settlement's JSON showed half an address, and so hid a debt that its debtor could not read | an independent review | 21399a1 | `TestTranscripts/settlement`, `TestPartiesVectors` |
+| A card proved no possession of its keys, so a retired key could pass to another name | an independent review | 21399a1 | `TestACardNeedsItsKeysAndARetiredKeyStaysBound` |
+| Go and TypeScript disagreed about rosters and genesis, and a signed file could show other parsers another name | an independent review; reading the code for genesis and shares | 21399a1 | `TestRosterVectors`, `TestGenesisVectors` |
+| One bit in a key file, genesis or a slip gave advice that lost data or saved a trade twice, and `settle --out` resumed on a damaged file | an independent review | 720ee3e, 21399a1 | `TestTranscripts/damaged-files` |
+| One damaged slip kept `Flush` from saving the trades after it | reading the code | 21399a1 | `TestADamagedSlipIsNamedAndHoldsUpNoOther` |

@@ -106,7 +106,10 @@ func (r *Roster) Save(path string) error {
 }
 
 // Digest returns what the authority endorses.
-func (r *Roster) Digest() digest.Hash { return digest.Of(digest.Roster, (*content)(r)) }
+func (r *Roster) Digest() digest.Hash {
+	const usualCardBytes = 100
+	return digest.Sum(digest.Roster, wire.Append(make([]byte, 0, usualCardBytes*len(r.Cards)), (*content)(r)))
+}
 
 // content is a roster without its endorsements.
 type content Roster

@@ -28,10 +28,10 @@ func Unmarshal(data []byte, document any) error {
 	if err != nil {
 		return err
 	}
-	given, want := jsontext.Value(bytes.Clone(data)), jsontext.Value(written)
-	if given.Compact() == nil && bytes.Equal(given, want) {
-		return nil // the usual case, which needs no sorting
+	if equalButForSpacing(data, written) {
+		return nil // the usual case, which needs no copy and no sorting
 	}
+	given, want := jsontext.Value(bytes.Clone(data)), jsontext.Value(written)
 	for _, v := range []*jsontext.Value{&given, &want} {
 		if err := v.Canonicalize(jsontext.CanonicalizeRawInts(false)); err != nil {
 			return err
@@ -46,4 +46,24 @@ func Unmarshal(data []byte, document any) error {
 	}
 	near := func(v []byte) string { return string(v[max(at-20, 0):min(at+20, len(v))]) }
 	return fmt.Errorf("it has %q where %q belongs", near(given), near(want))
+}
+
+// equalButForSpacing reports whether the valid JSON in spaced is compact, once the
+// white space between its tokens is taken out.
+func equalButForSpacing(spaced, compact []byte) bool {
+	inString, escaped := false, false
+	for _, b := range spaced {
+		if !inString && b <= ' ' {
+			continue
+		}
+		if len(compact) == 0 || compact[0] != b {
+			return false
+		}
+		compact = compact[1:]
+		if b == '"' && !escaped {
+			inString = !inString
+		}
+		escaped = b == '\\' && !escaped
+	}
+	return len(compact) == 0
 }

@@ -1,4 +1,4 @@
-// Strict JSON for genesis and rosters, so that every parser reads the same thing in them (docs/spec/ledger.md).
+// Strict JSON for genesis, rosters and shares, so that every parser reads the same thing in them (docs/spec/ledger.md).
 
 import { type Bytes, unhex } from "./wire.js";
 
@@ -36,11 +36,12 @@ export const string: Shape<string> = (value) => {
   return value;
 };
 
-/** Checks the hexadecimal form of so many bytes, and leaves it as text. */
+/** Checks the hexadecimal form of so many bytes, or of any number of them, and leaves it as text. */
 export const digits =
-  (bytes: number): Shape<string> =>
+  (bytes?: number): Shape<string> =>
   (value) => {
-    expect(typeof value === "string" && value.length === 2 * bytes && /^[0-9a-f]*$/.test(value), `${2 * bytes} digits of 0-9 and a-f`);
+    expect(typeof value === "string" && /^[0-9a-f]*$/.test(value), "digits of 0-9 and a-f");
+    expect(bytes === undefined || value.length === 2 * bytes, `${bytes} bytes in hexadecimal`);
     return value;
   };
 

@@ -6,6 +6,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { encodeRows } from "./erasure.js";
 import { Fn, G, Hs, parseKey, parsePoint, parseScalar, type Point, scalarBytes, scalarOfHash } from "./group.js";
+import { digits, integer, listOf, object, parseStrictly } from "./json.js";
 import { threshold, times, validSeats, valueAt, verify } from "./group.js";
 import { type Bytes, bytes, checking, decode, Decoder, ensure, equal, H, isZero, join, list, pathRoot, range } from "./wire.js";
 import { treeRoot, u32, u64, u8, unhex, VERSION } from "./wire.js";
@@ -190,15 +191,27 @@ export function open(scope: Scope, X: Point, m: Front & { binding: Bytes }, shar
   return { r, keyShares, trade: stands ? { author, to, body } : undefined };
 }
 
+const word = digits(32);
+const shareShape = object({
+  scope: object({ ledger: word, epoch: integer, seats: integer }),
+  commitment: object({ birth: integer, class: integer, r: word, readers: listOf(digits()), binding: word }),
+  t: word,
+  proof: listOf(word),
+  seat: integer,
+  key_share: word,
+  piece: digits(),
+  path: listOf(word),
+});
+
 /** Checks a share, in JSON, against the commitment that it carries. It takes no key, and throws bad_share. */
 export function checkShare(json: string): void {
   const step = (holds: unknown, reason: string) => ensure(holds, "bad_share", reason);
   checking("bad_share", () => {
-    const { scope, commitment: c, t, proof, seat, key_share, piece, path } = JSON.parse(json);
+    const { scope, commitment: c, t, proof, seat, key_share, piece, path } = parseStrictly(json, shareShape);
     const encoded = join(u32(c.birth), u8(c.class), ...[c.r, ...c.readers, c.binding].map(unhex));
     const m = decode(encoded, readCommitment);
     step(m.birth === c.birth && m.sizeClass === c.class, "the commitment is out of range");
-    const z: bigint[] = proof.map((a: string) => parseScalar(unhex(a)));
+    const z = proof.map((a) => parseScalar(unhex(a))) as bigint[]; // checked below
     const [f, R, T] = [parseScalar(unhex(key_share)), parseKey(m.R), parsePoint(unhex(t))];
     step(f !== undefined && z.every((a) => a !== undefined), "a scalar is out of range");
     step(validSeats(scope.seats) && Number.isInteger(seat) && 0 <= seat && seat < scope.seats, "no such seat");

@@ -85,6 +85,7 @@ for (const { name, code, failure, share } of vectors("share", "shares")) {
   test(`share: ${name}`, () => {
     const check = () => checkShare(JSON.stringify(share));
     code ? assert.throws(check, { code, message: new RegExp(failure) }) : check();
+    assert.throws(() => checkShare(JSON.stringify(share).replace("{", '{"seat":63,')), /only once/);
   });
 }
 
