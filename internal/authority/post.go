@@ -105,6 +105,8 @@ func confirm(ctx context.Context, o *status.Observer, d *ledger.Decree, s *statu
 		return nil, undecidedError("its number is used, but no node proves by which decree")
 	case ordered.Digest(id) != d.Digest(id):
 		return nil, code.Replayed.Errorf("the ledger has had its decree %d, another one, in block %d; if this act is still wanted, propose it again", d.Number, height)
+	case d.Roster.Number > 0 && d.Roster.Number < s.Header.Roster.Number:
+		return nil, code.Replayed.Errorf("decree %d was ordered in block %d, but roster %d has since replaced its roster; hand out that one, and no older", d.Number, height, s.Header.Roster.Number)
 	case !inForce(d, &s.Registry.Registry):
 		return nil, code.Replayed.Errorf("decree %d was ordered in block %d, but a later decree has undone it; if this act is still wanted, propose it again", d.Number, height)
 	}
