@@ -73,7 +73,7 @@ func (r *DirectReader) from(path string, offset int64) ([]byte, error) {
 		w.data = aligned(windowSize)
 	}
 	w.path = ""
-	n, err := r.read(path, w.data[:windowSize], offset-within)
+	n, err := readUncached(r.FS, path, w.data[:windowSize], offset-within)
 	if stop := r.Pace(n); stop != nil {
 		return nil, stop
 	}
@@ -87,8 +87,8 @@ func (r *DirectReader) from(path string, offset int64) ([]byte, error) {
 	return w.data[within:], nil
 }
 
-func (r *DirectReader) read(path string, p []byte, offset int64) (int, error) {
-	f, err := r.FS.Open(path)
+func readUncached(fsys FS, path string, p []byte, offset int64) (int, error) {
+	f, err := fsys.Open(path)
 	if err != nil {
 		return 0, err
 	}

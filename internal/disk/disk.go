@@ -157,6 +157,28 @@ func Read(fsys FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", path, err)
 	}
+	return checked(path, buf)
+}
+
+// Verify returns the error that Read would, but asks the device: the page cache can go on
+// serving a small file for years after its sectors have decayed. It keeps no copy.
+func Verify(fsys FS, path string) error {
+	info, err := fsys.Stat(path)
+	if err != nil {
+		return err
+	}
+	buf := aligned(int(info.Size()/sectorSize+1) * sectorSize)
+	defer clear(buf)
+	n, err := readUncached(fsys, path, buf, 0)
+	if err != nil && err != io.EOF {
+		return fmt.Errorf("reading %s: %w", path, err)
+	}
+	_, err = checked(path, buf[:n])
+	return err
+}
+
+// checked returns a file's contents without their checksum.
+func checked(path string, buf []byte) ([]byte, error) {
 	if !slices.ContainsFunc(buf, func(b byte) bool { return b != 0 }) {
 		return nil, fmt.Errorf("%s: %w", path, ErrBlank)
 	}

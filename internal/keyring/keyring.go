@@ -215,16 +215,15 @@ func (r *Ring) read(epoch uint64) (pair, error) {
 	return p, nil
 }
 
-// Mend reads every file, and writes again from memory those that are damaged, missing
-// or unreadable. It returns their names. It costs a few small reads if all is well.
+// Mend reads every file from the device, and writes again from memory those that are
+// damaged, missing or unreadable. It returns their names.
 func (r *Ring) Mend() (mended []string, err error) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
 	for _, epoch := range slices.Sorted(maps.Keys(r.held)) {
 		for _, name := range namesOf(epoch) {
-			data, unread := disk.Read(r.fs, r.path(name))
-			clear(data)
-			if unread == nil && !r.stale[name] || epoch < r.first.Load() {
+			good := disk.Verify(r.fs, r.path(name)) == nil && !r.stale[name]
+			if good || epoch < r.first.Load() {
 				continue
 			}
 			if err := disk.Replace(r.fs, r.path(name), r.held[epoch]); err != nil {

@@ -199,6 +199,22 @@ func TestARunningNodeMendsBothCopiesFromMemory(t *testing.T) {
 	}
 }
 
+// On a real disk Mend bypasses the page cache, which needs reads of whole sectors.
+func TestMendingTouchesOnlyWhatIsDamagedOnARealDisk(t *testing.T) {
+	dir := t.TempDir()
+	r := New(disk.OS, dir)
+	must(t, r.Save(saved(1, strings.Repeat("note", 1200), 1)))
+	for _, want := range [][]string{nil, {"secrets"}, nil} {
+		for _, name := range want {
+			must(t, disktest.Flip(disk.OS, dir+"/"+name, 4500))
+		}
+		mended, err := r.Mend()
+		if err != nil || !slices.Equal(mended, want) {
+			t.Errorf("mended %v (%v), want %v", mended, err, want)
+		}
+	}
+}
+
 func TestFilesBeyondMendingAreKeptUntilTheirEpochRetires(t *testing.T) {
 	for how, retire := range map[string]func(*Ring) error{
 		"while running": func(r *Ring) error { return r.Retire(3) },
