@@ -39,6 +39,24 @@ groups:
         expr: sealed_node_double_vote_proofs > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds proof that a dealer signed twice.", runbook: Double vote}
+      - alert: SealedScrubFoundDamage
+        expr: increase(sealed_scrub_found_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} has damaged old records.", runbook: Scrub}
+      - alert: SealedDamageUnmended
+        expr: sealed_node_damaged_records > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has had holes in its history for an hour.", runbook: Scrub}
+      - alert: SealedScrubOverdue
+        expr: time() - sealed_scrub_last_pass_timestamp_seconds > 60 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has not checked its whole history for 60 days.", runbook: Scrub}
+      - alert: SealedBatchStuck
+        expr: sealed_node_stuck_batches > 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "No other node can give {{ $labels.instance }} a batch, which may be lost.", runbook: Lost batch}
       - alert: SealedDiskFilling
         # This one needs node_exporter, and the data's own mount point.
         expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/sealed"}[1d], 14 * 86400) < 0

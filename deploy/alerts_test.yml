@@ -29,6 +29,41 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{instance="starting"}', value: 1}, {labels: '{instance="bare"}', value: 1}, {labels: '{instance="stuck"}', value: 1}]
 
+  # Damage that is mended at once still shows a failing disk, but is no hole.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_scrub_found_total{instance="mended"}', values: 0x29 3x60}
+      - {series: 'sealed_node_damaged_records{instance="mended"}', values: 0x29 3 3 0x58}
+      - {series: 'sealed_scrub_found_total{instance="holed"}', values: 40x90}
+      - {series: 'sealed_node_damaged_records{instance="holed"}', values: 40x90}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedScrubFoundDamage", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="mended"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedDamageUnmended", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="holed"}', value: 1}]
+
+  # A pass of 40 days is no fault. The test's clock starts at zero.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_scrub_last_pass_timestamp_seconds{instance="starved"}', values: -5270400x5}
+      - {series: 'sealed_scrub_last_pass_timestamp_seconds{instance="large"}', values: -3456000x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedScrubOverdue", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="starved"}', value: 1}]
+
+  # A node that is cut off for a few minutes cannot get its last batches either.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_stuck_batches{instance="lost"}', values: 1x30}
+      - {series: 'sealed_node_stuck_batches{instance="cut-off"}', values: 0x9 20x9 0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedBatchStuck", alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{instance="lost"}', value: 1}]
+
   # A standby neither votes nor has a share.
   - interval: 1m
     input_series:
