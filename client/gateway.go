@@ -23,6 +23,7 @@ type gateway struct {
 	following singleflight.Group
 	health    [duties]health
 	rereads   chan struct{} // a semaphore
+	writeOffs writeOffs
 }
 
 // A duty is a kind of call. A gateway is judged on each apart, so that serving

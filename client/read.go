@@ -35,10 +35,15 @@ type Trade struct {
 	// Malformed is set by Settle, with nothing but the Entry, if the author
 	// encrypted junk.
 	Malformed bool
+	// WrittenOff is set by Settle, with nothing but the Entry, if the trade could not be
+	// rebuilt and a sealed block proves that the authority has written it off as lost.
+	WrittenOff bool
 }
 
 func newTrade(r *read.Result, h *ledger.Header) *Trade {
-	t := &Trade{Entry: Entry{r.Position, r.Commitment.ID(), blockTime(h)}, Roster: h.Roster, Malformed: r.Trade == nil}
+	t := &Trade{Entry: Entry{r.Position, r.Commitment.ID(), blockTime(h)}, Roster: h.Roster}
+	t.WrittenOff = errors.Is(r.Err, code.WrittenOff)
+	t.Malformed = r.Trade == nil && !t.WrittenOff
 	if r.Trade != nil {
 		t.Author, t.To, t.Body = r.Trade.Author, r.Trade.To, r.Trade.Body
 	}
@@ -93,7 +98,7 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	return newTrade(&results[0], &r.verified.Header), nil
 }
 
-// rebuild is one attempt at a job.
+// rebuild is one attempt at a job. Trades that are written off are still tried first.
 func (m *Member) rebuild(ctx context.Context, g *gateway, job *read.Job, key *group.Scalar) ([]read.Result, error) {
 	l := m.ledger
 	if err := l.meet(ctx, g); err != nil {
@@ -101,6 +106,11 @@ func (m *Member) rebuild(ctx context.Context, g *gateway, job *read.Job, key *gr
 	}
 	epoch := l.verifier.Latest().Epoch
 	results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
+	if errors.Is(err, code.Unavailable) {
+		if lost := job.WrittenOff(m.writtenOff(ctx, g)); lost != nil {
+			return lost, nil
+		}
+	}
 	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
 		return nil, l.moveOn(ctx, g, epoch, err)
 	}

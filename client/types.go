@@ -71,6 +71,7 @@ const (
 	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
 	ErrMalformedTrade  = code.MalformedTrade  // saved, but junk, or hidden from its counterparty
 	ErrGrantExtended   = code.GrantExtended   // a new grant covers a position that Settle has gone past
+	ErrWrittenOff      = code.WrittenOff      // saved, but it cannot be rebuilt, and the authority has declared it lost
 	ErrUnknownID       = code.UnknownID       // no saved trade has this ID
 	ErrNotAuthorized   = code.NotAuthorized   // neither a party to the trade nor covered by a grant
 	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant

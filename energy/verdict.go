@@ -9,10 +9,11 @@ type Kind string
 
 // The kinds. Only the first is a debt.
 const (
-	KindEnergy    Kind = "energy"    // a sale of energy between two members
-	KindOther     Kind = "other"     // between two members, with a body of another type
-	KindRefused   Kind = "refused"   // it binds nobody, and the Refusal says why
-	KindMalformed Kind = "malformed" // its author encrypted junk
+	KindEnergy     Kind = "energy"      // a sale of energy between two members
+	KindOther      Kind = "other"       // between two members, with a body of another type
+	KindRefused    Kind = "refused"     // it binds nobody, and the Refusal says why
+	KindMalformed  Kind = "malformed"   // its author encrypted junk
+	KindWrittenOff Kind = "written_off" // it could not be rebuilt, so whether it is a debt is unknown
 )
 
 // WrongParties refuses a sale whose seller and buyer are not its author and its
@@ -20,7 +21,8 @@ const (
 const WrongParties client.Refusal = "wrong_parties"
 
 // A Verdict is the one judgment of a saved trade. It depends on the ledger alone, so
-// it is the same for every reader and never changes.
+// it is the same for every reader and never changes. KindWrittenOff is no judgment, and
+// gives way to one if the trade is ever recovered.
 type Verdict struct {
 	Kind Kind
 	client.Parties
@@ -39,6 +41,9 @@ type Verdict struct {
 // Only the author has signed. The other party can find the trade and dispute it, but
 // the ledger does not show that it agreed.
 func Judge(saved *client.Trade, roster *client.Roster) (Verdict, error) {
+	if saved.WrittenOff {
+		return Verdict{Kind: KindWrittenOff}, nil
+	}
 	if saved.Malformed {
 		return Verdict{Kind: KindMalformed}, nil
 	}
@@ -66,7 +71,7 @@ func Judge(saved *client.Trade, roster *client.Roster) (Verdict, error) {
 
 // Open is Judge for a caller that wants only sales of energy. ErrMalformed and
 // ErrUnknownMember are verdicts, after which the trade may be left out. ErrStaleRoster
-// is not: the trade may be a good one.
+// and ErrWrittenOff are not: the trade may be a good one.
 func Open(saved *client.Trade, roster *client.Roster) (*Trade, error) {
 	v, err := Judge(saved, roster)
 	switch {
@@ -74,6 +79,8 @@ func Open(saved *client.Trade, roster *client.Roster) (*Trade, error) {
 		return nil, err
 	case v.Kind == KindEnergy:
 		return v.Trade, nil
+	case v.Kind == KindWrittenOff:
+		return nil, client.ErrWrittenOff.Errorf("trade %d is lost", saved.Position)
 	case v.Kind != KindRefused:
 		return nil, client.ErrMalformed.Errorf("not an energy trade")
 	case v.Refusal == WrongParties:

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/setup"
 	"tidewater.example/sealed/internal/status"
@@ -26,6 +27,7 @@ type proposeCommands struct {
 	IssueGrant    proposeIssueGrant    `cmd:"" help:"Let a key read a range of trades."`
 	RevokeGrant   proposeRevokeGrant   `cmd:"" help:"End every grant to a key."`
 	CallRound     proposeCallRound     `cmd:"" help:"Draw the next committee now."`
+	WriteOff      proposeWriteOff      `cmd:"" help:"Declare saved trades lost, so that handovers and settlements go on without them."`
 }
 
 type proposeFlags struct {
@@ -48,14 +50,17 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 		} else if act.NeedsRoster() {
 			p.Roster = 1
 		}
+		var survey *status.Survey
 		if p.NeedsDecree() {
 			s, err := o.SettledSurvey(ctx)
-			if err == nil {
+			// Dealers that wait for a lost batch do not vote, and so confirm no tip.
+			if err == nil && act != authority.WriteOff {
 				err = s.Unconfirmed()
 			}
 			if err != nil {
 				return err
 			}
+			survey = s
 			if inForce := s.Header.Roster; act.NeedsRoster() && inForce.Number != 0 && (roster == nil || roster.Ref() != inForce) {
 				return code.StaleRoster.Errorf("--roster: %s is not roster %d, which is in force; get that one, or apply the proposal that made it again", f.Roster, inForce.Number)
 			}
@@ -68,6 +73,9 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 		plan, err := p.Plan(o.Genesis, roster)
 		if err == nil && plan.Decree != nil {
 			_, err = plan.Decree.Amend(registry)
+		}
+		if err == nil && act == authority.WriteOff {
+			_, err = survey.Registry.WrittenOff.WriteOff(p.Lost, survey.Header.End())
 		}
 		if err != nil {
 			return err
@@ -202,4 +210,16 @@ type proposeCallRound struct{ proposeFlags }
 
 func (c *proposeCallRound) Run(ctx context.Context) error {
 	return c.propose(ctx, authority.CallRound, func(*authority.Proposal, *genesis.Registry) error { return nil })
+}
+
+type proposeWriteOff struct {
+	proposeFlags
+	Positions []ledger.Span `arg:"" help:"Each a position or a span, such as 7 or 7-12, as sealed status --node shows them."`
+}
+
+func (c *proposeWriteOff) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.WriteOff, func(p *authority.Proposal, _ *genesis.Registry) error {
+		p.Lost = p.Lost.With(c.Positions...)
+		return nil
+	})
 }

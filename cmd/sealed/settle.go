@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/cli"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/settle"
 )
 
@@ -96,6 +97,12 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 		bar = cli.NewProgress("trades", func() uint64 { return max(claimedTrades(ctx, member.Ledger())+1, from) - from })
 	}
 	defer bar.Close()
+	var lost ledger.Spans
+	defer func() {
+		if len(lost) > 0 {
+			fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)
+		}
+	}()
 	for t, err := range member.Settle(ctx, from, c.Follow) {
 		if err != nil {
 			return c.ended(ctx, err)
@@ -106,6 +113,9 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 		}
 		if err := w.Write(t, verdict); err != nil {
 			return err
+		}
+		if t.WrittenOff {
+			lost = lost.With(ledger.Span{First: t.Position, Last: t.Position})
 		}
 		bar.Set(t.Position + 1 - from)
 	}

@@ -51,6 +51,9 @@ func (plan *Plan) String() string {
 		line("  Revoke every grant to key %x.", p.Grant.Key[:])
 	case CallRound:
 		line("  Draw the next committee now.")
+	case WriteOff:
+		line("  Write off as lost the trades at positions %v, %d in all.", p.Lost, p.Lost.With().Len())
+		line("  No committee will have to hold them again, and this can never be taken back.")
 	}
 	if d := plan.Decree; d != nil {
 		line("This is decree %d, with %d of the %d signatures that it needs.", d.Number, len(d.Endorsements), g.Authority.Threshold)

@@ -92,6 +92,10 @@ func refusal(d *ledger.Decree, s *status.Survey, nowMs uint64) error {
 	if err := d.CheckPlace(s.Registry.Decrees, s.Registry.Link); err != nil {
 		return err
 	}
+	if d.Act == ledger.WriteOff && s.Recent {
+		_, err := s.Registry.WrittenOff.WriteOff(d.Lost, s.Header.End())
+		return err
+	}
 	_, err := d.Amend(&s.Registry.Registry)
 	return err
 }

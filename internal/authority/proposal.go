@@ -38,6 +38,7 @@ const (
 	IssueGrant    Act = "issue-grant"
 	RevokeGrant   Act = "revoke-grant"
 	CallRound     Act = "call-round"
+	WriteOff      Act = "write-off"
 )
 
 // A Proposal is one act, and the signatures that it has so far.
@@ -58,6 +59,7 @@ type Proposal struct {
 	Node    committee.Node      `json:"node,omitzero"`
 	Gateway genesis.Gateway     `json:"gateway,omitzero"`
 	Grant   genesis.Grant       `json:"grant,omitzero"`
+	Lost    ledger.Spans        `json:"lost,omitempty"`
 
 	DecreeEndorsements []genesis.Endorsement `json:"decree_endorsements,omitempty"`
 	RosterEndorsements []genesis.Endorsement `json:"roster_endorsements,omitempty"`
@@ -67,7 +69,7 @@ type Proposal struct {
 func (a Act) decrees() ledger.Act {
 	return map[Act]ledger.Act{
 		AdmitGateway: ledger.AdmitGateway, RemoveGateway: ledger.RemoveGateway, ReplaceNode: ledger.ReplaceNode,
-		IssueGrant: ledger.IssueGrant, RevokeGrant: ledger.RevokeGrant, CallRound: ledger.CallRound,
+		IssueGrant: ledger.IssueGrant, RevokeGrant: ledger.RevokeGrant, CallRound: ledger.CallRound, WriteOff: ledger.WriteOff,
 		AdmitMembers: ledger.ChangeMembers, RemoveMembers: ledger.ChangeMembers,
 	}[a]
 }
@@ -148,6 +150,8 @@ func (plan *Plan) workOut() (err error) {
 		return fmt.Errorf("act: %q is unknown; see `sealed authority propose --help`", p.Act)
 	case p.NeedsDecree() && p.Decree == 0:
 		return fmt.Errorf("decree: has no number; propose again")
+	case p.Act == WriteOff && (len(p.Lost) == 0 || len(p.Lost) > ledger.MaxSpans):
+		return fmt.Errorf("lost: name from 1 to %d spans of positions", ledger.MaxSpans)
 	}
 	for _, text := range []string{p.Node.Name, p.Node.Operator, p.Node.Address, p.Gateway.Name, p.Gateway.Address} {
 		if len(text) > committee.MaxText {
@@ -157,7 +161,7 @@ func (plan *Plan) workOut() (err error) {
 	if p.NeedsDecree() {
 		plan.Decree = &ledger.Decree{
 			Number: p.Decree, Follows: p.Follows, ExpiresMs: uint64(max(p.Expires.UnixMilli(), 0)),
-			Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant,
+			Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant, Lost: p.Lost,
 			Endorsements: p.DecreeEndorsements,
 		}
 	}

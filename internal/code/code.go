@@ -29,6 +29,7 @@ const (
 	BadReceipt      Code = "bad_receipt"     // a receipt does not prove what it says
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
 	MalformedTrade  Code = "malformed_trade" // saved, but its author did not make it by the rules
+	WrittenOff      Code = "written_off"     // saved, but it cannot be rebuilt, and the authority has declared it lost
 	UnknownID       Code = "unknown_id"      // no saved trade has this ID
 	UnknownMember   Code = "unknown_member"  // not on the roster
 	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant

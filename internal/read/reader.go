@@ -53,7 +53,7 @@ type Result struct {
 	Position   uint64
 	Commitment share.Commitment
 	Trade      *share.Trade
-	Err        error // code.MalformedTrade, code.NotAuthorized or code.Unconfirmed, in place of Trade
+	Err        error // code.MalformedTrade, code.NotAuthorized, code.Unconfirmed or code.WrittenOff, in place of Trade
 
 	index int // in the batch
 }

@@ -105,7 +105,7 @@ func (f Format) fields(r *record) ([]byte, error) {
 		return bytes.TrimSuffix(line, []byte("}")), err
 	}
 	parties, terms := make([]string, 2), make([]string, 6)
-	if !r.Malformed {
+	if !r.Malformed && r.Kind != energy.KindWrittenOff {
 		parties = []string{cmp.Or(r.AuthorName, r.Author.String()), cmp.Or(r.ToName, r.To.String())}
 	}
 	if s := r.sale; s != nil {

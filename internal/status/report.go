@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -148,14 +149,15 @@ type LedgerReport struct {
 	// Problem is empty if all that was heard says that trades can be saved.
 	Problem string `json:"problem,omitempty"`
 
-	Round     uint64          `json:"round"`
-	Epoch     uint64          `json:"epoch"`
-	Height    uint64          `json:"height"`
-	Time      time.Time       `json:"time"`
-	Trades    uint64          `json:"trades"`
-	Decrees   uint64          `json:"decrees"`
-	Grants    []genesis.Grant `json:"grants"`
-	Processes []Line          `json:"processes"`
+	Round      uint64          `json:"round"`
+	Epoch      uint64          `json:"epoch"`
+	Height     uint64          `json:"height"`
+	Time       time.Time       `json:"time"`
+	Trades     uint64          `json:"trades"`
+	Decrees    uint64          `json:"decrees"`
+	Grants     []genesis.Grant `json:"grants"`
+	WrittenOff ledger.Spans    `json:"written_off,omitempty"`
+	Processes  []Line          `json:"processes"`
 }
 
 // A Line is one process in a LedgerReport.
@@ -202,6 +204,7 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 	r = &LedgerReport{
 		Recent: s.Recent, Round: s.Committee.Round, Epoch: s.Committee.Epoch, Height: s.Header.Height,
 		Time: time.UnixMilli(int64(s.Header.TimeMs)).UTC(), Trades: s.Header.End() - 1, Decrees: s.Registry.Decrees,
+		WrittenOff: s.Registry.WrittenOff,
 	}
 	if s.Recent {
 		r.Grants = append([]genesis.Grant{}, s.Registry.Grants...)
@@ -289,6 +292,9 @@ func (r *LedgerReport) print(w io.Writer) {
 	}
 	for _, grant := range r.Grants {
 		fmt.Fprintf(w, "grant\t%v\n", grant)
+	}
+	if len(r.WrittenOff) > 0 {
+		fmt.Fprintf(w, "written off\t%v\n", r.WrittenOff)
 	}
 	fmt.Fprintln(w, "\nNAME\tOPERATOR\tSEAT\tADDRESS\tHEIGHT\tSTATE")
 	for _, p := range r.Processes {
