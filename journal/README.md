@@ -26,6 +26,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [refusals](refusals.md) | What a client may conclude from errors that any gateway can make up. |
+| [scrub](scrub.md) | Finding rot in cold data, what a new committee must wait for, and writing off a lost batch. |
 | **Speed** | |
 | [baseline](baseline.md) | The first version that worked, and its figures. |
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |

@@ -128,3 +128,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Go and TypeScript disagreed about rosters and genesis, and a signed file could show other parsers another name | an independent review; reading the code for genesis and shares | 21399a1 | `TestRosterVectors`, `TestGenesisVectors` |
 | One bit in a key file, genesis or a slip gave advice that lost data or saved a trade twice, and `settle --out` resumed on a damaged file | an independent review | 720ee3e, 21399a1 | `TestTranscripts/damaged-files` |
 | One damaged slip kept `Flush` from saving the trades after it | reading the code | 21399a1 | `TestADamagedSlipIsNamedAndHoldsUpNoOther` |
+| After `replace-node`, neither its pool nor the next committee asked the outgoing dealer for its column, and the ledger halted | an independent review of 55a26c1 | [scrub](scrub.md#the-outgoing-dealers) | `TestAReplacedDealerIsAskedForItsColumn`, `TestAPoolCopiesColumnsFromItsReplacedDealer` |
+| A new dealer voted before its fetched column was durable | the same review | [scrub](scrub.md#the-outgoing-dealers) | `TestANewDealerDoesNotVoteBeforeItsColumnIsDurable` |
+| Rot in cold records went unseen, and a node with a hole of 40 blocks called itself fit | an independent review of 55a26c1 | [scrub](scrub.md#the-scrub) | `TestColdRotDoesNotGatherAcrossPools`, `TestADealerMendsAHoleOfManyColdBlocks` |
+| One lost batch blocked every handover and every settlement, and after a restart all saving | the same review | [scrub](scrub.md#a-lost-batch) | `TestALostBatchIsWrittenOff`, `TestAWriteOffReachesACommitteeThatCannotVote` |
+| 256 gaps that nobody could fill kept a node from fetching any later column, and each was sought from every node four times a second | reading the code, while writing the scrub | [scrub](scrub.md#a-lost-batch) | `TestAPageOfLostBatchesDoesNotHideTheNextGap`, `TestALostColumnIsSoughtEverLessOftenUnlessAVoteWaits` |

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -29,7 +30,8 @@ type vectors struct {
 	Genesis     *genesis.Genesis `json:"genesis"`
 	Ledger      digest.Hash      `json:"ledger"`
 	Successions []hexBytes       `json:"successions"`
-	Registry    hexBytes         `json:"registry"` // the record without pools that the last succession names
+	Registry    hexBytes         `json:"registry"`  // the record without pools that the last succession names
+	WriteOff    hexBytes         `json:"write_off"` // a proof of the registry after position 1 is written off
 	Receipts    []receiptVector  `json:"receipts"`
 }
 
@@ -61,6 +63,13 @@ func TestReceiptVectors(t *testing.T) {
 	var record ledger.RegistryRecord
 	if err := wire.Unmarshal(want.Registry, &record); err != nil || record.Verify(&v.Successions(1)[0].Header) != nil {
 		t.Errorf("the registry is refused: %v", err)
+	}
+	var proof ledger.RegistryProof
+	if err := wire.Unmarshal(want.WriteOff, &proof); err != nil || proof.Record.WrittenOff.String() != "1" {
+		t.Fatalf("the write-off is of %v (%v)", proof.Record.WrittenOff, err)
+	}
+	if _, err := v.Registry(&proof, new(ledger.Header)); err != nil {
+		t.Errorf("the write-off is refused: %v", err)
 	}
 	messages := map[string]string{
 		"entry": "not in block", "commitment": "not in the batch", "holders": "hold valid shares", "counted": "no position",
@@ -124,5 +133,10 @@ func makeVectors(t *testing.T) vectors {
 	add("a refused share", "holders", all, func(e *ledger.Entry) {
 		e.Certificate.Acks[0] = batch.NewAck(l.State.Scope(2), e.Certificate.Batch, 0, batch.Bitmap{0b100}, all[0])
 	}, nil)
+
+	_, key := l.Member.GrantKey()
+	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1, To: math.MaxUint64}})}})
+	b := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{span(1, 1)}})}})
+	v.WriteOff = wire.Marshal(&ledger.RegistryProof{Header: b.Header, Seal: b.Seal, Record: *l.State.RegistryRecord().WithoutPools()})
 	return v
 }

@@ -46,6 +46,8 @@ type Checker interface {
 	// Tables returns the numbers of the index's files in order. A new file has a higher number.
 	Tables() ([]uint64, error)
 	CheckTable(number uint64) (found []error, err error)
+	// Sync makes the store's record of the damage durable.
+	Sync() error
 }
 
 // Config is what a Scrub needs.
@@ -82,6 +84,9 @@ type Scrub struct {
 	metrics metrics
 	saved   time.Time
 
+	checker  Checker // of the latest pass
+	unsynced bool    // it has found damage since the place was last saved
+
 	mu    sync.Mutex // Run alone writes place, and holds mu to do so
 	place place
 }
@@ -110,6 +115,7 @@ func (s *Scrub) Run(ctx context.Context) {
 		}
 		err := s.pass(ctx)
 		s.save()
+		s.checker = nil // with its buffers
 		if err != nil && ctx.Err() == nil {
 			s.config.Log.Warn("the scrub is held up, and will try again", "error", err)
 			sleep(ctx, retryPause)
@@ -128,6 +134,7 @@ func (s *Scrub) pass(ctx context.Context) error {
 		return pacer.pace(ctx, bytes)
 	}
 	checker := s.config.NewChecker(pace)
+	s.checker = checker
 	if !s.place.running {
 		s.move(func(p *place) {
 			*p = place{beganMs: nowMs(), finishedMs: p.finishedMs, running: true, lastHeight: checker.Height()}
@@ -161,6 +168,7 @@ func (s *Scrub) pass(ctx context.Context) error {
 // report counts and logs what a check found, and returns the check's error.
 func (s *Scrub) report(found []error, err error) error {
 	if len(found) > 0 {
+		s.unsynced = true
 		s.metrics.found.Add(float64(len(found)))
 		s.config.Log.Warn("the scrub found damage", "records", len(found), "first", found[0])
 	}
@@ -176,10 +184,19 @@ func (s *Scrub) move(change func(*place)) {
 	}
 }
 
-// save does not stop the node if it fails, because a lost place costs only repeated work.
+// save records the place. What was found before it becomes durable first, or a restart would
+// forget the damage until the next pass. A failure costs only repeated work.
 func (s *Scrub) save() {
 	s.saved = time.Now()
-	if err := disk.Replace(s.config.FS, s.config.Path, wire.Marshal(&s.place)); err != nil {
+	var err error
+	if s.unsynced {
+		err = s.checker.Sync()
+	}
+	if err == nil {
+		s.unsynced = false
+		err = disk.Replace(s.config.FS, s.config.Path, wire.Marshal(&s.place))
+	}
+	if err != nil {
 		s.config.Log.Warn("the scrub could not record its place", "error", err)
 	}
 }

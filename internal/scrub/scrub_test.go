@@ -17,12 +17,16 @@ type history struct {
 	pace    func(int) error
 	delay   time.Duration // of each read
 	failAt  uint64        // the next check of this height fails
+	rotten  uint64        // each check of this height finds damage
 	checked []uint64
+	synced  int // how many checks came before the last Sync
 }
 
 func (h *history) Height() uint64                       { return 100 }
 func (h *history) Tables() ([]uint64, error)            { return []uint64{101, 102}, nil }
 func (h *history) CheckTable(n uint64) ([]error, error) { return h.CheckHeight(n) }
+
+func (h *history) Sync() error { h.synced = len(h.checked); return nil }
 
 func (h *history) CheckHeight(n uint64) ([]error, error) {
 	if n == h.failAt {
@@ -34,6 +38,9 @@ func (h *history) CheckHeight(n uint64) ([]error, error) {
 		return nil, err
 	}
 	h.checked = append(h.checked, n)
+	if n == h.rotten {
+		return []error{errors.New("rot")}, nil
+	}
 	return nil, nil
 }
 
@@ -63,9 +70,9 @@ func TestTheScrubKeepsToItsRateAndYieldsToABusyDisk(t *testing.T) {
 
 func TestTheScrubResumesAndSkipsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, fs := history{failAt: 50}, disktest.NewMem()
-		if s := h.scrubFor(25500*time.Millisecond, fs); s.place.progress() != 0.25 {
-			t.Errorf("the progress is %v", s.place.progress())
+		h, fs := history{failAt: 50, rotten: 20}, disktest.NewMem()
+		if s := h.scrubFor(25500*time.Millisecond, fs); s.place.progress() != 0.25 || h.synced < 20 {
+			t.Errorf("the progress is %v, and what %d checks found is durable", s.place.progress(), h.synced)
 		}
 		for range 10 {
 			h.scrubFor(25500*time.Millisecond, fs)

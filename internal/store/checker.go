@@ -116,6 +116,15 @@ func (s *Store) reopenGap(key []byte) error {
 	return s.reviewGap(batch.ID(key[1:]))
 }
 
+// Sync makes the list of suspects durable. Otherwise it waits for the next checkpoint.
+func (c *Checker) Sync() error {
+	if err := c.store.enter(); err != nil {
+		return err
+	}
+	defer c.store.leave()
+	return c.store.index.flush()
+}
+
 // Tables returns the numbers of the index's files, in order.
 func (c *Checker) Tables() ([]uint64, error) {
 	if err := c.store.enter(); err != nil {

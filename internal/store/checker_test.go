@@ -81,6 +81,12 @@ func TestTheCheckerFindsAFileThatIsGone(t *testing.T) {
 	if found := scrubLog(t, s); found == 0 || known+found != s.Suspects() || len(s.SuspectBlocks(1)) == 0 {
 		t.Fatalf("%d records fail, and %d are suspects", found, s.Suspects())
 	}
+	must(t, s.NewChecker(unpaced).Sync())
+	restarted := openTiny(t, mem.Crash())
+	defer restarted.Close()
+	if restarted.Suspects() != s.Suspects() {
+		t.Errorf("after a crash, %d of %d suspects are known", restarted.Suspects(), s.Suspects())
+	}
 }
 
 // The page cache may hold the last good copy of a record.

@@ -49,8 +49,15 @@ export class Gateway {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
       return (request: Request) => method(request, { signal, headers: { Authorization: this.#token(keys) } }).catch(refuse);
     };
-    const { submit, lookup, successions, blocks, read } = this.#client;
-    return { submit: call(submit), lookup: call(lookup), successions: call(successions), blocks: call(blocks), read: call(read) };
+    const { submit, lookup, successions, blocks, read, registry } = this.#client;
+    return {
+      submit: call(submit),
+      lookup: call(lookup),
+      successions: call(successions),
+      blocks: call(blocks),
+      read: call(read),
+      registry: call(registry),
+    };
   }
 
   /** A token in use has 10 to 20 minutes left, and a gateway takes up to 30, so clocks may differ by 10. */

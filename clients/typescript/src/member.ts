@@ -160,7 +160,10 @@ export class Member {
     const hopeUntil = performance.now() + CONFIRMATION_MS;
     const policy = { timeoutMs: deadline - performance.now(), signal, refusal: "unconfirmed" };
     const verdict = await this.#call("reading", policy, (service) =>
-      new Climb(this.#verifier, this.#memory, relay(service), proof, key).run(road).catch((err) => {
+      new Climb(this.#verifier, this.#memory, relay(service), proof, key).run(road).catch(async (err) => {
+        if (err.code === "unavailable" && (await this.#writtenOff(service, receipt.position))) {
+          return new SealedError("written_off", "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost");
+        }
         throw err.code === "unconfirmed" && performance.now() < hopeUntil
           ? new SealedError(err.code, "too few dealers are sure", 250)
           : err;
@@ -195,6 +198,14 @@ export class Member {
         throw err;
       });
     });
+  }
+
+  /** Reports whether a gateway proves that a position is written off. Any failure is a no. */
+  #writtenOff(service: Service, position: number): Promise<boolean> {
+    return service
+      .registry({})
+      .then(({ proof }) => this.#verifier.writtenOff(proof, position))
+      .catch(() => false);
   }
 
   /** Learns every committee that a gateway knows. */

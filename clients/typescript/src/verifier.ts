@@ -55,6 +55,21 @@ const readHeader = (d: Decoder) =>
 
 const readSuccession = (d: Decoder) => d.keep(() => ({ header: readHeader(d), seal: readSeal(d), next: readCommittee(d) }));
 
+/** The registry's record without its pools. A member needs only the write-offs, but the digest covers it all. */
+const readRecord = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.version(),
+    decrees: d.u64(),
+    link: { height: d.u64(), digest: d.hash() },
+    poolsDigest: d.hash(),
+    pools: d.u32(0),
+    gateways: d.list(1024, () => ({ name: d.bytes(255), address: d.bytes(255), key: d.hash() })),
+    grants: d.list(1024, () => ({ key: d.hash(), span: d.fixed(16) })),
+    writtenOff: d.list(1024, () => ({ first: d.u64(), last: d.u64() })),
+  }));
+
+const readRegistryProof = (d: Decoder) => ({ header: readHeader(d), seal: readSeal(d), record: readRecord(d) });
+
 const readPlacement = (d: Decoder) => ({
   header: readHeader(d),
   seal: readSeal(d),
@@ -155,6 +170,16 @@ export class Verifier {
       ensure(follows && equal(s.header.next, H("committee", s.next.encoded)), "bad_block", `a forged successor to epoch ${epoch}`);
       this.#checkSeal(s.header, s.seal);
       if (epoch === this.latest.epoch) this.#learn(s);
+    });
+  }
+
+  /** Checks a proof of the registry, and reports whether it shows a position as written off. No decree takes that back, so any age will do. */
+  writtenOff(encoded: Bytes, position: number): boolean {
+    return checking("bad_block", () => {
+      const { header, seal, record } = decode(encoded, readRegistryProof);
+      ensure(equal(header.registry, H("registry", record.encoded)), "bad_block", "the registry is not the one that its block names");
+      this.#checkSeal(header, seal);
+      return record.writtenOff.some(({ first, last }) => first <= position && position <= last);
     });
   }
 

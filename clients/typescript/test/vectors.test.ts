@@ -175,6 +175,12 @@ for (const { name, failure, id, position, receipt } of ledger.receipts) {
 
 test("every byte of a receipt matters", () => everyByteMatters(valid, "bad_receipt", (changed) => verifier.receipt(parseProof(changed))));
 
+test("a write-off is believed only for its positions, and only on proof", () => {
+  const proof = unhex(ledger.write_off);
+  assert.deepEqual([verifier.writtenOff(proof, 1), verifier.writtenOff(proof, 2)], [true, false]);
+  everyByteMatters(proof, "bad_block", (changed) => verifier.writtenOff(changed, 1));
+});
+
 test("a retired committee cannot issue receipts", () => {
   const proof = parseProof(valid);
   const closingBefore = (first: number) => {

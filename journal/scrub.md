@@ -1,0 +1,58 @@
+# Cold rot, and a batch that is lost for good
+
+## The problem
+
+An independent review of 55a26c1 damaged one old batch's column in three pools of four, with a handover after each. Nothing warned, and every node called itself ready.
+The first read showed the loss. `settle` then returned 0 of 117 trades, the next handover lapsed, and after a restart only one dealer voted. A dealer that had lost 40 cold
+blocks also called itself fit. Another review halted the ledger with a routine `replace-node`, and had a new dealer sign before its column was durable.
+
+The options below were weighed on paper, and only the chosen ones were built. No figure here was measured at the fifth year's size.
+
+## The outgoing dealers
+
+Sources came from the sitting committee and the registry, and a replaced dealer is in neither. The review's trial cure put the last committee, shuffled, in front of the list.
+A later search showed that this forgets who stalled: liars then delayed a handover by 22 to 31 s, against about 2 s (its figures). So the outgoing dealers are now a rank inside the one function that
+orders sources, where nodes that stalled already come last. The store is synced before the engine starts, which costs one sync for each epoch. Both are in 8551e51, and their three tests failed on the code before it.
+
+## The scrub
+
+| Question | Options | Choice |
+|---|---|---|
+| What to walk | The log's files; the index's tables of records; the blocks by height | By height. A walk of the files cannot see a file that is gone, and must search the index to learn what a bad stretch held. The tables of batches are in the order of their hashes, so every read would be a seek. Heights follow the log closely, and survive a rebuilt index as a bookmark. |
+| How to reach the device | Ordinary reads; dropping the cached pages first; `O_DIRECT` | `O_DIRECT`. Ordinary reads test memory. Dropping pages slows live readers, and may discard the last good copy. |
+| How to yield | A rate alone; a signal of load from the node; a share of the time | A rate and a share. The share needs no signal, and also covers look-ups in the index, which a count of bytes misses. |
+| Who mends | The scrub; the paths that follow any failed read | The latter, so there is one way to mend. |
+
+The rate of 50 MB/s follows from a review's decision to check everything in 30 days, and from its estimate of 93 to 130 TB. We first took bytes to be the only cost. By arithmetic, at a tenth of the peak the
+6.4 billion look-ups take longer than the reading does, so [the specification](../docs/spec/storage.md#the-scrub) gives both.
+
+Two faults in the first design were found by reading it:
+
+- A record that is bad on the device and good in the page cache would be marked by the scrub, and cleared a second later by the store's retry. The scrub now writes the cached copy again.
+- The index has no write-ahead log. In 99900a3 a restart could keep the scrub's bookmark and forget what it had found, for a whole pass. The index is now flushed before the bookmark is saved.
+
+## A lost batch
+
+**What a dealer waits for.** It used to wait for every earlier column at every start. The purpose is that 22 honest signers of a committee's first block hold everything, so that the last committee may leave.
+A later vote adds nothing to that, so only the first block waits. A refresh keeps the dealers, and any one dealer can ask for it, so waiting for old batches there would let a lost batch stop saving.
+It waits for the last epoch's batches only. After a draw we kept the full wait, because a winner that offered no keys still votes, and may have an empty disk.
+
+**The circle.** That leaves a committee which meets the loss before its first block, and so cannot order the decree. A timeout would let liars who stall for long enough make a committee drop a batch that exists.
+A flag for operators would need 43 of them to act, and leave no trace. Instead such a committee heeds a decree that is signed and valid for its first block. Only the authority can make one, as for any write-off.
+For the same reason `propose write-off` does not insist on a tip that a quorum confirms.
+
+**What a decree names.** A list of batch IDs is exact, but a cleanup script loses thousands at once, and a bounded list would one day be full for good. Spans of positions are what operators and settlement speak of,
+and two can always be joined, so 1,024 of them in 16 KiB never block a write-off. The price is that a batch may have positions in several blocks, which took one more table in the index.
+The spans are in the registry's record, so any sealed header proves them, and a reader need not search later blocks for the decree.
+
+**What it does not do.** Nodes keep what they have and search again in each pass, and readers try before they report a gap. In `TestALostBatchIsWrittenOff` one pool's damage is undone after the decree, and the trade returns on every node.
+
+**The search itself.** All 600 nodes would have asked all the others for a lost column four times a second, and 256 such gaps filled the only page that a node looked at. The pause now grows with the time
+spent failing, which makes under 250 attempts on the first day, and the pages take turns.
+
+## What is left
+
+- A lying gateway can make a reader report a written-off trade that could still be rebuilt. It cannot do so for any other trade.
+- A write-off lets nobody past a block or a manifest that every node has lost. Those are kept whole on all 600.
+- A damaged file of the index stops the node until it has read its whole log again, which in the fifth year takes a day or more.
+- Nothing shows how many pools hold a batch until some node cannot rebuild it.
