@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -51,6 +52,7 @@ type vice struct {
 	absence  func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
 	relays   func(*read.Query) quorum.Seats                                // the only dealers that it asks
 	registry uint64                                                        // the height that it passes off as the last
+	record   func(*ledger.RegistryRecord)
 }
 
 func newFake(t testing.TB, w *readtest.World, name string) *fake {
@@ -209,7 +211,11 @@ func (f *fake) honestTip(challenge digest.Hash) (*attest.TipProof, error) {
 
 func (f *fake) Registry(context.Context, *api.RegistryRequest) (*api.RegistryResponse, error) {
 	height := cmp.Or(f.get().registry, uint64(len(f.world.Blocks())))
-	return &api.RegistryResponse{Proof: wire.Marshal(f.world.Registry(height))}, nil
+	proof := *f.world.Registry(height)
+	if spoil := f.get().record; spoil != nil {
+		spoil(&proof.Record)
+	}
+	return &api.RegistryResponse{Proof: wire.Marshal(&proof)}, nil
 }
 
 // Successions gives two at a time.

@@ -15,7 +15,8 @@ import (
 // Settle yields every trade that the member's grants cover, in order, from a
 // position on. With follow it waits for more. Otherwise it ends with no error only
 // once a quorum of dealers has signed, during this call, that there is no later trade.
-// One whose author encrypted junk is yielded as Malformed.
+// One whose author encrypted junk is yielded as Malformed, and one that is lost, and
+// that the authority has written off, as WrittenOff.
 //
 // A position is passed over only if no grant covers it in a registry that is proven
 // to be no older than this call. If a later grant covers it, the stream goes back

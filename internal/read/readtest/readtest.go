@@ -296,6 +296,8 @@ func (w *World) Decree(d *ledger.Decree) {
 	switch d.Act {
 	case ledger.IssueGrant:
 		record.Grants = append(record.Grants, d.Grant)
+	case ledger.WriteOff:
+		record.WrittenOff = record.WrittenOff.With(d.Lost...)
 	case ledger.RevokeGrant:
 		record.Grants = slices.DeleteFunc(record.Grants, func(g genesis.Grant) bool { return g.Key == d.Grant.Key })
 	}
