@@ -133,3 +133,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Rot in cold records went unseen, and a node with a hole of 40 blocks called itself fit | an independent review of 55a26c1 | [scrub](scrub.md#the-scrub) | `TestColdRotDoesNotGatherAcrossPools`, `TestADealerMendsAHoleOfManyColdBlocks` |
 | One lost batch blocked every handover and every settlement, and after a restart all saving | the same review | [scrub](scrub.md#a-lost-batch) | `TestALostBatchIsWrittenOff`, `TestAWriteOffReachesACommitteeThatCannotVote` |
 | 256 gaps that nobody could fill kept a node from fetching any later column, and each was sought from every node four times a second | reading the code, while writing the scrub | [scrub](scrub.md#a-lost-batch) | `TestAPageOfLostBatchesDoesNotHideTheNextGap`, `TestALostColumnIsSoughtEverLessOftenUnlessAVoteWaits` |
+| The demo took the SIGPIPE of a write to a killed dealer's socket for a closed terminal, and ended early. Sending that signal by hand gives the same message as the one failure seen; that it had this cause is an inference | `TestDemoLeavesNothingBehind`, once | "Let the demo outlive a broken socket" | `TestDemoLeavesNothingBehind/a_broken_socket` |

@@ -23,6 +23,7 @@ func TestDemoLeavesNothingBehind(t *testing.T) {
 		says    string
 	}{
 		"to the end":      {nil, 0, "The bakery still reads"},
+		"a broken socket": {[]syscall.Signal{syscall.SIGPIPE}, 0, "The bakery still reads"},
 		"Ctrl-C, twice":   {[]syscall.Signal{syscall.SIGINT, syscall.SIGINT}, 1, "Every process is stopped"},
 		"terminal closed": {[]syscall.Signal{syscall.SIGHUP}, 1, "Every process is stopped"},
 	} {

@@ -43,18 +43,40 @@ type Options struct {
 	Browser bool // open the console, if someone is there to see it
 }
 
+// A cancelOnError is a writer that ends a context when a write fails.
+type cancelOnError struct {
+	io.Writer
+	cancel context.CancelFunc
+}
+
+func (w cancelOnError) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if err != nil {
+		w.cancel()
+	}
+	return n, err
+}
+
 // Run tells the story on out. However it ends, it leaves no process or file.
 func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 	// Holding these signals keeps a second Ctrl-C, a closed terminal or a closed
 	// pipe from ending this process before it has ended the others.
-	ctx, release := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	ctx, release := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer release()
+	// A write to a killed process's socket raises SIGPIPE too, so that signal is
+	// dropped, and the demo ends when a write to out fails instead.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	defer signal.Stop(brokenPipes)
 
 	dir, err := os.MkdirTemp("", "sealed-demo-")
 	if err != nil {
 		return err
 	}
 	d := &demo{narrator: newNarrator(out), Options: o, saved: make(map[client.ID][]byte)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d.out = cancelOnError{out, cancel}
 	defer func() {
 		if ctx.Err() != nil && d.staying {
 			err = nil
