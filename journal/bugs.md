@@ -64,7 +64,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Go and TypeScript clients that knew an epoch had closed still took receipts for later blocks, sealed with that epoch's keys | reading | 6deb22c | `TestARetiredCommitteeCannotIssueReceipts` |
 | Any node or gateway could fill the queue for late openings, so that a cheated dealer had to wait for a refresh | reading | 45e209e | `TestNobodyCanCrowdOutALateOpening` |
 | A gateway could have a batch's key shares stored once for each of its trades, at no charge to its quota | reading | 199e8e3 | `TestABatchCannotBeDeliveredShareByShare` |
-| A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | 9a054ff | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
+| A node that was replaced, and later put in another pool, took its old columns for that seat's, and would have sat as a dealer without them | reading | 9a054ff | A node can no longer change pools: `TestAnIDIsNeverListedAgain` |
 | Each lying standby could leave 512 MiB of replies unread at a node, and nothing bounded the sum | reading | 879ba87 | `TestPeersThatReadNothingCannotFillMemory` |
 | One standby could have a node read history for 4,096 calls at once, each with a thread and megabytes | reading | c225a59 | `TestHistoryIsReadForFewCallsAtOnce` |
 | `SealedNodeBehind` fired on every healthy standby of an absent dealer, and the runbook waited for a gauge that then never reaches 0 | [rehearsing the runbook](runbook.md) | 57e43b0 | `make test-alerts` |
@@ -73,7 +73,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Dealers denied a grant that they had voted into force, until they committed its block | reading | 209d736 | `TestVotersDoNotDenyAGrantThatMayBeInForce` |
 | The founders' identity keys, stolen at any later time, forged a ledger for a new client | [review](setup.md#founding-keys) | b06492d | `TestKeysStolenAfterTheFoundingForgeNoLedger` |
 | Anyone could replay an old decree at each gateway, and so use up the allowance that a new one needed, such as the revocation of its own grant | reading | 7305b4b | `TestReplaysDoNotKeepANewDecreeOut` |
-| A node that changed pools stopped serving its old columns at the closing block, when the new committee might still need them (brought in by 9a054ff) | reading | "Go on serving the old seat's columns after a change of pools" | `TestANodeThatChangesPoolsFetchesItsNewColumns` |
+| A node that changed pools stopped serving its old columns at the closing block, when the new committee might still need them (brought in by 9a054ff) | reading | "Go on serving the old seat's columns after a change of pools" | A node can no longer change pools: `TestAnIDIsNeverListedAgain` |
 | Silent gateways could use up the wait before an honest one was asked, so that one liar's `unknown_id`, or its word that a stream had ended, was believed (Go and TypeScript) | reading | "Give every gateway the whole grace before believing a refusal" | `TestLiarsCannotUseUpAnHonestGatewaysGrace`, `failover.test.ts` |
 | A run whose nodes served an empty log passed with nothing checked. Reads after the run, and attacks on trades, could be left out without a word | reading | "Fail a run on an empty ledger" | `TestAnEmptyLedgerIsAViolation`; none for the other two |
 | A partition of a random part of `all` failed the run if a victim talked only to other victims | every kind of fault with every `who` | "Observe the cut at a quiet victim" | `TestFaults` (cut off most) |

@@ -160,10 +160,12 @@ func (c *attackedCluster) corrupt(victims []devnet.Process) {
 	first, id := reply.Blocks[0], c.Genesis.ID()
 	check(c.T, c.Kill(victims...))
 	for i, p := range victims {
-		key, err := config.LoadKey(c.KeyPath(p))
+		keys, err := c.CopyKeys(p)
 		check(c.T, err)
+		key := keys[0]
 		links, err := peer.New(key, peer.Options{Listen: p.Address})
 		check(c.T, err)
+		links.Show(p.Key, keys...)
 		c.Cleanup(func() { links.Close() })
 		answer := func(m peer.Method, reply func(lie ledger.RegistryProof, request []byte) wire.Value) {
 			links.Handle(m, func(_ context.Context, _ peer.Caller, request []byte) ([]byte, error) {

@@ -16,6 +16,8 @@ import (
 
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/setup"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -104,12 +106,18 @@ func TestGuides(t *testing.T) {
 // checkNoSharedSecret finds each secret key in one file only, and in each
 // operator's folder just the keys that its descriptor lists.
 func checkNoSharedSecret(t *testing.T, dir string) {
-	files, secrets := make(map[string]string), make(map[string]string)
+	files, secrets, ids := make(map[string]string), make(map[string]string), make(map[string]sign.PublicKey)
 	check(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			text := strings.TrimSpace(readFile(t, dir, path))
 			if files[path] = text; strings.HasSuffix(path, "key") {
 				secrets[path] = text[len(text)-64:]
+			}
+			if key, err := config.LoadKey(filepath.Join(dir, path)); err == nil {
+				ids[path] = key.Public()
+			}
+			if node, _, err := keyring.ReadKeyFile(disk.OS, filepath.Join(dir, path)); err == nil {
+				secrets[path], ids[path] = string(node.Key[:32]), node.ID
 			}
 		}
 		return err
@@ -132,8 +140,7 @@ func checkNoSharedSecret(t *testing.T, dir string) {
 			listed[p.Key] = true
 		}
 		for home := range secrets {
-			key, err := config.LoadKey(filepath.Join(dir, home))
-			if own := err == nil && listed[key.Public()]; own != strings.HasPrefix(home, operator+"/") {
+			if own := listed[ids[home]]; own != strings.HasPrefix(home, operator+"/") {
 				t.Errorf("%s, of %s: %v", home, operator, own)
 			}
 		}

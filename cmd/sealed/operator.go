@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/setup"
 	"tidewater.example/sealed/internal/sign"
@@ -17,6 +20,7 @@ type operatorCommands struct {
 	Init       operatorInit     `cmd:"" help:"Make an operator's key and descriptor."`
 	AddNode    addNode          `cmd:"" help:"Make a node's key and config file, and list it in the descriptor."`
 	AddGateway addGateway       `cmd:"" help:"Make a gateway's key and config file, and list it in the descriptor."`
+	Reset      operatorReset    `cmd:"" help:"Give a node that is locked out a new key. It needs no network."`
 	Reveal     operatorReveal   `cmd:"" help:"Agree to the terms, and print this operator's random value for the draw of the founders."`
 	Recommit   operatorRecommit `cmd:"" help:"Commit to a new random value, for a ceremony that starts again."`
 }
@@ -61,6 +65,27 @@ type (
 
 func (c *addNode) Run() error    { return c.add(setup.Node) }
 func (c *addGateway) Run() error { return c.add(setup.Gateway) }
+
+type operatorReset struct {
+	folderFlag
+	Config string `required:"" placeholder:"FILE" help:"The node's config file, or a copy of it."`
+	Out    string `placeholder:"FILE" help:"The file to make. The default is where the node looks: the name of its key file, and .reset."`
+}
+
+func (c *operatorReset) Run() error {
+	node, err := config.LoadNode(c.Config)
+	if err != nil {
+		return err
+	}
+	wanted := node.Key + keyring.ResetSuffix
+	out := cmp.Or(c.Out, wanted)
+	if err := c.Dir.Reset(node, out, time.Now()); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Wrote %s. It holds the node's new key, so keep no copy. The node takes it up while it is locked out, "+
+		"from %s on its own machine, and needs no restart.\n", out, filepath.Base(wanted))
+	return nil
+}
 
 type termsFlag struct {
 	Terms string `required:"" placeholder:"FILE" help:"From sealed genesis assemble."`

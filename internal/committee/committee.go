@@ -21,12 +21,15 @@ type Node struct {
 	Name     string         `json:"name"`
 	Operator string         `json:"operator"`
 	Address  string         `json:"address"` // host:port
-	Key      sign.PublicKey `json:"key"`     // its identity, which outlives its disk
+	Key      sign.PublicKey `json:"key"`     // its ID, which is the first of its node keys
+
+	// OperatorKey is the offline key that can reset the node's key.
+	OperatorKey sign.PublicKey `json:"operator_key"`
 }
 
 // A Seat is a dealer and its keys for the epoch. A winner that posted no keys
-// in time signs with its identity and has a zero delivery key. A founder has none
-// either, and signs with its founding key.
+// in time signs with the node key that it had at the closing block, and has a zero delivery
+// key. A founder has none either, and signs with its founding key.
 type Seat struct {
 	Node
 	Signing  sign.PublicKey
@@ -55,7 +58,7 @@ func (c *Committee) Size() quorum.Size { return quorum.Size(len(c.Seats)) }
 // Hash is how a closing block names c.
 func (c *Committee) Hash() digest.Hash { return digest.Of(digest.Committee, c) }
 
-// SeatOf returns the seat of the node with this identity.
+// SeatOf returns the seat of the node with this ID.
 func (c *Committee) SeatOf(key sign.PublicKey) (int, bool) {
 	seat := slices.IndexFunc(c.Seats, func(s Seat) bool { return s.Key == key })
 	return seat, seat >= 0
@@ -97,6 +100,7 @@ func (n *Node) Code(c *wire.Codec) {
 	c.String(&n.Operator, MaxText)
 	c.String(&n.Address, MaxText)
 	n.Key.Code(c)
+	n.OperatorKey.Code(c)
 }
 
 func (s *Seat) Code(c *wire.Codec) {

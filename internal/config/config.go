@@ -17,12 +17,13 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/sign"
 )
 
 // Process holds the settings that nodes and gateways share.
 type Process struct {
 	Genesis  string `toml:"genesis" comment:"The ledger's genesis file."`
-	Key      string `toml:"key" comment:"The file that holds this process's identity. Back it up, and keep it off the data disk."`
+	Key      string `toml:"key" comment:"The file of this process's key, off the data disk. Back up a gateway's. Never back up a node's: the node replaces it in every round, so its folder must be writable."`
 	Listen   string `toml:"listen" comment:"The host:port to listen on. Others dial the address that the ledger lists for this key."`
 	Monitor  string `toml:"monitor,omitempty" comment:"The host:port of /metrics, /healthz and /readyz, and of /debug/pprof for callers on this machine. Optional."`
 	LogLevel string `toml:"log_level,omitempty" comment:"debug, info, warn or error. Logs go to standard error, as JSON lines. Optional."`
@@ -31,7 +32,8 @@ type Process struct {
 // Node is the file of a ledger node.
 type Node struct {
 	Process
-	Dir string `toml:"dir" comment:"The folder of the node's data. Never back it up or restore it: an empty one is refilled from the other nodes."`
+	ID  sign.PublicKey `toml:"id" comment:"The node's ID, which is its first key, as its operator's descriptor lists it."`
+	Dir string         `toml:"dir" comment:"The folder of the node's data. Never back it up or restore it: an empty one is refilled from the other nodes."`
 
 	FoundingKey string `toml:"founding_key,omitempty" comment:"The file of the key that may found the ledger. The node destroys it afterwards, so it must be able to, and there must be no copy. Optional for a node that is not in genesis."`
 	SegmentKiB  int    `toml:"segment_kib,omitempty" comment:"The size of each file of the history, from 64 to 262144, which is the default. A start reads about one such file again. Optional."`
@@ -56,6 +58,12 @@ func LoadNode(path string) (*Node, error) {
 	err := load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
 	if n.FoundingKey != "" && !filepath.IsAbs(n.FoundingKey) {
 		n.FoundingKey = filepath.Join(filepath.Dir(path), n.FoundingKey)
+	}
+	if err == nil && n.ID == (sign.PublicKey{}) {
+		err = code.BadConfig.Errorf("%s: id: is missing; give the node's key from its operator's descriptor", path)
+	}
+	if err == nil && strings.HasPrefix(filepath.Clean(n.Key), filepath.Clean(n.Dir)+string(filepath.Separator)) {
+		err = code.BadConfig.Errorf("%s: key: lies inside dir, so emptying that would lock the node out; move the key file elsewhere", path)
 	}
 	if err == nil && filepath.Clean(n.FoundingKey) == filepath.Clean(n.Key) {
 		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
@@ -131,7 +139,7 @@ func decode(data []byte, settings any) error {
 func (p *Process) resolve(base string, own pathField) error {
 	for _, f := range []pathField{
 		{"genesis", &p.Genesis, "name the ledger's genesis file"},
-		{"key", &p.Key, "name the file of this process's identity key"},
+		{"key", &p.Key, "name the file of this process's key"},
 		own,
 	} {
 		if *f.value == "" {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -48,7 +49,8 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
-	p, err := open(&c.Process, c.Listen, o)
+	// The node shows its own keys as soon as it has read them.
+	p, err := open(&c.Process, c.ID, sign.NewKey(), c.Listen, o)
 	if err != nil {
 		return err
 	}
@@ -59,11 +61,20 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	paceCollector(nodeGarbage)
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
-			Genesis: p.genesis, Key: p.key, FoundingKey: c.FoundingKey, Dir: c.Dir, FS: o.FS,
+			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
+			Dir: c.Dir, FS: o.FS,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
 	})
+}
+
+// resetCommand is what resets the node of a config file.
+func resetCommand(path string) string {
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute
+	}
+	return "sealed operator reset --dir OPERATOR_FOLDER --config " + path
 }
 
 // RunGateway is RunNode for a gateway.
@@ -72,7 +83,11 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
-	p, err := open(&c.Process, "", o) // nodes never dial a gateway
+	key, err := config.LoadKey(c.Key)
+	if err != nil {
+		return err
+	}
+	p, err := open(&c.Process, key.Public(), key, "", o) // nodes never dial a gateway
 	if err != nil {
 		return err
 	}
@@ -87,7 +102,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	}
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
-			Genesis: p.genesis, Key: p.key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
+			Genesis: p.genesis, Key: key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
 			Sockets: o.Sockets, Service: o.Service, Browsers: browsers,
 		})
 	})
@@ -97,16 +112,17 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 type process struct {
 	config  *config.Process
 	genesis *genesis.Genesis
-	key     *sign.PrivateKey
+	id      sign.PublicKey
 	log     *slog.Logger
 	metrics *prometheus.Registry
 	links   *peer.Links
 	network peer.Network
 }
 
-func open(c *config.Process, listen string, o Options) (p *process, err error) {
+func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen string, o Options) (p *process, err error) {
 	p = &process{
 		config:  c,
+		id:      id,
 		log:     slog.New(slog.NewJSONHandler(o.Log, &slog.HandlerOptions{Level: c.Level()})),
 		metrics: prometheus.NewRegistry(),
 	}
@@ -114,10 +130,7 @@ func open(c *config.Process, listen string, o Options) (p *process, err error) {
 	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
 		return nil, err
 	}
-	if p.key, err = config.LoadKey(c.Key); err != nil {
-		return nil, err
-	}
-	if p.links, err = peer.New(p.key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets}); err != nil {
+	if p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets}); err != nil {
 		return nil, code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	if p.network = p.links; o.Network != nil {
@@ -134,7 +147,7 @@ func (p *process) run(ctx context.Context, ready func(context.Context) error, se
 		}
 		defer server.Close()
 	}
-	p.log.Info("starting", "ledger", p.genesis.ID(), "key", p.key.Public(), "listen", p.config.Listen)
+	p.log.Info("starting", "ledger", p.genesis.ID(), "key", p.id, "listen", p.config.Listen)
 	if err := serve(); err != nil && !(ctx.Err() != nil && errors.Is(err, ctx.Err())) {
 		p.log.Error("stopped", "error", err)
 		return err
@@ -146,7 +159,7 @@ func (p *process) run(ctx context.Context, ready func(context.Context) error, se
 // checkGatewayKey refuses a key that no member would dial. Such a gateway would
 // follow the ledger and look ready.
 func (p *process) checkGatewayKey(rosterPath string) error {
-	key := p.key.Public()
+	key := p.id
 	if _, ok := p.genesis.Gateway(key); ok {
 		return nil
 	}
@@ -159,7 +172,7 @@ func (p *process) checkGatewayKey(rosterPath string) error {
 
 // nodeReady asks the node as a peer would, so it also shows that peers can.
 func (p *process) nodeReady(ctx context.Context) error {
-	self := remote.Node{Network: p.links, Addr: peer.Addr{Key: p.key.Public(), Address: p.links.Address()}}
+	self := remote.Node{Network: p.links, Addr: peer.Addr{Key: p.id, Address: p.links.Address()}}
 	status, err := self.Status(ctx, remote.StatusRequest{})
 	if err != nil {
 		return err
@@ -175,7 +188,7 @@ func (p *process) nodeReady(ctx context.Context) error {
 
 // gatewayReady asks the gateway as a member would.
 func (p *process) gatewayReady(ctx context.Context) error {
-	self := api.NewClient(api.Audience{Ledger: p.genesis.ID(), Gateway: p.key.Public()}, p.config.Listen)
+	self := api.NewClient(api.Audience{Ledger: p.genesis.ID(), Gateway: p.id}, p.config.Listen)
 	defer self.Close()
 	status, err := self.Status(ctx)
 	if err != nil {

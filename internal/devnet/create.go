@@ -109,6 +109,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 	g := &genesis.Genesis{Version: genesis.Version, Name: "devnet", RoundSeconds: uint64(o.Round / time.Second)}
 	g.Pools, g.FoundingKeys = make([][]committee.Node, o.Dealers), make([][]sign.PublicKey, o.Dealers)
 	c.Genesis = g
+	operatorKeys := make(map[string]*sign.PrivateKey)
 	for i := range o.Nodes {
 		seat := i % o.Dealers
 		p, err := c.add(o, fmt.Sprint("n", i), seat, o.Hosts[i%len(o.Hosts)], ports)
@@ -120,8 +121,13 @@ func (c *Cluster) write(o Options, ports []int) error {
 			return err
 		}
 		g.FoundingKeys[seat] = append(g.FoundingKeys[seat], founding.Public())
-		operator := fmt.Sprint("utility-", seat%operators)
-		g.Pools[seat] = append(g.Pools[seat], committee.Node{Name: p.Name, Operator: operator, Address: p.Address, Key: p.Key})
+		operator := operatorOf(seat)
+		if operatorKeys[operator] == nil {
+			if operatorKeys[operator], err = c.makeOperator(p); err != nil {
+				return err
+			}
+		}
+		g.Pools[seat] = append(g.Pools[seat], committee.Node{Name: p.Name, Operator: operator, Address: p.Address, Key: p.Key, OperatorKey: operatorKeys[operator].Public()})
 	}
 	for i := range o.Gateways {
 		p, err := c.add(o, fmt.Sprint("g", i), -1, o.GatewayHosts[i%len(o.GatewayHosts)], ports)
@@ -157,7 +163,7 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	if err := os.MkdirAll(c.file(p, ""), 0o700); err != nil {
 		return p, err
 	}
-	key, err := config.NewKey(c.KeyPath(p))
+	key, err := c.makeKey(p)
 	if err != nil {
 		return p, err
 	}
@@ -168,7 +174,7 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 		return p, config.Write(c.file(p, "config.toml"), config.Gateway{Process: shared, Roster: "../../roster.json"})
 	}
 	return p, config.Write(c.file(p, "config.toml"), config.Node{
-		Process: shared, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,
+		Process: shared, ID: p.Key, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,
 	})
 }
 

@@ -51,17 +51,26 @@ type ProcessStatus struct {
 	Up      bool   `json:"up"`
 	Monitor string `json:"monitor"`
 	Log     string `json:"log"`
+
+	KeyFile   string `json:"key_file"`
+	LockedOut bool   `json:"locked_out"` // the node is up, and says that its key is not the ledger's
 }
 
 // Status works with any number of processes down.
 func (c *Cluster) Status(ctx context.Context) *Status {
 	sitting := c.Committee(ctx)
 	s := &Status{Round: sitting.Round, Epoch: sitting.Epoch}
+	running := slices.DeleteFunc(c.Nodes(), func(p Process) bool { return !c.Running(p) })
+	lockedOut := make(map[string]bool)
+	for i, status := range c.Statuses(ctx, running) {
+		lockedOut[running[i].Name] = status != nil && status.LockedOut
+	}
 	for _, p := range c.Processes {
 		pid := c.PID(p)
 		s.Processes = append(s.Processes, ProcessStatus{
 			Name: p.Name, Role: p.Role(sitting), Seat: p.Seat, PID: pid, Up: pid > 0,
 			Dir: c.DataDir(p), Address: p.Address, Monitor: p.Monitor, Log: c.LogPath(p),
+			KeyFile: c.KeyPath(p), LockedOut: lockedOut[p.Name],
 		})
 	}
 	return s

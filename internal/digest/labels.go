@@ -8,9 +8,11 @@ const (
 	GatewayToken Label = "sealed/1/token"
 )
 
-// Links between nodes.
+// Node keys, and the links on which they are proved.
 const (
-	LinkProof Label = "sealed/1/link-proof"
+	Rekey           Label = "sealed/1/rekey"
+	RekeyPossession Label = "sealed/1/rekey-possession"
+	LinkProof       Label = "sealed/1/link-proof"
 )
 
 // Clusters for trying and testing.

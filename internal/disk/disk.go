@@ -92,6 +92,14 @@ func MakeDir(fsys FS, dir string) error {
 // is as near to erasing as a file system lets us come: a crash just before that
 // step, a copy-on-write file system or a flash drive may keep them in free space.
 func Replace(fsys FS, path string, data []byte) error {
+	buf := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data))
+	buf = append(buf, data...)
+	defer clear(buf)
+	return ReplaceRaw(fsys, path, buf)
+}
+
+// ReplaceRaw is Replace for contents that check themselves. It may change data.
+func ReplaceRaw(fsys FS, path string, data []byte) error {
 	if err := replace(fsys, path, data); err != nil {
 		return fmt.Errorf("replacing %s: %w", path, err)
 	}
@@ -107,10 +115,7 @@ func replace(fsys FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	buf := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data))
-	buf = append(buf, data...)
-	defer clear(buf)
-	if _, err = f.Write(buf); err == nil {
+	if _, err = f.Write(data); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {

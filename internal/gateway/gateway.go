@@ -54,6 +54,7 @@ type gateway struct {
 	recent     *recent
 	metrics    *metrics
 	posts      posts
+	nodes      listedNodes
 	challenges *challenges.Batcher[*attest.TipProof]
 
 	sitting  atomic.Pointer[epoch] // nil until the first block has been seen

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/gateway/admission"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
@@ -262,8 +263,11 @@ func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostRespon
 	if err := wire.Unmarshal(r.Note, &note); err != nil {
 		return nil, code.Malformed.Errorf("the note: %v", err)
 	}
+	if reset := handover.RekeyIn(note.Handover); reset != nil && reset.IsReset() {
+		return &api.PostResponse{}, g.postReset(ctx, reset, r.Note)
+	}
 	if note.Decree == nil {
-		return nil, code.BadNote.Errorf("a gateway relays only decrees")
+		return nil, code.BadNote.Errorf("a gateway relays only decrees and resets")
 	}
 	signed, now := note.Decree.Digest(g.verifier.Ledger()), time.Now()
 	if err := g.Genesis.Authority.Verify(signed, note.Decree.Endorsements); err != nil {

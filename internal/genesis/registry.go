@@ -109,6 +109,9 @@ func (r *Registry) Check() error {
 			if n.Operator == "" || len(n.Operator) > committee.MaxText {
 				return fmt.Errorf("pools[%d][%d].operator: name who runs this node, in at most %d bytes", seat, i, committee.MaxText)
 			}
+			if !n.OperatorKey.Sound() {
+				return fmt.Errorf("pools[%d][%d].operator_key: %v is unusable; give the key from the operator's descriptor", seat, i, n.OperatorKey)
+			}
 			if err := taken.add(n.Name, n.Address, n.Key); err != nil {
 				return fmt.Errorf("pools[%d][%d].%w", seat, i, err)
 			}

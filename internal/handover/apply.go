@@ -12,9 +12,9 @@ import (
 
 // Apply folds one note into the state, or leaves the state alone and says why not.
 //
-// Honest nodes cause two of its errors in the ordinary course: code.Replayed, for a
-// note that is of no more use, and code.Unavailable, for one that may be of use in
-// a few blocks. Any other is the fault of whoever made the note.
+// Honest nodes cause three of its errors: code.Replayed, for a note that is of no more
+// use; code.Unavailable, for one that may be of use in a few blocks; and, rarely,
+// code.Throttled, for a rekey beyond a node's allowance. Any other is the fault of whoever made the note.
 func (s *State) Apply(note []byte, env Env) error {
 	n, err := s.screen(note)
 	if err != nil {
@@ -22,9 +22,11 @@ func (s *State) Apply(note []byte, env Env) error {
 	}
 	if _, tick := n.Body.(*Tick); tick {
 		err = s.applyTick(env)
+	} else if rekey, ok := n.Body.(*Rekey); ok {
+		err = s.applyRekey(rekey, env)
 	} else if !n.signed(s.rules.Ledger) {
 		err = code.Unauthenticated.Errorf("%s for seat %d has a bad signature", n.Kind(), n.Seat)
-	} else if err = s.applySigned(n, env); err != nil {
+	} else if err = s.applySigned(n); err != nil {
 		err = code.BadNote.Errorf("%s from %s in seat %d: %v", n.Kind(), s.author(n).Name, n.Seat, err)
 	}
 	if err == nil {
@@ -45,10 +47,13 @@ func (s *State) screen(note []byte) (*Note, error) {
 	if err := wire.Unmarshal(note, n); err != nil {
 		return nil, code.Malformed.Errorf("handover note: %v", err)
 	}
+	if rekey, ok := n.Body.(*Rekey); ok {
+		return n, s.screenRekey(rekey)
+	}
 	when := s.timing(n)
 	if when == timely && n.Body.kind() != kindTick {
-		if n.Seat >= int(s.size()) || s.author(n).Key != n.Sender {
-			return nil, code.Unauthenticated.Errorf("%s for seat %d is not from that seat's node", n.Kind(), n.Seat)
+		if err := s.checkSender(n); err != nil {
+			return nil, err
 		}
 		when = s.need(n)
 	}
@@ -85,8 +90,6 @@ func (s *State) need(n *Note) timing {
 	switch body := n.Body.(type) {
 	case *Partial:
 		done = s.partials.Has(n.Seat)
-	case *Offer:
-		done = s.offered.Has(n.Seat)
 	case *Enough:
 		done = s.enough.Has(n.Seat) || s.enough.Len() == s.size().Threshold()
 		premature = s.offered.Len() < s.size().Quorum()
@@ -110,6 +113,25 @@ func (s *State) need(n *Note) timing {
 	return timely
 }
 
+// checkSender checks that a timely note names the one key that may sign it.
+func (s *State) checkSender(n *Note) error {
+	switch kind := n.Body.kind(); {
+	case n.Seat >= int(s.size()):
+	case kind == kindAsk && n.Sender != s.NodeKey(s.author(n).Key):
+		// It may have crossed a rekey, in which case the node signs it again.
+		return code.Replayed.Errorf("ask for seat %d is not under that node's current key", n.Seat)
+	case kind == kindAsk:
+		return nil
+	case kinds[kind].incoming:
+		if s.offered.Has(n.Seat) && n.Sender == s.offers[n.Seat].Signing {
+			return nil
+		}
+	case n.Sender == s.sitting.Seats[n.Seat].Signing:
+		return nil
+	}
+	return code.Unauthenticated.Errorf("%s for seat %d is not under that seat's key", n.Kind(), n.Seat)
+}
+
 // author returns the node that may send a timely note.
 func (s *State) author(n *Note) *committee.Node {
 	if kinds[n.Body.kind()].incoming {
@@ -129,10 +151,7 @@ func (s *State) applyTick(env Env) error {
 	return nil
 }
 
-func (s *State) applySigned(n *Note, env Env) error {
-	if kinds[n.Body.kind()].incoming && s.phase == Dealing && !s.offered.Has(n.Seat) {
-		return errors.New("it posted no keys")
-	}
+func (s *State) applySigned(n *Note) error {
 	switch body := n.Body.(type) {
 	case *Partial:
 		if _, err := s.drawing().Verify(s.draw.At(n.Seat), &body.Partial); err != nil {
@@ -140,8 +159,6 @@ func (s *State) applySigned(n *Note, env Env) error {
 		}
 		s.partials.Add(n.Seat)
 		s.values[n.Seat] = body.Value
-	case *Offer:
-		return s.applyOffer(n.Seat, body, env)
 	case *Enough:
 		s.enough.Add(n.Seat)
 	case *Resharing:
@@ -155,29 +172,6 @@ func (s *State) applySigned(n *Note, env Env) error {
 		s.accepted[n.Seat] |= body.Dealers
 	case *Ask:
 		s.asked.Add(n.Seat)
-	}
-	return nil
-}
-
-func (s *State) applyOffer(seat int, o *Offer, env Env) error {
-	// Proofs of possession stop a liar from copying an honest key. This also stops
-	// two liars from sharing one, and anyone from keeping its key of this epoch.
-	used := o.Delivery == o.Resharing
-	for i, old := range s.sitting.Seats {
-		used = used || o.Signing == s.winners[i].Key || o.Signing == old.Signing || o.uses(old.Delivery)
-		if other := s.offers[i]; other != nil {
-			used = used || o.Signing == other.Signing || o.uses(other.Delivery) || o.uses(other.Resharing)
-		}
-	}
-	if used {
-		return errors.New("its keys are not all fresh")
-	}
-	if !o.proven(s.Scope(), seat) {
-		return errors.New("it does not prove that it holds its keys")
-	}
-	s.offers[seat] = o
-	if s.offered.Add(seat); s.offered.Len() == s.size().Quorum() {
-		s.enter(Keying, env)
 	}
 	return nil
 }

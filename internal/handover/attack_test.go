@@ -28,7 +28,7 @@ func (m *sim) refuses(nd *node, body Body, reason string) {
 
 func TestCopiedKeysAreRefused(t *testing.T) {
 	m := founded(t, 7, 1)
-	m.hold = func(_ *node, n *Note) bool { return n.Body.kind() == kindOffer }
+	m.hold = func(_ *node, n *Note) bool { return offers(n) }
 	m.call = true
 	m.untilPhase(Keying)
 	sc, thief := m.head().Scope(), m.winner(1)
@@ -36,8 +36,26 @@ func TestCopiedKeysAreRefused(t *testing.T) {
 	signing, delivery := m.signingKey(), secret()
 	victim := sc.Offer(0, signing, delivery, secret())
 
+	taken := func(o *Offer) bool {
+		t.Helper()
+		s := m.head().Clone()
+		if err := s.Apply(m.offer(thief, o), m.env()); err != nil {
+			t.Fatalf("the rekey should count whatever it carries: %v", err)
+		}
+		return s.offered.Has(1)
+	}
+	refuses := func(o *Offer) {
+		t.Helper()
+		if taken(o) {
+			t.Fatal("the offer was taken")
+		}
+	}
+	if !taken(sc.Offer(1, m.signingKey(), secret(), secret())) {
+		t.Fatal("an honest offer was refused")
+	}
+
 	// Before the victim's offer is on the ledger, only the proofs stand in the way.
-	m.refuses(thief, victim, "holds its keys")
+	refuses(victim)
 	for _, steal := range []func(*Offer){
 		func(o *Offer) { o.Delivery, o.DeliveryProof = victim.Delivery, victim.DeliveryProof },
 		func(o *Offer) { o.Resharing, o.ResharingProof = victim.Resharing, victim.ResharingProof },
@@ -58,20 +76,21 @@ func TestCopiedKeysAreRefused(t *testing.T) {
 		if o.Resharing == own.Resharing {
 			o.ResharingProof = vault.ProveKnowledge(context, r)
 		}
-		m.refuses(thief, o, "holds its keys")
+		refuses(o)
 	}
 
 	// Accomplices can prove each other's keys.
-	m.post(m.winner(0), victim)
-	m.step()
-	m.refuses(thief, sc.Offer(1, m.signingKey(), delivery, secret()), "fresh")
-	m.refuses(thief, sc.Offer(1, m.signingKey(), secret(), delivery), "fresh")
-	m.refuses(thief, sc.Offer(1, signing, secret(), secret()), "fresh")
-	m.refuses(thief, sc.Offer(1, m.winner(2).identity, secret(), secret()), "fresh")
-	m.refuses(thief, sc.Offer(1, m.signingKey(), thief.p.Keys(1).Delivery, secret()), "fresh")
+	if err := m.head().Apply(m.offer(m.winner(0), victim), m.env()); err != nil || !m.head().offered.Has(0) {
+		t.Fatal(err)
+	}
+	refuses(sc.Offer(1, m.signingKey(), delivery, secret()))
+	refuses(sc.Offer(1, m.signingKey(), secret(), delivery))
+	refuses(sc.Offer(1, signing, secret(), secret()))
+	refuses(sc.Offer(1, m.key(m.winner(2), m.head().NodeKey(m.winner(2).Key)), secret(), secret()))
+	refuses(sc.Offer(1, m.signingKey(), thief.p.Keys(1).Delivery, secret()))
 	same := secret()
-	m.refuses(thief, sc.Offer(1, m.signingKey(), same, same), "fresh")
-	m.refuses(thief, sc.Offer(1, m.signingKey(), new(group.Scalar), secret()), "holds its keys")
+	refuses(sc.Offer(1, m.signingKey(), same, same))
+	refuses(sc.Offer(1, m.signingKey(), new(group.Scalar), secret()))
 }
 
 func TestDelayWinsNoSeatAndNoSecondThrow(t *testing.T) {
@@ -81,7 +100,7 @@ func TestDelayWinsNoSeatAndNoSecondThrow(t *testing.T) {
 		m.untilEpoch(1, 2_000)
 		// The attacker holds back the first winners, and other dealers' partials than usual.
 		m.hold = func(_ *node, n *Note) bool {
-			return n.Seat < delayed && (n.Body.kind() == kindOffer || n.Body.kind() == kindPartial)
+			return n.Seat < delayed && (offers(n) || n.Body.kind() == kindPartial)
 		}
 		m.call = true
 		m.untilPhase(Keying)
@@ -92,7 +111,7 @@ func TestDelayWinsNoSeatAndNoSecondThrow(t *testing.T) {
 	m := start(2)
 	m.untilEpoch(2, 12_000)
 	for seat, got := range m.head().sitting.Seats {
-		if got.Node != fair[seat] || (got.Signing == got.Key) != (seat < 2) {
+		if got.Node != fair[seat] || (got.Signing == m.head().NodeKey(got.Key)) != (seat < 2) {
 			t.Fatalf("seat %d went to %s, and %s won it", seat, got.Name, fair[seat].Name)
 		}
 	}
@@ -356,17 +375,20 @@ func TestOldSecretsAreDestroyed(t *testing.T) {
 		return count
 	}
 	restless := m.dealer(1)
+	m.hold = func(_ *node, n *Note) bool { return n.Body.kind() == kindAccept }
 	m.call = true
+	m.run(20_000)
+	if m.head().phase != Dealing || found() != len(needles) {
+		t.Fatal("secrets were destroyed before the epoch closed")
+	}
+	// No block follows the closing one, as for ex-dealers that the next committee leaves out.
+	m.crash(restless, 0)
+	m.hold = nil
 	m.untilEpoch(2, 2_000)
 	m.halted = true
-	if m.run(50_000); found() != len(needles) {
-		t.Fatal("secrets were destroyed before the next committee signed a block")
-	}
-	m.crash(restless, 0)
-	m.halted = false
 	m.run(1_000)
-	if found() != 0 || ex.p.Keys(1) != nil || slices.Contains(ex.p.Epochs(), 1) || *live[0] != (Secrets{}) || *shares != (Pair{}) {
-		t.Fatalf("%d secrets are left on disk after the next committee signed a block, or some in memory", found())
+	if found() != 0 || ex.p.Keys(1) != nil || *live[0] != (Secrets{}) || *shares != (Pair{}) {
+		t.Fatalf("%d secrets are left on disk after the closing block, or some in memory", found())
 	}
 }
 
@@ -374,19 +396,20 @@ func TestNoClockOrRestartDelaysAnErasure(t *testing.T) {
 	m := founded(t, 4, 2)
 	ex := m.dealer(0)
 	m.call = true
+	m.untilPhase(Dealing)
+	dealing, disk := m.head(), ex.disk()
 	m.untilEpoch(2, 2_000)
-	m.halted = true
-	m.run(1_000)
 	for _, backMs := range []uint64{0, 4_000, 60_000} {
 		for _, restart := range []bool{false, true} {
-			p := m.restart(ex, ex.disk())
-			if p.Step(m.head(), Input{NowMs: m.nowMs, Tip: 1}); p.Keys(1) == nil {
-				t.Fatal("the secrets should be there until the next committee signs")
+			p := m.restart(ex, disk)
+			p.Step(dealing, Input{NowMs: m.nowMs})
+			if p.Keys(1) == nil {
+				t.Fatal("the secrets should be there until the epoch closes")
 			}
 			if restart {
-				p = m.restart(ex, ex.disk())
+				p = m.restart(ex, disk)
 			}
-			out := p.Step(m.head(), Input{NowMs: m.nowMs - backMs, Tip: 2})
+			out := p.Step(m.head(), Input{NowMs: m.nowMs - backMs})
 			if p.Keys(1) != nil || out.Save == nil || slices.ContainsFunc(secretsOn(t, out.Save), func(k *Secrets) bool { return k.Epoch == 1 }) {
 				t.Errorf("secrets outlived their epoch when the clock went back %d ms (restart: %v)", backMs, restart)
 			}

@@ -10,7 +10,7 @@
 //
 //  1. Drawing. Sitting dealers post a [Partial] each, and a threshold of them name
 //     the winners. A refresh, and the founding, keep the sitting dealers instead.
-//  2. Keying. Each winner posts an [Offer] of fresh keys.
+//  2. Keying. Each winner posts an [Offer] of fresh keys, inside a [Rekey].
 //  3. Dealing. Sitting dealers post a [Resharing] of their shares (Desmedt and
 //     Jajodia, 1997). Winners [Accept] them, or strike one out with a [Complaint].
 //  4. When one quorum has accepted the same threshold of re-sharings, their
@@ -18,6 +18,9 @@
 //
 // A winner that was cheated and did not say so in time gets its share by an
 // [Opening], off the ledger. One that has no keys can [Ask] for a refresh.
+//
+// Every node also rekeys after each draw (package ratchet), so that an old copy of its
+// key cannot offer in its name. That is what makes the re-sharing proactive.
 //
 // Secrecy assumes nothing about timing: no sub-share of an honest dealer's is ever
 // revealed, and silence is never taken for a complaint. It assumes that at most f

@@ -1,13 +1,12 @@
 package handover
 
 import (
-	"slices"
-
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // repeatMs is how often a note or a plea is sent until it has had its effect.
@@ -48,9 +47,11 @@ type duties struct {
 	scope Scope
 	over  bool
 
-	partial, offer, enough, resharing, accept, ask posting
-	complaints                                     map[int]*posting
+	partial, enough, resharing, accept, ask posting
+	complaints                              map[int]*posting
 
+	hastened  bool           // the pending rekey has been sent to every dealer
+	asker     sign.PublicKey // the node key that signed ask
 	patience  timer
 	checked   bool         // whether the keys on the ledger have been compared with ours
 	secrets   *Secrets     // ours, if they are the same
@@ -63,21 +64,32 @@ func (p *Participant) post(s *State, in Input) {
 	if p.tenure.seated {
 		p.postAsDealer(s, in)
 	}
-	me := p.identity.Public()
-	seat := slices.IndexFunc(s.winners, func(n committee.Node) bool { return n.Key == me })
-	switch {
+	switch seat := s.wonSeat(p.key.ID); {
 	case seat < 0:
 	case s.phase == Keying && !s.offered.Has(seat):
-		p.postOffer(s, seat, in)
+		p.offer(s, seat, in)
 	case s.phase == Dealing && s.offered.Has(seat):
 		p.postVerdicts(s, seat, in.NowMs)
 	}
+	p.postRekey(s, in.NowMs)
 }
 
+// A signer is a seat, and the seed of the key that signs for it.
+type signer struct {
+	seat int
+	seed *[32]byte
+}
+
+func signerOf(seat int, key *sign.PrivateKey) signer { return signer{seat, (*[32]byte)(key[:32])} }
+
+func (k *Secrets) signer() signer { return signer{k.Seat, &k.Signing} }
+
 // send repeats a posting, signing its body the first time.
-func (p *Participant) send(post *posting, seat int, nowMs uint64, body func() Body) {
+func (p *Participant) send(post *posting, from signer, nowMs uint64, body func() Body) {
 	if post.note == nil {
-		post.note = p.duties.scope.Sign(seat, p.identity, body())
+		key := sign.KeyFromSeed(*from.seed)
+		defer clear(key[:])
+		post.note = p.duties.scope.Sign(from.seat, key, body())
 	}
 	if post.sent.every(repeatMs, nowMs) {
 		p.out.Notes = append(p.out.Notes, post.note)
@@ -90,37 +102,65 @@ func (p *Participant) postAsDealer(s *State, in Input) {
 	if t.secrets != nil {
 		shares = t.secrets.Shares
 	}
+	if s.phase == Idle {
+		p.postAsk(s, shares != nil, in)
+	}
+	voter, ok := p.voter()
+	if !ok {
+		return
+	}
 	switch s.phase {
 	case Drawing:
 		if shares != nil && !s.partials.Has(t.seat) {
-			p.send(&d.partial, t.seat, in.NowMs, func() Body {
+			p.send(&d.partial, voter, in.NowMs, func() Body {
 				return &Partial{s.drawing().Partial(&vault.Share{Seat: t.seat, Secret: shares.Draw})}
 			})
 		}
 	case Keying:
 		wanted := s.offered.Len() >= n.Quorum() && s.enough.Len() < n.Threshold() && !s.enough.Has(t.seat)
 		if wanted && d.patience.elapsedMs(in.NowMs) >= PatienceMs {
-			p.send(&d.enough, t.seat, in.NowMs, func() Body { return new(Enough) })
+			p.send(&d.enough, voter, in.NowMs, func() Body { return new(Enough) })
 		}
 	case Dealing:
 		if (shares != nil || s.founding()) && s.wantsDeal(t.seat) {
-			p.postResharing(s, shares, in.NowMs)
-		}
-	case Idle:
-		// A late opening disturbs nobody, so it gets its chance before a refresh.
-		rescuing := t.rescue != nil && t.rescue.age.elapsedMs(in.NowMs) < rescueMs
-		if shares == nil && !rescuing && in.Ready && !s.asked.Has(t.seat) {
-			p.send(&d.ask, t.seat, in.NowMs, func() Body { return new(Ask) })
+			p.postResharing(s, voter, shares, in.NowMs)
 		}
 	}
 }
 
-func (p *Participant) postResharing(s *State, shares *Pair, nowMs uint64) {
-	d, seat := &p.duties, p.tenure.seat
+// voter returns the sitting dealer's voting key, unless it has lost that.
+func (p *Participant) voter() (_ signer, held bool) {
+	switch t := p.tenure; {
+	case t.secrets != nil:
+		return t.secrets.signer(), true
+	case t.founder:
+		return signerOf(t.seat, p.founding), true
+	}
+	return signer{}, false
+}
+
+// postAsk asks for a refresh if the dealer has no shares, or has been reset since it made
+// its keys. In the second case the refresh evicts whoever copied them.
+func (p *Participant) postAsk(s *State, hasShares bool, in Input) {
+	d, t := &p.duties, p.tenure
+	// A late opening disturbs nobody, so it gets its chance before a refresh.
+	rescuing := t.rescue != nil && t.rescue.age.elapsedMs(in.NowMs) < rescueMs
+	wanted := !hasShares && !rescuing || t.secrets != nil && t.secrets.Generation < p.key.Generation
+	if !wanted || !in.Ready || s.asked.Has(t.seat) || p.verdict != ratchet.Current {
+		return
+	}
+	if public := p.key.Key.Public(); d.asker != public {
+		d.asker, d.ask = public, posting{}
+	}
+	p.send(&d.ask, signerOf(t.seat, p.key.Key), in.NowMs, func() Body { return new(Ask) })
+}
+
+func (p *Participant) postResharing(s *State, voter signer, shares *Pair, nowMs uint64) {
+	d, seat := &p.duties, voter.seat
 	if len(p.saved.Reshared) > 0 {
 		d.resharing.note = p.saved.Reshared
 	}
-	p.send(&d.resharing, seat, nowMs, func() Body {
+	p.send(&d.resharing, voter, nowMs, func() Body {
 		if s.founding() {
 			shares = &Pair{Vault: group.RandomScalar(p.rand), Draw: group.RandomScalar(p.rand)}
 			defer func() { *shares = Pair{} }()
@@ -131,21 +171,24 @@ func (p *Participant) postResharing(s *State, shares *Pair, nowMs uint64) {
 	p.saved.Reshared = d.resharing.note
 }
 
-func (p *Participant) postOffer(s *State, seat int, in Input) {
-	k := p.find(func(k *Secrets) bool { return k.Attempt == s.number })
+// offer puts the winner's fresh keys into a rekey. An earlier rekey must be taken first.
+func (p *Participant) offer(s *State, seat int, in Input) {
+	if !p.mayRekey() {
+		return
+	}
+	k := p.find(func(k *Secrets) bool { return k.Attempt == s.number && k.Generation == p.key.Generation })
 	if k == nil {
 		// A refresh must not cost a working dealer its keys for one missing column.
-		if !in.Ready && !(s.refresh && p.tenure.secrets != nil) {
+		working := s.refresh && p.tenure.secrets != nil && !p.tenure.secrets.Late
+		if !in.Ready && !working {
 			return
 		}
-		k = newSecrets(p.duties.scope, seat, p.rand)
+		k = newSecrets(p.duties.scope, seat, p.key.Generation, p.rand)
 		p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true
 	}
-	p.send(&p.duties.offer, seat, in.NowMs, func() Body {
-		signing := sign.KeyFromSeed(k.Signing)
-		defer clear(signing[:])
-		return p.duties.scope.Offer(seat, signing, &k.Delivery, &k.Resharing)
-	})
+	signing := sign.KeyFromSeed(k.Signing)
+	defer clear(signing[:])
+	p.rekey(s, wire.Marshal(p.duties.scope.Offer(seat, signing, &k.Delivery, &k.Resharing)))
 }
 
 // postVerdicts complains of each bad re-sharing, and accepts all the good ones as
@@ -172,7 +215,7 @@ func (p *Participant) postVerdicts(s *State, seat int, nowMs uint64) {
 			}
 		}
 		if d.bad.Has(deal.Dealer) {
-			p.send(d.complaints[deal.Dealer], seat, nowMs, func() Body { return deal.Complain(seat, &d.secrets.Resharing) })
+			p.send(d.complaints[deal.Dealer], d.secrets.signer(), nowMs, func() Body { return deal.Complain(seat, &d.secrets.Resharing) })
 		}
 	}
 	chosen := s.chosen()
@@ -182,5 +225,5 @@ func (p *Participant) postVerdicts(s *State, seat int, nowMs uint64) {
 	if chosen&^d.accepting != 0 {
 		d.accepting, d.accept = d.good, posting{}
 	}
-	p.send(&d.accept, seat, nowMs, func() Body { return &Accept{Dealers: d.accepting} })
+	p.send(&d.accept, d.secrets.signer(), nowMs, func() Body { return &Accept{Dealers: d.accepting} })
 }

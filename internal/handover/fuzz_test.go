@@ -30,9 +30,9 @@ func FuzzNote(f *testing.F) {
 		}
 	}
 	wiretest.Fuzz(f, func(t *testing.T, n *Note) {
-		note := Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Sign(n.Seat, m.nodes[n.Seat%4].identity, n.Body)
 		for _, b := range m.blocks {
 			s := b.state.Clone()
+			note := Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Sign(n.Seat, m.signerOf(s, m.nodes[n.Seat%4], n.Body), n.Body)
 			if s.Apply(note, b.env) != nil && !bytes.Equal(wire.Marshal(s), wire.Marshal(b.state)) {
 				t.Fatal("a refused note changed the state")
 			}
@@ -69,7 +69,7 @@ func FuzzSaved(f *testing.F) {
 		saved.Ledger, saved.Identity = m.rules.Ledger, m.nodes[1].Key
 		p := m.restart(m.nodes[1], wire.Marshal(saved))
 		for _, b := range m.blocks {
-			p.Step(b.state, Input{NowMs: b.env.TimeMs, Ready: true, Tip: b.epoch})
+			p.Step(b.state, Input{NowMs: b.env.TimeMs, Ready: true})
 			p.Keys(b.epoch)
 		}
 	}, seeds...)

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -164,8 +165,8 @@ func TestRefresh(t *testing.T) {
 			nd := round(m, Keying)
 			m.untilEpoch(2, 12_000)
 			m.run(20_000)
-			if k := nd.p.Keys(2); m.epoch() != 2 || *k.Signing != *nd.identity || k.Delivery != nil || k.Vault != nil {
-				t.Fatal("a keyless seat should vote with its identity, and ask for nothing until it is ready")
+			if k := nd.p.Keys(2); m.epoch() != 2 || k.Signing.Public() != m.head().sitting.Seats[2].Signing || k.Delivery != nil || k.Vault != nil {
+				t.Fatal("a keyless seat should vote with its node key, and ask for nothing until it is ready")
 			}
 			nd.unready = false
 		},
@@ -252,7 +253,7 @@ func TestReplayNeitherPostsNorForgets(t *testing.T) {
 	p := m.restart(nd, nd.disk())
 	for _, b := range m.blocks[:len(m.blocks)-1] {
 		// It even believes at each block that it has caught up.
-		if out := p.Step(b.state, Input{NowMs: m.nowMs, Ready: true, Tip: b.epoch}); out.Notes != nil || out.Save != nil {
+		if out := p.Step(b.state, Input{NowMs: m.nowMs, Ready: true}); out.Notes != nil || out.Rekey != nil || out.Save != nil || out.KeyFile != nil {
 			t.Fatalf("acted on old block %d", b.env.Height)
 		}
 	}
@@ -267,7 +268,7 @@ func TestNotesAreBoundToTheirPlace(t *testing.T) {
 	m.halted = true
 	s, nd := m.head().Clone(), m.dealer(1)
 	sc, env := s.Scope(), m.env()
-	ask := func(sc Scope) []byte { return sc.Sign(1, nd.identity, new(Ask)) }
+	ask := func(sc Scope) []byte { return sc.Sign(1, m.signerOf(s, nd, new(Ask)), new(Ask)) }
 	relabelled := decode[Note](t, ask(Scope{sc.Ledger, sc.Epoch, sc.Attempt + 1}))
 	relabelled.Attempt--
 	for name, c := range map[string]struct {
@@ -280,8 +281,8 @@ func TestNotesAreBoundToTheirPlace(t *testing.T) {
 		"past attempt":   {ask(Scope{sc.Ledger, sc.Epoch, sc.Attempt - 1}), code.Replayed},
 		"next attempt":   {ask(Scope{sc.Ledger, sc.Epoch, sc.Attempt + 1}), code.Unavailable},
 		"relabelled":     {wire.Marshal(relabelled), code.Unauthenticated},
-		"another's seat": {sc.Sign(2, nd.identity, new(Ask)), code.Unauthenticated},
-		"no such seat":   {sc.Sign(9, nd.identity, new(Ask)), code.Unauthenticated},
+		"another's seat": {sc.Sign(2, m.signerOf(s, nd, new(Ask)), new(Ask)), code.Replayed}, // like one that crossed a rekey
+		"no such seat":   {sc.Sign(9, m.signerOf(s, nd, new(Ask)), new(Ask)), code.Unauthenticated},
 		"tick not due":   {wire.Marshal(&Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: new(Tick)}), code.Replayed},
 	} {
 		if err := s.Apply(c.note, env); !errors.Is(err, c.want) || s.progress != m.head().progress {
@@ -298,7 +299,7 @@ func TestNotesAreBoundToTheirPlace(t *testing.T) {
 
 func TestSecretsFileIsBoundToItsNode(t *testing.T) {
 	m := founded(t, 4, 1)
-	if _, err := NewParticipant(m.rules, m.nodes[0].identity, m.nodes[1].disk(), m.source); !errors.Is(err, code.BadConfig) {
+	if _, err := NewParticipant(m.rules, decode[ratchet.File](t, m.nodes[0].keyFile()), m.nodes[1].disk(), m.source); !errors.Is(err, code.BadConfig) {
 		t.Fatal(err)
 	}
 }

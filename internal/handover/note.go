@@ -29,8 +29,9 @@ func (sc Scope) bind(label digest.Label, seat int, parts ...[]byte) digest.Hash 
 	return digest.Sum(label, append(head, parts...)...)
 }
 
-// A Note is a handover message on the ledger. All but a Tick are signed with the
-// sender's identity key, which outlives its disk.
+// A Note is a handover message on the ledger. A sitting dealer signs with its voting key,
+// and a winner with the one that it offered, so an old node key can say nothing for a seat. Only
+// an Ask is signed with the node key. A Tick has no sender, and a Rekey has only its body.
 type Note struct {
 	Epoch, Attempt uint64
 	Body           Body
@@ -39,7 +40,7 @@ type Note struct {
 	Signature      sign.Signature
 }
 
-// A Body is a pointer to a Tick, Partial, Offer, Enough, Resharing, Complaint, Accept or Ask.
+// A Body is a pointer to a Tick, Partial, Rekey, Enough, Resharing, Complaint, Accept or Ask.
 type Body interface {
 	wire.Value
 	kind() uint8
@@ -53,6 +54,7 @@ type (
 	Partial struct{ draw.Partial }
 
 	// An Offer is a winner's fresh keys, each with a proof that it holds the secret.
+	// It travels inside a Rekey.
 	Offer struct {
 		Signing                       sign.PublicKey
 		Delivery, Resharing           group.Encoded
@@ -74,7 +76,7 @@ type (
 const (
 	kindTick uint8 = iota + 1
 	kindPartial
-	kindOffer
+	kindRekey
 	kindEnough
 	kindResharing
 	kindComplaint
@@ -84,7 +86,7 @@ const (
 
 func (*Tick) kind() uint8      { return kindTick }
 func (*Partial) kind() uint8   { return kindPartial }
-func (*Offer) kind() uint8     { return kindOffer }
+func (*Rekey) kind() uint8     { return kindRekey }
 func (*Enough) kind() uint8    { return kindEnough }
 func (*Resharing) kind() uint8 { return kindResharing }
 func (*Complaint) kind() uint8 { return kindComplaint }
@@ -100,7 +102,7 @@ var kinds = map[uint8]struct {
 }{
 	kindTick:      {name: "tick", empty: func() Body { return new(Tick) }},
 	kindPartial:   {"partial", Drawing, false, func() Body { return new(Partial) }},
-	kindOffer:     {"offer", Keying, true, func() Body { return new(Offer) }},
+	kindRekey:     {name: "rekey", empty: func() Body { return new(Rekey) }},
 	kindEnough:    {"enough", Keying, false, func() Body { return new(Enough) }},
 	kindResharing: {"resharing", Dealing, false, func() Body { return new(Resharing) }},
 	kindComplaint: {"complaint", Dealing, true, func() Body { return new(Complaint) }},
@@ -111,17 +113,16 @@ var kinds = map[uint8]struct {
 // Kind names the note's body, for logs and metrics.
 func (n *Note) Kind() string { return kinds[n.Body.kind()].name }
 
-// UnderNodeKey reports whether an encoded note is of a kind that a node may post with no
-// seat's key at hand.
-func UnderNodeKey(note []byte) bool {
+// IsAsk reports whether an encoded note is a request for a refresh.
+func IsAsk(note []byte) bool {
 	var n Note
 	return wire.Unmarshal(note, &n) == nil && n.Body.kind() == kindAsk
 }
 
 // Sign returns the encoded note by which a seat posts body.
-func (sc Scope) Sign(seat int, identity *sign.PrivateKey, body Body) []byte {
-	n := Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: identity.Public()}
-	n.Signature = identity.Sign(n.digest(sc.Ledger))
+func (sc Scope) Sign(seat int, key *sign.PrivateKey, body Body) []byte {
+	n := Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: key.Public()}
+	n.Signature = key.Sign(n.digest(sc.Ledger))
 	return wire.Marshal(&n)
 }
 
@@ -163,13 +164,12 @@ func (o *Offer) uses(key group.Encoded) bool { return key == o.Delivery || key =
 
 func (n *Note) Code(c *wire.Codec) {
 	c.Version(1)
-	c.U64(&n.Epoch)
-	c.U64(&n.Attempt)
 	var kind uint8
 	if !c.Decoding() {
 		kind = n.Body.kind()
 	}
-	if c.U8(&kind); c.Decoding() {
+	c.U8(&kind)
+	if c.Decoding() {
 		known, ok := kinds[kind]
 		if !ok {
 			c.Fail("a note of kind %d", kind)
@@ -177,7 +177,14 @@ func (n *Note) Code(c *wire.Codec) {
 		}
 		n.Body = known.empty()
 	}
-	if n.Body.Code(c); kind != kindTick {
+	if kind == kindRekey {
+		n.Body.Code(c)
+		return
+	}
+	c.U64(&n.Epoch)
+	c.U64(&n.Attempt)
+	n.Body.Code(c)
+	if kind != kindTick {
 		c.Int(&n.Seat, lastSeat)
 		n.Sender.Code(c)
 		n.Signature.Code(c)

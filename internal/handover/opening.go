@@ -136,7 +136,7 @@ func (p *Participant) Receive(s *State, from sign.PublicKey, message []byte) (Ou
 		return Output{}, code.Malformed.Errorf("late opening: %v", err)
 	}
 	t := p.tenure
-	if t == nil || t.secrets == nil || m.Epoch != t.epoch || m.Epoch != s.sitting.Epoch {
+	if t == nil || t.secrets == nil || t.secrets.Late || m.Epoch != t.epoch || m.Epoch != s.sitting.Epoch {
 		return Output{}, nil
 	}
 	seat, ok := s.sitting.SeatOf(from)

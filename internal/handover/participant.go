@@ -6,6 +6,8 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 	"tidewater.example/sealed/internal/wire"
@@ -16,7 +18,6 @@ type Input struct {
 	NowMs    uint64 // its own clock
 	CaughtUp bool   // the State is at the ledger's head, as far as it can tell
 	Ready    bool   // it is caught up and holds its seat's columns; implies CaughtUp
-	Tip      uint64 // the epoch of the last sealed block that it has seen; at most the State's
 }
 
 // Output is what a node must do, in this order.
@@ -29,12 +30,19 @@ type Output struct {
 	// Save, if not nil, must replace the secrets file durably before anything is
 	// sent, from this Output or a later one. The caller then clears it.
 	Save []byte
+	// KeyFile, if not nil, must then replace the node's key file in the same way. The order
+	// matters: the secrets may hold a copy of a key that this file no longer does.
+	KeyFile []byte
 	// KeysChanged says that Keys now answers differently for some epoch.
 	KeysChanged bool
 	// Notes go to the sitting dealers, and Direct to the nodes named. Both may be
 	// lost: they are repeated for as long as they are needed.
 	Notes  [][]byte
 	Direct []Message
+	// Rekey goes to the dealers in RekeyTo, and Reset to the gateways, because a node that is
+	// locked out has no standing with the dealers. They are repeated likewise.
+	Rekey, Reset []byte
+	RekeyTo      quorum.Seats
 }
 
 // A Message is an encoded Opening on its way to one node. The link must be
@@ -44,18 +52,21 @@ type Message struct {
 	Body []byte
 }
 
-// A Participant is one node's side of every handover. It is not for concurrent use.
+// A Participant is one node's side of every handover. It decides when each of the node's
+// secrets is made and erased: its node keys, and its keys for each epoch. It is not for concurrent use.
 type Participant struct {
-	identity *sign.PrivateKey
+	key      *ratchet.File
 	founding *sign.PrivateKey // nil unless given, and after epoch 0
 	rand     io.Reader
 	saved    Saved
 
-	dirty bool   // saved is ahead of the disk
-	out   Output // being gathered
+	dirty, keyDirty bool   // saved, or key, is ahead of the disk
+	out             Output // being gathered
 
-	tenure *tenure // nil until the first Step that is not a replay
-	duties duties
+	tenure  *tenure // nil until the first Step that is not a replay
+	duties  duties
+	verdict ratchet.Verdict
+	courier courier
 }
 
 // A tenure is a node's place in the sitting committee.
@@ -63,22 +74,24 @@ type tenure struct {
 	epoch   uint64
 	seated  bool
 	seat    int
-	signer  *sign.PrivateKey // of a seat that posted no keys: its identity, or its founding key
-	secrets *Secrets         // nil if it posted none, or lost them
-	rescue  *rescue          // not nil while its shares wait for a late opening
+	founder bool     // it votes with the founding key
+	secrets *Secrets // nil for a founder, or if it lost them
+	rescue  *rescue  // not nil while its shares wait for a late opening
 	answers answers
 }
 
-// NewParticipant resumes from the last Output.Save, or starts afresh if saved is empty.
-func NewParticipant(rules Rules, identity *sign.PrivateKey, saved []byte, rand io.Reader) (*Participant, error) {
-	p := &Participant{identity: identity, rand: rand, saved: Saved{Ledger: rules.Ledger, Identity: identity.Public()}}
+// NewParticipant resumes from the last Output.Save, or starts afresh if saved is empty. It takes
+// over key, which has only its ID if the key file is lost.
+func NewParticipant(rules Rules, key *ratchet.File, saved []byte, rand io.Reader) (*Participant, error) {
+	p := &Participant{key: key, rand: rand, saved: Saved{Ledger: rules.Ledger, Identity: key.ID}}
+	p.verdict, _ = key.Follow(rules.Ledger, nil)
 	if len(saved) == 0 {
 		return p, nil
 	}
 	if err := wire.Unmarshal(saved, &p.saved); err != nil {
 		return nil, code.Malformed.Errorf("secrets file: %v", err)
 	}
-	if p.saved.Ledger != rules.Ledger || p.saved.Identity != identity.Public() {
+	if p.saved.Ledger != rules.Ledger || p.saved.Identity != key.ID {
 		return nil, code.BadConfig.Errorf("the secrets file belongs to another ledger or another node")
 	}
 	p.saved.Reshared = slices.Clone(p.saved.Reshared)
@@ -90,7 +103,7 @@ func NewParticipant(rules Rules, identity *sign.PrivateKey, saved []byte, rand i
 func (p *Participant) Found(key *sign.PrivateKey) { p.founding = key }
 
 // Step says what to do now. Call it after every block and a few times a second,
-// with a State that holds committed blocks only.
+// with a State that holds only blocks that are durable on the node's own disk.
 //
 // A State older than one that the node has acted on is taken for a replay: the
 // node then posts nothing, and keeps the secrets that it will need further on.
@@ -100,6 +113,7 @@ func (p *Participant) Step(s *State, in Input) Output {
 		if p.tenure == nil || p.tenure.epoch != s.sitting.Epoch {
 			p.takeSeat(s)
 		}
+		p.followKey(s) // after takeSeat, which may need the key that this erases
 		if sc := s.Scope(); p.duties.scope != sc || p.duties.over != (s.phase == Idle) {
 			p.duties = duties{scope: sc, over: s.phase == Idle}
 			p.dropUnused(s)
@@ -110,8 +124,9 @@ func (p *Participant) Step(s *State, in Input) Output {
 		}
 		p.tenure.answers.renew(in.NowMs)
 	}
-	// Once a later committee has signed, nothing that is saved depends on these.
-	p.destroy(func(k *Secrets) bool { return k.Epoch < in.Tip })
+	// The closing block puts the next committee's shares on the ledger. Waiting for that
+	// committee to sign would let whoever cuts this node off keep its old share alive.
+	p.destroy(func(k *Secrets) bool { return k.Epoch < s.sitting.Epoch })
 	return p.flush()
 }
 
@@ -120,7 +135,10 @@ func (p *Participant) flush() Output {
 	if p.dirty {
 		out.Save = p.saved.Marshal()
 	}
-	p.out, p.dirty = Output{}, false
+	if p.keyDirty {
+		out.KeyFile = p.key.Marshal()
+	}
+	p.out, p.dirty, p.keyDirty = Output{}, false, false
 	return out
 }
 
@@ -133,21 +151,23 @@ func (p *Participant) takeSeat(s *State) {
 		clear(p.founding[:])
 		p.founding = nil
 	}
-	if t.seat, t.seated = s.sitting.SeatOf(p.identity.Public()); !t.seated {
+	t.seat, t.seated = s.sitting.SeatOf(p.key.ID)
+	if !t.seated {
 		return
 	}
 	seat := &s.sitting.Seats[t.seat]
-	if seat.Keyless() {
-		if t.signer = p.identity; seat.Signing != seat.Key {
-			t.signer = p.founding
-		}
-		if p.saved.Unkeyed <= t.epoch {
-			p.saved.Unkeyed, p.dirty, p.out.NewlySeated = t.epoch+1, true, true
-		}
+	if seat.Keyless() && p.saved.Unkeyed <= t.epoch {
+		p.saved.Unkeyed, p.dirty, p.out.NewlySeated = t.epoch+1, true, true
+	}
+	if s.founding() {
+		t.founder = p.founding != nil && p.founding.Public() == seat.Signing
 		return
 	}
 	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })
-	if t.secrets == nil {
+	if t.secrets == nil && seat.Keyless() {
+		t.secrets = p.copyNodeKey(t, seat.Signing)
+	}
+	if t.secrets == nil || t.secrets.Late {
 		return
 	}
 	if !t.secrets.Seated {
@@ -157,6 +177,19 @@ func (p *Participant) takeSeat(s *State) {
 		t.rescue = newRescue(s.origin.deals, t.secrets)
 		p.finishRescue()
 	}
+}
+
+// copyNodeKey keeps a late winner's voting key with the epoch's secrets, because its next
+// rekey erases that key from the key file. It returns nil if the file does not have the key.
+func (p *Participant) copyNodeKey(t *tenure, voting sign.PublicKey) *Secrets {
+	for _, key := range p.key.Keys() {
+		if key.Public() == voting {
+			k := &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Generation: p.key.Generation, Signing: key.Seed()}
+			p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true
+			return k
+		}
+	}
+	return nil
 }
 
 // dropUnused destroys what was made for attempts that are over and did not seat it.
@@ -195,14 +228,17 @@ func (p *Participant) find(match func(*Secrets) bool) *Secrets {
 // it is done. It returns nil if the node had no seat, or its keys are lost or
 // destroyed. A new epoch's keys are known from the first Step in that epoch.
 func (p *Participant) Keys(epoch uint64) *Keys {
-	if t := p.tenure; t != nil && t.epoch == epoch && t.signer != nil {
-		return &Keys{Seat: t.seat, Signing: new(*t.signer)}
+	if t := p.tenure; t != nil && t.epoch == epoch && t.founder {
+		return &Keys{Seat: t.seat, Signing: new(*p.founding)}
 	}
 	k := p.find(func(k *Secrets) bool { return k.Seated && k.Epoch == epoch })
 	if k == nil {
 		return nil
 	}
-	keys := &Keys{Seat: k.Seat, Signing: sign.KeyFromSeed(k.Signing), Delivery: new(k.Delivery), Storage: k.Storage}
+	keys := &Keys{Seat: k.Seat, Signing: sign.KeyFromSeed(k.Signing), Storage: k.Storage}
+	if !k.Late {
+		keys.Delivery = new(k.Delivery)
+	}
 	if k.Shares != nil {
 		keys.Vault = &vault.Share{Seat: k.Seat, Secret: k.Shares.Vault}
 	}
@@ -210,10 +246,13 @@ func (p *Participant) Keys(epoch uint64) *Keys {
 }
 
 // Shown returns copies of the keys by which the node's links have their standing: its node
-// key, and the voting keys of its latest seats and offers. The caller erases them.
+// keys, and the voting keys of its latest seats and offers. The caller erases them.
 func (p *Participant) Shown() []*sign.PrivateKey {
 	const latest = 3 // the sitting epoch's and an offer's, with one to spare
-	keys := []*sign.PrivateKey{new(*p.identity)}
+	var keys []*sign.PrivateKey
+	for _, key := range p.key.Keys() {
+		keys = append(keys, new(*key))
+	}
 	if p.founding != nil {
 		keys = append(keys, new(*p.founding))
 	}
@@ -221,17 +260,4 @@ func (p *Participant) Shown() []*sign.PrivateKey {
 		keys = append(keys, sign.KeyFromSeed(k.Signing))
 	}
 	return keys
-}
-
-// Epochs returns, in rising order, the epochs for which Keys is not nil.
-func (p *Participant) Epochs() (epochs []uint64) {
-	for _, k := range p.saved.Secrets {
-		if k.Seated {
-			epochs = append(epochs, k.Epoch)
-		}
-	}
-	if p.tenure != nil && p.tenure.signer != nil {
-		epochs = append(epochs, p.tenure.epoch)
-	}
-	return epochs
 }

@@ -1,6 +1,8 @@
 package handover
 
 import (
+	"slices"
+
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/draw"
 	"tidewater.example/sealed/internal/group"
@@ -122,6 +124,7 @@ func (s *State) openDraw(env Env) {
 	s.round++
 	s.called, s.dueMs = false, env.TimeMs+s.rules.RoundMs
 	s.attempt = attempt{number: s.number + 1, phase: Drawing, pools: clonePools(env.Pools)}
+	s.keys = s.keys.Renew(idsOf(slices.Concat(s.pools...)))
 }
 
 // openRefresh serves every seat that has asked, and any other that posts keys in time.
@@ -134,6 +137,7 @@ func (s *State) openRefresh(env Env) {
 	for _, seat := range s.sitting.Seats {
 		s.winners = append(s.winners, seat.Node)
 	}
+	s.keys = s.keys.Renew(idsOf(s.winners))
 	s.enter(Keying, env)
 }
 

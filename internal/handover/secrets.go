@@ -13,7 +13,7 @@ import (
 // Keys are what a dealer works with during one epoch.
 type Keys struct {
 	Seat     int
-	Signing  *sign.PrivateKey // the identity or the founding key, if the seat has no keys of its own
+	Signing  *sign.PrivateKey // a node key or the founding key, if the seat has no keys of its own
 	Delivery *group.Scalar    // nil if the seat has no keys of its own
 	Vault    *vault.Share     // nil until the dealer has one
 	Storage  [32]byte         // for key shares at rest; zero if Delivery is nil
@@ -38,6 +38,11 @@ type Secrets struct {
 	Attempt uint64 // for which they were made
 	Seat    int
 	Seated  bool // that attempt closed, with these keys
+	// Late says that the seat offered nothing in time. Signing is then the node key that it
+	// had at the closing block, and there are no other secrets.
+	Late bool
+	// Generation is that of the node's key when the secrets were made. After a reset they may be a thief's too.
+	Generation uint64
 
 	Signing, Storage [32]byte
 	// Resharing stays for the whole epoch, to serve late openings. With the ledger
@@ -46,13 +51,16 @@ type Secrets struct {
 	Shares              *Pair
 }
 
-func newSecrets(sc Scope, seat int, rand io.Reader) *Secrets {
-	k := &Secrets{Epoch: sc.Epoch + 1, Attempt: sc.Attempt, Seat: seat}
-	for _, key := range [][]byte{k.Signing[:], k.Storage[:]} {
-		if _, err := io.ReadFull(rand, key); err != nil {
-			panic("handover: no randomness: " + err.Error())
-		}
+func mustRead(rand io.Reader, random []byte) {
+	if _, err := io.ReadFull(rand, random); err != nil {
+		panic("handover: no randomness: " + err.Error())
 	}
+}
+
+func newSecrets(sc Scope, seat int, generation uint64, rand io.Reader) *Secrets {
+	k := &Secrets{Epoch: sc.Epoch + 1, Attempt: sc.Attempt, Seat: seat, Generation: generation}
+	mustRead(rand, k.Signing[:])
+	mustRead(rand, k.Storage[:])
 	k.Delivery, k.Resharing = group.RandomScalar(rand), group.RandomScalar(rand)
 	return k
 }
@@ -89,7 +97,7 @@ type Saved struct {
 
 const (
 	maxSecrets  = 1024 // far more than a node holds at once
-	secretsSize = 256  // bounds one encoded Secrets
+	secretsSize = 288  // bounds one encoded Secrets
 )
 
 // Marshal encodes into a buffer that need not grow, which would leave copies behind.
@@ -117,6 +125,8 @@ func (k *Secrets) Code(c *wire.Codec) {
 	c.U64(&k.Attempt)
 	c.Int(&k.Seat, lastSeat)
 	c.Bool(&k.Seated)
+	c.Bool(&k.Late)
+	c.U64(&k.Generation)
 	c.Fixed(k.Signing[:])
 	c.Fixed(k.Storage[:])
 	k.Delivery.Code(c)

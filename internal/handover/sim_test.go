@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 	"tidewater.example/sealed/internal/wire"
@@ -70,20 +71,23 @@ type packet struct {
 
 type node struct {
 	committee.Node
-	seat     int
-	identity *sign.PrivateKey
-	liar     liar
-	fragile  bool // may lose its disk, and so counts as faulty
+	seat               int
+	founding, operator *sign.PrivateKey
+	liar               liar
+	fragile            bool // may lose its disk, and so counts as faulty
 
-	p       *Participant // nil while down
-	height  int
-	upAtMs  uint64
-	unready bool
-	disks   [][]byte             // every version of the secrets file
-	said    map[[2]uint64][]byte // by attempt and kind, since the disk was last lost
+	p        *Participant // nil while down
+	height   int
+	upAtMs   uint64
+	unready  bool
+	disks    [][]byte             // every version of the secrets file
+	keyFiles [][]byte             // and of the key file
+	said     map[[2]uint64][]byte // by attempt and kind, since the disk was last lost
 }
 
 func (nd *node) disk() []byte { return nd.disks[len(nd.disks)-1] }
+
+func (nd *node) keyFile() []byte { return nd.keyFiles[len(nd.keyFiles)-1] }
 
 func newSim(t testing.TB, seed uint64, n quorum.Size, poolSize int, roundMs uint64) *sim {
 	id := digest.Sum("test", digest.U64(seed))
@@ -92,13 +96,15 @@ func newSim(t testing.TB, seed uint64, n quorum.Size, poolSize int, roundMs uint
 	founders := &committee.Committee{First: 1, Seed: id}
 	for seat := range m.pools {
 		for i := range poolSize {
-			nd := &node{seat: seat, identity: m.signingKey(), disks: [][]byte{nil}, said: map[[2]uint64][]byte{}}
-			nd.Node = committee.Node{Name: fmt.Sprintf("node-%d-%d", seat, i), Key: nd.identity.Public()}
+			nd := &node{seat: seat, founding: m.signingKey(), operator: m.signingKey(), disks: [][]byte{nil}, said: map[[2]uint64][]byte{}}
+			first := ratchet.First(m.signingKey())
+			nd.keyFiles = [][]byte{first.Marshal()}
+			nd.Node = committee.Node{Name: fmt.Sprintf("node-%d-%d", seat, i), Key: first.ID, OperatorKey: nd.operator.Public()}
 			m.nodes, m.pools[seat], m.byKey[nd.Key] = append(m.nodes, nd), append(m.pools[seat], nd.Node), nd
 		}
-		founders.Seats = append(founders.Seats, committee.Seat{Node: m.pools[seat][0], Signing: m.pools[seat][0].Key})
+		founders.Seats = append(founders.Seats, committee.Seat{Node: m.pools[seat][0], Signing: m.byKey[m.pools[seat][0].Key].founding.Public()})
 	}
-	m.blocks = []block{{state: New(m.rules, founders)}}
+	m.blocks = []block{{state: New(m.rules, founders, m.pools)}}
 	return m
 }
 
@@ -230,7 +236,7 @@ func (m *sim) propose(notes []packet) {
 }
 
 func (m *sim) blame(from *node, err error) {
-	if err == nil || errors.Is(err, code.Replayed) || errors.Is(err, code.Unavailable) {
+	if err == nil || errors.Is(err, code.Replayed) || errors.Is(err, code.Unavailable) || errors.Is(err, code.Throttled) && from != nil && from.fragile {
 		return
 	}
 	if from == nil || from.liar == nil {
@@ -258,7 +264,7 @@ func (m *sim) stepNode(nd *node) {
 			nd.height++
 		}
 		b, near := &m.blocks[nd.height], nd.height+4 >= len(m.blocks)
-		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready, Tip: b.epoch}))
+		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready}))
 		if nd.height == len(m.blocks)-1 || near && m.chance(m.weather.lag) {
 			break
 		}
@@ -269,10 +275,11 @@ func (m *sim) stepNode(nd *node) {
 }
 
 func (m *sim) restart(nd *node, disk []byte) *Participant {
-	p, err := NewParticipant(m.rules, nd.identity, disk, m.source)
+	p, err := NewParticipant(m.rules, decode[ratchet.File](m.t, nd.keyFile()), disk, m.source)
 	if err != nil {
 		m.t.Fatal(err)
 	}
+	p.Found(new(*nd.founding))
 	return p
 }
 
@@ -288,39 +295,71 @@ func (m *sim) rollBack(nd *node, version int) {
 	clear(nd.said)
 }
 
+// write adds a version of a file, and reports whether the node outlived that.
+func (m *sim) write(nd *node, versions *[][]byte, content []byte) bool {
+	if content == nil {
+		return true
+	}
+	torn := m.chance(m.weather.tornStep)
+	if !torn || m.chance(0.5) {
+		*versions = append(*versions, content)
+	}
+	if torn {
+		m.crash(nd, m.rng.Uint64N(2_000))
+	}
+	return !torn
+}
+
+// offers reports whether a note carries an offer.
+func offers(n *Note) bool {
+	rekey, ok := n.Body.(*Rekey)
+	return ok && rekey.Offer() != nil
+}
+
+// sayOnce fails the test if a node has sent other bytes in the same slot.
+func (m *sim) sayOnce(nd *node, slot [2]uint64, note []byte, what string) {
+	if earlier, ok := nd.said[slot]; ok && !bytes.Equal(earlier, note) {
+		m.t.Fatalf("%s made a second %s, number %d", nd.Name, what, slot[0])
+	}
+	nd.said[slot] = note
+}
+
 func (m *sim) act(nd *node, out Output) {
-	if out.Save != nil {
-		torn := m.chance(m.weather.tornStep)
-		if !torn || m.chance(0.5) {
-			nd.disks = append(nd.disks, out.Save)
-		}
-		if torn {
-			m.crash(nd, m.rng.Uint64N(2_000))
-			return
-		}
+	if !m.write(nd, &nd.disks, out.Save) || !m.write(nd, &nd.keyFiles, out.KeyFile) {
+		return
+	}
+	if nd.p.LockedOut() {
+		m.t.Fatalf("%s raised the alarm, though nobody has touched its key", nd.Name)
 	}
 	if s := m.blocks[nd.height].state; out.KeysChanged {
 		if keys := nd.p.Keys(s.sitting.Epoch); keys != nil {
 			m.checkKeys(nd, s, keys)
 		}
 	}
+	if out.Rekey != nil {
+		out.Notes = append(out.Notes, out.Rekey)
+	}
 	for _, note := range out.Notes {
 		n := decode[Note](m.t, note)
-		if kind := n.Body.kind(); kind == kindOffer || kind == kindResharing {
-			slot := [2]uint64{n.Attempt, uint64(kind)}
-			if earlier, ok := nd.said[slot]; ok && !bytes.Equal(earlier, note) {
-				m.t.Fatalf("%s made a second %s in attempt %d", nd.Name, n.Kind(), n.Attempt)
+		switch body := n.Body.(type) {
+		case *Resharing:
+			m.sayOnce(nd, [2]uint64{n.Attempt, uint64(kindResharing)}, note, "re-sharing")
+		case *Rekey:
+			n.Seat = nd.seat
+			m.sayOnce(nd, [2]uint64{body.Count, uint64(kindRekey)}, note, "rekey")
+			for _, k := range secretsOn(m.t, nd.disk()) {
+				if offer := body.Offer(); offer != nil && k.signs(offer.Signing) {
+					m.sayOnce(nd, [2]uint64{k.Attempt, 0}, offer.Signing[:], "offer")
+				}
 			}
-			nd.said[slot] = note
 		}
-		if m.hold != nil && m.hold(nd, n) {
+		if m.hold != nil && m.hold(nd, n) || nd.liar != nil && !nd.liar.forge(m, nd, n) {
 			continue
 		}
-		if nd.liar == nil {
-			m.transmit(nd, nil, note)
-		} else if nd.liar.forge(m, nd, n) {
-			m.transmit(nd, nil, Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Sign(n.Seat, nd.identity, n.Body))
+		if nd.liar != nil && n.Body.kind() != kindRekey {
+			note = Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Sign(n.Seat, m.key(nd, n.Sender), n.Body)
 		}
+		m.transmit(nd, nil, note)
 	}
 	for _, message := range out.Direct {
 		if nd.liar != nil {
@@ -340,7 +379,46 @@ func (m *sim) transmit(from, to *node, body []byte) {
 func (m *sim) post(nd *node, body Body) { m.transmit(nd, nil, m.sign(nd, body)) }
 
 func (m *sim) sign(nd *node, body Body) []byte {
-	return m.head().Scope().Sign(nd.seat, nd.identity, body)
+	s := m.head()
+	return s.Scope().Sign(nd.seat, m.signerOf(s, nd, body), body)
+}
+
+// signerOf returns the key under which the ledger takes a body from a node.
+func (m *sim) signerOf(s *State, nd *node, body Body) *sign.PrivateKey {
+	switch {
+	case body.kind() == kindAsk:
+		return m.key(nd, s.NodeKey(nd.Key))
+	case kinds[body.kind()].incoming && s.offered.Has(nd.seat):
+		return m.key(nd, s.offers[nd.seat].Signing)
+	}
+	return m.key(nd, s.sitting.Seats[nd.seat].Signing)
+}
+
+// key returns a secret that was ever on a node's disk, or else its founding key.
+func (m *sim) key(nd *node, public sign.PublicKey) *sign.PrivateKey {
+	for _, disk := range slices.Backward(nd.disks) {
+		for _, k := range secretsOn(m.t, disk) {
+			if k.signs(public) {
+				return sign.KeyFromSeed(k.Signing)
+			}
+		}
+	}
+	for _, file := range slices.Backward(nd.keyFiles) {
+		for _, key := range decode[ratchet.File](m.t, file).Keys() {
+			if key.Public() == public {
+				return key
+			}
+		}
+	}
+	return nd.founding
+}
+
+// offer returns a rekey of a node that carries an offer of the caller's.
+func (m *sim) offer(nd *node, o *Offer) []byte {
+	e := m.head().keys.Entry(nd.Key)
+	r := Rekey{ratchet.Note{Node: nd.Key, Position: ratchet.Position{Generation: e.Generation, Count: e.Count + 1}, Payload: wire.Marshal(o)}}
+	r.Sign(m.rules.Ledger, m.key(nd, e.Key), m.signingKey())
+	return r.Encode()
 }
 
 func (m *sim) checkKeys(nd *node, s *State, keys *Keys) {

@@ -31,6 +31,7 @@ func (s *State) Code(c *wire.Codec) {
 	}
 	wire.List(c, &s.origin.keys, quorum.MaxSeats)
 	s.codeDeals(c, &s.origin.deals)
+	s.keys.Code(c)
 	s.schedule.code(c)
 	s.codeAttempt(c)
 	if c.Decoding() && !c.Failed() && !s.coherent() {
@@ -102,6 +103,13 @@ func (s *State) coherent() bool {
 		return false
 	}
 	if !s.founding() && (len(s.origin.keys) != int(n) || len(s.origin.deals) != n.Threshold() || dealersOf(s.origin.deals).Len() != n.Threshold()) {
+		return false
+	}
+	nodes := slices.Concat(slices.Concat(s.pools...), s.winners)
+	for _, seat := range s.sitting.Seats {
+		nodes = append(nodes, seat.Node)
+	}
+	if slices.ContainsFunc(nodes, func(n committee.Node) bool { return s.keys.Entry(n.Key) == nil }) {
 		return false
 	}
 	switch s.phase {

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 )
@@ -38,7 +39,7 @@ const (
 )
 
 // A State is what the ledger says about committees. Every node computes the same
-// one from the same notes. Only Apply, Call and Advance change it.
+// one from the same notes. Only Apply, Call, Replace and Advance change it.
 type State struct {
 	rules    Rules
 	progress uint64 // changes so far, which orders any two states of one ledger
@@ -46,6 +47,7 @@ type State struct {
 	sitting     *committee.Committee
 	vault, draw vault.Commitments // the sitting committee's, decoded
 	origin      origin
+	keys        ratchet.Table // of every node
 
 	schedule
 	attempt
@@ -86,8 +88,13 @@ type attempt struct {
 }
 
 // New returns the state of an empty ledger, whose founders are about to make the keys.
-func New(rules Rules, founders *committee.Committee) *State {
-	s := &State{rules: rules, sitting: founders}
+// No node may be in the pools twice.
+func New(rules Rules, founders *committee.Committee, pools [][]committee.Node) *State {
+	keys, err := ratchet.Table{}.List(slices.Concat(pools...)...)
+	if err != nil {
+		panic("handover: " + err.Error())
+	}
+	s := &State{rules: rules, sitting: founders, keys: keys}
 	s.openRefresh(Env{})
 	return s
 }
@@ -108,9 +115,6 @@ func (s *State) Scope() Scope {
 
 // Incoming returns the winners by seat, or nil if no attempt has any now.
 func (s *State) Incoming() []committee.Node { return s.winners }
-
-// NodeKey returns the key that a node holds now.
-func (s *State) NodeKey(id sign.PublicKey) sign.PublicKey { return id }
 
 // IncomingKey returns the key that a seat's winner would vote with, were the epoch to close now.
 func (s *State) IncomingKey(seat int) sign.PublicKey {

@@ -213,12 +213,30 @@ func TestDecrees(t *testing.T) {
 	// One operator must not come to hold more than f seats by replacement.
 	old, other := l.State.Registry.Pools[0][0], l.State.Registry.Pools[1][0]
 	replace := func(operator string) error {
-		node := committee.Node{Name: "new", Operator: operator, Address: "new:1", Key: sign.NewKey().Public()}
+		node := committee.Node{Name: "new", Operator: operator, Address: "new:1", Key: sign.NewKey().Public(), OperatorKey: old.OperatorKey}
 		note := l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: old.Key, Node: node})
 		return l.State.Try(&note, 0)
 	}
 	if good, bad := replace(old.Operator), replace(other.Operator); good != nil || !errors.Is(bad, code.BadNote) {
 		t.Errorf("replacing a node: %v and %v", good, bad)
+	}
+}
+
+// Otherwise the node's old resets could be replayed, and its first key would count again.
+func TestAnIDIsNeverListedAgain(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	old := l.State.Registry.Pools[0][0]
+	replace := func(old, node committee.Node) ledger.Note {
+		return l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: old.Key, Node: node})
+	}
+	heir := old
+	heir.Key = sign.NewKey().Public()
+	if err := l.State.Try(new(replace(old, old)), 0); !errors.Is(err, code.BadNote) {
+		t.Errorf("in its own place: %v", err)
+	}
+	l.Add(ledger.Proposal{Notes: []ledger.Note{replace(old, heir)}})
+	if err := l.State.Try(new(replace(heir, old)), 0); l.State.Decrees != 1 || !errors.Is(err, code.BadNote) {
+		t.Errorf("after %d decrees, in its heir's place: %v", l.State.Decrees, err)
 	}
 }
 

@@ -42,7 +42,7 @@ func NewState(g *genesis.Genesis) *State {
 		Chain:     chain,
 		Registry:  &g.Registry,
 		Link:      DecreeLink{Digest: chain.Ledger},
-		Handover:  handover.New(Rules(g), chain.Committee),
+		Handover:  handover.New(Rules(g), chain.Committee, g.Pools),
 		authority: g.Authority,
 	}
 	s.digestRegistry()
@@ -150,6 +150,11 @@ func (d *draft) apply(n *Note) error {
 			return err
 		}
 		d.WrittenOff = writtenOff
+	}
+	if n.Decree.Act == ReplaceNode {
+		if err := d.Handover.Replace(n.Decree.Old, n.Decree.Node); err != nil {
+			return err
+		}
 	}
 	d.Registry, d.roster = registry, roster
 	d.Decrees++

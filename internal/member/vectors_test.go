@@ -38,7 +38,7 @@ func vectorGenesis() *genesis.Genesis {
 	}
 	for i := range 4 {
 		name := fmt.Sprint("n", i)
-		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key(i)}})
+		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key(i), OperatorKey: key(30 + i)}})
 		g.FoundingKeys = append(g.FoundingKeys, []sign.PublicKey{key(10 + i)})
 	}
 	g.Gateways = []genesis.Gateway{{Name: "g", Address: "[::1]:1", Key: key(20)}}
@@ -184,6 +184,7 @@ func TestGenesisVectors(t *testing.T) {
 	changed("an empty pool", "pools[2]", func(g *document) { g.Pools[2] = nil })
 	changed("a node's name twice", "pools[1][0].name", func(g *document) { g.Pools[1][0].Name = "n0" })
 	changed("a node's key twice", "pools[1][0].key", func(g *document) { g.Pools[1][0].Key = g.Pools[0][0].Key })
+	changed("an operator's key that anyone can sign for", "pools[1][0].operator_key", func(g *document) { g.Pools[1][0].OperatorKey = sign.PublicKey{} })
 	changed("a node with no operator", "pools[1][0].operator", func(g *document) { g.Pools[1][0].Operator = "" })
 	changed("an operator in too many pools", "pools", func(g *document) { g.Pools[1][0].Operator = "n0" })
 	changed("an address with two colons", "gateways[0].address", func(g *document) { g.Gateways[0].Address = "::1:1" })

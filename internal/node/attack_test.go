@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -42,10 +43,11 @@ func (s sieve) Send(to peer.Addr, m peer.Method, message []byte) {
 	}
 }
 
-// impersonate returns links under the key of a process.
+// impersonate returns links under the keys that are in a process's key file.
 func (c *cluster) impersonate(p devnet.Process, o peer.Options) *peer.Links {
-	links, err := peer.New(c.key(p), o)
+	links, err := peer.New(sign.NewKey(), o)
 	ok(c.t, err)
+	links.Show(p.Key, c.keys(p)...)
 	c.t.Cleanup(func() { links.Close() })
 	return links
 }

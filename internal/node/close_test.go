@@ -68,7 +68,7 @@ func (c *cluster) enact(d ledger.Decree) {
 
 func (c *cluster) replace(p devnet.Process, number uint64) {
 	old, _, _ := c.Genesis.Node(p.Key)
-	heir := committee.Node{Name: "heir", Operator: old.Operator, Address: "127.0.0.1:1", Key: sign.NewKey().Public()}
+	heir := committee.Node{Name: "heir", Operator: old.Operator, Address: "127.0.0.1:1", Key: sign.NewKey().Public(), OperatorKey: old.OperatorKey}
 	c.enact(ledger.Decree{Number: number, Act: ledger.ReplaceNode, Old: p.Key, Node: heir})
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
@@ -97,33 +95,41 @@ func (c *cluster) up() *cluster {
 	return c
 }
 
-func (c *cluster) key(p devnet.Process) *sign.PrivateKey {
-	key, err := config.LoadKey(filepath.Join(c.Dir, "processes", p.Name, "key"))
+// keys returns what is in a process's key file now.
+func (c *cluster) keys(p devnet.Process) []*sign.PrivateKey {
+	keys, err := c.CopyKeys(p)
 	ok(c.t, err)
-	return key
+	return keys
+}
+
+// nodeConfig returns the settings of a node, but for its network and its log.
+func (c *cluster) nodeConfig(p devnet.Process) node.Config {
+	return node.Config{
+		Genesis: c.Genesis, ID: p.Key, Dir: c.DataDir(p), FS: c.fs(p),
+		KeyFile: c.KeyPath(p), FoundingKey: c.FoundingKeyPath(p), KeyFS: disk.OS,
+	}
 }
 
 func (c *cluster) start(processes ...devnet.Process) {
 	for _, p := range processes {
 		log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("at", p.Name)
-		options, key := peer.Options{Listen: p.Address}, c.key(p)
+		options, key := peer.Options{Listen: p.Address}, sign.NewKey()
 		if p.IsGateway() {
-			options.Listen = ""
+			options.Listen, key = "", c.keys(p)[0]
 		}
 		links, err := peer.New(key, options)
 		ok(c.t, err)
 		ctx, cancel := context.WithCancel(c.ctx)
 		done := make(chan error, 1)
-		network, fs := c.network(p, links), c.fs(p)
+		network, settings := c.network(p, links), c.nodeConfig(p)
+		settings.Network, settings.Log = network, log
 		go func() {
 			defer close(done)
 			defer links.Close()
 			if p.IsGateway() {
 				done <- gateway.Run(ctx, gateway.Config{Genesis: c.Genesis, Key: key, Listen: p.Address, Roster: c.RosterPath(), Network: network, Log: log})
 			} else {
-				done <- node.Run(ctx, node.Config{
-					Genesis: c.Genesis, Key: key, FoundingKey: c.FoundingKeyPath(p), Dir: c.DataDir(p), FS: fs, Network: network, Log: log,
-				})
+				done <- node.Run(ctx, settings)
 			}
 		}()
 		c.stops[p.Name] = sync.OnceValue(func() error {

@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
@@ -184,13 +183,13 @@ func (n *node) post(_ context.Context, from peer.Caller, note *ledger.Note) ([]b
 	case "", code.Unavailable:
 		// Honest nodes post only their own notes, and repeat them. So a winner that
 		// this dealer does not know of yet loses a second at most.
-		if from.Standing == peer.Insider || handover.UnderNodeKey(note.Handover) && v.dealsOrWon(from.Key) {
+		if v.mayPost(from, note) {
 			t.post(*note, from.Key)
 		}
 		if err == nil && note.Decree != nil && note.Decree.Act == ledger.WriteOff {
 			t.proposedWriteOff.Store(&note.Decree.Lost)
 		}
-	case code.Replayed, code.ExpiredDecree, code.ForeignDecree: // an honest gateway relays these too
+	case code.Replayed, code.Throttled, code.ExpiredDecree, code.ForeignDecree: // honest peers send these too
 		n.metrics.stale.WithLabelValues(v.names[from.Key]).Inc()
 		n.Log.Debug("dropped a note", "sender", v.names[from.Key], "error", err)
 	default:

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
@@ -46,6 +48,23 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 		d.names[g.Key], d.gateways[g.Key], d.insiders[g.Key] = g.Name, true, g.Key
 	}
 	return d
+}
+
+func (n *node) is(other committee.Node) bool { return other.Key == n.self }
+
+// seatOf returns the sitting seat that a caller speaks for, which takes its voting key.
+func (v *view) seatOf(from peer.Caller) (seat int, ok bool) {
+	seat, ok = v.Committee.SeatOf(from.Key)
+	return seat, ok && from.Standing == peer.Insider
+}
+
+// mayPost reports whether a caller has room on the agenda for a note. A node key is good
+// for the node's own rekey and for a dealer's request for a refresh, and for nothing else.
+func (v *view) mayPost(from peer.Caller, note *ledger.Note) bool {
+	if rekey := handover.RekeyIn(note.Handover); rekey != nil {
+		return rekey.IsReset() && v.gateways[from.Key] || !rekey.IsReset() && rekey.Node == from.Key
+	}
+	return from.Standing == peer.Insider || handover.IsAsk(note.Handover) && v.dealsOrWon(from.Key)
 }
 
 // standing gives a link a dealer's standing only by the seat's voting key, and a node's only

@@ -4,11 +4,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -23,6 +26,11 @@ func (c *cluster) steal() map[sign.PublicKey]*sign.PrivateKey {
 	ok(c.t, filepath.WalkDir(filepath.Join(c.Dir, "processes"), func(path string, _ fs.DirEntry, err error) error {
 		if key, err := config.LoadKey(path); err == nil {
 			loot[key.Public()] = key
+		}
+		if file, _, err := keyring.ReadKeyFile(disk.OS, path); err == nil {
+			for _, key := range file.Keys() {
+				loot[key.Public()] = key
+			}
 		}
 		return err
 	}))
@@ -55,10 +63,12 @@ func TestKeysStolenAfterTheFoundingForgeNoLedger(t *testing.T) {
 	c.stop(c.Processes...)
 	loot := c.steal()
 	if c.forges(loot) {
-		t.Error("the keys that nodes keep for good forge a ledger")
+		t.Error("the keys that nodes keep forge a ledger")
 	}
-	if len(loot) != len(c.Processes) {
-		t.Errorf("%d processes have %d keys, and need only their identities", len(c.Processes), len(loot))
+	for _, key := range slices.Concat(c.Genesis.FoundingKeys...) {
+		if loot[key] != nil {
+			t.Errorf("the founding key %v is still there", key)
+		}
 	}
 }
 

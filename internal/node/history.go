@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/recovery"
@@ -40,8 +41,8 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	return &view{s, tip, newDirectory(s, n.self)}
 }
 
-// publish makes v the node's view. A node that was replaced may come back in
-// another pool, and must not take its old columns for that one's.
+// publish makes v the node's view. A node that joins by decree learns its seat
+// only from that decree's block.
 func (n *node) publish(v *view) error {
 	if v.seat >= 0 {
 		if err := n.store.Reseat(v.seat); err != nil {
@@ -64,7 +65,7 @@ func (n *node) claimDir() error {
 	damaged := errors.Is(err, disk.ErrCorrupt) || segment.Unreadable(err)
 	unmarked := damaged || errors.Is(err, fs.ErrNotExist)
 	switch {
-	case unmarked && n.holdsForeignSecrets():
+	case unmarked && custody.Foreign(n.FS, n.Dir, id, n.self):
 		return code.BadConfig.Errorf("dir: %s is damaged or gone, and the secrets beside it belong to another node or ledger; %s", path, keepDir)
 	case unmarked:
 		if damaged {
@@ -152,6 +153,7 @@ func (n *node) extend(run ...link) (moved bool, err error) {
 	}
 	if last.Closes() {
 		v := n.now()
+		n.beginGrace(v.Committee.Epoch)
 		n.Log.Info("a new committee sits", "epoch", v.Committee.Epoch, "round", v.Committee.Round, "height", last.Height, "dealer", v.dealer)
 	}
 	n.changed.raise()
@@ -159,7 +161,6 @@ func (n *node) extend(run ...link) (moved bool, err error) {
 }
 
 func (n *node) append(before *view, run []link) error {
-	n.beginGrace(run[0].Header.Epoch)
 	s := before.State
 	for i := range run {
 		if err := n.write(s, &run[i]); err != nil {

@@ -53,6 +53,8 @@ func newMetrics(n *node) *metrics {
 	gauge("double_vote_proofs", "Proofs on the disk that a dealer signed twice.", func() uint64 { return uint64(n.evidence.Len()) })
 	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
+	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)
+	gauge("overdue_nodes", "Nodes that have not rekeyed since the draw before last.", func() uint64 { return uint64(len(n.now().Handover.Overdue())) })
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })
 	flag("voting", "Whether the node votes.", n.voting)
 	flag("vault_share", "Whether the node holds a share of the vault key.", func() bool {

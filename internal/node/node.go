@@ -3,8 +3,8 @@
 //
 // Every node keeps the one order (history.go), fetches the blocks (catchup.go,
 // pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
-// damaged (damage.go, lost.go), and serves them to others (serve.go). It takes its part
-// in handovers (seat.go), and while it sits as a dealer it has a term (term.go),
+// damaged (damage.go, lost.go), and serves them to others (serve.go). It gets its keys
+// from package custody (seat.go), and while it sits as a dealer it has a term (term.go),
 // in which it acknowledges batches (deliver.go, reserve.go), votes (vote.go,
 // ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
 package node
@@ -21,13 +21,12 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewater.example/sealed/internal/attest/challenges"
+	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/scrub"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
@@ -36,23 +35,26 @@ import (
 // Config is what a node needs.
 type Config struct {
 	Genesis *genesis.Genesis
-	Key     *sign.PrivateKey // its identity
-	Dir     string           // may be empty, old or damaged
+	ID      sign.PublicKey
+	Dir     string // may be empty, old or damaged
 	FS      disk.FS
 	Network peer.Network
 	Log     *slog.Logger
 	Metrics *prometheus.Registry // optional
 	Scrub   scrub.Options
 
-	// FoundingKey is the file of the key that the node signs with in epoch 0, if it
-	// is a founder. Any node destroys that file once the epoch is over.
-	FoundingKey string
+	// KeyFile holds the node key, and is replaced in every round. FoundingKey is the file of
+	// the key that a founder signs with in epoch 0, which any node destroys once that is over.
+	KeyFile, FoundingKey string
+	KeyFS                disk.FS // of those two
+	// ResetCommand is what the operator is told to run if the node is locked out.
+	ResetCommand string
 
 	// SegmentBytes is the size of each file of the history, or 0 for the default.
 	SegmentBytes uint32
 }
 
-// What lives in a node's directory, beside the files of its [keyring].
+// What lives in a node's directory, beside the secrets of package custody.
 const (
 	OwnerFile    = "owner"     // the ledger and the node that it belongs to
 	HistoryDir   = "history"   // blocks, manifests and columns
@@ -66,7 +68,7 @@ type node struct {
 	Config
 	self     sign.PublicKey
 	store    *store.Store
-	keyring  *keyring.Ring
+	keeper   *custody.Keeper
 	evidence evidence.Folder
 	metrics  *metrics
 
@@ -76,7 +78,6 @@ type node struct {
 
 	extending sync.Mutex    // held while the tip moves, and by those who need it still
 	checked   atomic.Uint64 // the highest block that a pull has brought to extending
-	signed    atomic.Uint64 // the epoch of the last block that was given to the disk
 	view      atomic.Pointer[view]
 	floor     atomic.Pointer[floor]
 	changed   signal // the tip moved, a term began, or the node caught up
@@ -101,9 +102,6 @@ type node struct {
 	trailing    *slots // for others that do
 	following   *slots // for others that ask for the tip
 	mending     *slots // for pool mates that wait on a repair
-
-	whispers   chan whisper                  // has room for every seat's
-	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
 }
 
 func newNode(self sign.PublicKey) *node {
@@ -111,7 +109,6 @@ func newNode(self sign.PublicKey) *node {
 		self:        self,
 		plan:        newPlan(self),
 		repairing:   make(chan struct{}, repairSlots),
-		whispers:    make(chan whisper, whispersPerSeat*quorum.MaxSeats),
 		challenges:  challenges.NewBatcher[*attestedTip](),
 		opening:     newSlots(openingSlots()),
 		questions:   newSlots(questionSlots()),
@@ -128,7 +125,7 @@ func newNode(self sign.PublicKey) *node {
 // Run runs a node until ctx ends, which is no error, or until its state is in
 // doubt, as after a failed write. The caller should then exit.
 func Run(ctx context.Context, c Config) (err error) {
-	n := newNode(c.Key.Public())
+	n := newNode(c.ID)
 	n.Config = c
 	n.evidence = evidence.Folder{FS: c.FS, Dir: c.FS.PathJoin(c.Dir, EvidenceDir)}
 	n.ctx, n.fail = context.WithCancelCause(ctx)
@@ -140,9 +137,11 @@ func Run(ctx context.Context, c Config) (err error) {
 		return fmt.Errorf("opening history: %w", err)
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
-	participant, err := n.loadSecrets()
-	if err != nil {
+	if err := n.openKeeper(); err != nil {
 		return fmt.Errorf("loading secrets: %w", err)
+	}
+	if err := n.sweepKeyShares(n.now().Committee.Epoch); err != nil {
+		return fmt.Errorf("removing old key shares: %w", err)
 	}
 	n.metrics = newMetrics(n)
 	n.Log.Info("started", "height", n.now().Tip.Height, "epoch", n.now().Committee.Epoch)
@@ -154,8 +153,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.running.Go(n.watchHoles)
 	n.running.Go(func() { n.newScrub().Run(n.ctx) })
 	n.running.Go(n.tendHistory)
-	n.running.Go(n.mendSecrets)
-	n.running.Go(func() { n.attend(participant) })
+	n.running.Go(func() { n.must(n.keeper.Run(n.ctx, &keeperHost{node: n}), "keeping secrets") })
 
 	select {
 	case <-n.ctx.Done():

@@ -151,9 +151,7 @@ func TestEachMethodRefusesJunkAndTheWrongSender(t *testing.T) {
 	sitting := c.Committee(c.ctx)
 	dealer, standby := c.with(devnet.Dealer, sitting)[0], c.with(devnet.Standby, sitting)[0]
 	c.save(1)
-	links, err := peer.New(c.key(standby), peer.Options{})
-	ok(t, err)
-	defer links.Close()
+	links := c.impersonate(standby, peer.Options{})
 	to := c.Remote(dealer).Addr
 	for _, m := range []peer.Method{remote.Deliver, remote.Lookup, remote.Deny, remote.Tip, remote.Read, remote.Columns, remote.Repair, remote.Status, remote.Blocks, remote.Manifest, remote.Successions} {
 		if _, err := links.Call(c.ctx, to, m, []byte("junk")); !errors.Is(err, code.Malformed) {
@@ -176,7 +174,8 @@ func TestEachMethodRefusesJunkAndTheWrongSender(t *testing.T) {
 func TestANodeRefusesAnothersDirectory(t *testing.T) {
 	c := newCluster(t, 4, 4).up()
 	c.stop(c.Nodes()[0])
-	intruder := node.Config{Genesis: c.Genesis, Key: c.key(c.Nodes()[1]), Dir: c.DataDir(c.Nodes()[0]), FS: disk.OS}
+	intruder := c.nodeConfig(c.Nodes()[1])
+	intruder.Dir = c.DataDir(c.Nodes()[0])
 	for _, owner := range []string{"intact", "damaged"} {
 		err := node.Run(c.ctx, intruder)
 		if !errors.Is(err, code.BadConfig) {

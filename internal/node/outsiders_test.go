@@ -5,21 +5,19 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 )
 
 // bare returns a node that has a view of l, and no disk, network or term.
 func bare(l *ledgertest.Ledger, self sign.PublicKey) *node {
 	n := newNode(self)
-	n.keyring = keyring.New(disktest.NewMem(), "/")
+	n.keeper = new(custody.Keeper)
 	n.view.Store(n.newView(l.State, nil, nil))
 	return n
 }
@@ -68,24 +66,14 @@ func TestEarlyBallotsAreHeldOnlyAmongDealers(t *testing.T) {
 	}
 }
 
-// A cheated dealer has ten seconds in which to hear from its peers.
-func TestNobodyCanCrowdOutALateOpening(t *testing.T) {
+func TestOnlyDealersHaveRoomForLateOpenings(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	dealers := l.State.Committee.Seats
 	n := bare(l, dealers[0].Key)
-	n.whispers = make(chan whisper, 256)
-	for _, from := range []sign.PublicKey{{1}, l.Gateway.Public(), dealers[1].Key, dealers[2].Key} {
-		for range 1000 {
-			n.whisper(t.Context(), n.caller(from), new(remote.Whispered))
+	for from, want := range map[sign.PublicKey]bool{{1}: false, l.Gateway.Public(): false, dealers[1].Key: true} {
+		if _, seated := n.now().seatOf(n.caller(from)); seated != want {
+			t.Errorf("%v should be heard: %v", from, want)
 		}
-	}
-	close(n.whispers)
-	heard := make(map[sign.PublicKey]bool)
-	for w := range n.whispers {
-		heard[w.from] = true
-	}
-	if len(heard) != 2 || !heard[dealers[1].Key] || !heard[dealers[2].Key] {
-		t.Errorf("heard %v, want the two dealers", heard)
 	}
 }
 
@@ -111,8 +99,8 @@ func TestANodeKeyDoesNotSpeakForASeat(t *testing.T) {
 	early := ledger.Note{Handover: next.Sign(1, sign.NewKey(), new(handover.Enough))}
 	n.post(t.Context(), thief, &early)
 	n.ballot(t.Context(), thief, binary.BigEndian.AppendUint64([]byte{1}, l.State.Committee.Epoch))
-	n.whisper(t.Context(), thief, new(remote.Whispered))
-	if own.agenda.Knows(early.Hash(), time.Now()) || len(n.early.release(func() {})) > 0 || len(n.whispers) > 0 {
+	_, whispers := n.now().seatOf(thief)
+	if own.agenda.Knows(early.Hash(), time.Now()) || len(n.early.release(func() {})) > 0 || whispers {
 		t.Error("a note, a vote or a late opening was taken under the node key")
 	}
 }

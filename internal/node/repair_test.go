@@ -3,16 +3,12 @@ package node
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -49,48 +45,6 @@ func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
 	if err := n.repair(offer.Certificate.Batch, offer.Manifest); code.Of(err) != code.Unavailable {
 		t.Errorf("by itself, as in a hurry: %v", err)
 	}
-}
-
-// A node that was replaced may be brought back, into another pool.
-func TestANodeThatChangesPoolsFetchesItsNewColumns(t *testing.T) {
-	l := ledgertest.New(t, 4)
-	standby := func(seat int) committee.Node {
-		pool := l.State.Registry.Pools[seat]
-		return pool[slices.IndexFunc(pool, func(n committee.Node) bool { return n.Key != l.State.Committee.Seats[seat].Key })]
-	}
-	mover, offer := standby(0), l.Offer(nil, l.Draft())
-	l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
-	heir := committee.Node{Name: "heir", Operator: "heir", Address: "heir:1", Key: sign.NewKey().Public()}
-	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: mover.Key, Node: heir})}})
-	move := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: standby(1).Key, Node: mover})}})
-
-	n, id := bare(l, mover.Key), offer.Certificate.Batch
-	n.ctx = t.Context()
-	n.Config = Config{Genesis: l.Genesis, Dir: t.TempDir(), FS: disk.OS, Log: slog.New(slog.DiscardHandler)}
-	n.fail = func(err error) { t.Fatal(err) }
-	expect := func(when string, gaps int, errs ...error) {
-		t.Helper()
-		if err := errors.Join(errs...); err != nil || len(n.store.Missing(9)) != gaps {
-			t.Fatalf("%s: %d gaps, want %d (%v)", when, len(n.store.Missing(9)), gaps, err)
-		}
-	}
-	column := func(seat int) error { return n.keepColumns(id, []batch.Column{{Seat: seat}}) }
-	expect("at the start", 0, n.openHistory(), n.keepManifest(id, offer.Manifest), column(0))
-	defer func() { n.store.Close() }()
-	for _, b := range l.Blocks[:len(l.Blocks)-1] {
-		_, err := n.extend(link{Block: b})
-		expect("in its first pool", 0, err)
-	}
-	_, err := n.extend(link{Block: move})
-	expect("after the move", 1, err)
-	// It may have been one of just f+1 honest dealers that hold the batch.
-	if old, err := n.store.Columns(id); err != nil || old[0].Seat != 0 {
-		t.Fatalf("it no longer serves its old column: %v", err)
-	}
-	expect("given its old column late", 1, column(0))
-	expect("after a restart", 1, n.store.Close(), n.openHistory())
-	expect("given its new column", 0, column(1))
-	expect("after another restart", 0, n.store.Close(), n.openHistory())
 }
 
 // A tardy network takes its time over every call, and then has no column.

@@ -92,7 +92,7 @@ func (n *node) status(_ context.Context, _ peer.Caller, r *remote.StatusRequest)
 		Ledger: v.Ledger, Epoch: v.Committee.Epoch, Round: v.Committee.Round,
 		Height: v.Tip.Height, TipEpoch: v.Tip.Epoch, Trades: v.Tip.End() - 1, Decrees: v.Decrees,
 		Seat: max(v.seat, 0), Dealer: v.dealer, CaughtUp: n.caughtUp.Load(), Voting: n.voting(),
-		Missing: holes.missing, Damaged: holes.damaged, Stuck: holes.stuck, Handover: describe(v.Handover.Status()),
+		LockedOut: n.keeper.LockedOut(), Missing: holes.missing, Damaged: holes.damaged, Stuck: holes.stuck, Handover: describe(v.Handover.Status()),
 	}
 	behind, unsure := n.behind(v)
 	s.Behind = behind || unsure
@@ -104,6 +104,7 @@ func (n *node) status(_ context.Context, _ peer.Caller, r *remote.StatusRequest)
 		for _, winner := range v.Handover.Incoming() {
 			s.Progress.Winners = append(s.Progress.Winners, winner.Name)
 		}
+		s.Progress.Overdue = v.Handover.Overdue()
 	}
 	return wire.Marshal(&s), nil
 }

@@ -36,11 +36,6 @@ func (n *node) voting() bool {
 	return e != nil && !e.Abstaining()
 }
 
-// createSigningRecord begins the record of this dealer's votes in the sitting epoch.
-func (n *node) createSigningRecord(v *view) error {
-	return order.CreateRecord(n.FS, n.FS.PathJoin(n.Dir, EngineDir), v.Committee.Epoch, v.Committee.Seats[v.seat].Signing)
-}
-
 func (t *term) startVoting() error {
 	n := t.node
 	e, err := order.Start(order.Config{

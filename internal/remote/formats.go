@@ -5,10 +5,12 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -117,6 +119,8 @@ type StatusReply struct {
 	Missing  int    `json:"missing"`  // columns still to fetch, up to a cap
 	Handover string `json:"handover"` // its phase, and what it waits for
 
+	LockedOut bool `json:"locked_out"` // its key is not the one that the ledger lists
+
 	Damaged int   `json:"damaged"` // blocks and batches that the disk has damaged and that are yet to be mended, up to a cap
 	Stuck   Stuck `json:"stuck,omitzero"`
 
@@ -126,7 +130,8 @@ type StatusReply struct {
 // Progress is how far a handover has come, seat by seat.
 type Progress struct {
 	handover.Status
-	Winners []string // their names by seat, once they are drawn
+	Winners []string         // their names by seat, once they are drawn
+	Overdue []sign.PublicKey // the nodes that have not rekeyed since the draw before last
 }
 
 // Whispered is a handover's message from one node to another.
@@ -209,7 +214,7 @@ func (s *StatusReply) Code(c *wire.Codec) {
 		c.U64(n)
 	}
 	c.Int(&s.Seat, quorum.MaxSeats)
-	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault} {
+	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.LockedOut} {
 		c.Bool(flag)
 	}
 	c.Int(&s.Missing, 1<<20)
@@ -222,4 +227,5 @@ func (s *StatusReply) Code(c *wire.Codec) {
 func (p *Progress) Code(c *wire.Codec) {
 	p.Status.Code(c)
 	wire.Each(c, &p.Winners, quorum.MaxSeats, func(name *string) { c.String(name, committee.MaxText) })
+	wire.List(c, &p.Overdue, quorum.MaxSeats*(genesis.MaxPool+2))
 }

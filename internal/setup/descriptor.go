@@ -38,7 +38,7 @@ const (
 type Descriptor struct {
 	Version   int            `json:"version"`
 	Operator  string         `json:"operator"`
-	Key       sign.PublicKey `json:"key"` // the operator's; it signs descriptors and the terms, and nothing else
+	Key       sign.PublicKey `json:"key"` // the operator's; it signs descriptors, the terms and resets
 	Processes []Process      `json:"processes"`
 
 	// Commitment is to the operator's random value for the draw of the founders,
@@ -143,7 +143,7 @@ func (d *Descriptor) find(role Role, name string) (Process, error) {
 }
 
 func (d *Descriptor) node(p Process) committee.Node {
-	return committee.Node{Name: p.Name, Operator: d.Operator, Address: p.Address, Key: p.Key}
+	return committee.Node{Name: p.Name, Operator: d.Operator, Address: p.Address, Key: p.Key, OperatorKey: d.Key}
 }
 
 func (p Process) gateway() genesis.Gateway {

@@ -11,6 +11,8 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -18,8 +20,9 @@ import (
 //
 //	operator.key  descriptor.json
 //	revealed-*                      the terms for which a random value was revealed
-//	NAME/key  NAME/config.toml      for each process; move them to its machine
-//	NAME/founding.key               for each node; move it too, and keep no copy
+//	generation                      that of the last reset
+//	NAME/config.toml                for each process; copy it to its machine
+//	NAME/key  NAME/founding.key     move them there, and keep no copy of a node's
 type Folder string
 
 // DescriptorPath returns the one file of the folder that may be published.
@@ -28,7 +31,8 @@ func (f Folder) DescriptorPath() string { return f.path("descriptor.json") }
 // ConfigPath returns the file that a process is started with.
 func (f Folder) ConfigPath(name string) string { return f.path(name, "config.toml") }
 
-func (f Folder) keyPath() string { return f.path("operator.key") }
+// KeyPath returns the file of the operator's key.
+func (f Folder) KeyPath() string { return f.path("operator.key") }
 
 func (f Folder) path(parts ...string) string {
 	return filepath.Join(append([]string{string(f)}, parts...)...)
@@ -42,7 +46,7 @@ func (f Folder) Init(operator string) (*Descriptor, error) {
 	if err := os.MkdirAll(string(f), 0o700); err != nil {
 		return nil, code.BadConfig.Errorf("dir: %v; choose a folder that you may write to", err)
 	}
-	key, err := config.NewKey(f.keyPath())
+	key, err := config.NewKey(f.KeyPath())
 	if err != nil {
 		return nil, err
 	}
@@ -77,14 +81,12 @@ func (f Folder) Add(role Role, s Settings) (Process, error) {
 	if err := os.MkdirAll(f.path(p.Name), 0o700); err != nil {
 		return p, code.BadConfig.Errorf("name: %v; choose another", err)
 	}
-	key, err := config.NewKey(f.path(p.Name, shared.Key))
-	if err != nil {
-		return p, err
-	}
+	var key *sign.PrivateKey
 	if role == Node {
-		p.FoundingKey, err = f.addNode(p.Name, shared)
+		key = sign.NewKey()
+		p.FoundingKey, err = f.addNode(p.Name, key, shared)
 	} else {
-		err = config.Write(f.ConfigPath(p.Name), config.Gateway{Process: shared, Roster: "../roster.json"})
+		key, err = f.addGateway(p.Name, shared)
 	}
 	if err != nil {
 		return p, err
@@ -95,14 +97,25 @@ func (f Folder) Add(role Role, s Settings) (Process, error) {
 	return p, f.publish(d, operator)
 }
 
-// addNode writes a node's config file and its founding key, and returns the public half.
-func (f Folder) addNode(name string, shared config.Process) (sign.PublicKey, error) {
-	settings := config.Node{Process: shared, Dir: "data", FoundingKey: "founding.key"}
+// addNode writes a node's key file, config file and founding key, and returns the public half of the last.
+func (f Folder) addNode(name string, first *sign.PrivateKey, shared config.Process) (sign.PublicKey, error) {
+	if err := keyring.CreateKeyFile(f.path(name, shared.Key), ratchet.First(first)); err != nil {
+		return sign.PublicKey{}, err
+	}
+	settings := config.Node{Process: shared, ID: first.Public(), Dir: "data", FoundingKey: "founding.key"}
 	key, err := config.NewKey(f.path(name, settings.FoundingKey))
 	if err != nil {
 		return sign.PublicKey{}, err
 	}
 	return key.Public(), config.Write(f.ConfigPath(name), settings)
+}
+
+func (f Folder) addGateway(name string, shared config.Process) (*sign.PrivateKey, error) {
+	key, err := config.NewKey(f.path(name, shared.Key))
+	if err != nil {
+		return nil, err
+	}
+	return key, config.Write(f.ConfigPath(name), config.Gateway{Process: shared, Roster: "../roster.json"})
 }
 
 // listenFor keeps a process that is dialled on loopback off other interfaces.
@@ -115,16 +128,16 @@ func listenFor(address string) string {
 }
 
 func (f Folder) load() (*Descriptor, *sign.PrivateKey, error) {
-	if _, err := os.Stat(f.keyPath()); err != nil {
+	if _, err := os.Stat(f.KeyPath()); err != nil {
 		return nil, nil, code.BadConfig.Errorf("dir: %s holds no operator's key; make one with `sealed operator init`", f)
 	}
-	key, err := config.LoadKey(f.keyPath())
+	key, err := config.LoadKey(f.KeyPath())
 	if err != nil {
 		return nil, nil, err
 	}
 	d, err := LoadDescriptor(f.DescriptorPath())
 	if err == nil && d.Key != key.Public() {
-		err = code.BadConfig.Errorf("%s: key: is not that of %s; restore both from one backup", f.DescriptorPath(), f.keyPath())
+		err = code.BadConfig.Errorf("%s: key: is not that of %s; restore both from one backup", f.DescriptorPath(), f.KeyPath())
 	}
 	return d, key, err
 }

@@ -12,7 +12,9 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/strictjson"
 )
@@ -151,8 +153,12 @@ func TestKeysArePrivateAndStay(t *testing.T) {
 	}
 	settings, err := config.LoadNode(f.ConfigPath("a0"))
 	check(t, err)
-	key, err := config.LoadKey(settings.Key) // which refuses a file that others can read
-	if check(t, err); key.Public() != before.Processes[0].Key {
+	file, _, err := keyring.ReadKeyFile(disk.OS, settings.Key)
+	check(t, err)
+	if info, _ := os.Stat(settings.Key); info.Mode().Perm() != 0o600 {
+		t.Errorf("the key file has the mode %v", info.Mode())
+	}
+	if file.Key.Public() != before.Processes[0].Key || settings.ID != file.ID {
 		t.Error("the node's key changed")
 	}
 }

@@ -32,7 +32,7 @@ const genesisShape = object({
   name: string,
   round_seconds: integer,
   authority: object({ threshold: integer, keys: listOf(key) }),
-  pools: listOf(listOf(object({ name: string, operator: string, address: string, key }))),
+  pools: listOf(listOf(object({ name: string, operator: string, address: string, key, operator_key: key }))),
   gateways: listOf(listingShape),
   grants: listOf(object({ key, from: integer, to: integer })),
   founding_keys: listOf(listOf(key)),
@@ -63,7 +63,11 @@ export function parseGenesis(json: string) {
     const keys = (hexKeys: string[]) => list(hexKeys.map((k) => unhex(k)));
     const terms = join(
       join(u32(g.version), text(g.name), u64(g.round_seconds), u32(g.authority.threshold), keys(g.authority.keys)),
-      list(g.pools.map((pool) => list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), unhex(n.key)))))),
+      list(
+        g.pools.map((pool) =>
+          list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), unhex(n.key), unhex(n.operator_key)))),
+        ),
+      ),
       list(g.gateways.map(encodeListing)),
       list(g.grants.map((grant) => join(unhex(grant.key), u64(grant.from), u64(grant.to)))),
       list(g.founding_keys.map(keys)),
@@ -111,6 +115,7 @@ function check(g: GenesisFile, termsId: Bytes) {
     rule(1 <= pool.length && pool.length <= MAX_POOL, `pools[${seat}]`, `must have 1 to ${MAX_POOL} nodes`);
     pool.forEach((node, i) => {
       rule(fits(node.operator), `pools[${seat}][${i}].operator`, "is empty or too long");
+      rule(soundSigningKey(unhex(node.operator_key)), `pools[${seat}][${i}].operator_key`, "is unusable");
       checkListing(node, `pools[${seat}][${i}]`);
     });
   });

@@ -29,6 +29,7 @@ const readCommittee = (d: Decoder) =>
       operator: d.bytes(255),
       address: d.bytes(255),
       identity: d.hash(),
+      operatorKey: d.hash(),
       signing: d.hash(),
       delivery: d.hash(),
     })),

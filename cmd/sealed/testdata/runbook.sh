@@ -28,13 +28,22 @@ load=$!
 dealers=($(nodes dealer))
 victim=${dealers[0]}
 
-: What to back up, and Lost disk
-tar -cf backup.tar $(home $victim)/{key,config.toml}
+: Lost disk
+stop $victim
+rm -r $(home $victim)/data
+await says 'dealer, silent'
+start $victim
+ready $victim
+
+: What to back up, and Locked out, after the loss of the whole machine
+tar -cf backup.tar $(home $victim)/config.toml
 stop $victim
 rm -r $(home $victim)
-await says 'dealer, silent'
 tar -xf backup.tar
 start $victim
+logged $victim 'locked out.*sealed operator reset'
+sealed operator reset --dir ${victim%-*} --config $(home $victim)/config.toml
+logged $victim 'the ledger lists this node.s key again'
 ready $victim
 
 : A damaged disk

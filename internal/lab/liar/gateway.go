@@ -56,7 +56,7 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 	if err != nil {
 		return nil
 	}
-	b := batch.Assemble(scope, j.self.Key.Public(), []*batch.Prepared{trade})
+	b := batch.Assemble(scope, j.self.ID, []*batch.Prepared{trade})
 	for _, seat := range rand.Perm(len(dealers))[:1+rand.IntN(j.size.Faulty())] {
 		flip(b.Manifest.ColumnRoots[seat][:])
 	}

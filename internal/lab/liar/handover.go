@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -31,9 +32,18 @@ func (i *insider) attemptOf(n *handover.Note) handover.Scope {
 	return handover.Scope{Ledger: i.ledger, Epoch: n.Epoch, Attempt: n.Attempt}
 }
 
-// posted returns the message by which this node posts body, in the attempt of n.
+// posted returns the message by which this node posts body, in the attempt of n. It signs
+// a complaint as a winner, and all else as a sitting dealer.
 func (i *insider) posted(n *handover.Note, body handover.Body) []byte {
-	return wire.Marshal(&ledger.Note{Handover: i.attemptOf(n).Sign(i.seat, i.self.Key, body)})
+	epoch := n.Epoch
+	if _, complaint := body.(*handover.Complaint); complaint {
+		epoch++
+	}
+	key := i.signer(epoch)
+	if key == nil {
+		key = sign.NewKey()
+	}
+	return wire.Marshal(&ledger.Note{Handover: i.attemptOf(n).Sign(i.seat, key, body)})
 }
 
 // A spoiler seals bad sub-shares to the f seats after its own, never complains of
@@ -80,11 +90,12 @@ func (a accuser) send(to peer.Addr, m peer.Method, data []byte) {
 		case *handover.Partial:
 			body.Value = wrong
 			a.lied()
+			data = a.posted(n, body)
 		case *handover.Resharing:
 			body.Vault[0] = wrong
 			a.lied()
+			data = a.posted(n, body)
 		}
-		data = a.posted(n, n.Body)
 	}
 	a.links.Send(to, m, data)
 }
@@ -126,8 +137,12 @@ func (d *deserter) gone(epoch uint64) bool {
 func (d *deserter) send(to peer.Addr, m peer.Method, data []byte) {
 	silent := m == remote.Whisper || m == remote.Vote && d.gone(order.EpochOf(data))
 	if n := noteIn(m, data); n != nil {
-		switch n.Body.(type) {
-		case *handover.Offer, *handover.Accept:
+		switch body := n.Body.(type) {
+		case *handover.Rekey:
+			if body.Offer() != nil {
+				d.from.CompareAndSwap(0, d.status().Epoch+1)
+			}
+		case *handover.Accept:
 			d.from.CompareAndSwap(0, n.Epoch+1)
 		default:
 			silent = true

@@ -36,7 +36,7 @@ type insider struct {
 
 func newInsider(m *Mask) *insider {
 	g := m.self.Genesis
-	_, seat, _ := g.Node(m.self.Key.Public())
+	_, seat, _ := g.Node(m.self.ID)
 	return &insider{Mask: m, ledger: g.ID(), size: g.Size(), seat: seat}
 }
 
@@ -92,7 +92,7 @@ func (i *insider) seatOf(to peer.Addr) int {
 func (i *insider) broadcast(m peer.Method, data []byte) {
 	for _, pool := range i.self.Genesis.Pools {
 		for _, n := range pool {
-			if n.Key != i.self.Key.Public() {
+			if n.Key != i.self.ID {
 				i.links.Send(remote.At(i.links, n).Addr, m, data)
 			}
 		}
@@ -104,7 +104,7 @@ func (i *insider) broadcast(m peer.Method, data []byte) {
 func (i *insider) lure(ctx context.Context, while func() bool) {
 	for pools := i.self.Genesis.Pools; follow.Sleep(ctx, plotEvery); {
 		pool := pools[rand.IntN(len(pools))]
-		if n := pool[rand.IntN(len(pool))]; n.Key != i.self.Key.Public() && while() {
+		if n := pool[rand.IntN(len(pool))]; n.Key != i.self.ID && while() {
 			vote := binary.BigEndian.AppendUint64([]byte{1}, i.status().Epoch+1)
 			i.links.Send(remote.At(i.links, n).Addr, remote.Vote, vote)
 		}

@@ -92,7 +92,7 @@ type request struct {
 // Self is the process that wears a mask.
 type Self struct {
 	Genesis *genesis.Genesis
-	Key     *sign.PrivateKey
+	ID      sign.PublicKey
 	Dir     string // a node's data; empty for a gateway
 }
 

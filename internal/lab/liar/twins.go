@@ -67,9 +67,10 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	second := &twin{Network: t.links, twins: t}
 	t.second.Store(second)
 	defer t.second.Store(nil)
-	// If it fails, the count of double proposals says so.
+	// It has no key file, and needs none to serve the seat. If it fails, the count of double proposals says so.
 	_ = node.Run(ctx, node.Config{
-		Genesis: t.self.Genesis, Key: t.self.Key, Dir: dir, FS: disk.OS, Network: second, Log: slog.New(slog.DiscardHandler),
+		Genesis: t.self.Genesis, ID: t.self.ID, KeyFile: filepath.Join(dir, "key"), KeyFS: disk.OS,
+		Dir: dir, FS: disk.OS, Network: second, Log: slog.New(slog.DiscardHandler),
 	})
 }
 

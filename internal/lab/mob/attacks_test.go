@@ -51,7 +51,7 @@ func calls[T any, P wire.Pointer[T]](count int, m peer.Method, request P) (frame
 }
 
 // mount keeps up as many links as a key may have.
-func (a attack) mount(ctx context.Context, key *sign.PrivateKey, victim devnet.Process) {
+func (a attack) mount(ctx context.Context, key credential, victim devnet.Process) {
 	config := pin.Client(func(sign.PublicKey) bool { return true })
 	config.NextProtos = []string{"sealed/1"}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Control: narrow}, Config: config}
@@ -68,10 +68,10 @@ func (a attack) mount(ctx context.Context, key *sign.PrivateKey, victim devnet.P
 	links.Wait()
 }
 
-func (a attack) press(ctx context.Context, key *sign.PrivateKey, conn *tls.Conn) {
+func (a attack) press(ctx context.Context, key credential, conn *tls.Conn) {
 	defer conn.NetConn().Close()
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
-	if peer.Introduce(conn, key.Public(), key) != nil {
+	if peer.Introduce(conn, key.id, key.secret) != nil {
 		return
 	}
 	if a.reads {

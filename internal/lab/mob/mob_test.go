@@ -10,7 +10,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +17,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -42,7 +40,7 @@ func TestMemory(t *testing.T) {
 	for _, a := range attacks {
 		t.Run(a.name, func(t *testing.T) {
 			s := newScene(t)
-			s.measure(func(ctx context.Context, key *sign.PrivateKey) { a.mount(ctx, key, s.victim) })
+			s.measure(func(ctx context.Context, key credential) { a.mount(ctx, key, s.victim) })
 		})
 	}
 }
@@ -51,7 +49,7 @@ func TestMemory(t *testing.T) {
 func TestHonestStandbys(t *testing.T) {
 	s := newScene(t)
 	var polls, columns timings
-	s.measure(func(ctx context.Context, key *sign.PrivateKey) {
+	s.measure(func(ctx context.Context, key credential) {
 		victim := s.reach(key)
 		newest, err := victim.Blocks(ctx, remote.BlocksRequest{})
 		if err != nil {
@@ -137,7 +135,7 @@ type scene struct {
 	*devnet.Cluster
 	t      *testing.T
 	victim devnet.Process
-	keys   []*sign.PrivateKey // of the standbys, none of which runs
+	keys   []credential // of the standbys, none of which runs
 	member *client.Member
 	first  *ledger.Block // with trades
 }
@@ -191,14 +189,25 @@ func (s *scene) fill() {
 	s.trade(ctx)
 }
 
-func (s *scene) key(p devnet.Process) *sign.PrivateKey {
-	key, err := config.LoadKey(filepath.Join(s.Dir, "processes", p.Name, "key"))
-	must(s.t, err)
-	return key
+// A credential is a node's ID and its node key.
+type credential struct {
+	id     sign.PublicKey
+	secret *sign.PrivateKey
 }
 
-func (s *scene) reach(key *sign.PrivateKey) remote.Node {
-	links, _ := peer.New(key, peer.Options{}) // it fails only to listen
+// key is for a node that is not running, and has no rekey on its way.
+func (s *scene) key(p devnet.Process) credential {
+	keys, err := s.CopyKeys(p)
+	must(s.t, err)
+	if len(keys) != 1 {
+		s.t.Fatalf("%s stopped in the middle of a rekey", p.Name)
+	}
+	return credential{p.Key, keys[0]}
+}
+
+func (s *scene) reach(key credential) remote.Node {
+	links, _ := peer.New(key.secret, peer.Options{}) // it fails only to listen
+	links.Show(key.id, key.secret)
 	s.t.Cleanup(func() { links.Close() })
 	return remote.Node{Network: links, Addr: peer.Addr{Key: s.victim.Key, Address: s.victim.Address}}
 }
@@ -221,7 +230,7 @@ func (s *scene) trade(ctx context.Context) *timings {
 }
 
 // measure has all standbys but one act. That one asks for old blocks, as if to catch up.
-func (s *scene) measure(act func(context.Context, *sign.PrivateKey)) {
+func (s *scene) measure(act func(context.Context, credential)) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), duration)
 	defer cancel()
 	began, before := time.Now(), s.peak()

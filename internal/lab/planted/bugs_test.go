@@ -41,14 +41,14 @@ var bugs = []bug{
 	}, []string{"P9: an invalid share is stored", "P9: an honest dealer accepted"}},
 
 	{"old secrets are not erased", []edit{
-		{"internal/handover/participant.go", "k.Epoch < in.Tip", "false"},
-		{"internal/node/grace.go", "n.keyring.Retire(signed)", "nil"},
+		{"internal/handover/participant.go", "k.Epoch < s.sitting.Epoch", "false"},
+		{"internal/custody/custody.go", "k.ring.Retire(first)", "nil"},
 	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
 
 	{"old secrets are erased late", []edit{
-		{"internal/handover/participant.go", "k.Epoch < in.Tip", "k.Epoch < in.Tip && p.late.elapsedMs(in.NowMs) >= 20_000"},
-		{"internal/handover/participant.go", "duties duties\n", "duties duties\nlate timer\n"},
-		{"internal/node/grace.go", "n.keyring.Retire(signed)", "nil"},
+		{"internal/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 20_000"},
+		{"internal/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
+		{"internal/custody/custody.go", "k.ring.Retire(first)", "nil"},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"old key shares are not removed", []edit{
@@ -57,7 +57,7 @@ var bugs = []bug{
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"founding keys are kept", []edit{
-		{"internal/node/founding.go", "disk.Shred(disk.OS, n.FoundingKey)", `disk.Shred(disk.OS, "")`},
+		{"internal/custody/files.go", "disk.Shred(k.KeyFS, k.FoundingKey)", `disk.Shred(k.KeyFS, "")`},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"duplicates are not looked for", []edit{
@@ -67,7 +67,7 @@ var bugs = []bug{
 
 	{"a node serves another log", []edit{
 		{"internal/node/serve.go", "room -= weight(b)", `room -= weight(b)
-			if v.seat == 0 && v.names[from] == "" && !r.Manifests {
+			if v.seat == 0 && v.names[from.Key] == "" && !r.Manifests {
 				reply.Blocks[len(reply.Blocks)-1].Header.TimeMs++
 			}`},
 	}, []string{"P4: the nodes' logs differ"}},
@@ -128,5 +128,5 @@ var longGrace = bug{"the grace is too long", []edit{
 
 // earlyErasure needs one with no handover, after which the secrets would be rightly gone.
 var earlyErasure = bug{"a sitting dealer's secrets are erased", []edit{
-	{"internal/node/grace.go", "n.keyring.Retire(signed)", "n.keyring.Retire(signed + 1)"},
+	{"internal/custody/custody.go", "k.ring.Retire(first)", "k.ring.Retire(first + 1)"},
 }, []string{"P2: an ack is not backed"}}

@@ -94,7 +94,7 @@ func RunNode(ctx context.Context, path string, log io.Writer) error {
 			return err
 		}
 	}
-	return run(ctx, path, &c.Process, c.Dir, o, daemon.RunNode)
+	return run(ctx, path, &c.Process, liar.Self{ID: c.ID, Dir: c.Dir}, o, daemon.RunNode)
 }
 
 // RunGateway is daemon.RunGateway for a puppet.
@@ -103,16 +103,16 @@ func RunGateway(ctx context.Context, path string, log io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return run(ctx, path, &c.Process, "", daemon.Options{Log: log}, daemon.RunGateway)
-}
-
-func run(ctx context.Context, path string, c *config.Process, dir string, o daemon.Options,
-	process func(context.Context, string, daemon.Options) error) (err error) {
-	self := liar.Self{Dir: dir}
-	if self.Genesis, err = genesis.Load(c.Genesis); err != nil {
+	key, err := config.LoadKey(c.Key)
+	if err != nil {
 		return err
 	}
-	if self.Key, err = config.LoadKey(c.Key); err != nil {
+	return run(ctx, path, &c.Process, liar.Self{ID: key.Public()}, daemon.Options{Log: log}, daemon.RunGateway)
+}
+
+func run(ctx context.Context, path string, c *config.Process, self liar.Self, o daemon.Options,
+	process func(context.Context, string, daemon.Options) error) (err error) {
+	if self.Genesis, err = genesis.Load(c.Genesis); err != nil {
 		return err
 	}
 	p := &puppet{strings: Strings(path), panel: cable.NewPanel(), mask: liar.NewMask(self), log: o.Log}

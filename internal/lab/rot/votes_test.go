@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
@@ -132,10 +131,9 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 	var saved handover.Saved
 	c.must(wire.Unmarshal(keyring.New(disk.OS, c.DataDir(liar)).Peek(), &saved))
 	signing := sign.KeyFromSeed(saved.Secrets[len(saved.Secrets)-1].Signing)
-	identity, err := config.LoadKey(filepath.Join(c.Dir, "processes", liar.Name, "key"))
+	links, err := peer.New(signing, peer.Options{})
 	c.must(err)
-	links, err := peer.New(identity, peer.Options{})
-	c.must(err)
+	links.Show(liar.Key, signing)
 	defer links.Close()
 
 	chain, be := ledger.SealChain(c.Genesis.ID(), sitting), binary.BigEndian

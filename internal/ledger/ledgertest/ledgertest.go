@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/seal/sealtest"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -25,6 +26,7 @@ type Ledger struct {
 	State     *ledger.State
 	Blocks    []*ledger.Block // from height 1
 	Manifests map[batch.ID]*batch.Manifest
+	Operator  *sign.PrivateKey   // of every node
 	Authority []*sign.PrivateKey // any two will do
 	Gateway   *sign.PrivateKey
 	Member    *share.Keys
@@ -47,7 +49,7 @@ func (x index) Saved(ids []share.ID, saved []bool) error {
 // New returns a ledger in round 1, with two nodes for each seat.
 func New(t testing.TB, seats int) *Ledger {
 	l := &Ledger{
-		t: t, Gateway: sign.NewKey(), Member: share.NewKeys([32]byte{1}), nowMs: 1_800_000_000_000,
+		t: t, Operator: sign.NewKey(), Gateway: sign.NewKey(), Member: share.NewKeys([32]byte{1}), nowMs: 1_800_000_000_000,
 		Manifests: make(map[batch.ID]*batch.Manifest), saved: make(index),
 		participants: make(map[sign.PublicKey]*handover.Participant),
 	}
@@ -63,12 +65,12 @@ func New(t testing.TB, seats int) *Ledger {
 		key, name := sign.NewKey(), fmt.Sprint("n", i)
 		keys, founding = append(keys, key), append(founding, sign.NewKey())
 		g.FoundingKeys[i%seats] = append(g.FoundingKeys[i%seats], founding[i].Public())
-		g.Pools[i%seats] = append(g.Pools[i%seats], committee.Node{Name: name, Operator: name, Address: name + ":1", Key: key.Public()})
+		g.Pools[i%seats] = append(g.Pools[i%seats], committee.Node{Name: name, Operator: name, Address: name + ":1", Key: key.Public(), OperatorKey: l.Operator.Public()})
 	}
 	g.DrawAlone("test")
 	l.check(g.Check())
 	for i, key := range keys {
-		p, err := handover.NewParticipant(ledger.Rules(g), key, nil, rand.Reader)
+		p, err := handover.NewParticipant(ledger.Rules(g), ratchet.First(key), nil, rand.Reader)
 		l.check(err)
 		p.Found(founding[i])
 		l.participants[key.Public()] = p
@@ -146,15 +148,20 @@ func (l *Ledger) finishHandover() {
 	for epoch := l.State.Committee.Epoch; ; {
 		var p ledger.Proposal
 		for _, participant := range l.participants {
-			in := handover.Input{NowMs: l.nowMs, CaughtUp: true, Ready: true, Tip: l.State.Tip.Epoch}
-			for _, note := range participant.Step(l.State.Handover, in).Notes {
+			in := handover.Input{NowMs: l.nowMs, CaughtUp: true, Ready: true}
+			out := participant.Step(l.State.Handover, in)
+			if out.Rekey != nil {
+				out.Notes = append(out.Notes, out.Rekey)
+			}
+			for _, note := range out.Notes {
 				p.Notes = append(p.Notes, ledger.Note{Handover: note})
 			}
 		}
 		if l.State.Committee.Epoch > epoch {
 			return
 		}
-		if l.Add(p); len(l.Blocks) > 1000 {
+		l.Add(p)
+		if len(l.Blocks) > 1000 {
 			l.t.Fatal("the handover does not end")
 		}
 	}

@@ -45,10 +45,36 @@ type note struct {
 	ledger.Note
 	hash    digest.Hash
 	sender  sign.PublicKey
+	class   class
 	expires time.Time
 
 	screened *handover.State // what verdict is for
 	verdict  error
+}
+
+// A class is a kind of note that has room of its own. The notes that need no seat's key
+// have one place each for every node. So hundreds of lying standbys hold little room, and
+// whoever has only a node's key cannot crowd out the notes of its seat or its operator.
+type class uint8
+
+const (
+	ordinary class = iota
+	ask
+	rekey
+	reset
+)
+
+// classify returns a note's class, and whose room it takes.
+func classify(n *ledger.Note, from sign.PublicKey) (class, sign.PublicKey) {
+	switch r := handover.RekeyIn(n.Handover); {
+	case r != nil && r.IsReset():
+		return reset, r.Node
+	case r != nil:
+		return rekey, r.Node
+	case handover.IsAsk(n.Handover):
+		return ask, from
+	}
+	return ordinary, from
 }
 
 // screen is s.Screen, which decodes the note, done once for each handover state.
@@ -109,7 +135,12 @@ func (a *Agenda) Post(n ledger.Note, sender sign.PublicKey, now time.Time) error
 	if a.Knows(hash, now) {
 		return nil
 	}
-	if count(a.notes, func(other *note) bool { return other.sender == sender }) >= notesPerSender {
+	class, sender := classify(&n, sender)
+	waiting := count(a.notes, func(other *note) bool { return other.sender == sender && other.class == class })
+	if class != ordinary && waiting > 0 {
+		return nil // the ledger would take only one of them
+	}
+	if waiting >= notesPerSender {
 		return code.Overloaded.Errorf("%d notes of this sender are waiting", notesPerSender)
 	}
 	// A decree that stayed past its expiry would call for blocks that cannot hold it.
@@ -117,7 +148,7 @@ func (a *Agenda) Post(n ledger.Note, sender sign.PublicKey, now time.Time) error
 	if n.Decree != nil && n.Decree.Expiry().Before(expires) {
 		expires = n.Decree.Expiry()
 	}
-	a.notes = append(a.notes, &note{Note: n, hash: hash, sender: sender, expires: expires})
+	a.notes = append(a.notes, &note{Note: n, hash: hash, sender: sender, class: class, expires: expires})
 	return nil
 }
 

@@ -110,7 +110,7 @@ func New(t testing.TB, n quorum.Size) *World {
 		key, name := sign.NewKey(), fmt.Sprint("n", seat)
 		founders.signers = append(founders.signers, sign.NewKey())
 		g.FoundingKeys = append(g.FoundingKeys, []sign.PublicKey{founders.signers[seat].Public()})
-		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key.Public()}})
+		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key.Public(), OperatorKey: key.Public()}})
 	}
 	g.DrawAlone("test")
 	w := &World{

@@ -1,0 +1,271 @@
+// Package custody is the one owner of a node's secrets: its node keys, its founding key,
+// and its keys and shares for each epoch.
+//
+// A [handover.Participant] decides when each of them is made, used and erased. A [Keeper]
+// connects that state machine to the disk, the network and the clock. Nothing else writes
+// or erases a secret on the disk. The node gets a copy of the sitting epoch's keys, which it
+// keeps in memory alone.
+package custody
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	stepEvery = 250 * time.Millisecond
+	// mendEvery is how long damage to a secret's file can go unnoticed by a running
+	// node, which can mend it from memory.
+	mendEvery = 5 * time.Second
+)
+
+// Files says where a node's secrets lie.
+type Files struct {
+	FS  disk.FS // of Dir
+	Dir string  // the node's data folder, which holds each epoch's secrets
+
+	// These lie outside Dir, so that a node whose data is lost can return by itself.
+	KeyFS       disk.FS
+	Key         string
+	FoundingKey string // empty for a node that is not in genesis
+}
+
+// Config is what a Keeper needs.
+type Config struct {
+	Genesis *genesis.Genesis
+	ID      sign.PublicKey
+	Files
+	Network peer.Network
+	Log     *slog.Logger
+	// ResetCommand is what the alarm tells the operator to run.
+	ResetCommand string
+}
+
+// A Host is the node, as its Keeper sees it. State and Changed must not wait for a disk.
+// The rest are called by one goroutine, and an error from any of them stops the Keeper.
+type Host interface {
+	// State returns the ledger as of the last block that is durable on the node's disk.
+	State() *ledger.State
+	// Changed returns a channel that is closed when State, or the node's readiness, next changes.
+	Changed() <-chan struct{}
+	// Readiness reports whether the node has caught up, and whether it holds its columns too.
+	Readiness() (caughtUp, ready bool)
+
+	// BeginRecord durably begins the record of what the dealer signs in the sitting epoch.
+	BeginRecord(*ledger.State) error
+	// Seat gives the host its keys for the sitting epoch, or nil if it has none. It is called
+	// for each epoch, and again when the keys change. The host erases its copy.
+	Seat(*ledger.State, *handover.Keys) error
+	// Stepped follows every step, and comes before its notes are sent.
+	Stepped() error
+	// Post offers a note to the node's own agenda.
+	Post(*ledger.Note)
+	// Blame reports a dealer's false late opening.
+	Blame(id sign.PublicKey, err error)
+}
+
+// A Keeper keeps the secrets of one node.
+type Keeper struct {
+	Config
+	ring        *keyring.Ring
+	participant *handover.Participant // only drive touches it, and the fields below
+	keyFile     []byte                // what the key file should contain; nil if it is lost
+	seated      uint64                // one more than the epoch that the host was last told of
+	alarm       alarm
+
+	lockedOut  atomic.Bool
+	whispers   chan whisper                  // has room for every seat's
+	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
+	resets     chan reset
+}
+
+// Open loads a node's secrets, and shows its keys on the network. s is the ledger as the
+// node's own disk has it. A node whose key file is lost opens all the same, locked out. One
+// whose secrets of an epoch are lost gets new ones by a refresh.
+func Open(c Config, s *ledger.State) (*Keeper, error) {
+	k := &Keeper{
+		Config: c, ring: keyring.New(c.FS, c.Dir),
+		whispers: make(chan whisper, whispersPerSeat*quorum.MaxSeats), resets: make(chan reset, 1),
+	}
+	key, err := k.loadKeyFile()
+	if err != nil {
+		return nil, err
+	}
+	saved, lost, err := k.ring.Load(s.Committee.Epoch)
+	defer clear(saved)
+	if err != nil {
+		return nil, err
+	}
+	if len(lost) > 0 {
+		k.Log.Error("both copies of a secrets file are damaged, so this node may have no keys until a refresh; "+
+			"leave the files where they are", "files", lost)
+	}
+	k.participant, err = handover.NewParticipant(ledger.Rules(c.Genesis), key, saved, rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	k.participant.Found(k.loadFoundingKey(s.Committee))
+	k.lockedOut.Store(k.participant.LockedOut())
+	k.show()
+	return k, nil
+}
+
+// LockedOut reports whether the node's key is not the one that the ledger lists.
+func (k *Keeper) LockedOut() bool { return k.lockedOut.Load() }
+
+// Run works until ctx ends, which is no error, or until the disk is in doubt.
+func (k *Keeper) Run(ctx context.Context, host Host) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return k.drive(ctx, host) })
+	tasks.Go(func() error { return k.retire(ctx, host) })
+	tasks.Go(func() error { return k.sendResets(ctx) })
+	return tasks.Wait()
+}
+
+// retire erases each epoch's secrets from the disk once its closing block is durable. It
+// runs beside drive, because on a slow disk that may be waiting for a sync.
+func (k *Keeper) retire(ctx context.Context, host Host) error {
+	for first := uint64(0); ; {
+		changed := host.Changed()
+		if sitting := host.State().Committee.Epoch; sitting > first {
+			first = sitting
+			if err := errors.Join(k.ring.Retire(first), k.destroyFoundingKey()); err != nil {
+				return fmt.Errorf("erasing old secrets: %w", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+// drive steps the participant after every block and a few times a second.
+func (k *Keeper) drive(ctx context.Context, host Host) error {
+	tick := time.NewTicker(stepEvery)
+	defer tick.Stop()
+	var mended time.Time
+	for {
+		changed := host.Changed()
+		in := handover.Input{NowMs: uint64(time.Now().UnixMilli())}
+		in.CaughtUp, in.Ready = host.Readiness() // before the state, which is then one that has caught up
+		s := host.State()
+		err := k.step(host, s, in)
+		if err == nil && time.Since(mended) >= mendEvery {
+			mended, err = time.Now(), k.mend()
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		case <-tick.C:
+		case w := <-k.whispers:
+			if err := k.receive(host, s, w); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
+	tookReset := k.takeReset(s)
+	if err := k.act(host, s, k.participant.Step(s.Handover, in)); err != nil {
+		return err
+	}
+	k.raiseAlarm(s)
+	if tookReset {
+		return disk.Shred(k.KeyFS, k.Key+keyring.ResetSuffix)
+	}
+	return nil
+}
+
+func (k *Keeper) receive(host Host, s *ledger.State, w whisper) error {
+	k.whispering[w.seat].Add(-1)
+	out, err := k.participant.Receive(s.Handover, w.from, w.message)
+	if err != nil && !errors.Is(err, code.Replayed) && !errors.Is(err, code.Unavailable) {
+		host.Blame(w.from, err)
+	}
+	return k.act(host, s, out)
+}
+
+// act carries out the participant's output. Secrets reach the disk before anything that
+// depends on them leaves.
+func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
+	defer clear(out.Save)
+	if out.NewlySeated {
+		if err := host.BeginRecord(s); err != nil {
+			return err
+		}
+	}
+	if out.Save != nil {
+		if err := k.ring.Save(out.Save); err != nil {
+			return err
+		}
+	}
+	// The next epoch's first vote does not wait for the key file, which only the notes depend on.
+	if epoch := s.Committee.Epoch; out.KeysChanged || k.seated != epoch+1 {
+		k.seated = epoch + 1
+		if err := host.Seat(s, k.participant.Keys(epoch)); err != nil {
+			return err
+		}
+	}
+	if err := host.Stepped(); err != nil {
+		return err
+	}
+	if out.KeyFile != nil {
+		clear(k.keyFile)
+		k.keyFile = out.KeyFile
+		if err := keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile); err != nil {
+			return err
+		}
+	}
+	if out.KeysChanged || out.Save != nil || out.KeyFile != nil {
+		k.show()
+	}
+	k.send(host, s, out)
+	return nil
+}
+
+func (k *Keeper) show() {
+	keys := k.participant.Shown()
+	k.Network.Show(k.ID, keys...)
+	for _, key := range keys {
+		clear(key[:])
+	}
+}
+
+// mend writes again from memory any file that is damaged or missing.
+func (k *Keeper) mend() error {
+	mended, err := k.ring.Mend()
+	if err == nil && !k.keyFileIsWhole() {
+		mended, err = append(mended, k.Key), keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile)
+	}
+	if err != nil {
+		return fmt.Errorf("mending the files of secrets: %w", err)
+	}
+	if len(mended) > 0 {
+		k.Log.Warn("wrote secrets files again from a good copy", "files", mended)
+	}
+	return nil
+}

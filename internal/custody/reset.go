@@ -1,0 +1,99 @@
+package custody
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ledger"
+)
+
+const (
+	// alarmEvery is how often the log repeats that the node is locked out.
+	alarmEvery = time.Minute
+	// resetTimeout is how long one gateway can hold up a reset, before another is tried.
+	resetTimeout = 2 * time.Second
+)
+
+// An alarm remembers what the operator was last told.
+type alarm struct {
+	told    time.Time
+	refusal string // why the reset file was not taken up
+}
+
+// raiseAlarm keeps the log and LockedOut in step with the participant.
+func (k *Keeper) raiseAlarm(s *ledger.State) {
+	locked := k.participant.LockedOut()
+	was := k.lockedOut.Swap(locked)
+	switch {
+	case !locked && was:
+		k.alarm = alarm{}
+		k.Log.Info("the ledger lists this node's key again", "height", s.Tip.Height)
+	case k.participant.WantsReset() && time.Since(k.alarm.told) >= alarmEvery:
+		k.alarm.told = time.Now()
+		k.Log.Error("locked out: this node does not have the key that the ledger lists for it. If its key file was not lost "+
+			"or restored, somebody else has used a copy, so secure the machine first. Then reset it with the operator's key",
+			"run", k.ResetCommand, "height", s.Tip.Height)
+	}
+}
+
+// takeReset offers the participant the operator's reset file, if the node is locked out
+// and there is one. It reports whether the file was taken, and is to be erased.
+func (k *Keeper) takeReset(s *ledger.State) bool {
+	if !k.participant.WantsReset() {
+		return false
+	}
+	path := k.Key + keyring.ResetSuffix
+	file, _, err := keyring.ReadKeyFile(k.KeyFS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	if err == nil {
+		err = k.participant.TakeReset(s.Handover, file)
+	}
+	if err == nil {
+		k.Log.Info("took up the operator's reset", "file", path)
+		return true
+	}
+	if refusal := err.Error(); refusal != k.alarm.refusal {
+		k.alarm.refusal = refusal
+		k.Log.Error("cannot use the reset; remove the file and make a new one", "file", path, "error", err)
+	}
+	return false
+}
+
+// A reset is an encoded ledger.Note on its way to one of the gateways.
+type reset struct {
+	note     []byte
+	gateways []genesis.Gateway
+}
+
+// sendResets posts through a gateway, as the authority does, because the dealers take no
+// note from a node whose key they do not know.
+func (k *Keeper) sendResets(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case r := <-k.resets:
+			if len(r.gateways) > 0 {
+				k.sendReset(ctx, r.gateways[rand.IntN(len(r.gateways))], r.note)
+			}
+		}
+	}
+}
+
+func (k *Keeper) sendReset(ctx context.Context, g genesis.Gateway, note []byte) {
+	gateway := api.NewClient(api.Audience{Ledger: k.Genesis.ID(), Gateway: g.Key}, g.Address)
+	defer gateway.Close()
+	call, cancel := context.WithTimeout(ctx, resetTimeout)
+	defer cancel()
+	if err := gateway.Post(call, note); err != nil && ctx.Err() == nil {
+		k.Log.Warn("a gateway did not take this node's reset, which will be sent again", "gateway", g.Name, "error", err)
+	}
+}

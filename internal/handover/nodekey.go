@@ -1,0 +1,120 @@
+package handover
+
+import (
+	"encoding/binary"
+	"io"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ratchet"
+)
+
+// courierMs is how long a node leaves a routine rekey with one dealer before it picks
+// another. A dealer's turn to propose comes within about 13 s.
+const courierMs = 15_000
+
+// A courier is the one dealer to which a node sends a routine rekey. If 600 nodes each
+// dialled all 64 dealers, the handshakes alone would hold up the new committee.
+type courier struct {
+	seat   int
+	chosen timer
+	sent   timer
+}
+
+// LockedOut reports whether the node's key is not the one that the ledger lists, as of the
+// last Step. The node then signs no rekey, but goes on serving a seat whose keys it holds.
+func (p *Participant) LockedOut() bool {
+	return p.verdict == ratchet.LockedOut || p.verdict == ratchet.Resetting
+}
+
+// WantsReset reports whether TakeReset would accept a reset that is new enough.
+func (p *Participant) WantsReset() bool { return p.verdict == ratchet.LockedOut }
+
+// TakeReset replaces the node's key file by one from its operator, or erases that one and
+// says why not. It does so only while the node is locked out, since the key that it would
+// otherwise destroy may be a seat's voting key. The next Step has the file saved.
+func (p *Participant) TakeReset(s *State, reset *ratchet.File) error {
+	if err := p.checkReset(s, reset); err != nil {
+		reset.Erase()
+		return err
+	}
+	p.key.Erase()
+	p.key, p.verdict, p.keyDirty, p.courier = reset, ratchet.Resetting, true, courier{}
+	return nil
+}
+
+func (p *Participant) checkReset(s *State, reset *ratchet.File) error {
+	e := s.keys.Entry(p.key.ID)
+	if !p.WantsReset() || e == nil {
+		return code.Unavailable.Errorf("a node takes up a reset only while the ledger lists it and it is locked out")
+	}
+	if reset.Key != nil || reset.Pending == nil || !reset.Pending.Note.IsReset() {
+		return code.Malformed.Errorf("it is a key file, but no reset")
+	}
+	switch note := &reset.Pending.Note; {
+	case reset.ID != e.ID || note.Node != e.ID || !note.Signed(s.rules.Ledger, e.Operator):
+		return code.Unauthenticated.Errorf("it is not signed for this node and ledger by the operator's key %v", e.Operator)
+	case note.Generation <= e.Generation && note.Hash(s.rules.Ledger) != e.Note:
+		return code.Replayed.Errorf("its generation is %d, but the ledger has %d", note.Generation, e.Generation)
+	}
+	return nil
+}
+
+// followKey holds the key file against the ledger, and erases a key that the ledger has replaced.
+func (p *Participant) followKey(s *State) {
+	var changed bool
+	p.verdict, changed = p.key.Follow(s.rules.Ledger, s.keys.Entry(p.key.ID))
+	if changed {
+		p.keyDirty, p.courier = true, courier{}
+	}
+}
+
+// mayRekey reports whether the node can sign a new rekey now.
+func (p *Participant) mayRekey() bool { return p.verdict == ratchet.Current && p.key.Pending == nil }
+
+func (p *Participant) rekey(s *State, offer []byte) {
+	p.key.Rekey(s.rules.Ledger, s.drawsEnded(), offer, p.rand)
+	p.keyDirty = true
+}
+
+// postRekey rekeys once after each draw, and repeats the pending note until the ledger has it.
+func (p *Participant) postRekey(s *State, nowMs uint64) {
+	e := s.keys.Entry(p.key.ID)
+	if e == nil || !s.serves(e) {
+		return
+	}
+	if p.mayRekey() && e.Draws < s.drawsEnded() {
+		p.rekey(s, nil)
+	}
+	if p.key.Pending == nil || p.verdict != ratchet.Current && p.verdict != ratchet.Resetting {
+		return
+	}
+	// A winner's offer is in this note or waits behind it, and the handover waits for that.
+	seat := s.wonSeat(p.key.ID)
+	urgent := seat >= 0 && s.phase == Keying && !s.offered.Has(seat)
+	hastened := urgent && !p.duties.hastened
+	if !p.courier.sent.every(repeatMs, nowMs) && !hastened {
+		return
+	}
+	note := (&Rekey{p.key.Pending.Note}).Encode()
+	switch {
+	case p.verdict == ratchet.Resetting:
+		p.out.Reset = note
+	case urgent:
+		p.out.Rekey, p.out.RekeyTo = note, s.size().All()
+	default:
+		p.out.Rekey, p.out.RekeyTo = note, p.courier.pick(s.size(), nowMs, p.rand)
+	}
+	p.duties.hastened = p.duties.hastened || urgent
+}
+
+// pick chooses at random, so that liars cannot know whose rekeys they will be left with.
+func (c *courier) pick(n quorum.Size, nowMs uint64, rand io.Reader) (to quorum.Seats) {
+	if c.chosen.every(courierMs, nowMs) {
+		var random [8]byte
+		mustRead(rand, random[:])
+		c.seat = int(binary.BigEndian.Uint64(random[:]) % uint64(n))
+	}
+	to.Add(c.seat)
+	return to
+}

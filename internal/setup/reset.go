@@ -1,0 +1,53 @@
+package setup
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ratchet"
+)
+
+// Reset writes a new file that holds a new key for a node, and the operator's signature
+// on it. The node takes the file up if it is locked out, and posts the reset itself.
+func (f Folder) Reset(node *config.Node, out string, now time.Time) error {
+	g, err := genesis.Load(node.Genesis)
+	if err != nil {
+		return err
+	}
+	operator, err := config.LoadKey(f.KeyPath())
+	if err != nil {
+		return err
+	}
+	// A node that joined by decree is not in genesis, and checks the signature itself.
+	if listed, _, found := g.Node(node.ID); found && listed.OperatorKey != operator.Public() {
+		return code.Unauthenticated.Errorf("%s is run by %s, whose key is not the one in %s; give that operator's folder", listed.Name, listed.Operator, f)
+	}
+	generation, err := f.nextGeneration(now)
+	if err != nil {
+		return err
+	}
+	return keyring.CreateKeyFile(out, ratchet.Reset(g.ID(), node.ID, generation, operator, rand.Reader))
+}
+
+// nextGeneration is the time of day, because this tool cannot see the ledger. It always
+// exceeds the last one too. Otherwise a reset that was made by a fast clock, and copied but
+// never used, would outrank the later ones.
+func (f Folder) nextGeneration(now time.Time) (uint64, error) {
+	path, generation := f.path("generation"), uint64(max(now.Unix(), 1))
+	switch last, err := disk.Load(disk.OS, path); {
+	case err == nil && len(last) == 8:
+		generation = max(generation, binary.BigEndian.Uint64(last)+1)
+	case !errors.Is(err, fs.ErrNotExist):
+		return 0, code.BadConfig.Errorf("%s is damaged or unreadable; restore it from the folder's backup, "+
+			"or remove it if this machine's clock has never been fast", path)
+	}
+	return generation, disk.Replace(disk.OS, path, binary.BigEndian.AppendUint64(nil, generation))
+}

@@ -1,0 +1,55 @@
+# Node keys: making an old copy worthless
+
+## The problem
+
+An independent audit of 55a26c1 showed that the re-sharing was not proactive. Every note was signed by an identity key that never changed, and that the guide told operators to back up.
+Whoever had once copied it could offer keys in the node's name at any later draw, and was dealt its vault share. With 21 liars, one such copy forged the 43rd accept, after which no trade
+could ever be read again. An ex-dealer that was kept from the next committee's blocks never erased.
+
+## The design, and what was taken from the reviews
+
+The rules of [the specification](../docs/spec/keys.md) are those of an independent design study, with the amendments of a second reader who attacked it. The study's figures, not ours:
+it weighed four designs (a ratchet with an alarm and a reset, at 7 rules; keys that wait a round, 9; disputes and holds, 13; an online signer at each operator), and its symbolic
+model of the first had no breach in 1,000,000 runs. We built the first, and added no dispute, hold or clock. What follows is what the study left open, and what we chose.
+
+### Proofs inside the link, and not a certificate for each key
+
+The study has a link's standing follow its key, and its attacker priced the obvious way: one TLS certificate for each key, and so new links at every rekey, at 0.8 s of CPU for each dealer.
+That way also leaves a gap. A node erases its old key when it sees the block, and a peer that is one block behind would take it for a stranger, of whom it keeps 32.
+
+We did not build that. Each end signs the TLS channel binding with the keys that it holds, and sends a new introduction when they change. A rekey then costs one signature and one check on each
+open link, and no handshake. The peer remembers the keys that it has verified, so there is no gap. A proof is checked only when the ledger lists its key, and a false one closes the link, so a stranger
+gets one check for each handshake and needs no limiter. Nodes also stopped asking for client certificates, which removes the parsing that let a stranger exhaust their memory.
+The price is half a round trip more for each new link, and that a link outlives a rekey, which the specification lists as a limit.
+
+**A wrong guess.** The first version demanded the seat's voting key of every dealer that was called, except for four kinds of fetch that were listed by name. A gateway that restarted then asked the founders for the tip
+under founding keys that no longer existed, and never became ready. The lab's run with a loss of power found it. The rule is now the reverse: no public method demands a key, and the one claim that must count, a height in a catch-up, has a call of its own.
+
+### A routine rekey goes to one dealer
+
+Every note used to go to all 64 dealers. For 536 standbys that is 34,000 handshakes in the second after a handover. A routine rekey has a whole round to be ordered, so it goes to one dealer, and
+to another every 15 s. That also spreads the 600 rekeys over 64 proposers' blocks. The dealer is drawn at random, or 21 liars in a row would hold the same nodes' rekeys back in every round. Winners still send to all, since the handover waits for them.
+
+### The note says how many draws its author had seen
+
+If the ledger recorded only when it took a rekey, one that was made before a copy and ordered after the draw would count as that round's, although the copy holds its next key. With the author's own count in the note,
+"has rekeyed since the draw" means what the promise needs. It also shows that an ex-dealer has seen the closing block, and so has erased.
+
+### Two nodes may share a key
+
+Refusing a next key that another node has looked tidier. But a thief who copies a key file in mid-rekey could then give the pending key to a node of his own first. The true node's rekey would be refused for ever with no alarm,
+and the copy would stay good. Only liars and exposed nodes can share a key, and the engine already tolerates that, so the ledger allows it.
+
+### The key file holds two copies, in one file
+
+An epoch's secrets have a twin file. A twin of the key file would have to be moved, guarded and kept out of backups with it, and would silently undo an operator's deliberate replacement. So both copies share one file.
+
+### A reset through a gateway needs no limiter
+
+Decrees have one, because each replay goes to 64 dealers. A reset goes to one dealer at random, and the node repeats it every second, so a replay costs the dealers no more than it costs its sender.
+
+## What it changed elsewhere
+
+- A node can no longer come back in another pool, so the test of that went, and `TestAnIDIsNeverListedAgain` took its place.
+- A dealer that has lost its keys no longer counts towards another node's catch-up. With more than f of those nobody could vote in any case.
+- Secrets leave the disk at the closing block, and not at the next committee's first. `TestOldSecretsAreDestroyed` and `TestNoClockOrRestartDelaysAnErasure` demand the earlier time.
