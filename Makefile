@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
+.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -14,6 +14,7 @@ build:
 # Go's own summary comes last. To add a check, add its target to a line.
 test: lint
 	$(MAKE) -j $(call each,8) test-planted test-seeds test-console test-typescript test-arithmetic
+	$(MAKE) test-disks
 	$(MAKE) test-workloads
 	$(MAKE) test-go
 
@@ -34,7 +35,7 @@ test-go:
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
 	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \
-	go test -count 1 -race -timeout 30m -p $(call each,4) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$); rest=$$?; \
+	go test -count 1 -race -timeout 30m -p $(call each,4) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$ -e /lab/rot$$); rest=$$?; \
 	wait $$store && exit $$rest
 
 # Handovers and catch-up in simulation, with more seeds. It takes the CPU that others leave.
@@ -57,6 +58,14 @@ test-typescript:
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:
 	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -planted
+
+# Clusters of real processes whose files are damaged. Each has nine processes, and mostly waits.
+test-disks:
+	go test -count 1 -parallel $(call each,2) -timeout 30m ./internal/lab/rot
+
+# A bit in each kind of file by itself, in about a hundred clusters. ARGS='-flip-seed 2' flips other bits.
+test-disks-matrix:
+	go test -count 1 -parallel $(call each,2) -timeout 2h ./internal/lab/rot -run ABitIn -matrix $(ARGS)
 
 # The hand-written arithmetic against outside references, on AVX-512 IFMA, AVX2, pure Go
 # and 386. A path that this machine cannot run is reported as skipped.

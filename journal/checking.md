@@ -10,7 +10,7 @@ Figures are from a 32-core Xeon, shared with other work, at load averages in the
 
 Only the chosen option was built. The others were set aside on paper.
 
-**Count with other code.** `check/quorum.go` verifies seals and acks with the standard library, from the specification, against `3·count > 2·seats`. It still decodes
+**Count with other code.** `check/quorum.go` verifies seals and acks with another ZIP-215 library than the product's, from the specification, against `3·count > 2·seats`. It still decodes
 with the product's types. Stored key shares are judged by what makes them valid, one polynomial through log R, and not by running the dealer's check again.
 
 **See the disk before it heals.** A dealer that lost an acknowledged column fetches it again within seconds, so a look at the end proves nothing. Copying the

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -55,6 +56,8 @@ type cluster struct {
 	*devnet.Cluster
 	t       *testing.T
 	markers map[string]segment.Marker // of each node's history, as it was before any damage
+
+	saving atomic.Bool // in the background
 
 	mu    sync.Mutex
 	saved []trade // in the order of their positions

@@ -3,12 +3,14 @@ package rot
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,17 +44,63 @@ func (c *cluster) save(n, size int) (saved []trade) {
 	to, err := m.Ledger().Resolve(recipient)
 	c.must(err)
 	for range n {
-		body := make([]byte, size)
-		rand.Read(body)
-		receipt, err := m.Submit(c.within(patience), to, body)
+		t, err := c.saveOne(c.within(patience), m, to, size)
 		c.must(err)
-		saved = append(saved, trade{receipt, body})
+		saved = append(saved, t)
+	}
+	return saved
+}
+
+func (c *cluster) saveOne(ctx context.Context, m *client.Member, to client.Address, size int) (trade, error) {
+	body := make([]byte, size)
+	rand.Read(body)
+	receipt, err := m.Submit(ctx, to, body)
+	if err != nil {
+		return trade{}, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.saved = append(c.saved, saved...)
+	c.saved = append(c.saved, trade{receipt, body})
 	slices.SortFunc(c.saved, func(a, b trade) int { return cmp.Compare(a.Position, b.Position) })
-	return saved
+	return trade{receipt, body}, nil
+}
+
+// keepSaving saves one trade after another in the background, and every one must succeed.
+// The function that it returns waits for the trade under way, and starts no more.
+func (c *cluster) keepSaving() (stop func()) {
+	m := c.member(author).WithTimeout(patience)
+	to, err := m.Ledger().Resolve(recipient)
+	c.must(err)
+	var saver sync.WaitGroup
+	c.saving.Store(true)
+	saver.Go(func() {
+		for c.saving.Load() {
+			_, err := c.saveOne(c.t.Context(), m, to, 2000)
+			if err != nil {
+				if c.t.Context().Err() == nil {
+					c.t.Errorf("saving in the background: %v", err)
+				}
+				return
+			}
+		}
+	})
+	stop = func() {
+		c.saving.Store(false)
+		saver.Wait()
+	}
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// waitSaved returns once the cluster has confirmed so many trades in all.
+func (c *cluster) waitSaved(count int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if saved := len(c.trades()); saved < count {
+			return fmt.Errorf("%d trades are confirmed, and not %d", saved, count)
+		}
+		return nil
+	})
 }
 
 // chill saves enough that all that was saved before it is cold on every running node.
@@ -110,16 +158,20 @@ func (c *cluster) find(timeout time.Duration) error {
 // the confirmed trades in order, and all of them if it succeeds.
 func (c *cluster) stream(command, member string, timeout time.Duration, matches func(line string, want trade) bool) error {
 	c.t.Helper()
-	want := c.trades()
+	before := len(c.trades())
 	out, err := c.run(command, "--profile", c.ProfileDir(member), "--timeout", timeout.String())
 	lines := slices.Collect(strings.Lines(string(out)))
+	if c.saving.Load() {
+		c.waitSaved(len(lines)) // the last receipt may be on its way
+	}
+	want := c.trades()
 	for i, line := range lines {
 		if i >= len(want) || !matches(line, want[i]) {
 			c.t.Fatalf("WRONG ANSWER: line %d of %s, with %d trades saved: %.200s", i+1, command, len(want), line)
 		}
 	}
-	if err == nil && len(lines) < len(want) {
-		c.t.Fatalf("SILENTLY SHORT: %s succeeded with %d of %d trades", command, len(lines), len(want))
+	if err == nil && len(lines) < before {
+		c.t.Fatalf("SILENTLY SHORT: %s succeeded with %d of %d trades", command, len(lines), before)
 	}
 	return err
 }

@@ -174,4 +174,14 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 	if convicts() {
 		t.Error("a dealer is named, though nothing shows who sat in that epoch")
 	}
+
+	c.flip(proof, len(c.contents(proof))/2)
+	if convicts("--receipt", receiptPath) {
+		t.Error("a damaged proof convicts")
+	}
+	c.start(c.Processes...)
+	c.waitFit(witness)
+	if proofs, _ := c.metric(witness, "sealed_node_double_vote_proofs"); proofs != 1 {
+		t.Errorf("a damaged proof must keep the alert raised, but %v are counted", proofs)
+	}
 }

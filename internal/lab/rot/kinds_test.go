@@ -1,0 +1,115 @@
+package rot
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
+)
+
+// A fate is what must become of a kind of file after some files were damaged.
+type fate int
+
+const (
+	// A fixed file does not change within an epoch. It must have its first bytes again.
+	fixed fate = iota
+	// An appendOnly file must keep every byte that it had, damaged or not.
+	appendOnly
+	// A changing file is rewritten or removed in normal work, so only its effects are checked.
+	changing
+	// An empty file has no bit to flip, and must have none.
+	empty
+	// An alarming file is made only after a fault that one flipped bit must not cause. Of these only
+	// a proof has bytes, and TestADoubleVoteIsKeptAndAnyoneCanCheckIt flips a bit in one.
+	alarming
+)
+
+// A fileKind is one kind of file in a node's directory.
+type fileKind struct {
+	name    string
+	pattern string // of its path in the directory
+	fate    fate
+
+	spare       bool // it is the second copy of another kind
+	whileVoting bool // it exists only while a block is being decided
+}
+
+// fileKinds lists all that a node keeps in its directory. The first match counts.
+var fileKinds = []fileKind{
+	{name: "owner", pattern: "owner", fate: fixed},
+	{name: "re-sharing", pattern: "secrets", fate: fixed},
+	{name: "re-sharing's copy", pattern: "secrets.copy", fate: fixed, spare: true},
+	{name: "epoch secrets' copy", pattern: "secrets-*.copy", fate: fixed, spare: true},
+	{name: "epoch secrets", pattern: "secrets-*[0-9]", fate: fixed},
+	{name: "key shares", pattern: "keyshares/epoch-*/*.seg", fate: appendOnly},
+	{name: "signing record", pattern: "engine/signed-*", fate: changing},
+	{name: "locked block", pattern: "engine/locked-*", fate: changing, whileVoting: true},
+	{name: "engine log", pattern: "engine/wal-*", fate: changing, whileVoting: true},
+	{name: "history format", pattern: "history/format", fate: fixed},
+	{name: "history segment", pattern: "history/log/*.seg", fate: appendOnly},
+	{name: "index table", pattern: "history/index/*.sst", fate: changing},
+	{name: "index manifest", pattern: "history/index/MANIFEST-*", fate: changing},
+	{name: "index options", pattern: "history/index/OPTIONS-*", fate: changing},
+	{name: "scrub cursor", pattern: "scrub", fate: changing},
+
+	{name: "history lock", pattern: "history/lock", fate: empty},
+	{name: "index lock", pattern: "history/index/LOCK", fate: empty},
+	{name: "index marker", pattern: "history/index/marker.*", fate: empty},
+	{name: "order to rebuild the index", pattern: "history/index.damaged", fate: empty},
+	{name: "note of a read error", pattern: "history/index.unreadable", fate: alarming},
+	{name: "proof of a double vote", pattern: "evidence/*", fate: alarming},
+}
+
+// flippableKinds returns the kinds that a healthy node has, and that hold bytes.
+func flippableKinds() []fileKind {
+	return slices.DeleteFunc(slices.Clone(fileKinds), func(k fileKind) bool { return k.fate == empty || k.fate == alarming })
+}
+
+// A keptFile is a file in a node's directory, and what it held when it was listed.
+type keptFile struct {
+	kind fileKind
+	path string
+	data []byte
+}
+
+// inventory reads every file in a node's directory. It fails the test on a kind that
+// fileKinds does not know, so a new kind of file cannot go untested.
+func (c *cluster) inventory(p devnet.Process) (files []keptFile) {
+	c.t.Helper()
+	dir := os.DirFS(c.DataDir(p))
+	c.must(fs.WalkDir(dir, ".", func(name string, entry fs.DirEntry, err error) error {
+		var data []byte
+		if err == nil && !entry.IsDir() {
+			data, err = fs.ReadFile(dir, name)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // the node has just removed it
+		}
+		if err != nil || entry.IsDir() || isDraft(name) {
+			return err
+		}
+		i := slices.IndexFunc(fileKinds, func(k fileKind) bool {
+			matches, _ := filepath.Match(k.pattern, name)
+			return matches
+		})
+		switch {
+		case i < 0:
+			c.t.Fatalf("UNKNOWN KIND: %s keeps %s; add it to fileKinds", p.Name, name)
+		case fileKinds[i].fate == alarming, fileKinds[i].fate == empty && len(data) > 0:
+			c.t.Fatalf("%s has %d bytes in %s, a %s", p.Name, len(data), name, fileKinds[i].name)
+		}
+		files = append(files, keptFile{fileKinds[i], filepath.Join(c.DataDir(p), name), data})
+		return nil
+	}))
+	return files
+}
+
+// isDraft reports whether a file is being written, to be renamed once it is whole.
+func isDraft(name string) bool {
+	return strings.HasSuffix(name, disk.DraftSuffix) || strings.HasSuffix(name, ".dbtmp")
+}
