@@ -42,7 +42,8 @@ type Options struct {
 }
 
 // A Ledger is what all the members in a process can share: connections, verified
-// committees and blocks, tables for splitting, and knowledge of who lies. It is
+// committees and blocks, tables for splitting, and what reads under a grant have
+// learned of who lies. It is
 // safe for concurrent use.
 type Ledger struct {
 	genesis  *Genesis

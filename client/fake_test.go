@@ -46,7 +46,7 @@ type vice struct {
 	receipt  func(honest []byte) ([]byte, error)               // runs once the trade is saved
 	blocks   func(*api.BlocksResponse)
 	answers  func(*api.ReadResponse)
-	read     func(*read.Query) *api.ReadResponse // answers in place of the dealers
+	read     func(*read.Query) *api.ReadResponse // answers in place of the dealers, unless it returns nil
 	sequence func(*api.SuccessionsResponse)
 	tip      func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
 	absence  func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
@@ -255,7 +255,9 @@ func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse,
 		return nil, err
 	}
 	if forge := f.get().read; forge != nil {
-		return forge(q), nil
+		if response := forge(q); response != nil {
+			return response, nil
+		}
 	}
 	if relays := f.get().relays; relays != nil {
 		r.Avoid |= ^uint64(relays(q))

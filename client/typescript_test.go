@@ -161,7 +161,19 @@ func TestTypeScriptStaysOnTheFirstRung(t *testing.T) {
 	check(profile, "any", "keys+pieces")
 	s.Break(readtest.Faults{Erased: 1})
 	check(profile, "any", "keys+pieces", "vault+pieces")
-	check(profile, "any", "vault+pieces")
+	check(profile, "any", "keys+pieces", "vault+pieces") // what one read found must not mark the next
+
+	// The ex-dealers are not asked first once their grace must be over, but they are if the new ones are silent.
+	r = ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
+	s.HandoverAgo(time.Minute)
+	check(s.profile(t, bob, s.good), "any", "vault+pieces")
+	s.good.set(vice{read: func(q *read.Query) *api.ReadResponse {
+		if q.Epoch == r.Epoch {
+			return nil
+		}
+		return new(api.ReadResponse)
+	}})
+	check(s.profile(t, bob, s.good), "any", "keys+pieces")
 }
 
 // A bare threshold of honest dealers is up, and the liars always answer first.
@@ -192,13 +204,27 @@ func TestTypeScriptAvoidsLiars(t *testing.T) {
 	for _, name := range []string{"wrong shares", "wrong text", "wrong unless proven"} {
 		for road, want := range map[string]string{"any": "keys+pieces", "vault": "vault+pieces"} {
 			s.Break(readtest.Faults{Liars: inARow(2, 2), Lie: readtest.Liars[name]})
-			profile := s.profile(t, bob, s.good)
+			profile := s.profile(t, settlement, s.good)
 			ts.reads(profile, drafts[0].ID(), road, drafts[0].Body)
 			first := asked(s.World)
 			ts.reads(profile, drafts[0].ID(), road, drafts[0].Body)
 			if second := asked(s.World); len(first) < 2 || !slices.Equal(second, []string{want}) {
 				t.Errorf("%s: asked for %q, and then for %q", name, first, second)
 			}
+		}
+	}
+}
+
+// The liars answer first unless they are avoided, so a read that avoided them would stay on the first rung.
+func TestTypeScriptCannotBeMarked(t *testing.T) {
+	s, ts := scripted(t, 7)
+	drafts, _ := s.Trade(2, 100)
+	s.Break(readtest.Faults{Liars: inARow(2, 2), Lie: readtest.WrongShares})
+	profile := s.profile(t, bob, s.good)
+	for _, d := range drafts {
+		ts.reads(profile, d.ID(), "any", d.Body)
+		if rungs := asked(s.World); !slices.Equal(rungs, []string{"keys+pieces", "proven+runs"}) {
+			t.Errorf("asked for %q", rungs)
 		}
 	}
 }

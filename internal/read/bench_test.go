@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/share"
 )
 
 // timed keeps the dealers' time apart from the reader's.
@@ -56,5 +57,30 @@ func BenchmarkRead(b *testing.B) {
 			b.ReportMetric(float64((b.Elapsed()-source.spent).Microseconds())/float64(trades), "reader-µs/trade")
 			b.ReportMetric(float64(source.spent.Microseconds())/float64(trades), "dealers-µs/trade")
 		})
+	}
+}
+
+// BenchmarkBesideLiars reads one trade again and again beside 21 liars that answer
+// first. A grant holder learns to avoid them, and a party must not.
+func BenchmarkBesideLiars(b *testing.B) {
+	w := readtest.New(b, 64)
+	drafts, _ := w.Trade(256, 2048)
+	for _, lie := range []string{"wrong shares", "wrong unless proven", "wrong shape", "denies"} {
+		for name, who := range map[string]*share.Keys{"party": readtest.Counterparty, "grant": readtest.Settlement} {
+			b.Run(lie+"/"+name, func(b *testing.B) {
+				w.Break(readtest.Faults{Liars: seats(0, 21), Lie: readtest.Liars[lie]})
+				job, key := jobFor(b, w, drafts[100].ID(), who)
+				r, source := newReader(w), &timed{World: w}
+				w.Queries()
+				for b.Loop() {
+					if _, err := r.Read(b.Context(), source, job, key, read.AnyRoad); err != nil {
+						b.Fatal(err)
+					}
+				}
+				b.ReportMetric(float64(len(w.Queries()))/float64(b.N), "queries/read")
+				b.ReportMetric(float64((b.Elapsed()-source.spent).Microseconds())/float64(b.N), "reader-µs/read")
+				b.ReportMetric(float64(source.spent.Microseconds())/float64(b.N), "dealers-µs/read")
+			})
+		}
 	}
 }

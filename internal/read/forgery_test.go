@@ -57,8 +57,8 @@ func TestKnowingTheReadersKeyForgesNoRefusal(t *testing.T) {
 	}
 }
 
-// R4: the forger seals lies in the names of 21 honest dealers. For the second
-// reader it needs a copy of the grant's key.
+// R4: the forger seals lies in the names of 21 honest dealers. Only a grant holder
+// remembers liars, and to frame anyone to it the forger needs a copy of its key.
 func TestKnowingTheReadersKeyFramesNoDealer(t *testing.T) {
 	w := readtest.New(t, 64)
 	drafts, _ := w.Trade(1, 300)

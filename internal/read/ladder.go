@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
@@ -23,6 +24,7 @@ type climb struct {
 	key       keyPair // gives the right to read
 	ephemeral keyPair // drawn for this climb
 	sitting   *sitting
+	suspects  *suspects   // for a party, of this climb alone
 	scope     share.Scope // of the trades
 	manifest  *batch.Manifest
 
@@ -53,29 +55,69 @@ type trade struct {
 
 func (t *trade) done() bool { return t.Trade != nil || t.Err != nil }
 
-// run climbs until every trade has its verdict. Each rung asks only for what is
-// still lacking, so in the usual case all but the first ask for nothing.
-func (c *climb) run(ctx context.Context, road Road) error {
-	cheap, careful := Pieces, ProvenPieces
-	if c.manifest != nil {
-		cheap, careful = Columns, Columns
-	}
+// keySharesLast is how long after the closing block a reader still asks the ex-dealers
+// first. They keep their key shares until ten seconds after the next committee's first block.
+const keySharesLast = 15 * time.Second
 
-	// Ex-dealers keep their key shares for a short grace only.
-	epoch, keysGone := c.scope.Epoch, false
-	inGrace := epoch+1 == c.sitting.Epoch && epoch >= c.keysFrom.Load()
-	if road == KeyRoad || road == AnyRoad && (epoch == c.sitting.Epoch || inGrace) {
-		dealers, err := c.verifier.Committee(epoch)
-		if err != nil {
-			return err
-		}
-		r, err := c.climb(ctx, dealers, KeyShares, cheap)
+// run climbs until every trade has its verdict.
+//
+// Which committee is asked first depends only on the ledger and the clock. What
+// earlier reads found must not decide it, or it would tell members apart.
+func (c *climb) run(ctx context.Context, road Road) error {
+	epoch := c.scope.Epoch
+	previous := road == AnyRoad && epoch+1 == c.sitting.Epoch
+	keysFirst := road == KeyRoad || road == AnyRoad && epoch == c.sitting.Epoch || previous && c.closedLately(epoch)
+	if keysFirst {
+		err := c.askOwnDealers(ctx)
 		if err != nil && (epoch == c.sitting.Epoch || !errors.Is(err, code.StaleEpoch)) {
 			return err
 		}
-		keysGone = inGrace && !r.reached()
 	}
+	err := c.askSittingDealers(ctx, road)
+	if previous && !keysFirst && errors.Is(err, code.Unavailable) {
+		// While the new committee has yet to start, the old one still has its key shares.
+		fallback := c.askOwnDealers(ctx)
+		if fallback == nil && c.done() {
+			err = nil
+		}
+	}
+	if err == nil && c.suspects == &c.grantSuspects {
+		c.blame()
+	}
+	return err
+}
 
+func (c *climb) closedLately(epoch uint64) bool {
+	closed := time.UnixMilli(int64(c.verifier.Successions(epoch)[0].Header.TimeMs))
+	return c.now().Sub(closed) < keySharesLast
+}
+
+func (c *climb) done() bool {
+	return !slices.ContainsFunc(c.trades, func(t trade) bool { return !t.done() })
+}
+
+// texts returns the cheapest text that serves the job, and the next after it.
+func (c *climb) texts() (cheap, careful Text) {
+	if c.manifest != nil {
+		return Columns, Columns
+	}
+	return Pieces, ProvenPieces
+}
+
+// askOwnDealers asks the committee of the trades' own epoch for key shares.
+func (c *climb) askOwnDealers(ctx context.Context) error {
+	dealers, err := c.verifier.Committee(c.scope.Epoch)
+	if err != nil {
+		return err
+	}
+	cheap, _ := c.texts()
+	return c.climb(ctx, dealers, KeyShares, cheap)
+}
+
+// askSittingDealers climbs the rungs of the vault. Each asks only for what is still
+// lacking, so in the usual case all but the first ask for nothing.
+func (c *climb) askSittingDealers(ctx context.Context, road Road) error {
+	cheap, careful := c.texts()
 	bare, proven := VaultShares, ProvenVaultShares
 	if road == KeyRoad {
 		bare, proven = NoSecret, NoSecret
@@ -84,44 +126,39 @@ func (c *climb) run(ctx context.Context, road Road) error {
 		Secret
 		Text
 	}{{bare, cheap}, {proven, careful}, {proven, Columns}} {
-		if _, err := c.climb(ctx, c.sitting.Committee, next.Secret, next.Text); err != nil {
+		if err := c.climb(ctx, c.sitting.Committee, next.Secret, next.Text); err != nil {
 			return err
 		}
 	}
-	c.blame()
-
-	if slices.ContainsFunc(c.trades, func(t trade) bool { return !t.done() }) {
+	if !c.done() {
 		return code.Unavailable.Errorf("fewer than %d dealers gave what it takes to rebuild the trade", c.scope.Size.Threshold())
-	}
-	if keysGone {
-		c.keysFrom.Store(epoch + 1)
 	}
 	return nil
 }
 
 // climb gathers one rung, and judges the trades by it.
-func (c *climb) climb(ctx context.Context, dealers *committee.Committee, secret Secret, text Text) (*rung, error) {
+func (c *climb) climb(ctx context.Context, dealers *committee.Committee, secret Secret, text Text) error {
 	r := c.newRung(dealers, secret, text)
 	if len(r.slots) == 0 {
-		return r, nil
+		return nil
 	}
 	if r.text == Columns && c.manifest == nil {
 		m, err := c.source.Manifest(ctx, c.job.height, c.job.entry)
 		if err != nil {
-			return r, err
+			return err
 		}
 		c.manifest = m
 	}
 	if err := r.gather(ctx); err != nil {
-		return r, err
+		return err
 	}
 	c.rungs = append(c.rungs, r)
 	if err := r.decode(); err != nil {
-		return r, err
+		return err
 	}
 	r.combine()
 	c.judge(r)
-	return r, nil
+	return nil
 }
 
 // judge opens the rung's trades with what is known, and keeps a verdict only if

@@ -124,6 +124,7 @@ func TestLiarsCostOnlyTime(t *testing.T) {
 				for _, road := range roads {
 					one, all := newReader(w), newReader(w)
 					wantTrades(t, drafts[:1], readOne(t, w, one, drafts[0].ID(), readtest.Counterparty, road))
+					wantTrades(t, drafts[:1], readOne(t, w, one, drafts[0].ID(), readtest.Settlement, road))
 					wantTrades(t, drafts, readBlock(t, w, all, b, readtest.Settlement, road)...)
 					if framed := (one.Suspects() | all.Suspects()) &^ f.Liars; framed != 0 {
 						t.Errorf("honest seats are suspected: %b", framed)
@@ -142,7 +143,7 @@ func TestLiarsAreAvoidedAndThenPardoned(t *testing.T) {
 		for road, secret := range map[read.Road]string{read.AnyRoad: "keys", read.VaultRoad: "vault"} {
 			for text, again := range map[string]func(*read.Reader){
 				"pieces": func(r *read.Reader) {
-					wantTrades(t, drafts[:1], readOne(t, w, r, drafts[0].ID(), readtest.Author, road))
+					wantTrades(t, drafts[:1], readOne(t, w, r, drafts[0].ID(), readtest.Settlement, road))
 				},
 				"columns": func(r *read.Reader) { wantTrades(t, drafts, readBlock(t, w, r, b, readtest.Settlement, road)...) },
 			} {
@@ -171,6 +172,54 @@ func TestLiarsAreAvoidedAndThenPardoned(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An onlooker is a gateway that notes whom each query may go to.
+type onlooker struct {
+	*readtest.World
+	asked []string
+}
+
+func (o *onlooker) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	o.asked = append(o.asked, fmt.Sprintf("%d of epoch %d, but not %b", want, q.Epoch, avoid))
+	return o.World.Ask(ctx, q, want, avoid)
+}
+
+// R6: some dealers misbehave about a bait that one member reads, under its one-time
+// key or a grant. Its next read as a party must ask whom anyone's would.
+func TestDealersCannotMarkAMember(t *testing.T) {
+	w := readtest.New(t, 64)
+	drafts, _ := w.Trade(2, 100)
+	baited, later := drafts[0].ID(), drafts[1].ID()
+	asks := func(r *read.Reader) []string {
+		w.Break(readtest.Faults{})
+		source := &onlooker{World: w}
+		job, key := jobFor(t, w, later, readtest.Counterparty)
+		if _, err := r.Read(t.Context(), source, job, key, read.AnyRoad); err != nil {
+			t.Fatal(err)
+		}
+		return source.asked
+	}
+	try := func(name string, mark readtest.Faults) {
+		for _, who := range []*share.Keys{readtest.Counterparty, readtest.Settlement} {
+			now := time.Now()
+			clock := func() time.Time { return now }
+			victim, other := read.NewReader(w.Verifier, clock), read.NewReader(w.Verifier, clock)
+			w.Break(mark)
+			wantTrades(t, drafts[:1], readOne(t, w, victim, baited, who, read.AnyRoad))
+			if who == readtest.Counterparty && victim.Suspects() != 0 {
+				t.Errorf("%s: a party's read marks the reads under its grant", name)
+			}
+			if got, want := asks(victim), asks(other); !slices.Equal(got, want) {
+				t.Errorf("%s: the victim asks %q, and others ask %q", name, got, want)
+			}
+		}
+	}
+	for name, lie := range readtest.Liars {
+		try(name, readtest.Faults{Liars: seats(0, 14), Lie: lie})
+	}
+	w.Handover()
+	try("the ex-dealers are silent", readtest.Faults{Erased: 1})
 }
 
 func TestTooFewDealers(t *testing.T) {
@@ -204,7 +253,8 @@ func TestSilenceDoesNotLeadToDearerRungs(t *testing.T) {
 func TestAcrossHandovers(t *testing.T) {
 	w := readtest.New(t, 7)
 	drafts, b := w.Trade(2, 100)
-	r := newReader(w)
+	var later time.Duration
+	r := read.NewReader(w.Verifier, func() time.Time { return time.Now().Add(later) })
 	check := func(asked ...string) {
 		t.Helper()
 		wantTrades(t, drafts[:1], readOne(t, w, r, drafts[0].ID(), readtest.Counterparty, read.AnyRoad))
@@ -214,7 +264,18 @@ func TestAcrossHandovers(t *testing.T) {
 	check("keys+pieces")
 	w.Break(readtest.Faults{Erased: 1})
 	check("keys+pieces", "vault+pieces")
+	later = time.Minute
 	check("vault+pieces")
+
+	// The new committee has not started, however long ago the old one closed.
+	stalled := before(w, func(q *read.Query) {
+		w.Break(readtest.Faults{})
+		if q.Epoch == 2 {
+			w.Break(readtest.Faults{Down: w.Size.All()})
+		}
+	})
+	wantTrades(t, drafts, readBlock(t, stalled, r, b, readtest.Settlement, read.AnyRoad)...)
+	wantAsked(t, w, "vault+columns", "keys+columns")
 
 	w.Handover()
 	r = newReader(w)
@@ -318,6 +379,7 @@ func everyReader(t *testing.T, w *readtest.World, split *share.Split, lie readte
 		for _, road := range roads {
 			r := newReader(w)
 			check(readOne(t, w, r, split.Commitment.ID(), readtest.Counterparty, road))
+			check(readOne(t, w, r, split.Commitment.ID(), readtest.Settlement, road))
 			check(readBlock(t, w, r, b, readtest.Settlement, road)[0])
 			if framed := r.Suspects() &^ f.Liars; framed != 0 {
 				t.Errorf("the author framed seats %b", framed)
@@ -496,8 +558,8 @@ func TestAGatewayCannotHideLiarsAmongTheHonest(t *testing.T) {
 	liars, now := seats(4, 2), time.Now()
 	r := read.NewReader(w.Verifier, func() time.Time { return now })
 	w.Break(readtest.Faults{Liars: liars, Lie: readtest.WrongShares})
-	readOne(t, w, r, drafts[0].ID(), readtest.Author, read.AnyRoad)
-	job, key := jobFor(t, w, drafts[0].ID(), readtest.Author)
+	readOne(t, w, r, drafts[0].ID(), readtest.Settlement, read.AnyRoad)
+	job, key := jobFor(t, w, drafts[0].ID(), readtest.Settlement)
 	if _, err := r.Read(t.Context(), garbler{w}, job, key, read.AnyRoad); !errors.Is(err, code.Unavailable) || r.Suspects() != liars {
 		t.Errorf("suspects %b, %v", r.Suspects(), err)
 	}

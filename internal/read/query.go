@@ -13,8 +13,8 @@
 //  3. Whole columns, each checked by root and fingerprint. Their codeword is what
 //     was saved, so if it does not open, its author is to blame.
 //
-// Liars can push a reader up the ladder, and are then remembered and avoided.
-// They cannot change what it finds, nor stop it while a threshold of honest
+// Liars can push a reader up the ladder, and a grant holder then remembers and
+// avoids them. They cannot change what it finds, nor stop it while a threshold of honest
 // dealers answer. The package does no I/O of its own.
 package read
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -85,13 +84,17 @@ func (j *Job) Keep(wanted func(position uint64) bool) int {
 	return len(j.trades)
 }
 
-// A Reader rebuilds the trades of one ledger, and keeps what one read can teach
-// the next. It is safe for concurrent use.
+// A Reader rebuilds the trades of one ledger, and keeps what one read under a grant
+// can teach the next. It is safe for concurrent use.
 type Reader struct {
 	verifier *ledger.Verifier
 	now      func() time.Time
-	suspects suspects
-	keysFrom atomic.Uint64 // the key shares of earlier epochs are gone
+
+	// grantSuspects is what reads under a grant have learned. A party's read neither
+	// uses it nor adds to it. Dealers could otherwise lie to one member about a bait,
+	// and know its later reads by which of them it avoids. A grant's key is on the
+	// ledger, so its reads are linked anyway.
+	grantSuspects suspects
 
 	mu      sync.Mutex
 	sitting *sitting
@@ -109,8 +112,8 @@ func NewReader(v *ledger.Verifier, now func() time.Time) *Reader {
 	return &Reader{verifier: v, now: now}
 }
 
-// Suspects returns the seats of the latest committee that are asked last.
-func (r *Reader) Suspects() quorum.Seats { return r.suspects.among(r.verifier.Latest(), r.now()) }
+// Suspects returns the seats of the latest committee that reads under a grant ask last.
+func (r *Reader) Suspects() quorum.Seats { return r.grantSuspects.among(r.verifier.Latest(), r.now()) }
 
 // Read returns a result for each trade of the job, given the secret of a key that
 // may read them. An error is about this source and this moment: try again.
@@ -124,6 +127,11 @@ func (r *Reader) Read(ctx context.Context, source Source, job *Job, key *group.S
 		Reader: r, source: source, job: job, sitting: now,
 		key: newKeyPair(key), ephemeral: newKeyPair(new(group.RandomScalar(rand.Reader))),
 		scope: r.verifier.Scope(job.header.Epoch), manifest: job.manifest, trades: make([]trade, len(job.trades)),
+	}
+	c.suspects = &r.grantSuspects
+	isParty := func(r Result) bool { return r.Commitment.Admits(c.key.public) }
+	if job.manifest == nil && slices.ContainsFunc(job.trades, isParty) {
+		c.suspects = new(suspects)
 	}
 	for i := range c.trades {
 		c.trades[i].Result = job.trades[i]

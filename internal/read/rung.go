@@ -279,13 +279,6 @@ func (r *rung) refusal(s *slot) error {
 	return nil
 }
 
-// reached reports whether the rung got enough shares for some trade.
-func (r *rung) reached() bool {
-	return slices.ContainsFunc(r.slots, func(s slot) bool {
-		return s.given.Len() >= r.n.Threshold() || s.withheld.Len() >= r.n.Threshold()
-	})
-}
-
 // decode turns pieces or columns into ciphertexts, if there are enough.
 func (r *rung) decode() error {
 	c := r.c

@@ -28,10 +28,14 @@ export interface Source {
 const AFTER_USELESS_MS = 5_000;
 const AFTER_LIE_MS = 300_000;
 
-/** What one read teaches the next. It only decides who is asked first. */
+// How long after the closing block the ex-dealers are still asked first. They keep their key shares for a short grace only.
+const KEY_SHARES_LAST_MS = 15_000;
+
+/**
+ * The dealers that are asked last. Only reads under a grant may share one, since the grant's key links those anyway.
+ * Dealers could otherwise lie to one member about a bait, and know its later reads by which of them it avoids.
+ */
 export class Memory {
-  /** The key shares of earlier epochs are gone. */
-  keysFrom = 0;
   readonly #until = new Map<string, number>();
 
   suspect(c: Committee, seat: number, forMs: number) {
@@ -104,24 +108,31 @@ export class Climb {
   /** Returns the verdict. What it throws is about this source and this moment. */
   async run(road: Road): Promise<Trade | SealedError> {
     const { epoch } = this.#scope;
-    // Ex-dealers keep their key shares for a short grace only.
-    const inGrace = epoch + 1 === this.#sitting.epoch && epoch >= this.memory.keysFrom;
-    if (road === "keys" || (road === "any" && (epoch === this.#sitting.epoch || inGrace))) {
-      await this.#climb(this.verifier.committees[epoch], Secret.KeyShares, Text.Pieces).catch((err) => {
-        if (epoch === this.#sitting.epoch || err.code !== "stale_epoch") throw err;
+    // Which committee is asked first depends only on the ledger and the clock, or it would tell members apart.
+    const sits = epoch === this.#sitting.epoch;
+    const previous = road === "any" && epoch + 1 === this.#sitting.epoch;
+    const keysFirst = road === "keys" || (road === "any" && sits) || (previous && Date.now() - this.#sitting.namedMs! < KEY_SHARES_LAST_MS);
+    const askOwnDealers = () => this.#climb(this.verifier.committees[epoch], Secret.KeyShares, Text.Pieces);
+    if (keysFirst) {
+      await askOwnDealers().catch((err) => {
+        if (sits || err.code !== "stale_epoch") throw err;
       });
     }
-    const keysGone =
-      inGrace && road === "any" && !this.#verdict && Math.max(0, ...this.#rungs.flatMap((r) => [r.shares.size, r.withheld])) < this.#t;
+    await this.#askSittingDealers(road).catch(async (err) => {
+      // While the new committee has yet to start, the old one still has its key shares.
+      if (previous && !keysFirst && err.code === "unavailable") await askOwnDealers().catch(() => {}); // err says more
+      if (!this.#verdict) throw err;
+    });
+    if (this.#rungs.length > 1) this.#blame();
+    return this.#verdict!;
+  }
 
+  async #askSittingDealers(road: Road) {
     const [bare, proven] = road === "keys" ? [Secret.None, Secret.None] : [Secret.VaultShares, Secret.ProvenVaultShares];
     await this.#climb(this.#sitting, bare, Text.Pieces);
     await this.#climb(this.#sitting, proven, Text.ProvenPieces);
     await this.#climb(this.#sitting, proven, Text.Columns);
     ensure(this.#verdict, "unavailable", `fewer than ${this.#t} dealers gave what it takes to rebuild the trade`);
-    if (keysGone) this.memory.keysFrom = epoch + 1;
-    if (this.#rungs.length > 1) this.#blame();
-    return this.#verdict;
   }
 
   /** Asks only for what is still lacking, so in the usual case every rung but the first asks for nothing. */

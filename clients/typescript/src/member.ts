@@ -61,7 +61,7 @@ export class Member {
   readonly roster?: Roster;
   readonly #keys: Keys;
   readonly #verifier: Verifier;
-  readonly #memory = new Memory();
+  readonly #grantMemory = new Memory();
   readonly #failover: Record<"saving" | "listing" | "reading", Failover>;
   readonly #onCheckpoint: Options["onCheckpoint"];
 
@@ -157,10 +157,11 @@ export class Member {
     const receipt = await this.lookup(id, { timeoutMs, signal });
     const proof = parseProof(receipt.proof);
     const key = this.#keys.readerKey(proof.commitment);
+    const memory = () => (key === this.#keys.grantKey() ? this.#grantMemory : new Memory());
     const hopeUntil = performance.now() + CONFIRMATION_MS;
     const policy = { timeoutMs: deadline - performance.now(), signal, refusal: "unconfirmed" };
     const verdict = await this.#call("reading", policy, (service) =>
-      new Climb(this.#verifier, this.#memory, relay(service), proof, key).run(road).catch(async (err) => {
+      new Climb(this.#verifier, memory(), relay(service), proof, key).run(road).catch(async (err) => {
         if (err.code === "unavailable" && (await this.#writtenOff(service, receipt.position))) {
           return new SealedError("written_off", "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost");
         }

@@ -94,7 +94,11 @@ export class Keys {
     const asAuthor = Hs("author-key", this.#seed, R);
     if (equal(readerTag(R, 0, asAuthor), tags[0])) return asAuthor;
     const asCounterparty = Hs("counterparty-key", times(Hs("member-reading", this.#seed), parseKey(R) ?? G), R);
-    return equal(readerTag(R, 1, asCounterparty), tags[1]) ? asCounterparty : Hs("member-grant", this.#seed);
+    return equal(readerTag(R, 1, asCounterparty), tags[1]) ? asCounterparty : this.grantKey();
+  }
+
+  grantKey(): bigint {
+    return Hs("member-grant", this.#seed);
   }
 
   /** Signs a trade and gives it its ID. A draft is as secret as its trade. */

@@ -12,6 +12,8 @@ export interface Committee {
   epoch: number;
   /** The height of its first block. */
   first: number;
+  /** The time of the block that named it, in Unix milliseconds. The founders have none. */
+  namedMs?: number;
   /** A seat that has no keys yet has a delivery key of zeros. */
   seats: { identity: Bytes; signing: Bytes; delivery: Bytes }[];
   /** Commitments to the vault key's polynomial, the key first. */
@@ -148,7 +150,7 @@ export class Verifier {
 
   #learn(s: ReturnType<typeof readSuccession>) {
     this.#successions.push(s.encoded);
-    this.committees.push(s.next);
+    this.committees.push({ ...s.next, namedMs: s.header.timeMs });
   }
 
   /** Returns the keys of the committee that sealed the block. */

@@ -59,6 +59,7 @@ type World struct {
 	blocks []*Block
 	saved  map[share.ID]place
 	faults Faults
+	age    time.Duration // how far back the next block is dated
 
 	record  atomic.Pointer[ledger.RegistryRecord] // after the last block
 	records []*ledger.RegistryRecord              // after each
@@ -131,9 +132,14 @@ func (w *World) must(err error) {
 }
 
 // Handover closes the epoch. The same nodes sit on, with new keys and shares.
-func (w *World) Handover() {
+func (w *World) Handover() { w.HandoverAgo(0) }
+
+// HandoverAgo is Handover with a closing block that is dated so long ago.
+func (w *World) HandoverAgo(age time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.age = age
+	defer func() { w.age = 0 }()
 	f := group.Poly{w.vault}
 	for len(f) < w.Size.Threshold() {
 		f = append(f, group.RandomScalar(crand.Reader))
@@ -157,7 +163,7 @@ func (w *World) Handover() {
 // append completes a block's header, and has a bare quorum seal it.
 func (w *World) append(b *Block) {
 	h, tip, c := &b.Header, &w.chain.Tip, w.chain.Committee
-	h.Epoch, h.Height, h.TimeMs, h.Previous, h.First = c.Epoch, tip.Height+1, uint64(time.Now().UnixMilli()), tip.Hash(), tip.End()
+	h.Epoch, h.Height, h.TimeMs, h.Previous, h.First = c.Epoch, tip.Height+1, uint64(time.Now().Add(-w.age).UnixMilli()), tip.Hash(), tip.End()
 	for _, e := range b.Body.Entries {
 		h.Entries, h.Trades = 1, e.Counted.Len()
 		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&e))}).Root()
