@@ -42,31 +42,43 @@ type Complaint struct {
 
 // Reshare shares secrets with fresh polynomials among the seats that have a key in to.
 func (sc Scope) Reshare(dealer int, secrets *Pair, to []group.Encoded, rand io.Reader) *Resharing {
-	n := quorum.Size(len(to))
-	share := func(secret *group.Scalar) ([]group.Encoded, []group.Scalar) {
-		f, values := make(group.Poly, n.Threshold()), make([]group.Scalar, n)
-		defer clear(f)
+	polynomial := func(secret *group.Scalar) group.Poly {
+		f := make(group.Poly, quorum.Size(len(to)).Threshold())
 		f[0] = *secret
 		for k := 1; k < len(f); k++ {
 			f[k] = group.RandomScalar(rand)
 		}
+		return f
+	}
+	vaultPoly, drawPoly, e := polynomial(&secrets.Vault), polynomial(&secrets.Draw), group.RandomScalar(rand)
+	defer clear(vaultPoly)
+	defer clear(drawPoly)
+	// One wrong bit would convict an honest dealer, and a late opening would then publish
+	// its polynomial, and so its shares. A second run is cheaper than checking each seat.
+	r := vault.ComputeTwice(func() *Resharing { return sc.sealSubShares(dealer, vaultPoly, drawPoly, &e, to) })
+	r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &e)
+	return r
+}
+
+// sealSubShares makes all of a re-sharing but its proof. It uses no randomness.
+func (sc Scope) sealSubShares(dealer int, vaultPoly, drawPoly group.Poly, e *group.Scalar, to []group.Encoded) *Resharing {
+	n := len(to)
+	share := func(f group.Poly) ([]group.Encoded, []group.Scalar) {
+		values := make([]group.Scalar, n)
 		f.AtSeats(values)
 		return vault.Commit(f), values
 	}
-	r := &Resharing{Sealed: make([]Pair, n)}
+	r := &Resharing{Ephemeral: new(group.Point).BaseMul(e).Encode(), Sealed: make([]Pair, n)}
 	var vaults, draws []group.Scalar
-	r.Vault, vaults = share(&secrets.Vault)
-	r.Draw, draws = share(&secrets.Draw)
+	r.Vault, vaults = share(vaultPoly)
+	r.Draw, draws = share(drawPoly)
 	defer clear(vaults)
 	defer clear(draws)
 
-	e := group.RandomScalar(rand)
-	r.Ephemeral = new(group.Point).BaseMul(&e).Encode()
-	r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &e)
 	keys, ok, shared := make([]group.Point, n), make([]bool, n), make([]group.Encoded, n)
 	defer clear(shared)
 	group.DecodeEach(to, keys, ok)
-	group.MulEach(&e, keys, shared)
+	group.MulEach(e, keys, shared)
 	for seat := range to {
 		if keys[seat].IsIdentity() {
 			continue // anyone could compute this pad

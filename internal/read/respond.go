@@ -1,6 +1,8 @@
 package read
 
 import (
+	"crypto/rand"
+
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -111,7 +113,7 @@ func (d *Disclosure) addVaultShares(q *Query, h *Holding) {
 	points := decodeAll(bases)
 	partials := h.Vault.Apply(points)
 	if q.Secret == ProvenVaultShares {
-		d.Proof = new(h.Vault.Prove(q.Digest(h.Ledger), points, partials))
+		d.Proof = new(h.Vault.ProveHedged(q.Digest(h.Ledger), points, partials, rand.Reader))
 	}
 	for k := range d.Parts {
 		if d.Parts[k].Verdict == Allowed {

@@ -139,6 +139,18 @@ func TestAnswersShowNoSecret(t *testing.T) {
 	})
 }
 
+// One nonce in two proofs would give the dealer's vault share to whoever can flip a bit in either.
+func TestAReplayedQueryGetsAnotherProof(t *testing.T) {
+	w := readtest.New(t, 4)
+	_, b := w.Trade(1, 100)
+	q, h := queryBy(readtest.Author, b, read.ProvenVaultShares, read.NoText, 0), w.Holding(b, 1, 0)
+	first, _ := read.Disclose(q, h)
+	second, _ := read.Disclose(q, h)
+	if first.Proof.Challenge.Equal(&second.Proof.Challenge) {
+		t.Error("the proof's nonce repeats")
+	}
+}
+
 func FuzzQuery(f *testing.F) {
 	w := readtest.New(f, 4)
 	_, b := w.Trade(9, 100)

@@ -1,6 +1,9 @@
 package vault
 
 import (
+	"bytes"
+	"io"
+
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
@@ -19,8 +22,24 @@ func (p *Proof) Code(c *wire.Codec) {
 
 // ProveKnowledge proves that its caller knows the logarithm of secret·G.
 func ProveKnowledge(context digest.Hash, secret *group.Scalar) Proof {
-	public := new(group.Point).BaseMul(secret).Encode()
-	return prove(digest.Sum(digest.ProofKnowledge, context[:], public[:]), secret, nil)
+	return *ComputeTwice(func() *Proof {
+		public := new(group.Point).BaseMul(secret).Encode()
+		return prove(digest.Sum(digest.ProofKnowledge, context[:], public[:]), secret, nil, nil)
+	})
+}
+
+// ComputeTwice returns a result on which two runs of a deterministic computation
+// agree. It is for messages in which one flipped bit would reveal a secret. A
+// machine that keeps disagreeing with itself must not hold secrets, so it panics.
+func ComputeTwice[V wire.Value](compute func() V) V {
+	const tries = 3
+	for range tries {
+		first, second := compute(), compute()
+		if bytes.Equal(wire.Marshal(first), wire.Marshal(second)) {
+			return first
+		}
+	}
+	panic("vault: this machine keeps miscomputing; test its memory and processor")
 }
 
 // VerifyKnowledge checks a proof of ProveKnowledge and returns the decoded key.
@@ -33,11 +52,23 @@ func VerifyKnowledge(context digest.Hash, public group.Encoded, proof Proof) (gr
 	return key, proof.holds(digest.Sum(digest.ProofKnowledge, context[:], public[:]), &key, nil, nil)
 }
 
-// Prove proves, once for the whole list, that partials is s.Apply(points).
+// Prove proves, once for the whole list, that partials is s.Apply(points). The same
+// arguments give the same proof, so a note that is made again after a restart is the same note.
 func (s *Share) Prove(context digest.Hash, points []group.Point, partials []group.Encoded) Proof {
+	return *ComputeTwice(func() *Proof { return s.provePartials(context, points, partials, nil) })
+}
+
+// ProveHedged is Prove at half the cost, and gives another proof each time. It is for
+// answers to readers, who can have one query answered again without limit.
+func (s *Share) ProveHedged(context digest.Hash, points []group.Point, partials []group.Encoded, rand io.Reader) Proof {
+	fresh := new(group.RandomScalar(rand)).Bytes()
+	return *s.provePartials(context, points, partials, fresh[:])
+}
+
+func (s *Share) provePartials(context digest.Hash, points []group.Point, partials []group.Encoded, fresh []byte) *Proof {
 	statement, weights := weigh(context, new(group.Point).BaseMul(&s.Secret), points, partials)
 	base := fold(weights, points)
-	return prove(statement, &s.Secret, &base)
+	return prove(statement, &s.Secret, &base, fresh)
 }
 
 // Verify checks a proof of Prove against a public share, and returns the decoded partials.
@@ -86,11 +117,13 @@ func fold(weights []group.Scalar, points []group.Point) (sum group.Point) {
 	return sum
 }
 
-// prove runs the sigma protocol over G, and over base if there is one. The nonce
-// comes from the secret and the statement, so no weak generator can repeat it.
-func prove(statement digest.Hash, secret *group.Scalar, base *group.Point) (p Proof) {
-	key := secret.Bytes()
-	nonce := group.HashToScalar(digest.ProofNonce, key[:], statement[:])
+// prove runs the sigma protocol over G, and over base if there is one. Two challenges
+// for one nonce reveal the secret. The nonce comes from the secret and the statement,
+// so no weak generator can repeat it. But a bit may flip while a statement is proved
+// again, so the caller must either give fresh bytes or use ComputeTwice.
+func prove(statement digest.Hash, secret *group.Scalar, base *group.Point, fresh []byte) *Proof {
+	p, key := new(Proof), secret.Bytes()
+	nonce := group.HashToScalar(digest.ProofNonce, key[:], statement[:], fresh)
 	var onG, onBase group.Point
 	onG.BaseMul(&nonce)
 	if base != nil {

@@ -1,7 +1,9 @@
 package vault
 
 import (
+	crand "crypto/rand"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -156,4 +158,37 @@ func BenchmarkPublicShare(b *testing.B) {
 			group.MultiMul(powers, c)
 		}
 	})
+}
+
+// A gateway replays a query, and a bit of the challenge flips while the dealer proves
+// its partial again. With one nonce in both proofs, the share is (s − s′)/(c − c′).
+func TestOneFaultInARepeatedProofKeepsTheShare(t *testing.T) {
+	f, _, points := deal(t)
+	s := shareOf(f, 3)
+	partials := s.Apply(points)
+	leaks := func(first, second io.Reader) bool {
+		good, bad := s.ProveHedged(digest.Hash{}, points, partials, first), s.ProveHedged(digest.Hash{}, points, partials, second)
+		flip := group.ScalarOf(1 << 7)
+		bad.Challenge.Add(&bad.Challenge, &flip)
+		bad.Response.MulAdd(&flip, &s.Secret, &bad.Response)
+
+		var guess, gap group.Scalar
+		guess.Mul(guess.Sub(&good.Response, &bad.Response), gap.Invert(gap.Sub(&good.Challenge, &bad.Challenge)))
+		return guess.Equal(&s.Secret)
+	}
+	if !leaks(rand.NewChaCha8([32]byte{}), rand.NewChaCha8([32]byte{})) {
+		t.Fatal("the attack fails even when the nonce repeats")
+	}
+	if leaks(crand.Reader, crand.Reader) {
+		t.Error("two proofs give the share away")
+	}
+}
+
+func TestAMachineThatKeepsMiscomputingSendsNothing(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("a proof came out")
+		}
+	}()
+	ComputeTwice(func() *Proof { return &Proof{Response: group.RandomScalar(crand.Reader)} })
 }
