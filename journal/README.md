@@ -10,6 +10,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [commitment](commitment.md) | What a node keeps of a trade, and why two readers cannot be shown two different ones. |
 | [fingerprint](fingerprint.md) | How a node with one column knows that it fits everyone else's. |
 | [reading](reading.md) | Rebuilding a trade from dealers who may lie, paying for proofs only when one has. |
+| [one-rule](one-rule.md) | Forged refusals, hidden debts, faults in a repeated split, and readers that can be marked. |
 | **Ordering** | |
 | [engine-transport](engine-transport.md) | What to keep of CometBFT, and what to put around it. |
 | [silent-proposers](silent-proposers.md) | How long to wait for a proposer that does not propose. |

@@ -134,3 +134,12 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One lost batch blocked every handover and every settlement, and after a restart all saving | the same review | [scrub](scrub.md#a-lost-batch) | `TestALostBatchIsWrittenOff`, `TestAWriteOffReachesACommitteeThatCannotVote` |
 | 256 gaps that nobody could fill kept a node from fetching any later column, and each was sought from every node four times a second | reading the code, while writing the scrub | [scrub](scrub.md#a-lost-batch) | `TestAPageOfLostBatchesDoesNotHideTheNextGap`, `TestALostColumnIsSoughtEverLessOftenUnlessAVoteWaits` |
 | The demo took the SIGPIPE of a write to a killed dealer's socket for a closed terminal, and ended early. Sending that signal by hand gives the same message as the one failure seen; that it had this cause is an inference | `TestDemoLeavesNothingBehind`, once | "Let the demo outlive a broken socket" | `TestDemoLeavesNothingBehind/a_broken_socket` |
+| Whoever knew a counterparty's one-time key could answer for every dealer, with a refusal or a lie | [review](one-rule.md#a-refusal-that-the-author-could-forge) | 129fb5c | `TestKnowingTheReadersKeyForgesNoRefusal`, `TestKnowingTheReadersKeyFramesNoDealer` |
+| Settlement booked a debt that its debtor could neither find nor read | [review](one-rule.md#one-rule) | 3ef360d | `TestTranscripts/hidden`, `TestATradeThatItsCounterpartyCannotReadIsMalformed` |
+| Settlement accepted a trade whose body nobody could prove from its receipt | review | 3ef360d | `TestCheatingAuthors` |
+| A gateway's control codes reached the terminal, and so did a node's in one message of `sealed dev` | review; reading the code | 56eafab | `TestAGatewayCannotWriteOnTheTerminal`, `TestANodeCannotWriteOnTheTerminal` |
+| A logged `PendingError` held the trade and its secret | review | 56eafab | `TestALoggedErrorHoldsNoTrade` |
+| `Flush` wrote an old slip over a newer one, or brought back one that was forgotten | review; its test | 56eafab | `TestFlushLeavesANewerSlipAlone` |
+| A draft that changed between two splits reused its key and nonce | [review](one-rule.md#a-salt-in-every-split) | 56eafab | `TestAChangedDraftReusesNoKeyStream` |
+| One flipped bit in a repeated split or proof revealed its secret | review | 56eafab, "Hedge the nonce of a dealer's proofs" | `TestOneFaultInARepeatedSplitKeepsTheSecret`, `TestOneFaultInARepeatedProofKeepsTheShare` |
+| Dealers could mark a member by its list of suspects, or by its memory that the ex-dealers had gone | [review; reading the code](one-rule.md#a-reader-that-remembers-can-be-marked) | "Let no earlier read decide" | `TestDealersCannotMarkAMember` |

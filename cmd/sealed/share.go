@@ -18,7 +18,7 @@ type shareCommands struct {
 
 type shareSplit struct {
 	tradeFlags
-	Out string `required:"" placeholder:"DIR" help:"The folder for the shares. More than a third of them open the trade."`
+	Out string `required:"" placeholder:"DIR" help:"The folder for the shares. Keep them secret: beside what faulty dealers may hold, one opens the trade."`
 }
 
 func (c *shareSplit) Run(ctx context.Context) error {
