@@ -27,6 +27,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Gateways** | |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
+| [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |
 | [refusals](refusals.md) | What a client may conclude from errors that any gateway can make up. |
 | [scrub](scrub.md) | Finding rot in cold data, what a new committee must wait for, and writing off a lost batch. |
 | **Speed** | |

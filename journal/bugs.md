@@ -143,3 +143,9 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A draft that changed between two splits reused its key and nonce | [review](one-rule.md#a-salt-in-every-split) | 56eafab | `TestAChangedDraftReusesNoKeyStream` |
 | One flipped bit in a repeated split or proof revealed its secret | review | 56eafab, "Hedge the nonce of a dealer's proofs" | `TestOneFaultInARepeatedSplitKeepsTheSecret`, `TestOneFaultInARepeatedProofKeepsTheShare` |
 | Dealers could mark a member by its list of suspects, or by its memory that the ex-dealers had gone | [review; reading the code](one-rule.md#a-reader-that-remembers-can-be-marked) | "Let no earlier read decide" | `TestDealersCannotMarkAMember` |
+| 22 lying standbys started a gateway at block 1, and every node asked sent all the successions | [review](completeness.md) | "Find the tip from dealers' signed answers to a fresh challenge" | `TestLyingStandbysCannotStartAGatewayInThePast` |
+| A dealer that waited for the closing block then denied a trade that the next committee had saved | the same review | the same | `TestADealerDoesNotDenyATradeAcrossAHandover` |
+| One gateway ended a stream early, or had a saved trade called unknown, while the honest one was slow | [review](completeness.md) | "End a stream, pass over a trade and deny an ID only on proof" | `TestAGatewayCannotOutrunTheClientsOwnWork` |
+| A gateway and 21 liars made settlement skip a chosen batch | the same review | the same | `TestAGatewayCannotMakeAStreamSkipAChosenBatch` |
+| A following stream skipped trades that a later grant covered | the same review | the same | `TestFollowingGoesBackForTradesThatALaterGrantCovers` |
+| Settlement fell silent, and exited 0, when its grant was revoked during a run | reading the code | the same | `TestALaterGrantSendsAStreamBackOrEndsIt` |

@@ -102,9 +102,9 @@ still lack its block, and a gateway chooses whom the reader hears. `TestLaggingD
 With 22 up, nothing tells a stranger from such a holder, so both now get `unconfirmed`. Three tests had demanded `not_authorized` from less than a quorum, which was the bug itself.
 They now demand the new code there, and the old one with a third of the seats down.
 
-Our first fix had settlement wait at an unconfirmed position. `TestSettle` failed: with 22 honest dealers, a grant for positions 3 to 5 never got past 1. That test was
-right. Those 22 do prove that no grant up to the trade's own block covers it, and later grants are in later blocks, so the stream reads ahead (`client/grants.go`). It
-then trusts its gateways for where the ledger ends, as it did anyway.
+Our first fix had settlement wait at an unconfirmed position. The test of settlement failed: with 22 honest dealers, a grant for positions 3 to 5 never got past 1. That test was
+right. Those 22 do prove that no grant up to the trade's own block covers it, and later grants are in later blocks, so the stream reads ahead. It
+then trusted its gateways for where the ledger ends, as it did anyway. That was a mistake, which [completeness](completeness.md) corrects.
 
 ## Revocation
 
