@@ -9,7 +9,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 )
 
-// A stream has passed over positions 2 to 4 when new grants cover 2, 3 and 5.
+// A stream has passed over positions 3 to 5 when new grants cover 3, 4 and 6.
 func TestFollowingGoesBackForTradesThatALaterGrantCovers(t *testing.T) {
 	c := newCluster(t)
 	seed, err := c.Seed()
@@ -26,24 +26,25 @@ func TestFollowingGoesBackForTradesThatALaterGrantCovers(t *testing.T) {
 			return fmt.Errorf("decree %d is not ordered", decrees)
 		})
 	}
-	grant(1, 1)
-	c.save(4, 300)
+	grant(2, 2)
+	c.save(5, 300)
 
 	var got []uint64
 	for trade, err := range c.member("m2").Settle(c.within(patience), 1, true) {
 		c.must(err)
 		got = append(got, trade.Position)
-		if trade.Position == 5 {
+		if trade.Position == 6 {
 			break
 		}
-		if trade.Position == 1 {
-			// The stream reads ahead meanwhile, under the first grant alone.
+		// The stream has confirmed its grants, to pass over position 1. It meets these
+		// decrees only after the blocks of positions 3 to 5.
+		if trade.Position == 2 {
+			grant(3, 4)
+			grant(6, 0)
 			c.save(1, 300)
-			grant(2, 3)
-			grant(5, 0)
 		}
 	}
-	if !slices.Equal(got, []uint64{1, 2, 3, 5}) {
-		t.Errorf("grants cover 1, 2, 3 and 5, and the stream gave %v", got)
+	if !slices.Equal(got, []uint64{2, 3, 4, 6}) {
+		t.Errorf("grants cover 2, 3, 4 and 6, and the stream gave %v", got)
 	}
 }
