@@ -53,9 +53,10 @@ type Ledger struct {
 	verifier *ledger.Verifier
 	reader   *read.Reader
 
-	followed  atomic.Bool // some gateway has been asked who sits now
-	roster    atomic.Pointer[Roster]
-	highest   atomic.Uint64 // the height of the latest block verified
+	followed  atomic.Bool            // some gateway has been asked who sits now
+	roster    atomic.Pointer[Roster] // the newest, by which trades are judged
+	enacted   atomic.Pointer[Roster] // the newest that the Options gave or a block named
+	highest   atomic.Uint64          // the height of the latest block verified
 	splitting atomic.Pointer[splitting]
 
 	saving       sync.Mutex
@@ -72,6 +73,7 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 	}
 	l := &Ledger{genesis: g, options: options, verifier: ledger.NewVerifier(g)}
 	l.roster.Store(options.Roster)
+	l.enacted.Store(options.Roster)
 	l.reader = read.NewReader(l.verifier, time.Now)
 	for d := range l.paces {
 		l.paces[d] = newPace(options.Patience)
@@ -113,9 +115,10 @@ func (l *Ledger) Gateways() []Gateway {
 	return list
 }
 
-// Resolve returns the address of the member with this name on the roster.
+// Resolve returns the address of the member with this name on the roster of the
+// Options, or on a later one that RosterFor has fetched and a block has named.
 func (l *Ledger) Resolve(name string) (Address, error) {
-	if card, ok := l.Roster().ByName(name); ok {
+	if card, ok := l.enacted.Load().ByName(name); ok {
 		return card.Address, nil
 	}
 	return Address{}, code.UnknownMember.Errorf("%q is not on the roster; check the name, or get a newer roster", name)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -15,7 +16,9 @@ import (
 const rosterRetry = time.Second
 
 // Roster returns the newest roster that the Ledger has: that of the Options, or one
-// that RosterFor has fetched since. It may be nil.
+// that RosterFor has fetched since. It may be nil. A fetched roster is fit for judging
+// the trades that it covers, but the ledger may never have ordered its latest change,
+// so take the address for a new trade from Resolve.
 func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 
 // RosterFor returns a roster by which the trade can be judged: the one in force at
@@ -28,6 +31,7 @@ func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	l := m.ledger
 	if r := l.Roster(); r.Covers(t.Roster) {
+		l.noteEnacted(r, t.Roster)
 		return r, nil
 	}
 	ctx, cancel := m.timed(ctx)
@@ -52,7 +56,8 @@ func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	}
 	select {
 	case r := <-found:
-		l.keepRoster(r)
+		storeUnlessCovered(&l.roster, r, r.Ref())
+		l.noteEnacted(r, t.Roster)
 		return r, nil
 	case <-ctx.Done():
 		return nil, code.StaleRoster.Errorf("trade %d was saved under the ledger's roster %d, which no gateway has served; "+
@@ -60,11 +65,20 @@ func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	}
 }
 
-// keepRoster replaces the Ledger's roster, unless another call has stored a later one.
-func (l *Ledger) keepRoster(r *Roster) {
+// noteEnacted takes a roster that covers the one that a block names, and lets it resolve
+// names only if it is that very one. A gateway can also serve a later roster that the
+// holders signed, and whose decree then expired or was cancelled.
+func (l *Ledger) noteEnacted(r *Roster, named RosterRef) {
+	if r.Number == named.Number {
+		storeUnlessCovered(&l.enacted, r, named)
+	}
+}
+
+// storeUnlessCovered stores r, which ref names, unless another call has stored it or a later one.
+func storeUnlessCovered(to *atomic.Pointer[Roster], r *Roster, ref RosterRef) {
 	for {
-		held := l.roster.Load()
-		if held.Covers(r.Ref()) || l.roster.CompareAndSwap(held, r) {
+		held := to.Load()
+		if held.Covers(ref) || to.CompareAndSwap(held, r) {
 			return
 		}
 	}

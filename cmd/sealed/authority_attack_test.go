@@ -369,3 +369,26 @@ func TestADormantDecreeUndoesARevocation(t *testing.T) {
 	c.fails(code.NotAuthorized, c.saveTrade()...)
 	c.fails(code.ForeignDecree, c.public("authority", "apply", dormant)...)
 }
+
+// The decree has expired by the clock, but the ledger is idle. A block that dealers voted
+// for in time could still hold it, so only a later block rules it out.
+func TestApplyCallsADecreeExpiredOnlyOnProof(t *testing.T) {
+	c := newAttackedCluster(t)
+	proposal, err := authority.Load(c.propose("call-round"))
+	check(t, err)
+	proposal.Expires = time.Now().Truncate(time.Millisecond)
+	plan, err := proposal.Plan(c.Genesis, nil)
+	check(t, err)
+	proposal.DecreeEndorsements, err = c.Endorse(plan.Decree.Digest(proposal.Ledger))
+	check(t, err)
+	late := filepath.Join(t.TempDir(), "late.json")
+	check(t, os.WriteFile(late, config.JSON(proposal), 0o600))
+
+	out, err := c.run(c.public("authority", "apply", "--timeout", "2s", late)...)
+	idle := c.truth().Header.TimeMs <= plan.Decree.ExpiresMs
+	if err == nil || idle && !strings.Contains(out, string(code.Unconfirmed)+": ") {
+		t.Errorf("with no block after the expiry: %v: %s", err, out)
+	}
+	c.saveTrade()
+	c.fails(code.ExpiredDecree, c.public("authority", "apply", late)...)
+}

@@ -57,7 +57,6 @@ type undecidedError string
 func (e undecidedError) Error() string { return string(e) }
 
 func attempt(ctx context.Context, o *status.Observer, d *ledger.Decree) (*Outcome, error) {
-	began := uint64(time.Now().UnixMilli())
 	s, err := o.Survey(ctx)
 	if err != nil {
 		return nil, undecidedError("no node proves the registry")
@@ -65,22 +64,22 @@ func attempt(ctx context.Context, o *status.Observer, d *ledger.Decree) (*Outcom
 	if s.Registry.Decrees >= d.Number {
 		return confirm(ctx, o, d, s)
 	}
-	if err := refusal(d, s, began); err != nil {
+	if err := refusal(d, s); err != nil {
 		return nil, err
+	}
+	// A block that dealers voted for in time may be sealed at any time after, and this
+	// clock may be wrong. So only a later block proves that the decree has lapsed.
+	if time.Now().After(d.Expiry()) {
+		return nil, undecidedError("it has expired by this machine's clock and is no longer offered, but no block is dated after its expiry yet")
 	}
 	offer(ctx, o, s.Registry.Gateways, d)
 	return nil, undecidedError(fmt.Sprintf("it is in no block up to %d, the last that could be proven", s.Header.Height))
 }
 
 // refusal returns why a decree that the surveyed ledger lacks cannot be ordered,
-// or nil if it still may be. The survey began at nowMs.
-func refusal(d *ledger.Decree, s *status.Survey, nowMs uint64) error {
-	// An idle ledger's time stands still. Dealers then refuse an expired decree by their clocks.
-	timeMs := s.Header.TimeMs
-	if s.Recent {
-		timeMs = max(timeMs, nowMs)
-	}
-	if err := d.CheckExpiry(timeMs); err != nil {
+// or nil if it still may be.
+func refusal(d *ledger.Decree, s *status.Survey) error {
+	if err := d.CheckExpiry(s.Header.TimeMs); err != nil {
 		return err
 	}
 	if d.Number > s.Registry.Decrees+1 {

@@ -18,18 +18,18 @@ func TestADecreeIsRefusedOnlyOnProof(t *testing.T) {
 		change      func(*ledger.Decree)
 		recent, old code.Code
 	}{
-		"the next":                  {func(*ledger.Decree) {}, "", ""},
-		"expired before the tip":    {func(d *ledger.Decree) { d.ExpiresMs = tipMs - 1 }, code.ExpiredDecree, code.ExpiredDecree},
-		"expired on an idle ledger": {func(d *ledger.Decree) { d.ExpiresMs = tipMs + 1 }, code.ExpiredDecree, ""},
-		"ahead of its turn":         {func(d *ledger.Decree) { d.Number++ }, code.ForeignDecree, ""},
-		"after another decree":      {func(d *ledger.Decree) { d.Follows.Digest[0]++ }, code.ForeignDecree, code.ForeignDecree},
-		"revoking no grant":         {func(d *ledger.Decree) { d.Act = ledger.RevokeGrant }, code.BadNote, code.BadNote},
+		"the next":               {func(*ledger.Decree) {}, "", ""},
+		"expired before the tip": {func(d *ledger.Decree) { d.ExpiresMs = tipMs - 1 }, code.ExpiredDecree, code.ExpiredDecree},
+		"expired after the tip":  {func(d *ledger.Decree) { d.ExpiresMs = tipMs }, "", ""},
+		"ahead of its turn":      {func(d *ledger.Decree) { d.Number++ }, code.ForeignDecree, ""},
+		"after another decree":   {func(d *ledger.Decree) { d.Follows.Digest[0]++ }, code.ForeignDecree, code.ForeignDecree},
+		"revoking no grant":      {func(d *ledger.Decree) { d.Act = ledger.RevokeGrant }, code.BadNote, code.BadNote},
 	} {
 		d := l.Decree(ledger.Decree{Act: ledger.CallRound}).Decree
 		c.change(d)
 		for recent, want := range map[bool]code.Code{true: c.recent, false: c.old} {
 			s := &status.Survey{Tip: follow.Tip{Header: l.State.Tip, Recent: recent}, Registry: l.State.RegistryRecord()}
-			if err := refusal(d, s, tipMs+60_000); code.Of(err) != want {
+			if err := refusal(d, s); code.Of(err) != want {
 				t.Errorf("%s, with recent = %v: %v", name, recent, err)
 			}
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -33,6 +34,9 @@ const (
 	readTimeout = 3 * time.Second
 	// Reading a whole batch must fit the smallest desk.
 	tradesPerPlace = 2 * batch.MaxTrades / admission.MinDesk
+	// A dealer keeps a decree for ten seconds, so one copy a second is plenty.
+	postsPerSecond = 1
+	postBurst      = 20
 )
 
 // Lookup implements api.GatewayServiceHandler.
@@ -280,7 +284,7 @@ func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostRespon
 	if err != nil {
 		return nil, err
 	}
-	if !g.posts.allow(signed, note.Decree.Number, now) {
+	if !g.posts.allow(signed, note.Decree.Expiry(), now) {
 		return nil, overloaded(time.Second)
 	}
 	for _, d := range e.dealers {
@@ -289,27 +293,28 @@ func (g *gateway) Post(ctx context.Context, r *api.PostRequest) (*api.PostRespon
 	return &api.PostResponse{}, nil
 }
 
-// posts limits the decrees relayed: anyone can replay one, and each copy goes to
-// every dealer. Each decree with the highest number has an allowance of its own,
-// which replays of older decrees, or of a rival that cannot be ordered, do not use up.
+// posts limits the decrees relayed: anyone can replay one, and each copy goes to every
+// dealer. Each decree has an allowance of its own, so replays of one never keep out
+// another. Only the authority can add to them, and each is forgotten when it expires.
 type posts struct {
-	mu     sync.Mutex
-	number uint64                        // the highest seen
-	newest map[digest.Hash]*rate.Limiter // only the authority can add to it
-	older  *rate.Limiter
+	mu         sync.Mutex
+	allowances map[digest.Hash]allowance
 }
 
-func (p *posts) allow(signed digest.Hash, number uint64, now time.Time) bool {
+type allowance struct {
+	*rate.Limiter
+	expiry time.Time
+}
+
+func (p *posts) allow(signed digest.Hash, expiry, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if number > p.number || p.newest == nil {
-		p.number, p.newest, p.older = number, make(map[digest.Hash]*rate.Limiter), rate.NewLimiter(10, 20)
+	if p.allowances == nil {
+		p.allowances = make(map[digest.Hash]allowance)
 	}
-	if number < p.number {
-		return p.older.AllowN(now, 1)
+	if _, known := p.allowances[signed]; !known {
+		maps.DeleteFunc(p.allowances, func(_ digest.Hash, a allowance) bool { return now.After(a.expiry) })
+		p.allowances[signed] = allowance{rate.NewLimiter(postsPerSecond, postBurst), expiry}
 	}
-	if p.newest[signed] == nil {
-		p.newest[signed] = rate.NewLimiter(10, 20)
-	}
-	return p.newest[signed].AllowN(now, 1)
+	return p.allowances[signed].AllowN(now, 1)
 }

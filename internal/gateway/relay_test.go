@@ -223,6 +223,26 @@ func TestReplaysOfARivalDoNotKeepADecreeOut(t *testing.T) {
 	}
 }
 
+// The holders have once signed a proposal with a false number. It can never be ordered,
+// but it must not put every true decree among the old ones that anyone can replay.
+func TestADormantDecreeDoesNotKeepLaterOnesOut(t *testing.T) {
+	r := newRig(t, 4)
+	post := func(number uint64) error {
+		d := &ledger.Decree{Number: number, ExpiresMs: math.MaxInt64, Act: ledger.CallRound}
+		d.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, d.Digest(r.genesis.ID()))}
+		return r.client.Post(r.ctx, wire.Marshal(&ledger.Note{Decree: d}))
+	}
+	r.must(post(1 << 40))
+	for range 10 {
+		var err error
+		for err == nil {
+			err = post(1)
+		}
+		r.want(code.Overloaded, err)
+		r.must(post(2))
+	}
+}
+
 func TestTheRosterOnlyMovesForward(t *testing.T) {
 	r := newRig(t, 4)
 	r.fails(code.UnknownMember, r.submit(r.client, rigMembers, r.split(r.draft(rigMembers))))

@@ -179,17 +179,21 @@ func (n *node) post(_ context.Context, from peer.Caller, note *ledger.Note) ([]b
 	if t == nil || t.knows(note) {
 		return nil, nil
 	}
-	switch err := v.Try(note, nowMs()); code.Of(err) {
-	case "", code.Unavailable:
+	err := v.Try(note, nowMs())
+	switch refusal := code.Of(err); {
+	// A decree that is ahead of its turn is not kept. Its sender repeats it, and the
+	// variants of one that will never have a turn would fill a gateway's share of the agenda.
+	case refusal == "", refusal == code.Unavailable && note.Decree == nil:
 		// Honest nodes post only their own notes, and repeat them. So a winner that
 		// this dealer does not know of yet loses a second at most.
 		if v.mayPost(from, note) {
 			t.post(*note, from.Key)
 		}
-		if err == nil && note.Decree != nil && note.Decree.Act == ledger.WriteOff {
+		if note.Decree != nil && note.Decree.Act == ledger.WriteOff {
 			t.proposedWriteOff.Store(&note.Decree.Lost)
 		}
-	case code.Replayed, code.Throttled, code.ExpiredDecree, code.ForeignDecree: // honest peers send these too
+	// Honest peers send these too, and a gateway relays any decree that the authority has signed.
+	case refusal == code.Replayed, refusal == code.Throttled, note.Decree != nil && refusal != code.Unauthenticated:
 		n.metrics.stale.WithLabelValues(v.names[from.Key]).Inc()
 		n.Log.Debug("dropped a note", "sender", v.names[from.Key], "error", err)
 	default:

@@ -17,7 +17,7 @@ import (
 
 const (
 	blockInterval = 200 * time.Millisecond
-	clockSlack    = 10 * time.Second // how far ahead of this clock a proposer's may be
+	clockSlack    = 10 * time.Second // how far a proposer's clock may be from this one
 	checkPatience = time.Second      // for the manifests of a proposal
 )
 
@@ -155,6 +155,12 @@ func (t *term) Check(ctx context.Context, height uint64, header, body []byte) er
 	}
 	if b.Header.TimeMs > max(nowMs()+uint64(clockSlack.Milliseconds()), t.node.now().Tip.TimeMs) {
 		return code.BadBlock.Errorf("it is dated %v ahead of this clock", time.Until(time.UnixMilli(int64(b.Header.TimeMs))))
+	}
+	t.mu.Lock()
+	err = t.agenda.CheckExpiries(height, b.Body.Notes, time.Now().Add(-clockSlack))
+	t.mu.Unlock()
+	if err != nil {
+		return err
 	}
 	p := ledger.Proposal{TimeMs: b.Header.TimeMs, Notes: b.Body.Notes}
 	for i := range b.Body.Entries {

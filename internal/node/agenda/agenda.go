@@ -34,6 +34,9 @@ type Agenda struct {
 
 	ordered map[batch.ID]batch.Bitmap // the trades that blocks have dealt with
 	history []batch.ID                // the keys of ordered, oldest first
+
+	expiredAt       uint64 // the last height that CheckExpiries was asked about
+	expiredRefusals int    // how many blocks it refused there
 }
 
 type offer struct {
@@ -180,6 +183,30 @@ func (a *Agenda) ripe(s *ledger.State, now time.Time) (notes []ledger.Note) {
 		notes = append(notes, due)
 	}
 	return notes
+}
+
+// CheckExpiries refuses a proposed block if one of its decrees has expired by the
+// voter's clock. The block's own time is no guard, since a faulty proposer can leave
+// it at that of the block before.
+//
+// It refuses only as many blocks at one height as there are seats. By then an honest
+// proposer has had its turn, and its block is dated past the expiry. A height that is
+// still undecided may have dealers that are locked on the late block and have lost the
+// votes that justify it, and it could never end if that block stayed invalid.
+func (a *Agenda) CheckExpiries(height uint64, notes []ledger.Note, now time.Time) error {
+	if height != a.expiredAt {
+		a.expiredAt, a.expiredRefusals = height, 0
+	}
+	for _, n := range notes {
+		if n.Decree == nil || a.expiredRefusals == int(a.size) {
+			continue
+		}
+		if err := n.Decree.CheckExpiry(uint64(now.UnixMilli())); err != nil {
+			a.expiredRefusals++
+			return err
+		}
+	}
+	return nil
 }
 
 // Strike removes what a block has settled. s is the state after it.

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// bareDealer returns the term of a dealer that has a view of l, and no engine or network.
+func bareDealer(t *testing.T, l *ledgertest.Ledger) *term {
+	c := l.State.Committee
+	n := bare(l, c.Seats[0].Key)
+	n.store, n.Log = emptyHistory(t), slog.New(slog.DiscardHandler)
+	n.metrics = newMetrics(n)
+	own := &term{node: n, committee: c, scope: l.State.Scope(c.Epoch), agenda: agenda.New(c.Size())}
+	n.terms.add(own)
+	return own
+}
+
+// A faulty proposer dates its block back to the one before, which on an idle ledger
+// is up to a round old.
+func TestABackdatedBlockCannotOrderAnExpiredDecree(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.State = ledger.NewState(l.Genesis) // whose time is 1970
+	voter := bareDealer(t, l)
+	check := func(expiry time.Time) error {
+		note := l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: uint64(expiry.UnixMilli())})
+		b, _, err := l.State.Compose(ledger.Proposal{Notes: []ledger.Note{note}}, voter.node.store)
+		if err != nil || len(b.Body.Notes) != 1 {
+			t.Fatalf("the proposer could not compose its block: %v", err)
+		}
+		return voter.Check(t.Context(), 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
+	}
+	if err := check(time.Now().Add(time.Hour)); err != nil {
+		t.Errorf("before the expiry: %v", err)
+	}
+	expired := time.Now().Add(-time.Hour)
+	for round := range int(l.Genesis.Size()) {
+		if err := check(expired); code.Of(err) != code.ExpiredDecree {
+			t.Fatalf("an hour after the expiry, in round %d: %v", round, err)
+		}
+	}
+	// Dealers may be locked on the block, and have lost the votes that show it.
+	if err := check(expired); err != nil {
+		t.Errorf("after every seat has had its turn, the height must be able to end: %v", err)
+	}
+}
+
+// Anyone who holds a decree that is ahead of its turn can make many notes of it, by
+// choosing and ordering its signatures, and an honest gateway relays them all.
+func TestADormantDecreeTakesNoRoomOnTheAgenda(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	for range 2 {
+		key := sign.NewKey()
+		l.Authority, l.Genesis.Authority.Keys = append(l.Authority, key), append(l.Genesis.Authority.Keys, key.Public())
+	}
+	l.State = ledger.NewState(l.Genesis)
+	dealer := bareDealer(t, l)
+	post := func(note ledger.Note) { dealer.node.post(t.Context(), dealer.node.caller(l.Gateway.Public()), &note) }
+
+	dormant := ledger.Decree{Number: 9, ExpiresMs: math.MaxInt64, Act: ledger.CallRound}
+	var signatures []genesis.Endorsement
+	for _, key := range l.Authority {
+		signatures = append(signatures, genesis.Endorse(key, dormant.Digest(l.State.Ledger)))
+	}
+	for _, a := range signatures {
+		for _, b := range signatures {
+			for _, c := range signatures {
+				variant := dormant
+				variant.Endorsements = []genesis.Endorsement{a, b, c}
+				if l.Genesis.Authority.Verify(variant.Digest(l.State.Ledger), variant.Endorsements) == nil {
+					post(ledger.Note{Decree: &variant})
+				}
+			}
+		}
+	}
+	next := l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: math.MaxInt64})
+	if post(next); !dealer.knows(&next) {
+		t.Error("the next decree was kept off the agenda")
+	}
+}
+
+// A gateway can check a decree's signatures, but not whether the ledger admits its act.
+func TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	dealer, gateway := bareDealer(t, l), l.Gateway.Public()
+	note := l.Decree(ledger.Decree{Act: ledger.RevokeGrant, ExpiresMs: math.MaxInt64})
+	dealer.node.post(t.Context(), dealer.node.caller(gateway), &note)
+	if dealer.node.avoided(gateway) || dealer.knows(&note) {
+		t.Error("a signed revocation of no grant was kept, or its gateway was blamed")
+	}
+	note.Decree.Endorsements[0].Signature[0]++
+	dealer.node.post(t.Context(), dealer.node.caller(gateway), &note)
+	if !dealer.node.avoided(gateway) {
+		t.Error("a forged decree went unblamed")
+	}
+}
