@@ -149,3 +149,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A gateway and 21 liars made settlement skip a chosen batch | the same review | the same | `TestAGatewayCannotMakeAStreamSkipAChosenBatch` |
 | A following stream skipped trades that a later grant covered | the same review | the same | `TestFollowingGoesBackForTradesThatALaterGrantCovers` |
 | Settlement fell silent, and exited 0, when its grant was revoked during a run | reading the code | the same | `TestALaterGrantSendsAStreamBackOrEndsIt` |
+| A faulty proposer ordered an expired decree in a backdated block, and `apply` called a decree expired that could still be ordered | an independent attack | [decrees](decrees.md#attacked-independently) | `TestABackdatedBlockCannotOrderAnExpiredDecree`, `TestApplyCallsADecreeExpiredOnlyOnProof` |
+| One signed decree that could never be ordered let anyone keep true decrees out, and have honest gateways blamed | the same attack | [decrees](decrees.md#attacked-independently) | `TestADormantDecreeDoesNotKeepLaterOnesOut`, `TestADormantDecreeTakesNoRoomOnTheAgenda`, `TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned` |
+| One gateway made `Resolve` give an address from a roster that was never ordered | the same attack | [decrees](decrees.md#attacked-independently) | `TestARosterThatWasNeverOrderedResolvesNoName` |

@@ -22,3 +22,12 @@ It could finish an abandoned ceremony later, but that is one of the same k draws
 **Test.** `TestTheLastDescriptorCannotPickTheFounders` grinds a founding key against all that the last operator knows. With the values taken out of the seed it picked the founders in 16 of 16 ceremonies.
 
 Genesis of version 1, whose founders signed with their identities, is no longer read.
+
+## Attacked independently
+
+Reading found no way to pick the founders that the guide does not state. The ideas tried were different terms for different operators, a contributor left out, a copied commitment, and an abandoned ceremony.
+Go and TypeScript were given 2,700 altered genesis files with fresh IDs and reveals, of which 826 were valid. They agreed on every verdict and every committee.
+
+Two weaknesses stay. The last to reveal can sign in many ways, and so make many IDs for the same terms and founders, which comparing the ID catches.
+And the refusal to reveal twice rests on a file, so a rehearsal from a copy of the folder gives the value away; the guide now says so. A verifiable random function of the terms,
+in place of a committed value, would need no such file. It was not built.

@@ -91,7 +91,7 @@ func (f Folder) Reveal(terms *genesis.Genesis) (*Reveal, error) {
 	return &Reveal{d.Operator, id, genesis.Reveal{Value: d.randomValue(operator), Signature: operator.Sign(id)}}, nil
 }
 
-// Draw returns the one genesis that follows from the terms and a reveal of every
+// Draw returns the genesis that follows from the terms and a reveal of every
 // contributor. It never goes on without one, since an operator that could leave its
 // value out would have a choice of two committees.
 func Draw(terms *genesis.Genesis, reveals []Reveal) (*genesis.Genesis, error) {

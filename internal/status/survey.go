@@ -4,6 +4,7 @@ package status
 
 import (
 	"context"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,10 +28,15 @@ const (
 	handoverPause = 3 * time.Second // longer than a handover stops ordering
 )
 
+type network interface {
+	peer.Network
+	io.Closer
+}
+
 // An Observer asks questions of one ledger's nodes and gateways.
 type Observer struct {
 	Genesis  *genesis.Genesis
-	links    *peer.Links
+	links    network
 	verifier *ledger.Verifier
 	registry atomic.Pointer[ledger.RegistryRecord] // the last one proven, kept so that it is fetched only once
 }

@@ -1,0 +1,104 @@
+package status
+
+import (
+	"context"
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/remote/remotetest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// In a scriptedNetwork every node proves the true tip, and gives the same registry and block.
+type scriptedNetwork struct {
+	network
+	chain    *ledgertest.Ledger
+	registry ledger.RegistryProof
+	block    ledger.Block
+}
+
+func (n *scriptedNetwork) Up(peer.Addr) bool { return true }
+
+func (n *scriptedNetwork) Call(_ context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	switch m {
+	case remote.Tip:
+		dealer := remotetest.Dealer{Ledger: n.chain.State.Ledger, Blocks: n.chain.Blocks}
+		if seat, seated := n.chain.State.Committee.SeatOf(to.Key); seated {
+			dealer.Seat, dealer.Key = seat, n.chain.Keys(seat).Signing
+		}
+		return dealer.Tip(request)
+	case remote.Registry:
+		return wire.Marshal(&n.registry), nil
+	case remote.Blocks:
+		return wire.Marshal(&remote.BlocksReply{Blocks: []ledger.Block{n.block}}), nil
+	}
+	return nil, code.Unavailable
+}
+
+// enact orders a decree about the member's grant, and returns the registry after it.
+func enact(l *ledgertest.Ledger, act ledger.Act) ledger.RegistryProof {
+	_, key := l.Member.GrantKey()
+	b := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: act, Grant: genesis.Grant{Key: key, From: 1}})}})
+	return ledger.RegistryProof{Header: b.Header, Seal: b.Seal, Record: *l.State.RegistryRecord()}
+}
+
+// observeScripted returns an Observer that has surveyed l once, with the true registry.
+func observeScripted(t *testing.T, l *ledgertest.Ledger, truth ledger.RegistryProof) (*Observer, *scriptedNetwork) {
+	n := &scriptedNetwork{chain: l, registry: truth}
+	o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
+	if s, err := o.Survey(t.Context()); err != nil || !s.Recent || s.Registry.Decrees != truth.Record.Decrees {
+		t.Fatalf("with no liar: %+v, %v", s, err)
+	}
+	return o, n
+}
+
+func TestLiarsCannotSetTheRegistry(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	enact(l, ledger.IssueGrant)
+	revoked := enact(l, ledger.RevokeGrant)
+	o, n := observeScripted(t, l, revoked)
+
+	granted := enact(l, ledger.IssueGrant)
+	emptied, unsealed, poolless, repooled := granted, granted, granted, granted
+	emptied.Record.Grants = nil
+	unsealed.Record.Grants = nil
+	unsealed.Header.Registry, unsealed.Header.Height = unsealed.Record.Digest(), granted.Header.Height+1
+	poolless.Record.Pools = nil
+	repooled.Record.Pools = granted.Record.Pools[1:]
+	for name, lie := range map[string]ledger.RegistryProof{
+		"an earlier registry": revoked, "a grant left out": emptied, "a later header to match": unsealed, "no pools": poolless, "other pools": repooled,
+	} {
+		n.registry = lie
+		if s, err := o.Survey(t.Context()); code.Of(err) != code.Unavailable {
+			t.Errorf("%s: %+v, %v", name, s, err)
+		}
+	}
+	n.registry = granted
+	if s, err := o.Survey(t.Context()); err != nil || len(s.Registry.Grants) != 1 {
+		t.Errorf("the truth: %+v, %v", s, err)
+	}
+}
+
+// That a decree is on the ledger is believed on the strength of such a block.
+func TestLiarsCannotPutADecreeInABlock(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	rival, _ := l.Compose(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.CallRound})}}, l.Signers())
+	o, n := observeScripted(t, l, enact(l, ledger.IssueGrant))
+	truth := *l.Blocks[len(l.Blocks)-1]
+	otherBody, unsealed := truth, *rival
+	otherBody.Body, unsealed.Seal = rival.Body, truth.Seal
+	for name, c := range map[string]struct {
+		block ledger.Block
+		valid bool
+	}{"the truth": {truth, true}, "another body": {otherBody, false}, "another header": {unsealed, false}, "another height": {*l.Blocks[0], false}} {
+		n.block = c.block
+		if _, err := o.Block(t.Context(), truth.Header.Height); (err == nil) != c.valid {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
