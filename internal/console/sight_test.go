@@ -61,6 +61,24 @@ func TestThePictureIsRecentOnlyWhileAQuorumSaysSo(t *testing.T) {
 	}
 }
 
+func TestAProvenDecreeChangesWhoIsAsked(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	survey := &status.Survey{Registry: &ledger.RegistryRecord{Decrees: 1, Registry: *s.genesis.Registry.Clone()}}
+	survey.Header.Height, survey.Registry.Gateways = 2, nil
+	if !s.hearSurvey(survey, noon) || len(s.registry.Gateways) > 0 || s.hearSurvey(survey, noon) {
+		t.Error("a decree must be news once, and only once")
+	}
+}
+
+func TestDealersThatAreBehindDoNotReportTheHandover(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	s.prove(100, true)
+	s.hearSeats(healthy(99, remote.Progress{Status: handover.Status{Lapse: "long ago"}}), 0, 1, 2)
+	if p := s.picture(noon); p.Handover.Lapse != "" {
+		t.Errorf("the picture shows %+v", p.Handover)
+	}
+}
+
 func TestLiarsDoNotMoveThePicture(t *testing.T) {
 	s := newSight(layOut(t).Genesis)
 	s.prove(100, true)
