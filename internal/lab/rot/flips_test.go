@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/keyring"
 )
 
 var (
@@ -118,6 +120,7 @@ func (tr trial) run(t *testing.T, chosen func(victim int, k fileKind) bool) {
 
 	c.handover()
 	stopSaving()
+	damage.expectRekeys()
 	c.expectSound()
 }
 
@@ -279,6 +282,7 @@ type damage struct {
 	c       *cluster
 	files   []keptFile                    // of all nodes; one that is only appended to shows its flipped bit
 	records map[string]map[recordKey]bool // of each victim's history
+	rekeys  map[string]uint64             // how often each node had replaced its key
 }
 
 // flipBits flips one bit in each chosen file of each victim. It fails the test if a
@@ -287,9 +291,12 @@ func (c *cluster) flipBits(victims []devnet.Process, chosen func(victim int, k f
 	c.t.Helper()
 	// With three copies gone, a block has five left, and a batch has three of its four columns.
 	const mostCopiesLost = 3
-	d, rng := &damage{c: c, records: make(map[string]map[recordKey]bool)}, newRandom(c.t)
+	d, rng := &damage{c: c, records: make(map[string]map[recordKey]bool), rekeys: make(map[string]uint64)}, newRandom(c.t)
 	copiesLost, flipped := make(map[recordKey]int), make(map[fileKind]bool)
 	for _, p := range c.Nodes() {
+		key, _, err := keyring.ReadKeyFile(disk.OS, c.KeyPath(p))
+		c.must(err)
+		d.rekeys[p.Name] = key.Count
 		files, records := c.inventory(p), c.records(p)
 		if i := slices.Index(victims, p); i >= 0 {
 			d.records[p.Name] = c.held(p)
@@ -362,6 +369,13 @@ func (d *damage) expectNothingErased() {
 			if now, err := os.ReadFile(f.path); err != nil || !bytes.HasPrefix(now, f.data) {
 				d.c.t.Errorf("ERASED: %s had %d bytes, and has %d that do not start with those (%v)", f.path, len(f.data), len(now), err)
 			}
+		case ratcheted:
+			d.c.eventually(func() error {
+				if _, whole, err := keyring.ReadKeyFile(disk.OS, f.path); !whole {
+					return fmt.Errorf("%s is still damaged (%v)", f.path, err)
+				}
+				return nil
+			})
 		case fixed:
 			d.c.eventually(func() error {
 				now, err := os.ReadFile(f.path)
@@ -374,5 +388,20 @@ func (d *damage) expectNothingErased() {
 				return nil
 			})
 		}
+	}
+}
+
+// expectRekeys waits until the ledger has taken a new key from every node, as it does
+// after each draw. A node that had lost its key could not give one.
+func (d *damage) expectRekeys() {
+	d.c.t.Helper()
+	for _, p := range d.c.Nodes() {
+		d.c.eventually(func() error {
+			key, _, err := keyring.ReadKeyFile(disk.OS, d.c.KeyPath(p))
+			if err == nil && key.Count <= d.rekeys[p.Name] {
+				err = fmt.Errorf("%s has not replaced its key since the damage", p.Name)
+			}
+			return err
+		})
 	}
 }

@@ -22,6 +22,8 @@ const (
 	appendOnly
 	// A changing file is rewritten or removed in normal work, so only its effects are checked.
 	changing
+	// A ratcheted file holds the node's key. It must be whole again, and still serve to rekey.
+	ratcheted
 	// An empty file has no bit to flip, and must have none.
 	empty
 	// An alarming file is made only after a fault that one flipped bit must not cause. Of these only
@@ -39,8 +41,9 @@ type fileKind struct {
 	whileVoting bool // it exists only while a block is being decided
 }
 
-// fileKinds lists all that a node keeps in its directory. The first match counts.
+// fileKinds lists all that a node keeps in its directory, and beside its key. The first match counts.
 var fileKinds = []fileKind{
+	{name: "key", pattern: "key", fate: ratcheted},
 	{name: "owner", pattern: "owner", fate: fixed},
 	{name: "re-sharing", pattern: "secrets", fate: fixed},
 	{name: "re-sharing's copy", pattern: "secrets.copy", fate: fixed, spare: true},
@@ -77,11 +80,19 @@ type keptFile struct {
 	data []byte
 }
 
-// inventory reads every file in a node's directory. It fails the test on a kind that
+// notTheNodes are the files beside a node's key that its operator or devnet wrote.
+var notTheNodes = []string{"config.toml", "genesis.json", "log", "pid"}
+
+// inventory reads every file in a node's directory, and beside its key. It fails the test on a kind that
 // fileKinds does not know, so a new kind of file cannot go untested.
-func (c *cluster) inventory(p devnet.Process) (files []keptFile) {
+func (c *cluster) inventory(p devnet.Process) []keptFile {
 	c.t.Helper()
-	dir := os.DirFS(c.DataDir(p))
+	return slices.Concat(c.inventoryOf(p, c.DataDir(p), nil), c.inventoryOf(p, filepath.Dir(c.KeyPath(p)), notTheNodes))
+}
+
+func (c *cluster) inventoryOf(p devnet.Process, root string, except []string) (files []keptFile) {
+	c.t.Helper()
+	dir := os.DirFS(root)
 	c.must(fs.WalkDir(dir, ".", func(name string, entry fs.DirEntry, err error) error {
 		var data []byte
 		if err == nil && !entry.IsDir() {
@@ -90,7 +101,7 @@ func (c *cluster) inventory(p devnet.Process) (files []keptFile) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil // the node has just removed it
 		}
-		if err != nil || entry.IsDir() || isDraft(name) {
+		if err != nil || entry.IsDir() || isDraft(name) || slices.Contains(except, name) {
 			return err
 		}
 		i := slices.IndexFunc(fileKinds, func(k fileKind) bool {
@@ -103,7 +114,7 @@ func (c *cluster) inventory(p devnet.Process) (files []keptFile) {
 		case fileKinds[i].fate == alarming, fileKinds[i].fate == empty && len(data) > 0:
 			c.t.Fatalf("%s has %d bytes in %s, a %s", p.Name, len(data), name, fileKinds[i].name)
 		}
-		files = append(files, keptFile{fileKinds[i], filepath.Join(c.DataDir(p), name), data})
+		files = append(files, keptFile{fileKinds[i], filepath.Join(root, name), data})
 		return nil
 	}))
 	return files

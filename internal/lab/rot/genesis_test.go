@@ -14,33 +14,22 @@ import (
 	"tidewater.example/sealed/internal/devnet"
 )
 
-// A node has no second copy of its key or its genesis file. So it must refuse to start,
-// name the file and touch nothing, and come back whole once its operator restores the file.
-func TestABitInAKeyOrGenesisFile(t *testing.T) {
+// A node has no second copy of its genesis file. So it must refuse to start, name the
+// file and touch nothing, and come back whole once its operator restores the file.
+func TestABitInTheGenesisFile(t *testing.T) {
 	if !*fullMatrix {
-		trial{allNodes: true, moment: stopped}.runOnSetup(t, func(victim int) bool { return victim%2 == 0 })
+		trial{allNodes: true, moment: stopped}.runOnGenesis(t)
 		return
 	}
-	t.Parallel()
-	for name, inKey := range map[string]bool{"key": true, "genesis": false} {
-		t.Run(name, func(t *testing.T) {
-			eachTrial(t, []moment{stopped, running}, func(t *testing.T, tr trial) {
-				tr.runOnSetup(t, func(int) bool { return inKey })
-			})
-		})
-	}
+	eachTrial(t, []moment{stopped, running}, func(t *testing.T, tr trial) { tr.runOnGenesis(t) })
 }
 
-// runOnSetup flips a bit in each victim's key file, or else in its genesis file.
-func (tr trial) runOnSetup(t *testing.T, inKey func(victim int) bool) {
+func (tr trial) runOnGenesis(t *testing.T) {
 	c := newAgedCluster(t)
 	victims, rng := tr.victims(c), newRandom(t)
 	paths, places := make([]string, len(victims)), make([]place, len(victims))
 	for i, p := range victims {
-		paths[i] = c.KeyPath(p)
-		if !inKey(i) {
-			paths[i] = c.ownGenesis(p)
-		}
+		paths[i] = c.ownGenesis(p)
 		places[i] = placeFor(rng, len(c.contents(paths[i])), i, len(victims))
 	}
 	flipAll := func() {
