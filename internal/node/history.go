@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/recovery"
+	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/store/segment"
@@ -103,7 +104,10 @@ func (n *node) openHistory() (err error) {
 	}
 	n.reportLoss(HistoryDir, n.store.Loss())
 
-	n.raiseFloor(0)
+
+	// A dealer signs at a height only once the block before it is durable.
+	signed := order.SignedHeight(n.FS, n.FS.PathJoin(n.Dir, EngineDir))
+	n.raiseFloor(max(signed, 1) - 1)
 	if behind, unsure := n.behind(n.now()); behind || unsure {
 		n.Log.Warn("damage hides blocks that this node held; it neither votes nor answers until it has them again",
 			"in", dir, "height", s.Tip.Height, "held_at_least", n.floor.Load().height)

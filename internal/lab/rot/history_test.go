@@ -200,3 +200,48 @@ func TestAHoleAcrossAHandoverIsMendedToItsEnds(t *testing.T) {
 	c.Remote(victim).Blocks(c.within(patience), remote.BlocksRequest{Height: last - 1})
 	c.waitHeld(victim, hole...)
 }
+
+// cutBefore truncates a node's log where a record starts, so that nothing in the log shows the loss.
+func (c *cluster) cutBefore(p devnet.Process, key recordKey) {
+	c.t.Helper()
+	records := c.records(p)
+	r := records[slices.IndexFunc(records, func(r record) bool { return r.recordKey == key })]
+	c.must(os.Truncate(r.path, int64(r.offset)))
+}
+
+// Only the dealers' signing records show that the ledger went further. The one whole
+// log is a standby's, and that is down at first.
+func TestSigningRecordsKeepTruncatedLogsFromRollingBack(t *testing.T) {
+	c := newWarmCluster(t)
+	saved := c.save(6, 2000)
+	c.issueGrant() // a signature vouches for the blocks before its own, and the next test is about that one
+	keeper := c.standbys()[0]
+	others := c.Where(func(p devnet.Process) bool { return p != keeper })
+	c.blackout()
+	for _, p := range others {
+		if !p.IsGateway() {
+			c.cutBefore(p, blockAt(saved[2].Height))
+		}
+	}
+	c.start(others...)
+	c.must(c.WaitListening(c.within(patience), others...))
+	if err := c.readBack(2 * time.Second); err == nil {
+		t.Fatal("every trade was read with the last blocks on no running node")
+	}
+	c.noneClaimsTooMuch()
+	c.recovers()
+}
+
+// No log shows that the last block was ever stored. Its voters are still locked on
+// it, so they deny nothing, and decide the same block again.
+func TestALastBlockThatEveryLogHasLostIsDecidedAgain(t *testing.T) {
+	c := newWarmCluster(t)
+	last := c.save(3, 2000)[2]
+	c.blackout()
+	for _, p := range c.Nodes() {
+		c.cutBefore(p, blockAt(last.Height))
+	}
+	c.start(c.Processes...)
+	c.waitWhole()
+	c.save(1, 100)
+}
