@@ -209,14 +209,15 @@ func (c *cluster) cutBefore(p devnet.Process, key recordKey) {
 	c.must(os.Truncate(r.path, int64(r.offset)))
 }
 
-// Only the dealers' signing records show that the ledger went further. The one whole
-// log is a standby's, and that is down at first.
+// Only the dealers' signing records show that the ledger went further. The only whole
+// logs are those of two standbys, which is the fewest whose columns rebuild a batch,
+// and they are down at first.
 func TestSigningRecordsKeepTruncatedLogsFromRollingBack(t *testing.T) {
 	c := newWarmCluster(t)
 	saved := c.save(6, 2000)
 	c.issueGrant() // a signature vouches for the blocks before its own, and the next test is about that one
-	keeper := c.standbys()[0]
-	others := c.Where(func(p devnet.Process) bool { return p != keeper })
+	keepers := c.standbys()[:2]
+	others := c.Where(func(p devnet.Process) bool { return !slices.Contains(keepers, p) })
 	c.blackout()
 	for _, p := range others {
 		if !p.IsGateway() {
