@@ -33,6 +33,7 @@ A start that meets a read error could simply have failed, but then one bad secto
 The witness is not synced at once, so a loss of power together with damage to the last block can still hide that block from one node. A dealer's signing record and its lock cover that case. With every running node's log cut short, so that no witness was left,
 all had "caught up" with 2 of 6 trades until the signing record was counted too (`TestSigningRecordsKeepTruncatedLogsFromRollingBack`).
 That test's first form was wrong: it left one whole log, and so one column of each batch where two are needed. The blocks came back, and the trades could not.
+The test of a lost last block took the last trade's block for the last. Once nodes posted rekeys after it, the test cut six blocks, and the dealers rightly refused to go on. It now checks its premise.
 
 **A node that is behind says so, and others do not count it.** Holding back only the node itself is not enough: a standby that knows of no loss would take the dealers' low heights for the ledger's end.
 Liars gain nothing by the flag, since they could already stay silent.

@@ -104,7 +104,6 @@ func (n *node) openHistory() (err error) {
 	}
 	n.reportLoss(HistoryDir, n.store.Loss())
 
-
 	// A dealer signs at a height only once the block before it is durable.
 	signed := order.SignedHeight(n.FS, n.FS.PathJoin(n.Dir, EngineDir))
 	n.raiseFloor(max(signed, 1) - 1)

@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -20,6 +24,26 @@ func (c *cluster) blackout() {
 	c.t.Helper()
 	c.waitFit(c.Nodes()...)
 	c.kill(c.Processes...)
+}
+
+// blackoutAtATrade is a blackout at which the last block is that of a new trade,
+// and no dealer has signed for a later one. Nodes post notes of their own for a
+// while after a handover, so that may take a few tries.
+func (c *cluster) blackoutAtATrade() (last recordKey) {
+	c.t.Helper()
+	c.eventually(func() error {
+		height := c.save(1, 2000)[0].Height
+		c.blackout()
+		for _, p := range c.Nodes() {
+			if c.held(p)[blockAt(height+1)] || order.SignedHeight(disk.OS, filepath.Join(c.DataDir(p), node.EngineDir)) > height {
+				c.start(c.Processes...)
+				return fmt.Errorf("%s went on after block %d", p.Name, height)
+			}
+		}
+		last = blockAt(height)
+		return nil
+	})
+	return last
 }
 
 // recovers starts every process, and demands that with no further help no answer
@@ -101,9 +125,9 @@ func TestNodesWithDifferentHolesMendOneAnother(t *testing.T) {
 // No later block shows that the last one is missing, and no node can supply it.
 func TestNobodyDeniesALastBlockThatEveryNodeHasDamaged(t *testing.T) {
 	c := newWarmCluster(t)
-	last := blockAt(c.save(3, 2000)[2].Height)
+	c.save(2, 2000)
 	keeper := c.standbys()[0]
-	c.blackout()
+	last := c.blackoutAtATrade()
 	records := c.records(keeper)
 	kept := records[slices.IndexFunc(records, func(r record) bool { return r.recordKey == last })]
 	whole := c.contents(kept.path)
@@ -237,10 +261,10 @@ func TestSigningRecordsKeepTruncatedLogsFromRollingBack(t *testing.T) {
 // it, so they deny nothing, and decide the same block again.
 func TestALastBlockThatEveryLogHasLostIsDecidedAgain(t *testing.T) {
 	c := newWarmCluster(t)
-	last := c.save(3, 2000)[2]
-	c.blackout()
+	c.save(2, 2000)
+	last := c.blackoutAtATrade()
 	for _, p := range c.Nodes() {
-		c.cutBefore(p, blockAt(last.Height))
+		c.cutBefore(p, last)
 	}
 	c.start(c.Processes...)
 	c.waitWhole()
