@@ -35,6 +35,15 @@ groups:
         expr: increase(sealed_node_refused_total{sender!="stranger"}[10m]) > 0 or (sealed_node_refused_total{sender!="stranger"} unless sealed_node_refused_total offset 10m)
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.sender }} sent an invalid {{ $labels.what }}.", runbook: A peer that misbehaves}
+      - alert: SealedNodeLockedOut
+        expr: sealed_node_locked_out == 1
+        labels: {severity: page}
+        annotations: {summary: "The ledger lists a key for {{ $labels.instance }} that it does not have.", runbook: Locked out}
+      - alert: SealedNodesOverdue
+        expr: min(sealed_node_overdue_nodes and sealed_node_caught_up == 1) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes have not rekeyed for two rounds.", runbook: Overdue node}
       - alert: SealedDoubleVote
         expr: sealed_node_double_vote_proofs > 0
         labels: {severity: page}

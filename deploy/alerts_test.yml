@@ -142,6 +142,28 @@ tests:
         eval_time: 75m
         exp_samples: []
 
+  # One node is locked out for ten minutes. Another node is overdue from the 20th minute, by the word of both that have caught up.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_locked_out{instance="robbed"}', values: 0x9 1x9 0x60}
+      - {series: 'sealed_node_locked_out{instance="other"}', values: 0x80}
+      - {series: 'sealed_node_overdue_nodes{instance="robbed"}', values: 0x19 1x60}
+      - {series: 'sealed_node_overdue_nodes{instance="other"}', values: 1x80}
+      - {series: 'sealed_node_overdue_nodes{instance="starting"}', values: 0x80}
+      - {series: 'sealed_node_caught_up{instance="robbed"}', values: 1x80}
+      - {series: 'sealed_node_caught_up{instance="other"}', values: 1x80}
+      - {series: 'sealed_node_caught_up{instance="starting"}', values: 0x80}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedNodeLockedOut", alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{instance="robbed"}', value: 1}]
+      - expr: count(ALERTS{alertname=~"SealedNodeLockedOut|SealedNodesOverdue", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SealedNodesOverdue", alertstate="firing"})
+        eval_time: 55m
+        exp_samples: [{labels: '{}', value: 1}]
+
   # At these rates one disk lasts ten days, and the other a hundred.
   - interval: 5m
     input_series:

@@ -62,6 +62,8 @@ func condition(s *remote.StatusReply) string {
 		role = "dealer"
 	}
 	switch {
+	case s.LockedOut:
+		return role + ", locked out"
 	case s.Behind:
 		return role + ", mending its history"
 	case !s.CaughtUp:
@@ -157,7 +159,9 @@ type LedgerReport struct {
 	Decrees    uint64          `json:"decrees"`
 	Grants     []genesis.Grant `json:"grants"`
 	WrittenOff ledger.Spans    `json:"written_off,omitempty"`
-	Processes  []Line          `json:"processes"`
+	// Overdue names the nodes that have not rekeyed since the draw before last.
+	Overdue   []string `json:"overdue,omitempty"`
+	Processes []Line   `json:"processes"`
 }
 
 // A Line is one process in a LedgerReport.
@@ -237,9 +241,10 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 			r.Processes = append(r.Processes, Line{Name: node.Name, Operator: node.Operator, Seat: &seat, Address: node.Address})
 		}
 	}
-	for i, reply := range o.ask(ctx, nodes, remote.StatusRequest{}) {
+	late := make(overdue)
+	for i, reply := range o.ask(ctx, nodes, remote.StatusRequest{Progress: true}) {
 		line := &r.Processes[i]
-		_, seated := s.Committee.SeatOf(nodes[i].Addr.Key)
+		seat, seated := s.Committee.SeatOf(nodes[i].Addr.Key)
 		if reply == nil {
 			line.State = "silent"
 			if seated {
@@ -256,6 +261,14 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 		line.Height, line.State = reply.Height, condition(reply)
 		if seated && reply.CaughtUp && reply.Voting && reply.Dealing {
 			dealing++
+		}
+		if seated {
+			late.hear(seat, reply)
+		}
+	}
+	for _, node := range nodes {
+		if late.has(node.Addr.Key, s.Committee.Size()) {
+			r.Overdue = append(r.Overdue, node.Name)
 		}
 	}
 	return dealing, overtaken
@@ -295,6 +308,9 @@ func (r *LedgerReport) print(w io.Writer) {
 	}
 	if len(r.WrittenOff) > 0 {
 		fmt.Fprintf(w, "written off\t%v\n", r.WrittenOff)
+	}
+	if len(r.Overdue) > 0 {
+		fmt.Fprintf(w, "overdue\t%s\n", committee.Printable(strings.Join(r.Overdue, " ")))
 	}
 	fmt.Fprintln(w, "\nNAME\tOPERATOR\tSEAT\tADDRESS\tHEIGHT\tSTATE")
 	for _, p := range r.Processes {
