@@ -53,3 +53,11 @@ Decrees have one, because each replay goes to 64 dealers. A reset goes to one de
 - A node can no longer come back in another pool, so the test of that went, and `TestAnIDIsNeverListedAgain` took its place.
 - A dealer that has lost its keys no longer counts towards another node's catch-up. With more than f of those nobody could vote in any case.
 - Secrets leave the disk at the closing block, and not at the next committee's first. `TestOldSecretsAreDestroyed` and `TestNoClockOrRestartDelaysAnErasure` demand the earlier time.
+
+## Formats that were fixed at the same time
+
+Short proofs of a committee, eras and upgrades each need a format, and the study gave them: a committee's hash is that of a summary of 148 bytes, a committee lists its keys, and it and each offer state a version.
+Only the formats are built. The code holds one vault key and one chain key, and refuses any other list, since a general list with one possible length would be code that no test could reach. The summary's last field is the hash of
+the whole committee, and not of "all else" as in the study, so that a verifier can hash the bytes as they came.
+
+`sealed status` takes the list of overdue nodes from 22 dealers' word. Putting the table of keys into the header's digest would prove it, but would change that digest with every rekey, and have every follower fetch the registry again.

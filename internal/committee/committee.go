@@ -41,13 +41,14 @@ func (s *Seat) Keyless() bool { return s.Delivery == group.Encoded{} }
 
 // A Committee is the dealers of one epoch. It is never changed once made.
 type Committee struct {
-	Epoch uint64
-	Round uint64
-	First uint64      // height of the epoch's first block
-	Seed  digest.Hash // outcome of the round's draw
-	Seats []Seat
+	Version uint32 // of the protocol in this epoch
+	Epoch   uint64
+	Round   uint64
+	First   uint64      // height of the epoch's first block
+	Seed    digest.Hash // outcome of the round's draw
+	Seats   []Seat
 
-	// Vault and Draw are Feldman commitments to the two shared keys, with the
+	// Vault and Draw are Feldman commitments to the vault key and the chain key, with the
 	// public key first. They are empty in epoch 0, which makes the keys.
 	Vault, Draw []group.Encoded
 }
@@ -56,7 +57,7 @@ type Committee struct {
 func (c *Committee) Size() quorum.Size { return quorum.Size(len(c.Seats)) }
 
 // Hash is how a closing block names c.
-func (c *Committee) Hash() digest.Hash { return digest.Of(digest.Committee, c) }
+func (c *Committee) Hash() digest.Hash { return new(c.Summary()).Hash() }
 
 // SeatOf returns the seat of the node with this ID.
 func (c *Committee) SeatOf(key sign.PublicKey) (int, bool) {
@@ -110,13 +111,13 @@ func (s *Seat) Code(c *wire.Codec) {
 }
 
 func (c *Committee) Code(w *wire.Codec) {
+	w.U32(&c.Version)
 	w.U64(&c.Epoch)
 	w.U64(&c.Round)
 	w.U64(&c.First)
 	c.Seed.Code(w)
 	wire.List(w, &c.Seats, quorum.MaxSeats)
-	wire.List(w, &c.Vault, quorum.MaxSeats)
-	wire.List(w, &c.Draw, quorum.MaxSeats)
+	c.codeKeys(w, quorum.MaxSeats)
 	if !c.Size().Valid() {
 		w.Fail("a committee of %d", len(c.Seats))
 	}

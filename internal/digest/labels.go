@@ -90,6 +90,8 @@ const (
 	FoundingTicket     Label = "sealed/1/founding-ticket"
 	FoundingSeed       Label = "sealed/1/founding-seed"
 	Committee          Label = "sealed/1/committee"
+	CommitteeWhole     Label = "sealed/1/committee-whole"
+	VotingKeys         Label = "sealed/1/voting-keys"
 	Turn               Label = "sealed/1/turn"
 	Decree             Label = "sealed/1/decree"
 	DecreeLink         Label = "sealed/1/decree-link"

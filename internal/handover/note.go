@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/draw"
 	"tidewater.example/sealed/internal/group"
@@ -56,6 +57,7 @@ type (
 	// An Offer is a winner's fresh keys, each with a proof that it holds the secret.
 	// It travels inside a Rekey.
 	Offer struct {
+		Version                       uint32 // the highest of the protocol that the winner supports
 		Signing                       sign.PublicKey
 		Delivery, Resharing           group.Encoded
 		SigningProof                  sign.Signature
@@ -136,6 +138,7 @@ func (n *Note) signed(ledger digest.Hash) bool { return n.Sender.Verify(n.digest
 // Offer returns the public halves of a winner's fresh keys, with their proofs.
 func (sc Scope) Offer(seat int, signing *sign.PrivateKey, delivery, resharing *group.Scalar) *Offer {
 	o := &Offer{
+		Version:   committee.Version,
 		Signing:   signing.Public(),
 		Delivery:  new(group.Point).BaseMul(delivery).Encode(),
 		Resharing: new(group.Point).BaseMul(resharing).Encode(),
@@ -148,7 +151,7 @@ func (sc Scope) Offer(seat int, signing *sign.PrivateKey, delivery, resharing *g
 }
 
 func (o *Offer) context(sc Scope, seat int) digest.Hash {
-	return sc.bind(digest.HandoverKeys, seat, o.Signing[:], o.Delivery[:], o.Resharing[:])
+	return sc.bind(digest.HandoverKeys, seat, digest.U64(uint64(o.Version)), o.Signing[:], o.Delivery[:], o.Resharing[:])
 }
 
 // proven reports whether the seat holds all three secrets.
@@ -197,6 +200,7 @@ func (*Ask) Code(*wire.Codec)        {}
 func (a *Accept) Code(c *wire.Codec) { a.Dealers.Code(c) }
 
 func (o *Offer) Code(c *wire.Codec) {
+	c.U32(&o.Version)
 	o.Signing.Code(c)
 	o.Delivery.Code(c)
 	o.Resharing.Code(c)

@@ -200,18 +200,34 @@ func dealOf(deals []*Deal, dealer int) *Deal {
 	return nil
 }
 
+// codeKeyCount begins whatever has one part for each key on the committee's list. In
+// version 1 of the protocol those are the one vault key, and then the chain key.
+func codeKeyCount(c *wire.Codec) {
+	const keys = 2
+	count := keys
+	c.Int(&count, keys)
+	if count != keys {
+		c.Fail("a list of %d keys", count)
+	}
+}
+
 func (p *Pair) Code(c *wire.Codec) {
+	codeKeyCount(c)
 	p.Vault.Code(c)
 	p.Draw.Code(c)
 }
 
 func (r *Resharing) Code(c *wire.Codec) {
 	threshold := quorum.Size(quorum.MaxSeats).Threshold()
+	codeKeyCount(c)
 	wire.List(c, &r.Vault, threshold)
 	wire.List(c, &r.Draw, threshold)
 	r.Ephemeral.Code(c)
 	r.Proof.Code(c)
-	wire.List(c, &r.Sealed, quorum.MaxSeats)
+	wire.Each(c, &r.Sealed, quorum.MaxSeats, func(p *Pair) {
+		p.Vault.Code(c)
+		p.Draw.Code(c)
+	})
 }
 
 func (m *Complaint) Code(c *wire.Codec) {

@@ -6,7 +6,7 @@ import { quorum, verify } from "./group.js";
 import { checkSeal, readSeal, type Seal } from "./seal.js";
 import { commitmentDigest, readCommitment, type Scope, tradeId } from "./share.js";
 import { base64, type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, pathRoot, range } from "./wire.js";
-import { u64, unbase64, VERSION } from "./wire.js";
+import { u32, u64, unbase64, VERSION } from "./wire.js";
 
 export interface Committee {
   epoch: number;
@@ -20,8 +20,17 @@ export interface Committee {
   vault: Bytes[];
 }
 
+/** Version 1 of the protocol has one era, which begins at 0. */
+function readEra(d: Decoder): Bytes[] {
+  const firstBirth = d.u64();
+  const vault = d.list(64, d.hash);
+  ensure(firstBirth === 0 && vault.length > 0, "malformed", "the first era has no key, or does not begin at 0");
+  return vault;
+}
+
 const readCommittee = (d: Decoder) =>
   d.keep(() => ({
+    version: d.u32(),
     epoch: d.u64(),
     round: d.u64(),
     first: d.u64(),
@@ -35,9 +44,18 @@ const readCommittee = (d: Decoder) =>
       signing: d.hash(),
       delivery: d.hash(),
     })),
-    vault: d.list(64, d.hash),
+    vault: d.list(1, () => readEra(d))[0] ?? [],
     draw: d.list(64, d.hash),
+    nextDraw: d.list(0, d.hash),
   }));
+
+/** The hash of a committee is that of its summary, whose layout never changes. */
+function committeeHash(c: ReturnType<typeof readCommittee>): Bytes {
+  const none = new Uint8Array(32);
+  const votingKeys = H("voting-keys", join(...c.seats.map((seat) => seat.signing)));
+  const whole = H("committee-whole", c.encoded);
+  return H("committee", u32(c.version), u64(c.epoch), u64(c.first), c.draw[0] ?? none, none, votingKeys, whole);
+}
 
 const readHeader = (d: Decoder) =>
   d.keep(() => ({
@@ -170,7 +188,7 @@ export class Verifier {
     checking("bad_block", () => {
       const s = decode(encoded, readSuccession);
       const follows = s.header.epoch === epoch && s.next.epoch === epoch + 1 && s.next.seats.length === this.latest.seats.length;
-      ensure(follows && equal(s.header.next, H("committee", s.next.encoded)), "bad_block", `a forged successor to epoch ${epoch}`);
+      ensure(follows && equal(s.header.next, committeeHash(s.next)), "bad_block", `a forged successor to epoch ${epoch}`);
       this.#checkSeal(s.header, s.seal);
       if (epoch === this.latest.epoch) this.#learn(s);
     });
