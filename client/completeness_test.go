@@ -162,6 +162,7 @@ func TestAStreamRefusesFalseProofsOfItsEnd(t *testing.T) {
 	for name, forge := range map[string]func(digest.Hash) *attest.TipProof{
 		"one too few dealers":     func(c digest.Hash) *attest.TipProof { return s.Tip(height, 0b1111, c) },
 		"an earlier call's proof": func(digest.Hash) *attest.TipProof { return stale },
+		"the founders' keys":      func(c digest.Hash) *attest.TipProof { return s.TipBy(0, height, all, c) },
 		"liars counted again": func(c digest.Hash) *attest.TipProof {
 			p := s.Tip(height, liars, c)
 			p.Claims = slices.Repeat(p.Claims, 3)
@@ -206,6 +207,30 @@ func TestAStreamRefusesFalseProofsOfItsEnd(t *testing.T) {
 	}
 }
 
+// The ledger has a new block whenever it is asked for one, as it has for a reader that
+// is slower than the ledger, or far from it. One gateway never proves a tip.
+func TestAStreamEndsOnABusyLedger(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.Trade(3, 100)
+	var saving sync.Mutex
+	busy := vice{gate: func(_ context.Context, procedure string) error {
+		if procedure == api.GatewayServiceBlocksProcedure {
+			saving.Lock()
+			defer saving.Unlock()
+			s.Trade(1, 100)
+		}
+		return nil
+	}}
+	s.good.set(busy)
+	busy.tip = func(digest.Hash) (*attest.TipProof, error) { return nil, code.Unconfirmed }
+	s.bad.set(busy)
+	got, err := positionsOf(s.as(readtest.Settlement).Settle(within(t, ample), 1, false), nil)
+	if len(got) < 3 || err != nil {
+		t.Errorf("%d trades, and then %v", len(got), err)
+	}
+}
+
 // A gateway has an old registry, in which the regulator's grant covers only 3 to 5.
 func TestAnOldRegistryDoesNotMoveABookmark(t *testing.T) {
 	t.Parallel()
@@ -231,6 +256,8 @@ func falseDenials(s *site) map[string]vice {
 		}),
 		"a denial from before the trade": forging(func(id share.ID, _ digest.Hash) *attest.AbsenceProof { return s.Deny(id, all, digest.Hash{}) }),
 		"a denial of another trade":      forging(func(_ share.ID, c digest.Hash) *attest.AbsenceProof { return s.Deny(share.ID{1}, all, c) }),
+		// This one is for a client that knows of a later committee.
+		"the founders' keys": forging(func(id share.ID, c digest.Hash) *attest.AbsenceProof { return s.DenyBy(0, id, all, c) }),
 		"liars counted again": forging(func(id share.ID, c digest.Hash) *attest.AbsenceProof {
 			p := s.Deny(id, liars, c)
 			p.Denials = slices.Repeat(p.Denials, 3)
@@ -245,7 +272,11 @@ func TestLookupBelievesOnlyAProvenAbsence(t *testing.T) {
 	drafts, _ := s.Trade(1, 300)
 	for name, v := range falseDenials(s) {
 		s.bad.set(v)
-		if _, err := s.through(t, s.bad).Member(readtest.Author).Lookup(within(t, brief), drafts[0].ID()); client.CodeOf(err) != client.ErrUnavailable {
+		m := s.through(t, s.bad).Member(readtest.Author)
+		if _, err := m.Splitter(within(t, ample)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := m.Lookup(within(t, brief), drafts[0].ID()); client.CodeOf(err) != client.ErrUnavailable {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -284,4 +315,29 @@ func TestALaterGrantSendsAStreamBackOrEndsIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An earlier call gave the regulator 3 and 4, and passed over 1 and 2.
+func TestResumeNoticesAGrantForWhatWasPassedOver(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	_, before := s.Trade(8, 300)
+	resumes := func(m *client.Member, follow bool, each func(uint64) bool, end client.Code, want ...uint64) {
+		t.Helper()
+		got, err := positionsOf(m.Resume(within(t, ample), 4, []client.Span{{First: 1, Last: 2}}, follow), each)
+		if !slices.Equal(got, want) || client.CodeOf(err) != end {
+			t.Errorf("positions %v, and then %v; want %v and %q", got, err, want, end)
+		}
+	}
+	regulator := s.as(readtest.Regulator)
+	resumes(regulator, false, nil, "", 5)
+	s.Break(readtest.Faults{Down: 0b11})
+	resumes(regulator, false, nil, client.ErrUnconfirmed)
+	s.Break(readtest.Faults{})
+
+	// The grant is issued while the stream follows, and is then there from the start.
+	resumes(regulator, true, func(uint64) bool { s.GrantSpan(readtest.Regulator, 2, 2); return true }, client.ErrGrantExtended, 5)
+	s.bad.set(endingAt(s, before.Header.Height, 0b1))
+	resumes(regulator, false, nil, client.ErrGrantExtended)
+	resumes(s.through(t, s.bad).Member(readtest.Regulator).WithTimeout(brief), false, nil, client.ErrUnavailable)
 }

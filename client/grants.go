@@ -11,14 +11,11 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 )
 
-// A span is the positions from first to last, both included.
-type span struct{ first, last uint64 }
-
 // grants is what one key may read, by the registry that a verified header names.
 // It is not changed once it is shared.
 type grants struct {
 	key     group.Encoded
-	spans   []span
+	spans   []Span
 	header  *ledger.Header // empty for genesis
 	current bool           // the header was proven to be the tip
 }
@@ -27,7 +24,7 @@ func newGrants(key group.Encoded, r *genesis.Registry, h *ledger.Header) *grants
 	g := &grants{key: key, header: h}
 	for _, grant := range r.Grants {
 		if grant.Key == key {
-			g.spans = append(g.spans, span{grant.From, cmp.Or(grant.To, math.MaxUint64)})
+			g.spans = append(g.spans, Span{First: grant.From, Last: cmp.Or(grant.To, math.MaxUint64)})
 		}
 	}
 	return g
@@ -42,10 +39,24 @@ func (m *Member) grantsAt(ctx context.Context, g *gateway, key group.Encoded, h 
 	return newGrants(key, &record.Registry, at), nil
 }
 
+// currentGrants returns a key's grants as of a tip that is proven during the call.
+func (m *Member) currentGrants(ctx context.Context, g *gateway, key group.Encoded) (*grants, error) {
+	tip, err := m.proveTip(ctx, g)
+	if err != nil {
+		return nil, err
+	}
+	current, err := m.grantsAt(ctx, g, key, tip)
+	if err != nil {
+		return nil, err
+	}
+	current.current = true
+	return current, nil
+}
+
 // firstFrom returns the first position that is covered, from the given one on.
 func (g *grants) firstFrom(position uint64) (first uint64, ok bool) {
 	for _, s := range g.spans {
-		if start := max(s.first, position); start <= s.last && (!ok || start < first) {
+		if start := max(s.First, position); start <= s.Last && (!ok || start < first) {
 			first, ok = start, true
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -28,13 +29,26 @@ import (
 // position is not covered. ErrNotAuthorized means that there were trades and the
 // grants cover none, or that they have been revoked.
 func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*Trade, error] {
+	return m.settle(ctx, settlement{follow: follow, from: max(from, 1), next: max(from, 1)})
+}
+
+// Resume goes on where an earlier call of Settle stopped, as if it never had. The caller
+// has had the trade at position last, and skipped lists, in order, the earlier positions
+// that it was not given. If a grant covers one of those by now, the error is ErrGrantExtended.
+// To rule that out takes a quorum, so with any skipped it may be ErrUnconfirmed.
+func (m *Member) Resume(ctx context.Context, last uint64, skipped []Span, follow bool) iter.Seq2[*Trade, error] {
+	return m.settle(ctx, settlement{follow: follow, from: max(last, 1), next: last + 1, yielded: last, passed: skipped})
+}
+
+func (m *Member) settle(ctx context.Context, start settlement) iter.Seq2[*Trade, error] {
 	return func(yield func(*Trade, error) bool) {
-		s := &settlement{member: m, follow: follow, from: max(from, 1), next: max(from, 1)}
+		s := start
+		s.member, s.passed = m, slices.Clone(start.passed)
 		var public group.Encoded
 		s.key, public = m.keys.GrantKey()
 		s.grants = newGrants(public, &m.ledger.genesis.Registry, new(ledger.Header))
-		err := errRegranted
-		for err == errRegranted {
+		err := s.recheck(ctx)
+		for again := err == nil; again; again = err == errRegranted {
 			err = s.run(ctx, func(t *Trade) bool { return yield(t, nil) })
 		}
 		if err != nil {
@@ -43,7 +57,7 @@ func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2
 	}
 }
 
-// A settlement is the state of one call of Settle. Every position before next has
+// A settlement is the state of one call of Settle or Resume. Every position before next has
 // been either yielded or passed over.
 type settlement struct {
 	member *Member
@@ -55,7 +69,7 @@ type settlement struct {
 	current bool // grants is proven to be no older than the call, and the blocks keep it so
 	next    uint64
 	yielded uint64 // the last position, or zero
-	passed  []span // in order; adjacent ones are joined, so there is at most one between two grants
+	passed  []Span // in order; adjacent ones are joined, so there is at most one between two grants
 }
 
 // errRegranted ends a run whose work in progress rests on grants that have changed.
@@ -132,18 +146,43 @@ func (s *settlement) adopt(later *grants) error {
 	if same {
 		return nil
 	}
+	return cmp.Or(s.goBack(), errRegranted)
+}
+
+// goBack returns to the first position passed over that the grants cover, if there is one.
+func (s *settlement) goBack() error {
 	for i, gap := range s.passed {
-		position, ok := later.firstFrom(gap.first)
-		if !ok || position > gap.last {
+		position, ok := s.grants.firstFrom(gap.First)
+		if !ok || position > gap.Last {
 			continue
 		}
 		if position < s.yielded {
-			return code.GrantExtended.Errorf("a new grant covers position %d, which this stream has gone past; settle again from there, into a new file", position)
+			return code.GrantExtended.Errorf("a grant covers position %d, which this settlement has gone past; settle again from there, into a new file", position)
 		}
-		s.next, s.passed = gap.first, s.passed[:i]
+		s.next, s.passed = gap.First, s.passed[:i]
 		break
 	}
-	return errRegranted
+	return nil
+}
+
+// recheck holds the positions that earlier calls passed over against the grants of today.
+func (s *settlement) recheck(ctx context.Context) error {
+	if len(s.passed) == 0 {
+		return nil
+	}
+	m, key := s.member, s.grants.key
+	current, err := withQuorum(ctx, m, func(ctx context.Context, g *gateway) (*grants, error) {
+		return m.currentGrants(ctx, g, key)
+	})
+	if errors.Is(err, code.Unconfirmed) {
+		last := s.passed[len(s.passed)-1].Last
+		return code.Unconfirmed.Errorf("earlier runs left out positions up to %d, and too few dealers answer to rule out a new grant for them; try again, or leave them out by starting from %d", last, last+1)
+	}
+	if err != nil {
+		return err
+	}
+	s.grants, s.current = current, true
+	return s.goBack()
 }
 
 // passOver goes past a position that the grants do not cover, once they are known
@@ -157,10 +196,10 @@ func (s *settlement) passOver(ctx context.Context, position uint64) error {
 	if _, more := s.grants.firstFrom(position); !more && (s.yielded == 0 || len(s.grants.spans) == 0) {
 		return s.notAuthorized(position)
 	}
-	if n := len(s.passed); n > 0 && s.passed[n-1].last+1 == position {
-		s.passed[n-1].last = position
+	if n := len(s.passed); n > 0 && s.passed[n-1].Last+1 == position {
+		s.passed[n-1].Last = position
 	} else {
-		s.passed = append(s.passed, span{position, position})
+		s.passed = append(s.passed, Span{First: position, Last: position})
 	}
 	s.next = position + 1
 	return nil
@@ -175,15 +214,7 @@ func (s *settlement) confirm(ctx context.Context, position uint64) error {
 		if err != nil || offered.covers(position) {
 			return offered, err
 		}
-		tip, err := m.proveTip(ctx, g)
-		if err != nil {
-			return nil, err
-		}
-		current, err := m.grantsAt(ctx, g, held.key, tip)
-		if err == nil {
-			current.current = true
-		}
-		return current, err
+		return m.currentGrants(ctx, g, held.key)
 	})
 	if errors.Is(err, code.Unconfirmed) {
 		if resume, ok := held.firstFrom(position); ok {

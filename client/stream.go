@@ -79,9 +79,12 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 				return false
 			}
 		}
+		w := &walk{member: m, from: max(from, 1), follow: follow}
+		if !follow {
+			running.Go(func() { w.seekEnd(ctx) })
+		}
 		running.Go(func() {
 			defer close(steps)
-			w := walk{member: m, from: max(from, 1), follow: follow}
 			for !w.done() {
 				blocks, err := w.next(ctx)
 				if errors.Is(err, code.Unconfirmed) && awaitedWork(ctx, window) {

@@ -11,6 +11,8 @@ import (
 )
 
 type (
+	// A Span is the positions from First to Last, both included.
+	Span = ledger.Span
 	// An ID names a trade. Its text form is 40 hexadecimal digits.
 	ID = share.ID
 	// Keys are a member's secrets.

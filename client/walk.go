@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -26,15 +27,33 @@ type walk struct {
 	from   uint64
 	follow bool
 	last   *ledger.Header // of the blocks fetched so far
-	end    *ledger.Header // the proven tip, once some gateway has run out of blocks
+
+	end atomic.Pointer[ledger.Header] // the first tip that was proven
 }
 
 // done reports whether the walk has reached its proven end.
 func (w *walk) done() bool {
+	end := w.end.Load()
 	if w.last == nil {
-		return w.end != nil && w.end.End() <= w.from
+		return end != nil && end.End() <= w.from
 	}
-	return w.end != nil && w.end.Height <= w.last.Height
+	return end != nil && end.Height <= w.last.Height
+}
+
+// seekEnd tries to prove the tip while blocks are being fetched. A reader that is slower
+// than the ledger never runs out of blocks, and without this would never end.
+func (w *walk) seekEnd(ctx context.Context) {
+	for w.end.Load() == nil && ctx.Err() == nil {
+		end, err := withQuorum(ctx, w.member, w.member.proveTip)
+		if err == nil {
+			w.end.CompareAndSwap(nil, end)
+			return
+		}
+		select {
+		case <-time.After(w.member.ledger.options.Patience):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // errIdle is a gateway's word that no block has come yet. It ends no stream: once
@@ -44,13 +63,13 @@ var errIdle = code.UnknownID.Errorf("there is no later block yet")
 // next returns the next blocks. It returns none if it has only learned where the
 // ledger ends, or if it follows and the ledger is idle.
 func (w *walk) next(ctx context.Context) ([]*block, error) {
-	m, was := w.member, *w
+	m, last, end := w.member, w.last, w.end.Load()
 	patience := m.ledger.options.Patience
 	request := &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: w.from}}
 	if w.last != nil {
 		request.From = &api.BlocksRequest_Height{Height: w.last.Height + 1}
 	}
-	if w.follow || w.end != nil {
+	if w.follow || end != nil {
 		request.WaitMs = uint32(patience.Milliseconds() / 2)
 	}
 	type progress struct {
@@ -62,11 +81,11 @@ func (w *walk) next(ctx context.Context) ([]*block, error) {
 		switch {
 		case err != nil:
 		case len(p.blocks) > 0:
-			err = consecutive(was.last, was.from, p.blocks)
-		case was.follow:
+			err = consecutive(last, w.from, p.blocks)
+		case w.follow:
 			err = errIdle
-		case was.end != nil:
-			err = code.Unavailable.Errorf("the gateway has not reached block %d", was.end.Height)
+		case end != nil:
+			err = code.Unavailable.Errorf("the gateway has not reached block %d", end.Height)
 		default:
 			p.end, err = m.proveTip(ctx, g)
 		}
@@ -98,7 +117,7 @@ func (w *walk) next(ctx context.Context) ([]*block, error) {
 	case err != nil:
 		return nil, err
 	case p.end != nil:
-		w.end = p.end
+		w.end.CompareAndSwap(nil, p.end)
 	default:
 		w.last = &p.blocks[len(p.blocks)-1].Header
 	}

@@ -26,7 +26,7 @@ With no liar, a gateway on a ledger one year old also downloaded 121 GB, to lear
 
 Anyone may ask a dealer for a signature. We first meant to limit strangers' rate, but a flood would then use the limit up and blind `sealed status`. Batching challenges under one
 Merkle root, as Roughtime does, bounds the work and refuses nobody: 2,000 askers in a second cost at most 51 signatures. A gateway uses the same code for its members.
-A stream asks at its end, and once before it first passes over a position. Settlement that follows with a grant for everything never asks, so the path of a trade is unchanged.
+A stream that does not follow asks for its end, and any stream asks once before it first passes over a position. Settlement that follows with a grant for everything never asks, so the path of a trade is unchanged.
 
 ## Passing over a position
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"os"
 	"time"
@@ -66,17 +67,32 @@ func (c *settleCommand) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return c.write(ctx, member, w, max(c.From, 1))
+			return c.write(ctx, member, w, max(c.From, 1), member.Settle(ctx, c.From, c.Follow))
 		}
 		f, err := settle.Open(c.Out, c.Format, c.checkBytes())
 		if err != nil {
 			return err
 		}
 		if err = c.belongs(ctx, member, f.Last); err == nil {
-			err = c.write(ctx, member, f.Writer, max(c.From, f.Last.Position+1))
+			err = c.write(ctx, member, f.Writer, max(c.From, f.Last.Position+1), c.rest(ctx, member, f))
 		}
 		return errors.Join(err, f.Close())
 	})
+}
+
+// rest returns the trades that are to be added to a file. It fails if the file lacks
+// one, from --from on, that a grant covers and that it is too late to add.
+func (c *settleCommand) rest(ctx context.Context, member *client.Member, f *settle.File) iter.Seq2[*client.Trade, error] {
+	if f.Last.Position < max(c.From, 1) {
+		return member.Settle(ctx, c.From, c.Follow)
+	}
+	var skipped []client.Span
+	for _, gap := range f.Skipped {
+		if gap.Last >= c.From {
+			skipped = append(skipped, client.Span{First: max(gap.First, c.From), Last: gap.Last})
+		}
+	}
+	return member.Resume(ctx, f.Last.Position, skipped, c.Follow)
 }
 
 // belongs keeps one ledger's trades from being added to another's file.
@@ -91,7 +107,7 @@ func (c *settleCommand) belongs(ctx context.Context, member *client.Member, last
 	return err
 }
 
-func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, from uint64) error {
+func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, from uint64, trades iter.Seq2[*client.Trade, error]) error {
 	var bar *cli.Progress
 	if c.Out != "" || !cli.IsTerminal(os.Stdout) { // or it would be drawn among the trades
 		bar = cli.NewProgress("trades", func() uint64 { return max(claimedTrades(ctx, member.Ledger())+1, from) - from })
@@ -103,7 +119,7 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 			fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)
 		}
 	}()
-	for t, err := range member.Settle(ctx, from, c.Follow) {
+	for t, err := range trades {
 		if err != nil {
 			return c.ended(ctx, err)
 		}

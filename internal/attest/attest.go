@@ -18,6 +18,7 @@ import (
 	"crypto/rand"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/merkle"
@@ -75,6 +76,15 @@ func (c *TipClaim) Valid(ledger digest.Hash, epoch uint64, key sign.PublicKey, c
 	return ok && key.Verify(TipDigest(ledger, epoch, c.Height, root), c.Signature)
 }
 
+// sitting returns the committee of an epoch, unless v knows that it has left. Its honest
+// dealers sign nothing more by then, but a verifier need not count on their keys being gone.
+func sitting(v *ledger.Verifier, epoch uint64) (*committee.Committee, error) {
+	if epoch < v.Latest().Epoch {
+		return nil, code.Unavailable.Errorf("the proof is by the dealers of epoch %d, who have left", epoch)
+	}
+	return v.Committee(epoch)
+}
+
 // A TipProof shows that no block after Tip was sealed when a challenge was chosen.
 type TipProof struct {
 	Tip       ledger.SealedHeader
@@ -86,7 +96,7 @@ type TipProof struct {
 // Verify checks the proof against the caller's own challenge. It returns a
 // ledger.UnknownEpochError if v must first learn of more committees.
 func (p *TipProof) Verify(v *ledger.Verifier, challenge digest.Hash) error {
-	dealers, err := v.Committee(p.Epoch)
+	dealers, err := sitting(v, p.Epoch)
 	if err != nil {
 		return err
 	}
@@ -132,7 +142,7 @@ type AbsenceProof struct {
 // Verify checks the proof against the caller's own question. It returns a
 // ledger.UnknownEpochError if v must first learn of more committees.
 func (p *AbsenceProof) Verify(v *ledger.Verifier, id share.ID, challenge digest.Hash) error {
-	dealers, err := v.Committee(p.Epoch)
+	dealers, err := sitting(v, p.Epoch)
 	if err != nil {
 		return err
 	}

@@ -39,9 +39,11 @@ func (o overheard) Handle(m peer.Method, h peer.Handler) {
 // A dealer votes for the closing block and does not hear the outcome. The next
 // committee saves a trade. Asked about it, the dealer waits for the block that it
 // voted for, and gets it. That block does not hold the trade, but it ends the epoch.
+//
+// Another dealer is kept out of that height, so that the block needs this one's vote.
 func TestADealerDoesNotDenyATradeAcrossAHandover(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	late, asked := c.Nodes()[0], make(chan struct{}, 1)
+	late, absent, asked := c.Nodes()[0], c.Nodes()[1], make(chan struct{}, 1)
 	var (
 		armed, voted atomic.Bool
 		mu           sync.Mutex
@@ -70,14 +72,19 @@ func TestADealerDoesNotDenyATradeAcrossAHandover(t *testing.T) {
 			if closing != nil && p.Key == late.Key && height == closing.Height && tag == votes && message[18] == precommit && message[hasIDAt] == 1 {
 				voted.Store(true)
 			}
-			if closing == nil || to.Key != late.Key {
+			switch {
+			case closing == nil || height < closing.Height:
+				return true
+			case height == closing.Height && (p.Key == absent.Key || to.Key == absent.Key):
+				return false
+			case to.Key != late.Key:
 				return true
 			}
 			outcome := tag == verdict || tag == votes && message[18] == precommit
 			if height == closing.Height && outcome {
 				held = append(held, func() { n.Send(to, m, message) })
 			}
-			return height <= closing.Height && !outcome
+			return height == closing.Height && !outcome
 		}}
 	}
 	c.up().save(1)
@@ -91,7 +98,7 @@ func TestADealerDoesNotDenyATradeAcrossAHandover(t *testing.T) {
 	c.save(1)
 
 	if !voted.Load() {
-		t.Skip("the dealer was too slow to vote for the closing block, so it is free to deny")
+		t.Fatal("the closing block was sealed without the dealer's vote")
 	}
 	go func() {
 		<-asked

@@ -58,10 +58,14 @@ func (f *File) checkLines(from, to, end int64) error {
 			intact = string(line) == csvHeader
 		}
 		if err != nil || !intact && at >= from {
-			return fmt.Errorf("the line at byte %d is damaged, or is not a settled trade as %s; check --format. "+
-				"To mend the file, keep it, copy its first %d bytes to a new file, and settle into that with --check-all", at, f.format, at)
+			return f.damaged(at)
 		}
 		at += int64(len(line))
 	}
 	return nil
+}
+
+func (f *File) damaged(at int64) error {
+	return fmt.Errorf("the line at byte %d is damaged, or is not a settled trade as %s; check --format. "+
+		"To mend the file, keep it, copy its first %d bytes to a new file, and settle into that with --check-all", at, f.format, at)
 }

@@ -19,6 +19,9 @@ type File struct {
 	*Writer
 	Last client.Entry // the last trade that it held when opened; zero if none
 
+	// Skipped is the positions before Last that it lacks, in order.
+	Skipped []client.Span
+
 	file *os.File
 }
 
@@ -30,7 +33,7 @@ func Open(path string, format Format, checkBytes int64) (*File, error) {
 	if err != nil {
 		return nil, code.BadConfig.Errorf("out: %v; choose a file that you may write to", err)
 	}
-	f := &File{Writer: &Writer{file, format}, file: file}
+	f := &File{Writer: &Writer{out: file, format: format}, file: file}
 	if err := f.resume(checkBytes); err != nil {
 		file.Close()
 		return nil, code.BadConfig.Errorf("out: %s: %v", path, err)
@@ -64,10 +67,14 @@ func (f *File) resume(checkBytes int64) error {
 	}
 	line := tail[bytes.LastIndexByte(tail[:max(whole-1, 0)], '\n')+1 : whole]
 	if f.format != CSV || string(line) != csvHeader {
-		f.Last, err = f.format.parse(line)
-		if err != nil || !f.format.intact(line) {
+		last, ok := f.format.parse(line, end-int64(len(line)))
+		if !ok {
 			return fmt.Errorf("it does not end in a settled trade as %s; check --format, or keep it and choose a new file", f.format)
 		}
+		if err := f.findSkipped(f.format.origin(), last); err != nil {
+			return err
+		}
+		f.Last, f.count = client.Entry{Position: last.Position, ID: last.ID}, last.Count
 	}
 	return f.file.Truncate(end)
 }

@@ -1,7 +1,8 @@
 // Package settle writes rebuilt trades and their verdicts one to a line, as JSON or CSV.
 //
 // A file of such lines is its own bookmark: its last whole line says where to go
-// on. So there is no second file to fall out of step with it in a crash. Each line
+// on, and each line counts the trades so far, which shows the positions that were left
+// out. So there is no second file to fall out of step with it in a crash. Each line
 // ends in a checksum of the rest of the line.
 package settle
 
@@ -32,12 +33,13 @@ const (
 )
 
 // The columns from seller to end are filled for energy trades only.
-const csvHeader = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,refusal,data,checksum\n"
+const csvHeader = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,refusal,data,count,checksum\n"
 
 // A Writer writes each line with one call, and keeps nothing back.
 type Writer struct {
 	out    io.Writer
 	format Format
+	count  uint64 // of the trades in the output
 }
 
 // NewWriter starts a new output.
@@ -45,7 +47,7 @@ func NewWriter(out io.Writer, format Format) (w *Writer, err error) {
 	if format == CSV {
 		_, err = io.WriteString(out, csvHeader)
 	}
-	return &Writer{out, format}, err
+	return &Writer{out: out, format: format}, err
 }
 
 // A record is what both formats say of a trade.
@@ -65,6 +67,8 @@ type record struct {
 
 	Data      []byte `json:"data"`
 	Malformed bool   `json:"malformed,omitempty"` // its author encrypted junk
+
+	Count uint64 `json:"count"` // of the trades in the output, up to this one
 }
 
 // A sale is the part of a record that only an energy trade has.
@@ -82,7 +86,7 @@ func (w *Writer) Write(t *client.Trade, v energy.Verdict) error {
 	r := record{
 		Position: t.Position, ID: t.ID, Time: t.Time.UTC(), Kind: v.Kind, Refusal: v.Refusal,
 		Author: t.Author, To: t.To.Sign, ToRead: t.To.Read, AuthorName: v.Author, ToName: v.To,
-		Data: t.Body, Malformed: t.Malformed,
+		Data: t.Body, Malformed: t.Malformed, Count: w.count + 1,
 	}
 	if e := v.Trade; e != nil {
 		r.sale = &sale{v.Seller, v.Buyer, e.Price, e.AmountWh, e.Start, e.End}
@@ -94,8 +98,11 @@ func (w *Writer) Write(t *client.Trade, v energy.Verdict) error {
 	if err != nil {
 		return err
 	}
-	_, err = w.out.Write(append(fields, w.format.ending(fields)...))
-	return err
+	if _, err := w.out.Write(append(fields, w.format.ending(fields)...)); err != nil {
+		return err
+	}
+	w.count++
+	return nil
 }
 
 // fields returns a line without its ending.
@@ -114,7 +121,7 @@ func (f Format) fields(r *record) ([]byte, error) {
 	// No field can hold a comma, a quote or a line break, so none needs quoting.
 	line := fmt.Appendf(nil, "%d,%v,%s,%s,%s,%s,%s,", r.Position, r.ID, r.Time.Format(time.RFC3339Nano),
 		strings.Join(parties, ","), r.Kind, strings.Join(terms, ","), r.Refusal)
-	return base64.StdEncoding.AppendEncode(line, r.Data), nil
+	return fmt.Appendf(base64.StdEncoding.AppendEncode(line, r.Data), ",%d", r.Count), nil
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -135,18 +142,31 @@ func (f Format) intact(line []byte) bool {
 	return split > 0 && string(line[split:]) == f.ending(line[:split])
 }
 
-// parse returns the trade that an intact line is about.
-func (f Format) parse(line []byte) (e client.Entry, err error) {
-	if f == JSON {
-		var r struct {
-			Position uint64    `json:"position"`
-			ID       client.ID `json:"id"`
-		}
-		err = json.Unmarshal(line, &r)
-		return client.Entry{Position: r.Position, ID: r.ID}, err
+// A mark is what a later run needs to know of a line.
+type mark struct {
+	Position uint64    `json:"position"`
+	ID       client.ID `json:"id"`
+	Count    uint64    `json:"count"`
+
+	start, end int64 // offsets in the file
+}
+
+// parse returns the mark of a whole line that starts at an offset, if it is a settled trade.
+func (f Format) parse(line []byte, start int64) (m mark, ok bool) {
+	if !f.intact(line) {
+		return m, false
 	}
-	position, rest, _ := strings.Cut(string(line), ",")
-	id, _, _ := strings.Cut(rest, ",")
-	e.Position, err = strconv.ParseUint(position, 10, 64)
-	return e, errors.Join(err, e.ID.UnmarshalText([]byte(id)))
+	m.start, m.end = start, start+int64(len(line))
+	if f == JSON {
+		err := json.Unmarshal(line, &m)
+		return m, err == nil
+	}
+	fields := strings.Split(string(line), ",")
+	if len(fields) != strings.Count(csvHeader, ",")+1 {
+		return m, false
+	}
+	var badPosition, badCount error
+	m.Position, badPosition = strconv.ParseUint(fields[0], 10, 64)
+	m.Count, badCount = strconv.ParseUint(fields[len(fields)-2], 10, 64)
+	return m, errors.Join(badPosition, badCount, m.ID.UnmarshalText([]byte(fields[1]))) == nil
 }

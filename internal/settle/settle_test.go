@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,5 +150,35 @@ func TestRunsWithASmallBudgetComeRoundToEveryLine(t *testing.T) {
 	}
 	if mostRuns == 1 {
 		t.Error("every run read the whole file")
+	}
+}
+
+func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range 60 {
+		format, path := []settle.Format{settle.JSON, settle.CSV}[round%2], filepath.Join(t.TempDir(), "out")
+		var skipped []client.Span
+		var position uint64
+		for range 4 {
+			f, err := settle.Open(path, format, math.MaxInt64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if f.Last.Position != position || !slices.Equal(f.Skipped, skipped) {
+				t.Fatalf("%s: up to %d it lacks %v, but says %v up to %d", format, position, skipped, f.Skipped, f.Last.Position)
+			}
+			for range random.IntN(30) {
+				if random.IntN(8) == 0 {
+					skipped = append(skipped, client.Span{First: position + 1, Last: position + 1 + random.Uint64N(3)})
+					position = skipped[len(skipped)-1].Last
+				}
+				position++
+				body := make([]byte, []int{0, 100, client.MaxBody}[random.IntN(3)])
+				err = errors.Join(err, f.Write(&client.Trade{Entry: client.Entry{Position: position}, Body: body}, energy.Verdict{Kind: energy.KindOther}))
+			}
+			if err := errors.Join(err, f.Close()); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }

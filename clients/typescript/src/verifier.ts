@@ -239,6 +239,7 @@ export class Verifier {
 
   /** Checks that a quorum denied a trade in answer to this challenge (docs/spec/attestation.md). */
   absence({ epoch, denials }: ReturnType<typeof readAbsence>, id: Bytes, challenge: Bytes) {
+    ensure(epoch >= this.latest.epoch, "unavailable", `the proof is by the dealers of epoch ${epoch}, who have left`);
     const seats = this.committees[epoch]?.seats;
     ensure(seats, "bad_receipt", `no proof of the committee of epoch ${epoch}`);
     const signed = H("trade-denial", this.ledger, u64(epoch), id, challenge);

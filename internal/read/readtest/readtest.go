@@ -334,13 +334,19 @@ func (w *World) Vouching() quorum.Seats {
 // Tip has some seats of the committee that sat after a block claim that it is the
 // last, whether or not that is so.
 func (w *World) Tip(height uint64, seats quorum.Seats, challenge digest.Hash) *attest.TipProof {
+	h := &w.Blocks()[height-1].Header
+	if h.Closes() {
+		return w.TipBy(h.Epoch+1, height, seats, challenge)
+	}
+	return w.TipBy(h.Epoch, height, seats, challenge)
+}
+
+// TipBy is Tip for whoever holds the voting keys of any epoch.
+func (w *World) TipBy(epoch, height uint64, seats quorum.Seats, challenge digest.Hash) *attest.TipProof {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	b, alone := w.blocks[height-1], attest.Inclusion{Count: 1}
-	p := &attest.TipProof{Tip: *b.Sealed(), Epoch: b.Header.Epoch, Inclusion: alone}
-	if b.Header.Closes() {
-		p.Epoch++
-	}
+	alone := attest.Inclusion{Count: 1}
+	p := &attest.TipProof{Tip: *w.blocks[height-1].Sealed(), Epoch: epoch, Inclusion: alone}
 	asked := attest.Combine([]digest.Hash{challenge}).Root()
 	signed := attest.TipDigest(w.chain.Ledger, p.Epoch, height, attest.Combine([]digest.Hash{asked}).Root())
 	for seat := range seats.Each() {
@@ -351,9 +357,14 @@ func (w *World) Tip(height uint64, seats quorum.Seats, challenge digest.Hash) *a
 
 // Deny has some sitting dealers deny a trade, whether or not it is saved.
 func (w *World) Deny(id share.ID, seats quorum.Seats, challenge digest.Hash) *attest.AbsenceProof {
+	return w.DenyBy(w.Verifier.Latest().Epoch, id, seats, challenge)
+}
+
+// DenyBy is Deny for whoever holds the voting keys of any epoch.
+func (w *World) DenyBy(epoch uint64, id share.ID, seats quorum.Seats, challenge digest.Hash) *attest.AbsenceProof {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	p := &attest.AbsenceProof{Epoch: w.chain.Committee.Epoch}
+	p := &attest.AbsenceProof{Epoch: epoch}
 	signed := attest.DenialDigest(w.chain.Ledger, p.Epoch, id, challenge)
 	for seat := range seats.Each() {
 		p.Denials = append(p.Denials, attest.Denial{Seat: seat, Signature: w.epochs[p.Epoch].signers[seat].Sign(signed)})
