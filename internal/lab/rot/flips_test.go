@@ -93,6 +93,7 @@ func (tr trial) run(t *testing.T, chosen func(victim int, k fileKind) bool) {
 	if tr.moment != running {
 		c.crash(victims)
 	}
+	c.watchSigningRecords(victims, epoch)
 	damage := c.flipBits(victims, chosen, tr.moment != stopped)
 	c.must(c.Signal(syscall.SIGCONT, victims...))
 
