@@ -23,6 +23,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Disks** | |
 | [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |
 | [damaged-history](damaged-history.md) | Why damage once rolled the ledger back, and how a node now mends its history in place. |
+| [bit-flips](bit-flips.md) | Flipping a bit in each kind of file on real processes, and a check of that test that could not fail. |
 | [duplicate-index](duplicate-index.md) | Asking all history about every trade's ID within half a microsecond. |
 | **Gateways** | |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
