@@ -92,22 +92,30 @@ func (f recordFile) decode(file []byte) (record, error) {
 	var copies []record
 	inSlots := 0
 	for slot := range 2 {
-		own := f.intact(file[slotAt(slot):][:slotSize])
+		own := f.inSlot(file, slot)
 		witnessed := f.intact(file[witnessAt(slot):][:pageSize])
 		if len(own)+len(witnessed) == 0 {
-			return record{}, fmt.Errorf("a slot and its witness are unreadable: %w", disk.ErrCorrupt)
+			return record{}, fmt.Errorf("a slot and its witness are damaged: %w", disk.ErrCorrupt)
 		}
 		copies, inSlots = slices.Concat(copies, own, witnessed), inSlots+len(own)
 	}
 	// A torn write explains one slot only, and the other's witness may not have been synced.
 	if inSlots == 0 {
-		return record{}, fmt.Errorf("both slots are unreadable: %w", disk.ErrCorrupt)
+		return record{}, fmt.Errorf("both slots are damaged: %w", disk.ErrCorrupt)
 	}
 	return slices.MaxFunc(copies, func(a, b record) int { return a.last.compare(b.last.position) }), nil
 }
 
+func (f recordFile) inSlot(file []byte, slot int) []record {
+	return f.intact(file[slotAt(slot):][:slotSize])
+}
+
 // read returns the latest record. Its error wraps ErrCorrupt or fs.ErrNotExist if the
 // record is lost. Any other error may pass, and says nothing about the record.
+//
+// It reads each page by itself, because a disk fails the whole of a read that covers a
+// bad sector. One intact copy from each slot is enough: a signature leaves only after
+// every copy in its slot is durable.
 func (f recordFile) read() (record, error) {
 	file, err := f.fs.Open(f.path)
 	if err != nil {
@@ -115,8 +123,15 @@ func (f recordFile) read() (record, error) {
 	}
 	defer file.Close()
 	data := make([]byte, fileSize)
-	if _, err := file.ReadAt(data, 0); err != nil && err != io.EOF {
-		return record{}, err
+	var failure error
+	for at := 0; at < fileSize; at += pageSize {
+		_, err := file.ReadAt(data[at:][:pageSize], int64(at))
+		if err != nil && err != io.EOF {
+			failure = err
+		}
+	}
+	if failure != nil && (len(f.inSlot(data, 0)) == 0 || len(f.inSlot(data, 1)) == 0) {
+		return record{}, failure
 	}
 	return f.decode(data)
 }

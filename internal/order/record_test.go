@@ -217,3 +217,31 @@ func TestAReadErrorIsNotTakenForALostRecord(t *testing.T) {
 		t.Errorf("it remembers %+v", r)
 	}
 }
+
+// A disk answers a read of a decayed or torn sector with an error more often than with junk.
+func TestABadSectorInTheRecordCostsNothing(t *testing.T) {
+	for i, s := range signings(t) {
+		for pages := range uint(1 << 6) {
+			mem := diskWith(t, s.durableAfter)
+			started, err := start(disktest.FailReads(mem, func(_ string, offset int64, length int) error {
+				for page := int(offset) / pageSize; page*pageSize < int(offset)+length; page++ {
+					if pages>>page&1 == 1 {
+						return syscall.EIO
+					}
+				}
+				return nil
+			}))
+			// A whole slot may hold the only copies of a signature, and may be readable later.
+			wholeSlot := pages&0b11 == 0b11 || pages&0b1100 == 0b1100
+			if errors.Is(err, syscall.EIO) != wholeSlot {
+				t.Fatalf("signature %d, with pages %06b unreadable: it started with %v", i, pages, err)
+			}
+			if wholeSlot {
+				started = reopen(t, mem)
+			}
+			if r := started.remembered(); r != s.after {
+				t.Fatalf("signature %d, with pages %06b unreadable: it remembers %+v", i, pages, r)
+			}
+		}
+	}
+}
