@@ -130,6 +130,9 @@ func Open(c Config, s *ledger.State) (*Keeper, error) {
 // LockedOut reports whether the node's key is not the one that the ledger lists.
 func (k *Keeper) LockedOut() bool { return k.lockedOut.Load() }
 
+// LastSeated returns the last epoch in which the node is known to have sat, or 0. Call it before Run.
+func (k *Keeper) LastSeated() uint64 { return k.participant.LastSeated() }
+
 // Run works until ctx ends, which is no error, or until the disk is in doubt.
 func (k *Keeper) Run(ctx context.Context, host Host) error {
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -223,7 +226,12 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 			return err
 		}
 	}
-	// The next epoch's first vote does not wait for the key file, which only the notes depend on.
+	// Only a newly seated node's first vote can depend on the key file. Other votes do not wait for it.
+	if out.NewlySeated {
+		if err := k.saveKeyFile(out.KeyFile); err != nil {
+			return err
+		}
+	}
 	if epoch := s.Committee.Epoch; out.KeysChanged || k.seated != epoch+1 {
 		k.seated = epoch + 1
 		if err := host.Seat(s, k.participant.Keys(epoch)); err != nil {
@@ -233,10 +241,8 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 	if err := host.Stepped(); err != nil {
 		return err
 	}
-	if out.KeyFile != nil {
-		clear(k.keyFile)
-		k.keyFile = out.KeyFile
-		if err := keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile); err != nil {
+	if !out.NewlySeated {
+		if err := k.saveKeyFile(out.KeyFile); err != nil {
 			return err
 		}
 	}
@@ -245,6 +251,16 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 	}
 	k.send(host, s, out)
 	return nil
+}
+
+// saveKeyFile takes over content, and does nothing if that is nil.
+func (k *Keeper) saveKeyFile(content []byte) error {
+	if content == nil {
+		return nil
+	}
+	clear(k.keyFile)
+	k.keyFile = content
+	return keyring.SaveKeyFile(k.KeyFS, k.Key, content)
 }
 
 func (k *Keeper) show() {

@@ -23,9 +23,9 @@ type Input struct {
 // Output is what a node must do, in this order.
 type Output struct {
 	// NewlySeated says that the node has a seat in the State's epoch, and has signed
-	// nothing in it. The node must durably begin its record of what it signs before Save,
-	// after which NewlySeated is never set for that epoch again. So a record that is
-	// missing later is known to be lost.
+	// nothing in it. The node must durably begin its record of what it signs before Save
+	// and KeyFile, and must sign nothing until both are durable. NewlySeated is then never
+	// set for that epoch again, so a record that is missing later is known to be lost.
 	NewlySeated bool
 	// Save, if not nil, must replace the secrets file durably before anything is
 	// sent, from this Output or a later one. The caller then clears it.
@@ -156,16 +156,16 @@ func (p *Participant) takeSeat(s *State) {
 		return
 	}
 	seat := &s.sitting.Seats[t.seat]
-	if seat.Keyless() && p.saved.Unkeyed <= t.epoch {
-		p.saved.Unkeyed, p.dirty, p.out.NewlySeated = t.epoch+1, true, true
-	}
 	if s.founding() {
 		t.founder = p.founding != nil && p.founding.Public() == seat.Signing
+		if !p.saved.Founder {
+			p.saved.Founder, p.dirty, p.out.NewlySeated = true, true, true
+		}
 		return
 	}
 	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })
-	if t.secrets == nil && seat.Keyless() {
-		t.secrets = p.copyNodeKey(t, seat.Signing)
+	if seat.Keyless() {
+		p.voteWithNodeKey(t, seat.Signing)
 	}
 	if t.secrets == nil || t.secrets.Late {
 		return
@@ -179,17 +179,33 @@ func (p *Participant) takeSeat(s *State) {
 	}
 }
 
-// copyNodeKey keeps a late winner's voting key with the epoch's secrets, because its next
-// rekey erases that key from the key file. It returns nil if the file does not have the key.
-func (p *Participant) copyNodeKey(t *tenure, voting sign.PublicKey) *Secrets {
-	for _, key := range p.key.Keys() {
-		if key.Public() == voting {
-			k := &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Generation: p.key.Generation, Signing: key.Seed()}
-			p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true
-			return k
+// voteWithNodeKey seats a late winner, if its key file still has the seat's voting key. It
+// copies that key to the epoch's secrets, because the next rekey erases it from the file.
+func (p *Participant) voteWithNodeKey(t *tenure, voting sign.PublicKey) {
+	keys := p.key.Keys()
+	i := slices.IndexFunc(keys, func(key *sign.PrivateKey) bool { return key.Public() == voting })
+	if i < 0 {
+		return
+	}
+	if p.key.Voted < t.epoch {
+		p.key.Voted, p.keyDirty, p.out.NewlySeated = t.epoch, true, true
+	}
+	if t.secrets == nil {
+		t.secrets = &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Generation: p.key.Generation, Signing: keys[i].Seed()}
+		p.saved.Secrets, p.dirty = append(p.saved.Secrets, t.secrets), true
+	}
+}
+
+// LastSeated returns the last epoch in which the node's files show that it has sat, or 0.
+// The node had stored every block of the epochs before that one.
+func (p *Participant) LastSeated() uint64 {
+	epoch := p.key.Voted
+	for _, k := range p.saved.Secrets {
+		if k.Seated {
+			epoch = max(epoch, k.Epoch)
 		}
 	}
-	return nil
+	return epoch
 }
 
 // dropUnused destroys what was made for attempts that are over and did not seat it.

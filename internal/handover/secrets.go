@@ -90,9 +90,8 @@ type Saved struct {
 	// Reshared is the node's re-sharing note in the running attempt, so that a
 	// restart repeats it. The polynomials behind it are never saved.
 	Reshared []byte
-	// Unkeyed is one more than the last epoch in which the node sat without keys of its
-	// own, or 0. It does for such an epoch what [Secrets.Seated] does for the others.
-	Unkeyed uint64
+	// Founder says that the node has taken its seat in epoch 0, as [Secrets.Seated] does for other epochs.
+	Founder bool
 }
 
 const (
@@ -117,7 +116,7 @@ func (f *Saved) Code(c *wire.Codec) {
 		(*k).Code(c)
 	})
 	c.Bytes(&f.Reshared, MaxNote)
-	c.U64(&f.Unkeyed)
+	c.Bool(&f.Founder)
 }
 
 func (k *Secrets) Code(c *wire.Codec) {

@@ -25,7 +25,7 @@ func split(saved []byte) (map[uint64]*handover.Saved, error) {
 		}
 		return parts[epoch]
 	}
-	part(noEpoch).Reshared, part(noEpoch).Unkeyed = whole.Reshared, whole.Unkeyed
+	part(noEpoch).Reshared, part(noEpoch).Founder = whole.Reshared, whole.Founder
 	for _, k := range whole.Secrets {
 		part(k.Epoch).Secrets = append(part(k.Epoch).Secrets, k)
 	}
@@ -43,7 +43,7 @@ func join(parts map[uint64]*handover.Saved) []byte {
 		whole.Ledger, whole.Identity, whole.Progress = part.Ledger, part.Identity, max(whole.Progress, part.Progress)
 		whole.Secrets = append(whole.Secrets, part.Secrets...)
 		if epoch == noEpoch {
-			whole.Reshared, whole.Unkeyed = part.Reshared, part.Unkeyed
+			whole.Reshared, whole.Founder = part.Reshared, part.Founder
 		}
 	}
 	return whole.Marshal()

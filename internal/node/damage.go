@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/recovery"
+	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store/segment"
@@ -44,7 +45,20 @@ func (n *node) raiseFloor(height uint64) {
 // it may have. Either way, its height is no evidence of where the ledger ends.
 func (n *node) behind(v *view) (behind, unsure bool) {
 	f := n.floor.Load()
-	return v.Tip.Height < f.height, !f.certain && !n.caughtUp.Load()
+	behind = v.Tip.Height < f.height || v.Committee.Epoch < n.forgottenEpoch
+	unsure = !f.certain || n.forgottenEpoch > 0 && v.Committee.Epoch == n.forgottenEpoch
+	return behind, unsure && !n.caughtUp.Load()
+}
+
+// findForgottenEpoch finds out whether the node has sat in an epoch of which it has lost both
+// the blocks and the signing record. Nothing on its disk then bounds the heights at which it
+// has signed, so it must learn that bound from a quorum of that epoch's other dealers.
+func (n *node) findForgottenEpoch() {
+	epoch := n.keeper.LastSeated()
+	if epoch > n.now().Committee.Epoch && !order.HasRecord(n.FS, n.engineDir(), epoch) {
+		n.forgottenEpoch = epoch
+		n.Log.Warn("this dealer has lost both its blocks and the record of its votes, so it needs a quorum of other dealers to catch up", "epoch", epoch)
+	}
 }
 
 // tendHistory reports and mends damage as it comes to light. Damaged manifests

@@ -105,7 +105,7 @@ func (n *node) openHistory() (err error) {
 	n.reportLoss(HistoryDir, n.store.Loss())
 
 	// A dealer signs at a height only once the block before it is durable.
-	signed := order.SignedHeight(n.FS, n.FS.PathJoin(n.Dir, EngineDir))
+	signed := order.SignedHeight(n.FS, n.engineDir())
 	n.raiseFloor(max(signed, 1) - 1)
 	if behind, unsure := n.behind(n.now()); behind || unsure {
 		n.Log.Warn("damage hides blocks that this node held; it neither votes nor answers until it has them again",

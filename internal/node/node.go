@@ -72,6 +72,8 @@ type node struct {
 	evidence evidence.Folder
 	metrics  *metrics
 
+	forgottenEpoch uint64 // as findForgottenEpoch found it at the start, or 0
+
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	running tasks
@@ -140,6 +142,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := n.openKeeper(); err != nil {
 		return fmt.Errorf("loading secrets: %w", err)
 	}
+	n.findForgottenEpoch()
 	if err := n.sweepKeyShares(n.now().Committee.Epoch); err != nil {
 		return fmt.Errorf("removing old key shares: %w", err)
 	}

@@ -50,7 +50,7 @@ func (h *keeperHost) Readiness() (caughtUp, ready bool) {
 
 func (h *keeperHost) BeginRecord(s *ledger.State) error {
 	seat, _ := s.Committee.SeatOf(h.self)
-	return order.CreateRecord(h.FS, h.FS.PathJoin(h.Dir, EngineDir), s.Committee.Epoch, s.Committee.Seats[seat].Signing)
+	return order.CreateRecord(h.FS, h.engineDir(), s.Committee.Epoch, s.Committee.Seats[seat].Signing)
 }
 
 func (h *keeperHost) Post(note *ledger.Note) {

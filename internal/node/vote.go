@@ -36,12 +36,14 @@ func (n *node) voting() bool {
 	return e != nil && !e.Abstaining()
 }
 
+func (n *node) engineDir() string { return n.FS.PathJoin(n.Dir, EngineDir) }
+
 func (t *term) startVoting() error {
 	n := t.node
 	e, err := order.Start(order.Config{
 		Chain: ledger.SealChain(t.scope.Ledger, t.committee), First: t.committee.First, Turns: t.committee.Turns(),
 		Seat: t.keys.Seat, Key: t.keys.Signing, Tip: t.tip(), Interval: blockInterval,
-		Dir: n.FS.PathJoin(n.Dir, EngineDir), FS: n.FS,
+		Dir: n.engineDir(), FS: n.FS,
 		App: t, Network: t, Log: n.Log, DoubleVote: t.keepEvidence,
 	})
 	if err != nil {

@@ -18,6 +18,10 @@ type File struct {
 	Key  *sign.PrivateKey // nil if the file is lost, or holds only a reset
 
 	Pending *Pending
+
+	// Voted is the last epoch in which one of the node's keys was a seat's voting key, or 0.
+	// It is kept here because this file outlives the data folder, and the signing record in that.
+	Voted uint64
 }
 
 // A Pending is a note that the ledger has yet to take, and its next key.
@@ -62,7 +66,7 @@ func (f *File) Follow(ledger digest.Hash, e *Entry) (v Verdict, changed bool) {
 		return Behind, false
 	case f.Pending != nil && e.Key == f.Pending.Note.Next && e.Note == f.Pending.Note.Hash(ledger):
 		erase(f.Key)
-		*f = File{ID: f.ID, Position: e.Position, Note: e.Note, Key: f.Pending.Key}
+		*f = File{ID: f.ID, Position: e.Position, Note: e.Note, Key: f.Pending.Key, Voted: f.Voted}
 		return Current, true
 	case f.Key != nil && e.Note == f.Note && e.Key == f.Key.Public():
 		return Current, false
@@ -130,6 +134,7 @@ func (f *File) Code(c *wire.Codec) {
 		codeKey(c, &f.Key)
 	}
 	wire.Optional(c, &f.Pending)
+	c.U64(&f.Voted)
 }
 
 func (p *Pending) Code(c *wire.Codec) {

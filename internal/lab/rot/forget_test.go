@@ -1,0 +1,94 @@
+package rot
+
+// Dealers that lose blocks, with or without the record of what they signed.
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/sealed/internal/devnet"
+)
+
+// backUp copies a folder of a stopped node, and returns what puts the copy back.
+func (c *cluster) backUp(dir string) (restore func()) {
+	backup := c.t.TempDir()
+	c.must(os.CopyFS(backup, os.DirFS(dir)))
+	return func() {
+		c.must(os.RemoveAll(dir))
+		c.must(os.Rename(backup, dir))
+		c.must(os.Mkdir(backup, 0o700))
+	}
+}
+
+// waitNotCaughtUp returns once the node has complained that it cannot catch up, which it does
+// after some rounds of asking the others. It fails if the node catches up first.
+func (c *cluster) waitNotCaughtUp(p devnet.Process) {
+	c.t.Helper()
+	earlier := len(c.contents(c.LogPath(p)))
+	c.eventually(func() error {
+		if s := c.status(p); s != nil && s.CaughtUp {
+			c.t.Fatalf("%s has caught up at block %d, though it has signed far beyond", p.Name, s.Height)
+		}
+		if !bytes.Contains(c.contents(c.LogPath(p))[earlier:], []byte("dealers_level")) {
+			return fmt.Errorf("%s has not said that it is catching up", p.Name)
+		}
+		return nil
+	})
+}
+
+// saveBlocks saves one trade in each of so many blocks.
+func (c *cluster) saveBlocks(count int) {
+	for range count {
+		c.save(1, 100)
+	}
+}
+
+// Every dealer's history goes back some blocks, and nothing in it shows that.
+func TestDealersWhoseRecordsAreAheadOfTheirHistoriesDoNotCatchUp(t *testing.T) {
+	c := newWarmCluster(t)
+	c.save(1, 100)
+	dealers := c.dealers()
+	c.blackout()
+	var restores []func()
+	for _, p := range dealers {
+		restores = append(restores, c.backUp(filepath.Join(c.DataDir(p), "history")))
+	}
+	c.start(c.Processes...)
+	c.saveBlocks(4)
+	c.blackout()
+	for _, restore := range restores {
+		restore()
+	}
+	c.start(dealers...)
+	c.waitNotCaughtUp(dealers[0])
+
+	c.start(c.Processes...)
+	c.carriesOn(dealers...)
+}
+
+// The victim keeps only its secrets. It then hears from one dealer that lies about its height,
+// which is allowed, and from an honest one that was away. If it counted its own word as the third
+// of a quorum, it would abstain at two old heights, and later sign again where it has signed.
+func TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd(t *testing.T) {
+	c := newWarmCluster(t)
+	c.save(1, 100)
+	dealers := c.dealers()
+	victim, liar, laggard := dealers[0], dealers[1], dealers[2]
+	c.blackout()
+	rollBack := c.backUp(c.DataDir(liar))
+	c.start(slices.DeleteFunc(slices.Clone(c.Processes), func(p devnet.Process) bool { return p == laggard })...)
+	c.saveBlocks(4)
+	c.kill(c.Processes...)
+	rollBack()
+	c.must(os.RemoveAll(filepath.Join(c.DataDir(victim), "history")))
+	c.must(os.RemoveAll(filepath.Join(c.DataDir(victim), "engine")))
+	c.start(victim, liar, laggard)
+	c.waitNotCaughtUp(victim)
+
+	c.start(c.Processes...)
+	c.carriesOn(dealers...)
+}
