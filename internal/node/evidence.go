@@ -1,16 +1,25 @@
 package node
 
 import (
+	"encoding/hex"
+
 	"tidewater.example/sealed/internal/evidence"
+	"tidewater.example/sealed/internal/wire"
 )
 
-// keepEvidence stores the proof that a dealer signed twice, and tells the operator.
+// keepEvidence stores the proof that a dealer signed twice, and tells the operator. If the
+// disk will not take the proof, the log gets it and the node goes on: the liar chooses this
+// moment, and must not be able to stop a node with it.
 func (t *term) keepEvidence(proof *evidence.DoubleVote) {
 	n, accused := t.node, t.committee.Seats[proof.Seat]
 	n.running.Go(func() {
 		path, err := n.evidence.Keep(accused.Key, proof)
 		n.metrics.doubleVotes.WithLabelValues(accused.Name).Inc()
-		n.Log.Error("a dealer signed twice; check the proof with `sealed evidence`", "dealer", accused.Name, "signed", proof.Position.String(), "proof", path)
-		n.must(err, "keeping the proof of a double vote")
+		log := n.Log.With("dealer", accused.Name, "signed", proof.Position.String())
+		if err != nil {
+			log.Error("a dealer signed twice, and the proof could not be kept", "error", err, "proof_hex", hex.EncodeToString(wire.Marshal(proof)))
+			return
+		}
+		log.Error("a dealer signed twice; check the proof with `sealed evidence`", "proof", path)
 	})
 }

@@ -3,7 +3,10 @@ package order
 // The cluster itself fails a test in which an honest seat votes twice, or the order forks.
 
 import (
+	"maps"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -211,6 +214,50 @@ func TestTooManyLostRecordsNeedAnOperatorsConsent(t *testing.T) {
 	c.grow(3)
 }
 
+// lockWithoutDeciding makes the first seats of four lock on a block, and lets no precommit for it
+// through. It holds back a round's prevotes until all are cast. If one is for no block, as when a
+// proposal came late, nobody is shown a polka, so that all leave the round together.
+func lockWithoutDeciding(c *cluster, locking int) route {
+	var mu sync.Mutex
+	rounds := make(map[int]map[int]*votes) // the prevotes by round and seat
+	release := func(prevotes map[int]*votes, to *dealer) {
+		most := 2 // prevotes for the block that the dealer may see
+		if to.seat < locking && !slices.ContainsFunc(slices.Collect(maps.Values(prevotes)), func(v *votes) bool { return v.block.IsZero() }) {
+			most = 4
+		}
+		for i := range 4 {
+			seat := (to.seat + i) % 4 // its own first
+			v := prevotes[seat]
+			if !v.block.IsZero() {
+				most--
+			}
+			if most >= 0 || v.block.IsZero() {
+				to.deliver(seat, encode(c.chain.Epoch, firstHeight, v))
+			}
+		}
+	}
+	return func(from, _ *dealer, m *message) (time.Duration, bool) {
+		v, ok := m.payload.(*votes)
+		if !ok || v.kind == seal.Precommit {
+			return 0, !ok || v.block.IsZero()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if rounds[v.round] == nil {
+			rounds[v.round] = make(map[int]*votes)
+		}
+		if prevotes := rounds[v.round]; v.seats == only(from.seat) && prevotes[from.seat] == nil {
+			prevotes[from.seat] = v
+			if len(prevotes) == 4 {
+				for _, to := range c.dealers {
+					release(prevotes, to)
+				}
+			}
+		}
+		return 0, false
+	}
+}
+
 // All are locked on a block and none has committed it, when damage takes it from every log.
 func TestALockedBlockOutlivesEveryLog(t *testing.T) {
 	t.Parallel()
@@ -218,10 +265,7 @@ func TestALockedBlockOutlivesEveryLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 4)
-			c.setRoute(func(_, to *dealer, m *message) (time.Duration, bool) {
-				v, ok := m.payload.(*votes)
-				return 0, !ok || v.block.IsZero() || v.kind == seal.Prevote && to.seat < locking
-			})
+			c.setRoute(lockWithoutDeciding(c, locking))
 			c.start()
 			for _, d := range c.dealers[:locking] {
 				eventually(t, "it is locked", func() bool { return d.engine.Load().Locked() == firstHeight })

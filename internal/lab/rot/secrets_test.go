@@ -106,6 +106,7 @@ func TestSecretsBeyondMendingAreKept(t *testing.T) {
 	}
 	flipAndRestart()
 	c.waitCaughtUp(dealers[:2]...) // the others cannot: a height counts only under a voting key
+	c.eventually(func() error { return c.readEach(patience) })
 	flipAndRestart()
 	c.carriesOn(dealers...)
 }

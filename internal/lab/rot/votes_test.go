@@ -120,13 +120,9 @@ func TestDealersThatAllLostTheirEngineFoldersStillServeReaders(t *testing.T) {
 	c.carriesOn(dealers...)
 }
 
-// The test takes a dealer's place, and sends another dealer two prevotes for one round.
-func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
-	c := newCluster(t)
-	receipt, err := json.Marshal(c.save(1, 100)[0].Receipt)
-	c.must(err)
+// voteTwice takes the liar's place, and sends the witness two prevotes for one round until it has counted them.
+func (c *cluster) voteTwice(liar, witness devnet.Process) {
 	sitting := c.Committee(c.within(patience))
-	liar, witness := c.dealers()[0], c.dealers()[1]
 	c.kill(liar)
 	var saved handover.Saved
 	c.must(wire.Unmarshal(keyring.New(disk.OS, c.DataDir(liar)).Peek(), &saved))
@@ -141,7 +137,14 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 		if proofs, _ := c.metric(witness, "sealed_node_double_votes_total"); proofs > 0 {
 			return nil
 		}
-		height := c.status(witness).Height + 1
+		if !c.Running(witness) {
+			c.t.Fatalf("the double vote has stopped %s", witness.Name)
+		}
+		s := c.status(witness)
+		if s == nil {
+			return errors.New("the witness does not answer")
+		}
+		height := s.Height + 1
 		for _, b := range []byte("ab") {
 			id := seal.BlockID{Hash: digest.Hash{b}, Parts: seal.Parts{Count: 1}}
 			signature := chain.SignVote(signing, seal.Prevote, height, 0, id)
@@ -151,6 +154,23 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 		}
 		return errors.New("no double vote is counted")
 	})
+}
+
+// The liar chooses when proofs are written, so a failure to write one must not stop a node.
+func TestAProofThatCannotBeKeptStopsNoNode(t *testing.T) {
+	c := newCluster(t)
+	liar, witness := c.dealers()[0], c.dealers()[1]
+	c.must(os.WriteFile(filepath.Join(c.DataDir(witness), "evidence"), nil, 0o600)) // in the folder's way
+	c.voteTwice(liar, witness)
+	c.save(1, 100) // which needs the witness's vote
+}
+
+func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
+	c := newCluster(t)
+	receipt, err := json.Marshal(c.save(1, 100)[0].Receipt)
+	c.must(err)
+	liar, witness := c.dealers()[0], c.dealers()[1]
+	c.voteTwice(liar, witness)
 	c.kill(witness)
 	c.start(witness)
 	c.waitCaughtUp(witness)
