@@ -152,3 +152,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A faulty proposer ordered an expired decree in a backdated block, and `apply` called a decree expired that could still be ordered | an independent attack | [decrees](decrees.md#attacked-independently) | `TestABackdatedBlockCannotOrderAnExpiredDecree`, `TestApplyCallsADecreeExpiredOnlyOnProof` |
 | One signed decree that could never be ordered let anyone keep true decrees out, and have honest gateways blamed | the same attack | [decrees](decrees.md#attacked-independently) | `TestADormantDecreeDoesNotKeepLaterOnesOut`, `TestADormantDecreeTakesNoRoomOnTheAgenda`, `TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned` |
 | One gateway made `Resolve` give an address from a roster that was never ordered | the same attack | [decrees](decrees.md#attacked-independently) | `TestARosterThatWasNeverOrderedResolvesNoName` |
+| A dealer that had lost its history and its record counted its own height, and so abstained at the wrong heights | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` |
+| One bad sector in the signing record kept a node from starting | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestABadSectorInTheRecordCostsNothing` |
+| A wiped late winner began a new signing record, and could sign twice | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestAWipedLateWinnerIsNotNewlySeatedAgain` |
+| A double vote stopped a node that could not write its proof | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestAProofThatCannotBeKeptStopsNoNode` |

@@ -49,3 +49,25 @@ is in the block, which is most of the log. Putting the block in the record would
 The tallies check votes a quorum at a time, and look at none once a quorum agrees, so they miss most second votes. The engine instead remembers the first vote at each position,
 unchecked, and checks signatures only when another conflicts with it. A proof for each epoch would let a liar fill a disk over the years, so a node keeps one for each accused node.
 A proof names a seat and no key: `sealed evidence` takes the key from a committee that it has verified from genesis, since anyone can sign twice with a key of their own.
+
+## Attacked independently
+
+A reviewer who had not written this code attacked it. Each finding has a test that failed before its cure.
+
+| What broke | Cure | Test |
+|---|---|---|
+| The second block of abstention matters only when the history is lost too, and just then the dealer counted its own false height. With one liar and one laggard of four it caught up four blocks below where it had signed. By reading, the quorum could also be an earlier epoch's. | The secrets show the epoch. Such a dealer must reach it, and counts only others. | `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` |
+| One bad sector failed the read of the whole record, for all its 48 copies, and the runbook's advice was to delete the file. | Pages are read one by one. | `TestABadSectorInTheRecordCostsNothing` |
+| A wiped late winner began a new record with the key from its key file. | That file notes the epoch. | `TestAWipedLateWinnerIsNotNewlySeatedAgain` |
+| A liar could stop any node that could not write its `evidence` folder. | The proof goes to the log, and the alert still fires. | `TestAProofThatCannotBeKeptStopsNoNode` |
+
+Distrusting the dealer's own height after *every* lost record was rejected: with exactly 43 dealers alive it could not catch up, and its operator could not consent.
+The note in the key file would cover a wiped founder too. It was not used there, because a founder takes its seat at its first start, perhaps days before the founding,
+and a bare quorum with one such wipe could then not found the ledger, which `TestFoundersThatLoseTheirDisks` demands. That limit stays.
+
+By reading, these held: signed bytes differ for every position and statement, so no honest signature makes a proof; each comparison that costs a signature check ends in a
+proof, a shunned sender or a settled position; and no order of a crash and one damaged twin loses a share or keeps one past its epoch.
+Twelve bugs were planted in the record, the abstention, the spare block and the keyring, and the tests caught all twelve.
+
+`TestALockedBlockOutlivesEveryLog` failed once under load, before it had damaged anything. A dealer that precommitted no block could never leave its round, because the test
+withheld the other precommits. Delaying one prevote reproduced that. The test now releases a round's prevotes together, passes with that delay, and still fails without the spare block.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk"
@@ -22,6 +23,7 @@ type Folder struct {
 	Dir string
 
 	writing sync.Mutex
+	unkept  atomic.Int64 // proofs that the disk would not take
 }
 
 // Keep durably stores a proof against the node with this identity, unless an intact
@@ -33,14 +35,20 @@ func (f *Folder) Keep(accused sign.PublicKey, proof *DoubleVote) (path string, e
 	if _, err := Read(f.FS, path); err == nil {
 		return path, nil
 	}
-	if err := disk.MakeDir(f.FS, f.Dir); err != nil {
-		return path, err
+	err = disk.MakeDir(f.FS, f.Dir)
+	if err == nil {
+		err = disk.Replace(f.FS, path, wire.Marshal(proof))
 	}
-	return path, disk.Replace(f.FS, path, wire.Marshal(proof))
+	if err != nil {
+		f.unkept.Add(1)
+	}
+	return path, err
 }
 
-// Len returns the number of proofs in the folder.
-func (f *Folder) Len() (n int) {
+// Len returns the number of proofs in the folder. It also counts those that Keep failed
+// to store, so that a bad disk does not hide a double vote from whoever watches this number.
+func (f *Folder) Len() int {
+	n := int(f.unkept.Load())
 	names, _ := f.FS.List(f.Dir)
 	for _, name := range names {
 		if strings.HasSuffix(name, suffix) {

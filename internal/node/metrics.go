@@ -50,7 +50,7 @@ func newMetrics(n *node) *metrics {
 	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.holes.Load().stuck.Count) })
 	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
 	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })
-	gauge("double_vote_proofs", "Proofs on the disk that a dealer signed twice.", func() uint64 { return uint64(n.evidence.Len()) })
+	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.evidence.Len()) })
 	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)

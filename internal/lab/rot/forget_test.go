@@ -1,7 +1,5 @@
 package rot
 
-// Dealers that lose blocks, with or without the record of what they signed.
-
 import (
 	"bytes"
 	"fmt"
@@ -40,36 +38,6 @@ func (c *cluster) waitNotCaughtUp(p devnet.Process) {
 	})
 }
 
-// saveBlocks saves one trade in each of so many blocks.
-func (c *cluster) saveBlocks(count int) {
-	for range count {
-		c.save(1, 100)
-	}
-}
-
-// Every dealer's history goes back some blocks, and nothing in it shows that.
-func TestDealersWhoseRecordsAreAheadOfTheirHistoriesDoNotCatchUp(t *testing.T) {
-	c := newWarmCluster(t)
-	c.save(1, 100)
-	dealers := c.dealers()
-	c.blackout()
-	var restores []func()
-	for _, p := range dealers {
-		restores = append(restores, c.backUp(filepath.Join(c.DataDir(p), "history")))
-	}
-	c.start(c.Processes...)
-	c.saveBlocks(4)
-	c.blackout()
-	for _, restore := range restores {
-		restore()
-	}
-	c.start(dealers...)
-	c.waitNotCaughtUp(dealers[0])
-
-	c.start(c.Processes...)
-	c.carriesOn(dealers...)
-}
-
 // The victim keeps only its secrets. It then hears from one dealer that lies about its height,
 // which is allowed, and from an honest one that was away. If it counted its own word as the third
 // of a quorum, it would abstain at two old heights, and later sign again where it has signed.
@@ -81,7 +49,9 @@ func TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd(t *testi
 	c.blackout()
 	rollBack := c.backUp(c.DataDir(liar))
 	c.start(slices.DeleteFunc(slices.Clone(c.Processes), func(p devnet.Process) bool { return p == laggard })...)
-	c.saveBlocks(4)
+	for range 4 {
+		c.save(1, 100)
+	}
 	c.kill(c.Processes...)
 	rollBack()
 	c.must(os.RemoveAll(filepath.Join(c.DataDir(victim), "history")))

@@ -163,6 +163,9 @@ func TestAProofThatCannotBeKeptStopsNoNode(t *testing.T) {
 	c.must(os.WriteFile(filepath.Join(c.DataDir(witness), "evidence"), nil, 0o600)) // in the folder's way
 	c.voteTwice(liar, witness)
 	c.save(1, 100) // which needs the witness's vote
+	if proofs, _ := c.metric(witness, "sealed_node_double_vote_proofs"); proofs != 1 {
+		t.Errorf("the alert must be raised all the same, but %v proofs are counted", proofs)
+	}
 }
 
 func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
