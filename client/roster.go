@@ -22,12 +22,14 @@ const rosterRetry = time.Second
 func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 
 // RosterFor returns a roster by which the trade can be judged: the one in force at
-// the trade's block, or a later one. If the Ledger has none, it fetches one from the
-// gateways. It waits for one of them to have it, and returns ErrStaleRoster if its
-// context ends first.
+// the trade's block, or one that descends from it. If the Ledger has none, it fetches one
+// from the gateways. It waits for one of them to have it, and returns ErrStaleRoster if
+// its context ends first.
 //
 // The block's sealed header names the roster, so a gateway can withhold that roster
-// but cannot pass off another, and no member can cause a fetch.
+// but cannot pass off another, and no member can cause a fetch. Only the first roster is
+// named by no header. If the fetched one shows that the Ledger has been using a rival
+// of it, the error is ErrBadConfig.
 func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	l := m.ledger
 	if r := l.Roster(); r.Covers(t.Roster) {
@@ -56,6 +58,10 @@ func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	}
 	select {
 	case r := <-found:
+		if held := l.Roster(); held != nil && t.Roster.Number > 0 && !r.Covers(held.First()) {
+			return nil, code.BadConfig.Errorf("the ledger's roster %d descends from another first roster than the one at hand, so the verdicts so far may be wrong; "+
+				"copy the roster in force to the profile, and settle from the start into a new file", t.Roster.Number)
+		}
 		storeUnlessCovered(&l.roster, r, r.Ref())
 		l.noteEnacted(r, t.Roster)
 		return r, nil

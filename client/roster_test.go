@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/api"
@@ -75,19 +76,51 @@ func TestGatewaysCannotPassOffAnotherRoster(t *testing.T) {
 	}
 }
 
+// nextRoster returns the verified roster that adds cards to one before, which is nil for the first.
+func nextRoster(t *testing.T, l *ledgertest.Ledger, before *client.Roster, cards ...client.Card) *client.Roster {
+	r := &client.Roster{Ledger: l.Genesis.ID(), Number: 1, Cards: cards}
+	if before != nil {
+		r.Number, r.Cards = before.Number+1, slices.Concat(before.Cards, cards)
+		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())
+	}
+	r.Endorsements = []genesis.Endorsement{genesis.Endorse(l.Authority[0], r.Digest()), genesis.Endorse(l.Authority[1], r.Digest())}
+	if err := r.Verify(l.Genesis); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// No header names the first roster, so a reader learns that its own was a rival only
+// from a later one. It must not go on as if its verdicts so far were right.
+func TestARivalFirstRosterIsFoundOut(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.New(t, 4)
+	school := client.Card{Name: "school", Address: client.NewKeys([32]byte{1}).Address()}
+	first, rival := nextRoster(t, l, nil, school), nextRoster(t, l, nil)
+	abandoned := nextRoster(t, l, first, client.Card{Name: "gym", Since: 2})
+	second := nextRoster(t, l, first)
+	for held, want := range map[*client.Roster]client.Code{first: "", abandoned: "", rival: client.ErrBadConfig} {
+		ledger, err := client.Connect(l.Genesis, client.Options{Roster: held, Gateways: []client.Gateway{serveRoster(t, second)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(ledger.Close)
+		_, err = ledger.Member(client.NewKeys([32]byte{1})).RosterFor(within(t, ample), &client.Trade{Roster: second.Ref()})
+		if client.CodeOf(err) != want {
+			t.Errorf("with a roster %d of %d cards: %v", held.Number, len(held.Cards), err)
+		}
+	}
+}
+
 // The holders signed a roster whose decree then expired or was cancelled. The roster
 // tells the truth about earlier blocks, but its newest cards were never admitted.
 func TestARosterThatWasNeverOrderedResolvesNoName(t *testing.T) {
 	t.Parallel()
 	l := ledgertest.New(t, 4)
-	roster := func(number uint64, cards ...client.Card) *client.Roster {
-		r := &client.Roster{Ledger: l.Genesis.ID(), Number: number, Cards: cards}
-		r.Endorsements = []genesis.Endorsement{genesis.Endorse(l.Authority[0], r.Digest()), genesis.Endorse(l.Authority[1], r.Digest())}
-		return r
-	}
 	school := client.Card{Name: "school", Address: client.NewKeys([32]byte{1}).Address()}
 	impostor := client.Card{Name: "bakery", Address: client.NewKeys([32]byte{2}).Address(), Since: 3}
-	inForce, cancelled := roster(2, school), roster(3, school, impostor)
+	inForce := nextRoster(t, l, nextRoster(t, l, nil), school)
+	cancelled := nextRoster(t, l, inForce, impostor)
 	fetch := func(served *client.Roster) *client.Ledger {
 		ledger, err := client.Connect(l.Genesis, client.Options{Gateways: []client.Gateway{serveRoster(t, served)}})
 		if err != nil {

@@ -74,6 +74,9 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 		if err == nil && plan.Decree != nil {
 			_, err = plan.Decree.Amend(registry)
 		}
+		if err == nil && plan.Decree != nil {
+			_, err = plan.Decree.RosterAfter(survey.Header.Roster)
+		}
 		if err == nil && act == authority.WriteOff {
 			_, err = survey.Registry.WrittenOff.WriteOff(p.Lost, survey.Header.End())
 		}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
@@ -158,4 +159,46 @@ func BenchmarkAdmitOneMore(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(config.JSON(p))), "proposal-bytes")
 	b.ReportMetric(float64(len(roster.JSON())), "roster-bytes")
+}
+
+// The holders sign a change of members that is never ordered, and then the removal of a
+// stolen key, which is. A coordinator hands them the abandoned roster for the next change.
+func TestARosterFromAnAbandonedOneChangesNoVerdict(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	stolen, victim := keys(0).Address(), keys(1).Address()
+	first := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0), card(l, 1)), nil)
+	try := func(p *Proposal, before *member.Roster) (ledger.Note, error) {
+		plan, _ := p.Plan(l.Genesis, before)
+		plan.Decree.Endorsements = nil // the test ledger numbers the decree, and signs it again
+		note := l.Decree(*plan.Decree)
+		return note, l.State.Try(&note, l.State.Tip.TimeMs)
+	}
+
+	abandoned := enact(t, l, proposal(l, AdmitMembers, 2, card(l, 2)), first)
+	next := proposal(l, AdmitMembers, 3, card(l, 3))
+	forked := enact(t, l, next, abandoned)
+	if _, err := try(next, abandoned); !errors.Is(err, code.BadNote) {
+		t.Errorf("the ledger goes from the first roster to the third: %v", err)
+	}
+
+	removal := proposal(l, RemoveMembers, 2)
+	removal.Names = []string{"m0"}
+	second := enact(t, l, removal, first)
+	note, _ := try(removal, first)
+	inForce := l.Add(ledger.Proposal{Notes: []ledger.Note{note}}).Header.Roster
+	if p, err := forked.Parties(stolen.Sign, victim, inForce); !errors.Is(err, code.StaleRoster) {
+		t.Errorf("the forked roster judges the thief's trade: %+v, %v", p, err)
+	}
+	if _, err := try(next, abandoned); !errors.Is(err, code.BadNote) {
+		t.Errorf("the ledger takes the forked roster: %v", err)
+	}
+
+	next = proposal(l, AdmitMembers, 3, card(l, 3))
+	third := enact(t, l, next, second)
+	if p, err := third.Parties(stolen.Sign, victim, inForce); err != nil || p.Refusal != member.RetiredAuthor {
+		t.Errorf("by the true third roster: %+v, %v", p, err)
+	}
+	if _, err := try(next, second); err != nil {
+		t.Errorf("the true third roster: %v", err)
+	}
 }

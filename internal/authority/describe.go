@@ -64,6 +64,9 @@ func (plan *Plan) String() string {
 	}
 	if r := plan.Roster; r != nil {
 		line("This makes roster %d, of %d members, with %d of the %d signatures that it needs.", r.Number, r.Members(), len(r.Endorsements), g.Authority.Threshold)
+		if len(r.Earlier) == 0 {
+			line("It is the first roster. Do not sign it if you have ever signed another first roster for this ledger.")
+		}
 	}
 	return b.String()
 }

@@ -91,6 +91,9 @@ func refusal(d *ledger.Decree, s *status.Survey) error {
 	if err := d.CheckPlace(s.Registry.Decrees, s.Registry.Link); err != nil {
 		return err
 	}
+	if _, err := d.RosterAfter(s.Header.Roster); err != nil {
+		return err
+	}
 	if d.Act == ledger.WriteOff && s.Recent {
 		_, err := s.Registry.WrittenOff.WriteOff(d.Lost, s.Header.End())
 		return err

@@ -170,6 +170,9 @@ func (plan *Plan) workOut() (err error) {
 	}
 	if err == nil && plan.Decree != nil && plan.Roster != nil {
 		plan.Decree.Roster = plan.Roster.Ref()
+		if earlier := plan.Roster.Earlier; len(earlier) > 0 {
+			plan.Decree.Amends = earlier[len(earlier)-1]
+		}
 	}
 	return err
 }

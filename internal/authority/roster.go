@@ -22,6 +22,9 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways,
 		Endorsements: p.RosterEndorsements,
 	}
+	if before.Number > 0 {
+		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())
+	}
 	gateways := slices.Clone(before.GatewaysOf(g))
 	switch p.Act {
 	case AdmitMembers:

@@ -60,7 +60,8 @@ type Decree struct {
 	Gateway genesis.Gateway
 	Grant   genesis.Grant
 	Lost    Spans
-	Roster  RosterRef // the roster that a change of members or gateways makes
+	Roster  RosterRef   // the roster that a change of members or gateways makes
+	Amends  digest.Hash // the digest of the roster from which that one was made
 
 	Endorsements []genesis.Endorsement
 }
@@ -156,12 +157,12 @@ func (d *Decree) Code(c *wire.Codec) {
 		d.Node.Code(c)
 	case AdmitGateway:
 		d.Gateway.Code(c)
-		d.Roster.Code(c)
+		d.codeRosters(c)
 	case RemoveGateway:
 		d.Old.Code(c)
-		d.Roster.Code(c)
+		d.codeRosters(c)
 	case ChangeMembers:
-		d.Roster.Code(c)
+		d.codeRosters(c)
 	case WriteOff:
 		d.Lost.Code(c)
 	default:

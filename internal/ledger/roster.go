@@ -22,13 +22,28 @@ func (r *RosterRef) Code(c *wire.Codec) {
 	r.Digest.Code(c)
 }
 
-// rosterAfter returns the roster that is in force once the decree is ordered.
-func (d *Decree) rosterAfter(before RosterRef) (RosterRef, error) {
+func (d *Decree) codeRosters(c *wire.Codec) {
+	d.Roster.Code(c)
+	d.Amends.Code(c)
+}
+
+// RosterAfter returns the roster that is in force once the decree is ordered.
+//
+// The decree's roster must have been made from the one in force. Holders sign offline, and
+// could be handed a roster that was signed but never ordered. To build on that one would
+// enact its change after all, and undo the change that the ledger made in its place.
+func (d *Decree) RosterAfter(before RosterRef) (RosterRef, error) {
 	if d.Roster == (RosterRef{}) && d.Act != ChangeMembers {
 		return before, nil
 	}
-	if d.Roster.Number <= before.Number {
-		return before, code.BadNote.Errorf("decree %d names roster %d, but the ledger has roster %d; propose again with that roster", d.Number, d.Roster.Number, before.Number)
+	follows := d.Roster.Number == before.Number+1 && d.Amends == before.Digest
+	if before.Number == 0 {
+		// No header names the first roster, and there may be none yet.
+		follows = d.Roster.Number == 1 || d.Roster.Number == 2
+	}
+	if !follows {
+		return before, code.BadNote.Errorf("decree %d names a roster %d that was not made from the ledger's roster %d; propose again with that roster, and have the holders sign with it",
+			d.Number, d.Roster.Number, max(before.Number, 1))
 	}
 	return d.Roster, nil
 }

@@ -12,17 +12,17 @@ import (
 
 func TestHeadersNameTheRosterInForceAndItOnlyMovesForward(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	change := func(r ledger.RosterRef) ledger.Note {
-		return l.Decree(ledger.Decree{Act: ledger.ChangeMembers, Roster: r})
-	}
 	second := ledger.RosterRef{Number: 2, Digest: digest.Hash{2}}
+	change := func(r ledger.RosterRef) ledger.Note {
+		return l.Decree(ledger.Decree{Act: ledger.ChangeMembers, Roster: r, Amends: second.Digest})
+	}
 	before := l.State
 	block := l.Add(ledger.Proposal{Notes: []ledger.Note{change(second)}})
 	later := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: l.Gateway.Public()})}})
 	if block.Header.Roster != second || later.Header.Roster != second {
 		t.Errorf("the headers name %v and %v", block.Header.Roster, later.Header.Roster)
 	}
-	for _, r := range []ledger.RosterRef{{}, {Number: 1}, {Number: 2, Digest: digest.Hash{3}}} {
+	for _, r := range []ledger.RosterRef{{}, {Number: 1}, {Number: 2, Digest: digest.Hash{3}}, {Number: 4}} {
 		note := change(r)
 		if err := l.State.Try(&note, l.State.Tip.TimeMs); !errors.Is(err, code.BadNote) {
 			t.Errorf("roster %d after roster 2: %v", r.Number, err)

@@ -140,7 +140,7 @@ func (d *draft) apply(n *Note) error {
 	if err != nil {
 		return err
 	}
-	roster, err := n.Decree.rosterAfter(d.roster)
+	roster, err := n.Decree.RosterAfter(d.roster)
 	if err != nil {
 		return err
 	}

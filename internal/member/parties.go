@@ -31,15 +31,29 @@ func (r *Roster) Ref() ledger.RosterRef {
 	return ledger.RosterRef{Number: r.Number, Digest: r.Digest()}
 }
 
+// First names the first roster from which r descends, or r itself if it has no earlier one.
+func (r *Roster) First() ledger.RosterRef {
+	if len(r.Earlier) == 0 {
+		return r.Ref()
+	}
+	return ledger.RosterRef{Number: 1, Digest: r.Earlier[0]}
+}
+
 // Covers reports whether r is verified and tells who held which keys under a roster
-// that a block names. A later roster does, because it keeps every earlier card. One
-// of the same number must be that very roster, since the authority may have signed a
-// rival that the ledger never ordered.
+// that a block names. It must be that very roster, or descend from it and so keep all
+// its cards. A header's number 0 names no digest, so any roster covers it.
 func (r *Roster) Covers(inForce ledger.RosterRef) bool {
 	if r == nil || r.byKey == nil {
 		return false
 	}
-	return r.Number > inForce.Number || inForce.Number == 0 || r.Number == inForce.Number && r.digest == inForce.Digest
+	switch n := inForce.Number; {
+	case n == 0:
+		return true
+	case n == r.Number:
+		return r.digest == inForce.Digest
+	default:
+		return n < r.Number && n <= uint64(len(r.Earlier)) && r.Earlier[n-1] == inForce.Digest
+	}
 }
 
 // Parties judges a trade's author and counterparty by the roster that was in force

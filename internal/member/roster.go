@@ -29,14 +29,22 @@ const rosterVersion = 2
 // MaxCards bounds a roster, retired cards included.
 const MaxCards = 1 << 20
 
+// maxEarlier bounds how many rosters can come before one.
+const maxEarlier = 1 << 20
+
 // MaxRosterBytes bounds a roster in wire form. A card takes at most 148 bytes.
-const MaxRosterBytes = 150 * MaxCards
+const MaxRosterBytes = 150*MaxCards + len(digest.Hash{})*maxEarlier
 
 // A Roster lists every card that one ledger has ever admitted, oldest first. One
 // with a higher Number replaces it.
+//
+// Earlier holds the digests of the rosters that it was made from, starting with number 1.
+// The authority also signs rosters that the ledger never orders, so a higher number alone
+// does not show that a roster keeps what the ledger's own rosters said.
 type Roster struct {
 	Ledger       digest.Hash           `json:"ledger"`
 	Number       uint64                `json:"number"`
+	Earlier      []digest.Hash         `json:"earlier,omitempty"`
 	Cards        []Card                `json:"cards"`
 	Gateways     []genesis.Gateway     `json:"gateways"` // if any, they replace those of genesis
 	Endorsements []genesis.Endorsement `json:"endorsements"`
@@ -117,6 +125,7 @@ type content Roster
 func (r *content) Code(c *wire.Codec) {
 	r.Ledger.Code(c)
 	c.U64(&r.Number)
+	wire.List(c, &r.Earlier, maxEarlier)
 	wire.List(c, &r.Cards, MaxCards)
 	wire.List(c, &r.Gateways, genesis.MaxGateways)
 }
@@ -141,8 +150,9 @@ func (r *Roster) verify(g *genesis.Genesis) error {
 		return fmt.Errorf("ledger: is not that of this genesis; get the roster of %q", g.Name)
 	}
 	long := func(g genesis.Gateway) bool { return max(len(g.Name), len(g.Address)) > committee.MaxText }
-	if len(r.Cards) > MaxCards || len(r.Gateways) > genesis.MaxGateways || slices.ContainsFunc(r.Gateways, long) {
-		return fmt.Errorf("size: list at most %d cards and %d gateways, with texts of at most %d bytes", MaxCards, genesis.MaxGateways, committee.MaxText)
+	if len(r.Cards) > MaxCards || len(r.Earlier) > maxEarlier || len(r.Gateways) > genesis.MaxGateways || slices.ContainsFunc(r.Gateways, long) {
+		return fmt.Errorf("size: list at most %d cards, %d earlier rosters and %d gateways, with texts of at most %d bytes",
+			MaxCards, maxEarlier, genesis.MaxGateways, committee.MaxText)
 	}
 	// The endorsements come before the cards, so that damage is not taken for a mistake of the authority.
 	signed := r.Digest()

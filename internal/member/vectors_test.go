@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -59,6 +60,7 @@ func draw(g *genesis.Genesis) {
 func vectorRoster() *member.Roster {
 	r := &member.Roster{Ledger: vectorGenesis().ID(), Number: 4, Cards: []member.Card{card("ann", 1), card("bob", 2), card("ann", 3), card("cy", 4)}}
 	r.Cards[0].Until, r.Cards[2].Since, r.Cards[3].Since = 2, 3, 4
+	r.Earlier = []digest.Hash{{1}, {2}, {3}}
 	endorse(r)
 	return r
 }
@@ -115,6 +117,8 @@ func TestRosterVectors(t *testing.T) {
 		documentVector{"a missing list", "form", strings.Replace(good, `"gateways":null,`, "", 1)},
 		documentVector{"a zero that is not left out", "form", strings.Replace(good, `"until":2`, `"since":0,"until":2`, 1)},
 		documentVector{"another version", "version", strings.Replace(good, `"version":2`, `"version":1`, 1)},
+		documentVector{"an empty list of earlier rosters", "form", regexp.MustCompile(`"earlier":\[.*?]`).ReplaceAllString(good, `"earlier":[]`)},
+		documentVector{"another earlier roster", "endorsements", strings.Replace(good, `"earlier":["01`, `"earlier":["09`, 1)},
 		documentVector{"a retirement taken out", "endorsements", strings.Replace(good, `,"until":2`, "", 1)},
 	)
 	type roster = member.Roster
@@ -219,7 +223,9 @@ func TestPartiesVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	oldAnn, bob, ann, cy, eve := r.Cards[0].Address, r.Cards[1].Address, r.Cards[2].Address, r.Cards[3].Address, card("eve", 5).Address
-	under := func(number uint64) ledger.RosterRef { return ledger.RosterRef{Number: number} }
+	under := func(number uint64) ledger.RosterRef {
+		return ledger.RosterRef{Number: number, Digest: digest.Hash{byte(number)}}
+	}
 	for _, v := range sharetest.Golden(t, "parties.json", []partiesVector{
 		{"by a key before it was retired", oldAnn.Sign, bob, under(0), "ann bob"},
 		{"to a key before it was retired", bob.Sign, oldAnn, under(0), "bob ann"},
@@ -234,6 +240,7 @@ func TestPartiesVectors(t *testing.T) {
 		{"to half an address", bob.Sign, share.Address{Sign: cy.Sign, Read: bob.Read}, r.Ref(), "wrong_read_key"},
 		{"to a member's new signing key and old read key", bob.Sign, share.Address{Sign: ann.Sign, Read: oldAnn.Read}, r.Ref(), "wrong_read_key"},
 		{"under a rival of the same number", bob.Sign, cy, under(4), "stale_roster"},
+		{"under a rival of an earlier roster", ann.Sign, bob, ledger.RosterRef{Number: 3, Digest: digest.Hash{2}}, "stale_roster"},
 		{"under a later roster", bob.Sign, cy, under(5), "stale_roster"},
 	}) {
 		p, err := r.Parties(v.Author, v.To, v.InForce)

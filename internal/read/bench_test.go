@@ -2,6 +2,11 @@ package read_test
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +86,62 @@ func BenchmarkBesideLiars(b *testing.B) {
 				b.ReportMetric(float64((b.Elapsed()-source.spent).Microseconds())/float64(b.N), "reader-µs/read")
 				b.ReportMetric(float64(source.spent.Microseconds())/float64(b.N), "dealers-µs/read")
 			})
+		}
+	}
+}
+
+// BenchmarkBesideCheats settles 256 trades of 2 KB, of which a member has spoilt one or 5%.
+func BenchmarkBesideCheats(b *testing.B) {
+	cheats := map[string]func(*readtest.World, *share.Draft) *share.Split{
+		"none": func(w *readtest.World, d *share.Draft) *share.Split { return w.Splitter().Split(d) },
+		"junk": func(w *readtest.World, d *share.Draft) *share.Split {
+			dealing := w.Splitter().Deal(d)
+			rand.Read(dealing.Ciphertext)
+			return w.Splitter().Seal(dealing)
+		},
+		"signature": func(w *readtest.World, d *share.Draft) *share.Split {
+			d.Sign(readtest.Counterparty, w.Verifier.Ledger())
+			return w.Splitter().Split(d)
+		},
+		"shares": func(w *readtest.World, d *share.Draft) *share.Split {
+			s := w.Splitter().Split(d)
+			for _, victim := range mathrand.Perm(len(s.Sealed))[:w.Size.Faulty()] {
+				s.Sealed[victim][0]++
+			}
+			return s
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(cheats)) {
+		for _, count := range []int{1, 13} {
+			w := readtest.New(b, 64)
+			splits := make([]*share.Split, 256)
+			for i := range splits {
+				splits[i] = cheats["none"](w, w.Draft(2048))
+			}
+			for i := range count {
+				splits[19*i] = cheats[name](w, w.Draft(2048))
+			}
+			block, err := w.Save(0, splits...)
+			if err != nil {
+				b.Fatal(err)
+			}
+			job := read.ForEntry(block.Block, 0, block.Manifest, 0)
+			key, _ := readtest.Settlement.GrantKey()
+			for _, road := range []read.Road{read.AnyRoad, read.VaultRoad} {
+				b.Run(fmt.Sprintf("%s/%d/vault=%v", name, count, road == read.VaultRoad), func(b *testing.B) {
+					r, source := newReader(w), &timed{World: w}
+					w.Queries()
+					for b.Loop() {
+						if _, err := r.Read(b.Context(), source, job, &key, road); err != nil {
+							b.Fatal(err)
+						}
+					}
+					trades := float64(b.N * len(splits))
+					b.ReportMetric(float64(len(w.Queries()))/float64(b.N), "queries/entry")
+					b.ReportMetric(float64((b.Elapsed()-source.spent).Microseconds())/trades, "reader-µs/trade")
+					b.ReportMetric(float64(source.spent.Microseconds())/trades, "dealers-µs/trade")
+				})
+			}
 		}
 	}
 }

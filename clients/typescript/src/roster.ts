@@ -7,12 +7,14 @@ import type { Address } from "./share.js";
 import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
 
 const MAX_CARDS = 1 << 20;
+const MAX_EARLIER = 1 << 20;
 const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
 
 const rosterShape = object({
   version: integer,
   ledger: digits(32),
   number: integer,
+  earlier: omitted(listOf(digits(32)), []),
   cards: listOf(object({ name: string, sign: digits(32), read: digits(32), since: omitted(integer, 0), until: omitted(integer, 0) })),
   gateways: listOf(listingShape),
   endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
@@ -35,6 +37,7 @@ export class Roster {
   /** If there are any, they replace those of genesis. */
   readonly gateways: Listing[];
   readonly #ref: RosterRef;
+  readonly #earlier: string[]; // the digests of the rosters that it descends from, starting with number 1
   readonly #byName = new Map<string, Card>(); // each name's last card
   readonly #byKey = new Map<string, Card>();
 
@@ -43,10 +46,11 @@ export class Roster {
     rule(r.version === 2, "version", `is ${r.version}, but this build reads 2; use a matching build`);
     rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
     const short = r.gateways.every((g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES);
-    rule(short && r.cards.length <= MAX_CARDS && r.gateways.length <= MAX_GATEWAYS, "size", "a list or a text is too long");
+    const few = r.cards.length <= MAX_CARDS && r.earlier.length <= MAX_EARLIER && r.gateways.length <= MAX_GATEWAYS;
+    rule(short && few, "size", "a list or a text is too long");
 
     const cards = r.cards.map((c) => join(text(c.name), unhex(c.sign), unhex(c.read), u64(c.since), u64(c.until)));
-    const digest = H("roster", id, u64(r.number), list(cards), list(r.gateways.map(encodeListing)));
+    const digest = H("roster", id, u64(r.number), list(r.earlier.map(unhex)), list(cards), list(r.gateways.map(encodeListing)));
     const signed = new Set<string>();
     const endorsed = r.endorsements.every(
       (e) => authority.keys.includes(e.key) && claim(signed, e.key) && verify(unhex(e.key), digest, e.signature),
@@ -68,7 +72,7 @@ export class Roster {
       this.#byName.set(card.name, card);
       this.#byKey.set(card.sign, card);
     }
-    [this.gateways, this.#ref] = [r.gateways, { number: r.number, digest }];
+    [this.gateways, this.#earlier, this.#ref] = [r.gateways, r.earlier, { number: r.number, digest }];
   }
 
   /** The present address of a member. */
@@ -86,7 +90,8 @@ export class Roster {
   /** Names the parties of a trade, if both held these very keys under the roster that was in force at its block. */
   parties(author: Bytes, to: Address, inForce: RosterRef): { author: string; to: string } {
     const { number, digest } = this.#ref;
-    const covers = number > inForce.number || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
+    const descends = inForce.number < number && this.#earlier[inForce.number - 1] === hex(inForce.digest);
+    const covers = descends || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
     ensure(covers, "stale_roster", `the trade was saved under the ledger's roster ${inForce.number}; get that roster or a later one`);
     const holder = (key: Bytes, party: string) => {
       const card = this.#byKey.get(hex(key));

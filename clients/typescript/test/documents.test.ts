@@ -44,7 +44,7 @@ test("an energy trade is between its author and the member it is addressed to", 
   const [ann, bob, eve] = [roster.address("ann"), roster.address("bob"), new Keys(new Uint8Array(32).fill(9)).address];
   const opening = (author: Address, to: Address, seller: Address, buyer: Address) => () => {
     const body = encodeEnergy({ seller: seller.sign, buyer: buyer.sign, price: 1, amountWh: 1, start: new Date(0), end: new Date(1000) });
-    return openEnergy({ author: author.sign, to, body, roster: { number: 3, digest: new Uint8Array(32) } }, roster);
+    return openEnergy({ author: author.sign, to, body, roster: { number: 3, digest: new Uint8Array(32).fill(3, 0, 1) } }, roster);
   };
   opening(ann, bob, ann, bob)();
   opening(ann, bob, bob, ann)();
