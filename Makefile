@@ -41,6 +41,7 @@ test-go:
 # Handovers and catch-up in simulation, with more seeds. It takes the CPU that others leave.
 test-seeds:
 	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Storms$$' -seeds $$((64 * $(CORES)))
+	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Heists$$' -heists $$((40 * $(CORES)))
 	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'Storms$$' -seeds 2000
 
 # The five fault workloads on 128 nodes, for their safety checks. A small machine skips them, and says so.

@@ -172,18 +172,26 @@ func (p *Participant) postResharing(s *State, voter signer, shares *Pair, nowMs 
 }
 
 // offer puts the winner's fresh keys into a rekey. An earlier rekey must be taken first.
+//
+// It offers once, unless it is reset. The ledger refuses an honest offer only if a thief has
+// copied its keys and offered them first, and repeating it would use up the node's allowance.
 func (p *Participant) offer(s *State, seat int, in Input) {
 	if !p.mayRekey() {
 		return
 	}
 	k := p.find(func(k *Secrets) bool { return k.Attempt == s.number && k.Generation == p.key.Generation })
+	if k != nil && k.Position != p.key.Position {
+		return
+	}
 	if k == nil {
 		// A refresh must not cost a working dealer its keys for one missing column.
 		working := s.refresh && p.tenure.secrets != nil && !p.tenure.secrets.Late
 		if !in.Ready && !working {
 			return
 		}
-		k = newSecrets(p.duties.scope, seat, p.key.Generation, p.rand)
+		// Keys that were made for this attempt before a reset can no longer be offered.
+		p.destroy(func(k *Secrets) bool { return k.Attempt == s.number })
+		k = newSecrets(p.duties.scope, seat, p.key.Position, p.rand)
 		p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true
 	}
 	signing := sign.KeyFromSeed(k.Signing)

@@ -191,7 +191,7 @@ func (p *Participant) voteWithNodeKey(t *tenure, voting sign.PublicKey) {
 		p.key.Voted, p.keyDirty, p.out.NewlySeated = t.epoch, true, true
 	}
 	if t.secrets == nil {
-		t.secrets = &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Generation: p.key.Generation, Signing: keys[i].Seed()}
+		t.secrets = &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Position: p.key.Position, Signing: keys[i].Seed()}
 		p.saved.Secrets, p.dirty = append(p.saved.Secrets, t.secrets), true
 	}
 }

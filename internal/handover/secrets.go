@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 	"tidewater.example/sealed/internal/wire"
@@ -41,8 +42,9 @@ type Secrets struct {
 	// Late says that the seat offered nothing in time. Signing is then the node key that it
 	// had at the closing block, and there are no other secrets.
 	Late bool
-	// Generation is that of the node's key when the secrets were made. After a reset they may be a thief's too.
-	Generation uint64
+	// Position is that of the node's key when the secrets were made. They are offered in the
+	// rekey that follows it. If the node has been reset since, they may be a thief's too.
+	ratchet.Position
 
 	Signing, Storage [32]byte
 	// Resharing stays for the whole epoch, to serve late openings. With the ledger
@@ -57,8 +59,8 @@ func mustRead(rand io.Reader, random []byte) {
 	}
 }
 
-func newSecrets(sc Scope, seat int, generation uint64, rand io.Reader) *Secrets {
-	k := &Secrets{Epoch: sc.Epoch + 1, Attempt: sc.Attempt, Seat: seat, Generation: generation}
+func newSecrets(sc Scope, seat int, at ratchet.Position, rand io.Reader) *Secrets {
+	k := &Secrets{Epoch: sc.Epoch + 1, Attempt: sc.Attempt, Seat: seat, Position: at}
 	mustRead(rand, k.Signing[:])
 	mustRead(rand, k.Storage[:])
 	k.Delivery, k.Resharing = group.RandomScalar(rand), group.RandomScalar(rand)
@@ -125,7 +127,7 @@ func (k *Secrets) Code(c *wire.Codec) {
 	c.Int(&k.Seat, lastSeat)
 	c.Bool(&k.Seated)
 	c.Bool(&k.Late)
-	c.U64(&k.Generation)
+	k.Position.Code(c)
 	c.Fixed(k.Signing[:])
 	c.Fixed(k.Storage[:])
 	k.Delivery.Code(c)

@@ -47,6 +47,7 @@ type sim struct {
 	call    bool   // the authority calls a round in the next block
 	aheadMs uint64 // the next proposer's lie about the time
 	hold    func(from *node, n *Note) bool
+	referee *referee // nil unless the test keeps the counting rule
 }
 
 // weather is the rate of each mishap, for each packet or for each node and step.
@@ -74,15 +75,23 @@ type node struct {
 	seat               int
 	founding, operator *sign.PrivateKey
 	liar               liar
-	fragile            bool // may lose its disk, and so counts as faulty
+	fragile            bool   // may lose its disk, and so counts as faulty
+	disturbed          bool   // its key was lost, restored or used by a thief, so it may raise the alarm
+	cutUntilMs         uint64 // it sees no new block until then, and is not heard
 
 	p        *Participant // nil while down
 	height   int
 	upAtMs   uint64
 	unready  bool
-	disks    [][]byte             // every version of the secrets file
-	keyFiles [][]byte             // and of the key file
-	said     map[[2]uint64][]byte // by attempt and kind, since the disk was last lost
+	disks    [][]byte        // every version of the secrets file
+	keyFiles [][]byte        // and of the key file
+	said     map[slot][]byte // since the disk was last lost
+}
+
+// A slot is a place for which a node may sign only one thing.
+type slot struct {
+	kind               uint8 // of note, or 0 for an offer
+	generation, number uint64
 }
 
 func (nd *node) disk() []byte { return nd.disks[len(nd.disks)-1] }
@@ -96,7 +105,7 @@ func newSim(t testing.TB, seed uint64, n quorum.Size, poolSize int, roundMs uint
 	founders := &committee.Committee{First: 1, Seed: id}
 	for seat := range m.pools {
 		for i := range poolSize {
-			nd := &node{seat: seat, founding: m.signingKey(), operator: m.signingKey(), disks: [][]byte{nil}, said: map[[2]uint64][]byte{}}
+			nd := &node{seat: seat, founding: m.signingKey(), operator: m.signingKey(), disks: [][]byte{nil}, said: map[slot][]byte{}}
 			first := ratchet.First(m.signingKey())
 			nd.keyFiles = [][]byte{first.Marshal()}
 			nd.Node = committee.Node{Name: fmt.Sprintf("node-%d-%d", seat, i), Key: first.ID, OperatorKey: nd.operator.Public()}
@@ -210,10 +219,11 @@ func (m *sim) propose(notes []packet) {
 		notes = slices.Insert(notes, m.rng.IntN(len(notes)+1), packet{body: due})
 	}
 	for _, p := range notes {
-		before := b.state.progress
+		before, offered := b.state.progress, b.state.offered
 		err := b.state.Apply(p.body, b.env)
 		if m.blame(p.from, err); err == nil {
 			b.notes = append(b.notes, p.body)
+			m.referee.taken(p.body, b.state, b.state.offered&^offered)
 		} else if b.state.progress != before {
 			m.t.Fatalf("a refused note changed the state: %v", err)
 		}
@@ -222,7 +232,7 @@ func (m *sim) propose(notes []packet) {
 		return
 	}
 	for dealer := range b.state.struck.Each() {
-		if m.dealer(dealer).liar == nil {
+		if m.dealer(dealer).liar == nil && !m.referee.counts(dealer) {
 			m.t.Fatalf("honest dealer %d was struck out", dealer)
 		}
 	}
@@ -236,7 +246,7 @@ func (m *sim) propose(notes []packet) {
 }
 
 func (m *sim) blame(from *node, err error) {
-	if err == nil || errors.Is(err, code.Replayed) || errors.Is(err, code.Unavailable) || errors.Is(err, code.Throttled) && from != nil && from.fragile {
+	if err == nil || errors.Is(err, code.Replayed) || errors.Is(err, code.Unavailable) || errors.Is(err, code.Throttled) && from != nil && from.disturbed {
 		return
 	}
 	if from == nil || from.liar == nil {
@@ -259,13 +269,13 @@ func (m *sim) stepNode(nd *node) {
 		nd.p = m.restart(nd, nd.disk())
 	}
 	// It steps after every block, and believes that it has caught up a little early.
-	for nd.p != nil {
-		if nd.height < len(m.blocks)-1 && !m.chance(m.weather.lag) {
+	for cut := m.nowMs < nd.cutUntilMs; nd.p != nil; {
+		if nd.height < len(m.blocks)-1 && !cut && !m.chance(m.weather.lag) {
 			nd.height++
 		}
 		b, near := &m.blocks[nd.height], nd.height+4 >= len(m.blocks)
 		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready}))
-		if nd.height == len(m.blocks)-1 || near && m.chance(m.weather.lag) {
+		if cut || nd.height == len(m.blocks)-1 || near && m.chance(m.weather.lag) {
 			break
 		}
 	}
@@ -317,24 +327,28 @@ func offers(n *Note) bool {
 }
 
 // sayOnce fails the test if a node has sent other bytes in the same slot.
-func (m *sim) sayOnce(nd *node, slot [2]uint64, note []byte, what string) {
-	if earlier, ok := nd.said[slot]; ok && !bytes.Equal(earlier, note) {
-		m.t.Fatalf("%s made a second %s, number %d", nd.Name, what, slot[0])
+func (m *sim) sayOnce(nd *node, at slot, note []byte, what string) {
+	if earlier, ok := nd.said[at]; ok && !bytes.Equal(earlier, note) {
+		m.t.Fatalf("%s made a second %s, number %d", nd.Name, what, at.number)
 	}
-	nd.said[slot] = note
+	nd.said[at] = note
 }
 
 func (m *sim) act(nd *node, out Output) {
 	if !m.write(nd, &nd.disks, out.Save) || !m.write(nd, &nd.keyFiles, out.KeyFile) {
 		return
 	}
-	if nd.p.LockedOut() {
+	m.referee.stepped(nd)
+	if nd.p.LockedOut() && !nd.disturbed {
 		m.t.Fatalf("%s raised the alarm, though nobody has touched its key", nd.Name)
 	}
 	if s := m.blocks[nd.height].state; out.KeysChanged {
 		if keys := nd.p.Keys(s.sitting.Epoch); keys != nil {
 			m.checkKeys(nd, s, keys)
 		}
+	}
+	if out.Reset != nil {
+		m.transmit(nd, nil, out.Reset)
 	}
 	if out.Rekey != nil {
 		out.Notes = append(out.Notes, out.Rekey)
@@ -343,13 +357,13 @@ func (m *sim) act(nd *node, out Output) {
 		n := decode[Note](m.t, note)
 		switch body := n.Body.(type) {
 		case *Resharing:
-			m.sayOnce(nd, [2]uint64{n.Attempt, uint64(kindResharing)}, note, "re-sharing")
+			m.sayOnce(nd, slot{kindResharing, 0, n.Attempt}, note, "re-sharing")
 		case *Rekey:
 			n.Seat = nd.seat
-			m.sayOnce(nd, [2]uint64{body.Count, uint64(kindRekey)}, note, "rekey")
+			m.sayOnce(nd, slot{kindRekey, body.Generation, body.Count}, note, "rekey")
 			for _, k := range secretsOn(m.t, nd.disk()) {
 				if offer := body.Offer(); offer != nil && k.signs(offer.Signing) {
-					m.sayOnce(nd, [2]uint64{k.Attempt, 0}, offer.Signing[:], "offer")
+					m.sayOnce(nd, slot{0, body.Generation, k.Attempt}, offer.Signing[:], "offer")
 				}
 			}
 		}
@@ -370,7 +384,7 @@ func (m *sim) act(nd *node, out Output) {
 }
 
 func (m *sim) transmit(from, to *node, body []byte) {
-	if !m.chance(m.weather.loss) {
+	if m.nowMs >= from.cutUntilMs && !m.chance(m.weather.loss) {
 		m.packets = append(m.packets, packet{from, to, m.nowMs + m.rng.Uint64N(m.weather.delayMs+1), body})
 	}
 }

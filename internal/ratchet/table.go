@@ -12,8 +12,9 @@ import (
 )
 
 // Allowance is the number of rekeys, and separately of resets, that the ledger takes of a
-// node until [Table.Renew]. An honest node needs three rekeys at most. The cap bounds what
-// liars can add to the ledger, and the resets' own cap keeps a thief from using theirs up.
+// node until [Table.Renew]. An honest node can need all four rekeys: one left over from an
+// earlier round, the one that it owes for the last, its offer, and the one after the draw. The
+// cap bounds what liars can add to the ledger. Resets have their own, which a thief cannot use up.
 const Allowance = 4
 
 // maxEntries bounds a decoded table. An entry is added only by genesis or a decree.

@@ -1,0 +1,109 @@
+package setup
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ratchet"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A resetter is the first operator of a founded ledger, and one of its nodes.
+type resetter struct {
+	*ceremony
+	genesis *genesis.Genesis
+	node    *config.Node
+	table   ratchet.Table
+}
+
+func newResetter(t *testing.T) *resetter {
+	r := &resetter{ceremony: newCeremony(t)}
+	terms := r.assemble()
+	var err error
+	r.genesis, err = Draw(terms, r.reveal(terms))
+	check(t, err)
+	r.node, err = config.LoadNode(r.folders[0].ConfigPath("a0"))
+	check(t, err)
+	check(t, os.WriteFile(r.node.Genesis, r.genesis.JSON(), 0o600))
+	r.table, err = r.table.List(slices.Concat(r.genesis.Pools...)...)
+	check(t, err)
+	return r
+}
+
+// reset runs the tool, and returns the note that it made.
+func (r *resetter) reset(now time.Time) *ratchet.Note {
+	r.Helper()
+	out := filepath.Join(r.TempDir(), "key.reset")
+	check(r, r.folders[0].Reset(r.node, out, now))
+	file, whole, err := keyring.ReadKeyFile(disk.OS, out)
+	check(r, err)
+	if info, err := os.Stat(out); err != nil || !whole || info.Mode().Perm() != 0o600 || file.ID != r.node.ID {
+		r.Fatalf("the file is damaged, open to others, or another node's: %v", err)
+	}
+	return &file.Pending.Note
+}
+
+func (r *resetter) post(n *ratchet.Note) (err error) {
+	r.table, err = r.table.Renew([]sign.PublicKey{n.Node}).Apply(r.genesis.ID(), n, 1)
+	return err
+}
+
+// The tool's clock is a year fast once, and a thief copies the reset, which is never used. If the
+// generation were the time alone, that copy would outrank every true reset for a year.
+func TestAResetMadeByAFastClockDiesWithTheNext(t *testing.T) {
+	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
+	stolen := r.reset(now.AddDate(1, 0, 0))
+	check(t, r.post(r.reset(now)))
+	if err := r.post(stolen); !errors.Is(err, code.Replayed) {
+		t.Fatalf("the old copy got %v", err)
+	}
+}
+
+func TestEachResetOutranksTheLast(t *testing.T) {
+	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
+	for _, clock := range []time.Time{time.Unix(-5, 0), now, now, now.Add(-time.Hour)} {
+		check(t, r.post(r.reset(clock)))
+	}
+	// An operator's folder that is restored from a backup has no record, and goes by the clock.
+	check(t, os.Remove(r.folders[0].path("generation")))
+	check(t, r.post(r.reset(now.Add(time.Minute))))
+}
+
+func TestResetNeverOverwrites(t *testing.T) {
+	r := newResetter(t)
+	waiting := r.node.Key + keyring.ResetSuffix
+	check(t, r.folders[0].Reset(r.node, waiting, time.Now()))
+	for _, path := range []string{r.node.Key, waiting, r.folders[0].KeyPath()} {
+		before, err := os.ReadFile(path)
+		check(t, err)
+		refused(t, r.folders[0].Reset(r.node, path, time.Now()), "never overwritten")
+		if after, _ := os.ReadFile(path); !bytes.Equal(before, after) {
+			t.Errorf("%s has changed", path)
+		}
+	}
+}
+
+func TestResetRefusesAndWritesNothing(t *testing.T) {
+	r := newResetter(t)
+	out := filepath.Join(t.TempDir(), "key.reset")
+	if err := r.folders[1].Reset(r.node, out, time.Now()); !errors.Is(err, code.Unauthenticated) {
+		t.Errorf("another operator's folder: %v", err)
+	}
+	r.reset(time.Now())
+	check(t, disktest.Flip(disk.OS, r.folders[0].path("generation"), 3))
+	refused(t, r.folders[0].Reset(r.node, out, time.Now()), "is damaged")
+	if _, err := os.Stat(out); err == nil {
+		t.Error("a refused reset left a file")
+	}
+}
