@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-typescript test-console test-seeds test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-typescript test-console test-seeds test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -58,7 +58,11 @@ test-typescript:
 
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:
-	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -planted
+	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -skip Flaw -planted
+
+# The tests of node keys must catch each rule that this takes out. Run it after changing them or the ratchet.
+test-keys-planted:
+	go test -count 1 -parallel $(call each,4) -timeout 30m -v ./internal/lab/planted -run FlawIsCaught -planted
 
 # Clusters of real processes whose files are damaged. Each has nine processes, and mostly waits.
 test-disks:

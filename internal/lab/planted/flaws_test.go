@@ -1,0 +1,171 @@
+package planted
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A flaw takes one part of the rules of docs/spec/keys.md out of the code. It is caught by
+// packages' own tests, where a bug is caught by a run of the lab.
+type flaw struct {
+	name  string
+	edits []edit
+	// caughtBy lists tests that must each fail, as package.Name with the package's path under internal.
+	caughtBy string
+}
+
+const (
+	tableGo       = "internal/ratchet/table.go"
+	fileGo        = "internal/ratchet/file.go"
+	noteGo        = "internal/ratchet/ratchet.go"
+	nodekeyGo     = "internal/handover/nodekey.go"
+	rekeyGo       = "internal/handover/rekey.go"
+	dutiesGo      = "internal/handover/duties.go"
+	participantGo = "internal/handover/participant.go"
+	offerGo       = "internal/handover/note.go"
+
+	heists = " handover.TestHeists"
+)
+
+var flaws = []flaw{
+	{"K1 a key never changes", []edit{
+		{fileGo, "Pending{Note: note, Key: newKey(rand)}", "Pending{Note: note, Key: new(*f.Key)}"},
+	}, "handover.TestOldCopiesWinNoShares" + heists},
+	{"K1 a late offer is refused with its rekey", []edit{
+		{rekeyGo, "|| s.phase == Closed {", "|| s.phase == Closed || r.Offer() != nil && s.phase != Keying {"},
+	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+	{"K1 a rekey need not bear the next count", []edit{
+		{tableGo, "!n.IsReset() && n.Position != Position{e.Generation, e.Count + 1}", "false"},
+	}, "ratchet.TestRefusals"},
+	{"K1 no allowance", []edit{
+		{tableGo, "!n.IsReset() && e.rekeys >= Allowance", "false"},
+	}, "ratchet.TestAllowances handover.TestAFloodOfRekeysIsBoundedAndDelaysNothing" + heists},
+	{"K1 an allowance of three", []edit{
+		{tableGo, "!n.IsReset() && e.rekeys >= Allowance", "!n.IsReset() && e.rekeys >= 3"},
+	}, "handover.TestTheAllowanceIsEnough"},
+	{"K1 the next key need not sign", []edit{
+		{noteGo, " && n.Next.Verify(possession(hash), n.Possession)", ""},
+	}, "ratchet.TestTheNextKeyMustSignAndBeSound"},
+	{"K1 the next key may be of small order", []edit{
+		{noteGo, " && n.Next.Sound()", ""},
+	}, "ratchet.TestTheNextKeyMustSignAndBeSound"},
+	{"K1 a decree names a node by its current key", []edit{
+		{tableGo, "next, err := t.List(node)\n", "next, err := t.List(node)\nif t.Entry(old).Key != old { err = code.BadNote.Errorf(\"no such node\") }\n"},
+	}, "ledger.TestRekeysDoNotThwartDecrees"},
+
+	{"K2 only winners rekey", []edit{
+		{nodekeyGo, "p.mayRekey() && e.Draws < s.drawsEnded()", "false"},
+	}, "handover.TestOldCopiesWinNoShares" + heists},
+	{"K2 a rekey is sent before it is saved", []edit{
+		{nodekeyGo, "offer, p.rand)\n\tp.keyDirty = true", "offer, p.rand)"},
+	}, "handover.TestStorms" + heists},
+	{"K2 an offer is sent before its keys are saved", []edit{
+		{dutiesGo, "p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true", "p.saved.Secrets = append(p.saved.Secrets, k)"},
+	}, "handover.TestStorms" + heists},
+	{"K2 a refused offer is repeated", []edit{
+		{dutiesGo, "k != nil && k.Position != p.key.Position", "false"},
+	}, "handover.TestARefusedOfferDoesNotStopTheRatchet"},
+
+	{"K3 no alarm", []edit{
+		{fileGo, ">= 0:\n\t\treturn LockedOut, false", ">= 0:\n\t\treturn Behind, false"},
+	}, "ratchet.TestVerdicts" + heists},
+	{"K3 rekeys are told apart by their next key alone", []edit{
+		{fileGo, " && e.Note == f.Pending.Note.Hash(ledger)", ""},
+	}, "ratchet.TestVerdicts handover.TestAThiefCannotHideBehindThePendingKey" + heists},
+	{"K3 a node that is behind raises the alarm", []edit{
+		{fileGo, "\t}\n\treturn Behind, false", "\t}\n\treturn LockedOut, false"},
+	}, "ratchet.TestVerdicts handover.TestANodeReturnsByItselfAfterManyRounds" + heists},
+
+	{"K4 no reset", []edit{
+		{tableGo, "n.IsReset() && n.Generation <= e.Generation", "n.IsReset()"},
+	}, "handover.TestAResetEvictsAThiefWhoRekeysAsFastAsItCan" + heists},
+	{"K4 a reset must bear the next generation", []edit{
+		{tableGo, "n.IsReset() && n.Generation <= e.Generation", "n.IsReset() && n.Generation != e.Generation+1"},
+	}, "handover.TestAResetEvictsAThiefWhoRekeysAsFastAsItCan" + heists},
+	{"K4 a reset can be replayed", []edit{
+		{tableGo, "n.IsReset() && n.Generation <= e.Generation", "false"},
+	}, "ratchet.TestRefusals handover.TestAnUnusedResetLastsUntilALaterOne" + heists},
+	{"K4 resets share the allowance of rekeys", []edit{
+		{tableGo, "n.IsReset() && e.resets >= Allowance", "n.IsReset() && e.resets+e.rekeys >= Allowance"},
+	}, "ratchet.TestAllowances"},
+	{"K4 a node takes up any reset", []edit{
+		{nodekeyGo, "!p.WantsReset() || e == nil", "e == nil"},
+	}, "handover.TestAResetKeepsALateWinnersVote"},
+	{"K4 the tool goes by its clock alone", []edit{
+		{"internal/setup/reset.go", "max(generation, binary.BigEndian.Uint64(last)+1)", "max(generation)"},
+	}, "setup.TestAResetMadeByAFastClockDiesWithTheNext"},
+	{"K4 keys from before a reset are kept", []edit{
+		{dutiesGo, "return k.Attempt == s.number })", "return false })"},
+	}, "handover.TestResetsDoNotCrowdOutTheVotingKey"},
+	{"K4 a dealer that is reset keeps keys that a thief may have", []edit{
+		{dutiesGo, " || t.secrets != nil && t.secrets.Generation < p.key.Generation", ""},
+	}, "handover.TestADealerThatIsResetReplacesItsSeatKeys"},
+
+	{"K5 the first key signs for a seat", []edit{
+		{"internal/handover/apply.go", "\tcase kind == kindAsk:\n", "\tcase kind == kindAsk, n.Sender == s.author(n).Key:\n"},
+	}, "handover.TestACopiedNodeKeyForgesNoAccept" + heists},
+	{"K5 the current node key signs for a seat", []edit{
+		{"internal/handover/apply.go", "\tcase kind == kindAsk:\n", "\tcase kind == kindAsk, n.Sender == s.NodeKey(s.author(n).Key):\n"},
+	}, "handover.TestACopiedNodeKeyForgesNoAccept"},
+	{"K5 a late winner votes with its first key", []edit{
+		{"internal/handover/state.go", "return s.NodeKey(s.winners[seat].Key)", "return s.winners[seat].Key"},
+	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+	{"K5 a late winner has no vote", []edit{
+		{participantGo, "t.secrets == nil && seat.Keyless()", "false"},
+	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+	{"K5 a rekey destroys a late winner's vote", []edit{
+		{nodekeyGo, "if changed {\n", "if changed {\np.destroy(func(k *Secrets) bool { return k.Late })\n"},
+	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+
+	{"K6 erasure waits for the next committee", []edit{
+		{participantGo, "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && (p.tenure == nil || s.progress > p.tenure.began)"},
+		{participantGo, "&tenure{epoch: s.sitting.Epoch}", "&tenure{epoch: s.sitting.Epoch, began: s.progress}"},
+		{participantGo, "type tenure struct {\n", "type tenure struct {\nbegan uint64\n"},
+	}, "handover.TestCutOffExDealersHoldNothingOrAreOverdue handover.TestOldSecretsAreDestroyed handover.TestNoClockOrRestartDelaysAnErasure" + heists},
+
+	// The ledger gives no reason for dropping an offer, so each of its checks is taken out by itself.
+	{"an offer's signing key is not proved", []edit{{offerGo, " && o.Signing.Verify(context, o.SigningProof)", ""}}, copiedKeys},
+	{"an offer's delivery key is not proved", []edit{{offerGo, "return delivery &&", "return (delivery || true) &&"}}, copiedKeys},
+	{"an offer's re-sharing key is not proved", []edit{{offerGo, "&& resharing &&", "&& (resharing || true) &&"}}, copiedKeys},
+	{"an offer may use one key twice", []edit{{rekeyGo, "used := o.Delivery == o.Resharing", "used := false"}}, copiedKeys},
+	{"an offer may use a winner's node key", []edit{{rekeyGo, " || o.Signing == s.NodeKey(s.winners[i].Key)", ""}}, copiedKeys},
+	{"an offer may use a sitting delivery key", []edit{{rekeyGo, " || o.uses(old.Delivery)", ""}}, copiedKeys},
+	{"an offer may use another's signing key", []edit{{rekeyGo, " || o.Signing == other.Signing", ""}}, copiedKeys},
+	{"an offer may use another's delivery key", []edit{{rekeyGo, " || o.uses(other.Delivery)", ""}}, copiedKeys},
+}
+
+const copiedKeys = "handover.TestCopiedKeysAreRefused"
+
+func TestEveryFlawHasItsPlace(t *testing.T) {
+	for _, f := range flaws {
+		t.Run(f.name, func(t *testing.T) { overlay(t, f.edits) })
+	}
+}
+
+func TestEveryFlawIsCaught(t *testing.T) {
+	if !*long {
+		t.Skip("run `make test-keys-planted`")
+	}
+	for _, f := range flaws {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			index := overlay(t, f.edits)
+			for _, test := range strings.Fields(f.caughtBy) {
+				pkg, name, _ := strings.Cut(test, ".")
+				out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", index, "-run", "^"+name+"$", root+"/internal/"+pkg).CombinedOutput()
+				if !strings.Contains(string(out), "--- FAIL: "+name+" ") {
+					t.Errorf("%s did not fail:\n%s", test, out)
+					continue
+				}
+				lines := strings.Split(string(out), "\n")
+				why := slices.IndexFunc(lines, failure.MatchString)
+				t.Logf("%s (%d failed subtests): %s", test, strings.Count(string(out), "--- FAIL: "+name+"/"), strings.TrimSpace(lines[max(why, 0)]))
+			}
+		})
+	}
+}
+
+var failure = regexp.MustCompile(`_test\.go:\d+: `)
