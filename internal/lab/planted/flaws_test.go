@@ -114,7 +114,7 @@ var flaws = []flaw{
 		{"internal/handover/state.go", "return s.NodeKey(s.winners[seat].Key)", "return s.winners[seat].Key"},
 	}, "handover.TestLateWinnersAndSilentLiars" + heists},
 	{"K5 a late winner has no vote", []edit{
-		{participantGo, "t.secrets == nil && seat.Keyless()", "false"},
+		{participantGo, "p.voteWithNodeKey(t, seat.Signing)", ""},
 	}, "handover.TestLateWinnersAndSilentLiars" + heists},
 	{"K5 a rekey destroys a late winner's vote", []edit{
 		{nodekeyGo, "if changed {\n", "if changed {\np.destroy(func(k *Secrets) bool { return k.Late })\n"},
