@@ -73,6 +73,7 @@ func (n *node) catchUp() {
 			n.changed.raise()
 		}
 		if out.MayVote && !n.caughtUp.Swap(true) {
+			n.store.Confirm()
 			n.changed.raise()
 			n.Log.Info("caught up", "height", v.Tip.Height, "took_ms", time.Since(began).Milliseconds())
 			if _, _, listed := v.Registry.Node(n.self); !listed {

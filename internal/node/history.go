@@ -42,18 +42,6 @@ func (n *node) newView(s *ledger.State, tip *ledger.Block, before *view) *view {
 	return &view{s, tip, newDirectory(s, n.self)}
 }
 
-// publish makes v the node's view. A node that joins by decree learns its seat
-// only from that decree's block.
-func (n *node) publish(v *view) error {
-	if v.seat >= 0 {
-		if err := n.store.Reseat(v.seat); err != nil {
-			return err
-		}
-	}
-	n.view.Store(v)
-	return nil
-}
-
 // claimDir refuses a directory that another node or ledger has written to. The
 // owner file says nothing that the node does not know, so a bad one is written again.
 func (n *node) claimDir() error {
@@ -120,7 +108,8 @@ func (n *node) publishReplayed(s *ledger.State) error {
 	if err != nil && !absent(err) { // a state before a hole can do without its last block
 		return err
 	}
-	return n.publish(n.newView(s, tip, nil))
+	n.view.Store(n.newView(s, tip, nil))
+	return nil
 }
 
 // reportLoss tells the operator what a log was found to lack. The node makes up
@@ -182,7 +171,8 @@ func (n *node) append(before *view, run []link) error {
 			before = nil // the winners of a draw may have changed
 		}
 	}
-	return n.publish(n.newView(s, run[len(run)-1].Block, before))
+	n.view.Store(n.newView(s, run[len(run)-1].Block, before))
+	return nil
 }
 
 // write stores the block that follows s, unsynced, and fills in the state after it.

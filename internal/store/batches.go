@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"math"
-	"math/bits"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/quorum"
@@ -17,14 +16,7 @@ func (s *Store) PutManifest(id batch.ID, m *batch.Manifest) error {
 	}
 	defer s.leave()
 	key := manifests.of(id)
-	record := encode(key, m, 3<<10+len(m.Commitments))
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, err := s.entry(key); !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	return s.write(manifests, record)
+	return s.writeIfAbsent(key, encode(key, m, 3<<10+len(m.Commitments)))
 }
 
 // Manifest returns a batch's manifest.
@@ -40,19 +32,13 @@ func (s *Store) manifest(id batch.ID) (*batch.Manifest, error) {
 	return read[batch.Manifest](s, manifests.of(id))
 }
 
-// A columnSet is the body of a record of columns. The index copies its seats.
-type columnSet struct {
-	seats   uint64
-	columns []batch.Column
-}
+// A columnList is the body of a record of columns.
+type columnList []batch.Column
 
-func (set *columnSet) Code(c *wire.Codec) {
-	c.U64(&set.seats)
-	wire.List(c, &set.columns, quorum.MaxSeats)
-}
+func (l *columnList) Code(c *wire.Codec) { wire.List(c, (*[]batch.Column)(l), quorum.MaxSeats) }
 
-// PutColumns keeps the columns of a batch in place of any earlier ones, unless
-// those already include all of these seats.
+// PutColumns keeps the columns of a batch, unless it has some already. They are
+// the node's own column, or enough others to rebuild it.
 func (s *Store) PutColumns(id batch.ID, cols []batch.Column) error {
 	if len(cols) == 0 {
 		return errors.New("no columns to store")
@@ -61,21 +47,12 @@ func (s *Store) PutColumns(id batch.ID, cols []batch.Column) error {
 		return err
 	}
 	defer s.leave()
-	set, size := columnSet{columns: cols}, 12
+	size := 4
 	for _, col := range cols {
-		set.seats |= 1 << col.Seat
 		size += 12 + len(col.Pieces)
 	}
 	key := columns.of(id)
-	record := encode(key, &set, size)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	held, err := s.entry(key)
-	if errors.Is(err, ErrNotFound) || err == nil && set.seats&^numberIn(held[8:]) != 0 {
-		return s.write(columns, record)
-	}
-	return err
+	return s.writeIfAbsent(key, encode(key, (*columnList)(&cols), size))
 }
 
 // Columns returns the columns kept for a batch.
@@ -84,47 +61,11 @@ func (s *Store) Columns(id batch.ID) ([]batch.Column, error) {
 		return nil, err
 	}
 	defer s.leave()
-	set, err := read[columnSet](s, columns.of(id))
+	list, err := read[columnList](s, columns.of(id))
 	if err != nil {
 		return nil, err
 	}
-	return set.columns, nil
-}
-
-// Reseat says whose columns the store is for. Another seat's can still be read,
-// but leave a gap. Only a change of seat takes time.
-func (s *Store) Reseat(seat int) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.leave()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := uint64(1) << seat
-	before := s.seat.Swap(now)
-	if before == now {
-		return nil
-	}
-	var failed error
-	err := s.index.each(columns.start(), columns.end(), func(key, value []byte) bool {
-		if serves(value, before) != serves(value, now) {
-			failed = s.reviewGap(batch.ID(key[1:]))
-		}
-		return failed == nil
-	})
-	return errors.Join(err, failed, s.index.set(seated.start(), number(now)))
-}
-
-// serves reports whether the columns with this entry in the index do for a seat.
-// Several are a threshold, which does for any.
-func serves(entry []byte, seat uint64) bool {
-	seats := numberIn(entry[8:])
-	return seat == 0 || seats == seat || bits.OnesCount64(seats) > 1
-}
-
-func (s *Store) hasColumns(id batch.ID) bool {
-	entry, err := s.entry(columns.of(id))
-	return err == nil && serves(entry, s.seat.Load())
+	return *list, nil
 }
 
 // Has reports which parts of a batch are kept, without reading them. A suspect
@@ -134,7 +75,7 @@ func (s *Store) Has(id batch.ID) (manifest, cols bool) {
 		return false, false
 	}
 	defer s.leave()
-	return s.holds(manifests.of(id)), s.hasColumns(id)
+	return s.holds(manifests.of(id)), s.holds(columns.of(id))
 }
 
 // A Gap is an ordered batch that lacks its columns or, after damage, its
@@ -196,7 +137,7 @@ func (s *Store) reviewGap(id batch.ID) error {
 	}
 	height := numberIn(value)
 	key := gapKey(height, id)
-	if !s.hasColumns(id) || !s.holds(manifests.of(id)) {
+	if !s.holds(columns.of(id)) || !s.holds(manifests.of(id)) {
 		s.gapFloor = min(s.gapFloor, height)
 		return s.index.set(key, nil)
 	}

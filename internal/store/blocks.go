@@ -151,18 +151,16 @@ func (s *Store) HeldBlock(height uint64) (*ledger.Block, error) {
 
 // Reached returns the highest block that the log is known to have held. It is above
 // the tip while damage hides blocks, even if the damage is to the last of them.
-// It is not certain while the disk fails to read the log's end.
+// If a start could not read the log's end, Reached is not certain until Retry has
+// read it or Confirm is called, however often the store is opened meanwhile.
 func (s *Store) Reached() (height uint64, certain bool) {
-	return s.reached.Load(), !s.endUnreadable.Load()
+	label := s.log.Label()
+	return label.Reached, !label.Unsure
 }
 
-// reach notes that the log has held a block. s.mu is held.
-func (s *Store) reach(height uint64) {
-	if height > s.reached.Load() {
-		s.reached.Store(height)
-		s.log.SetLabel(height)
-	}
-}
+// Confirm makes Reached certain. The caller has learned from other nodes that it
+// lacks no block which the unreadable end of the log could hold.
+func (s *Store) Confirm() { s.log.SetUnsure(false) }
 
 // Resume moves the tip over blocks that the log already holds, at most limit of
 // them, and stops before the first that it cannot read with all its manifests.
@@ -238,12 +236,7 @@ func (s *Store) Restore(b *ledger.Block) error {
 		return fmt.Errorf("block %d cannot be restored: the tip is %d", b.Header.Height, s.height())
 	}
 	key := blocks.at(b.Header.Height)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, err := s.entry(key); !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	return s.write(blocks, encode(key, b, 0))
+	return s.writeIfAbsent(key, encode(key, b, 0))
 }
 
 // HeightOf returns the height of the block that gave out a position.

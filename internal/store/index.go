@@ -39,8 +39,12 @@ func condemned(dir string) string { return dir + ".damaged" }
 // doubted is the name of the file whose time is that of the index's first I/O error.
 func doubted(dir string) string { return dir + ".unreadable" }
 
-// passingError is how long I/O errors may last before they count as damage to the index.
-const passingError = 10 * time.Minute
+const (
+	// passingError is how long I/O errors may last before they count as damage to the index.
+	passingError = 10 * time.Minute
+	// unrelatedError is the time after which another I/O error counts as a first one.
+	unrelatedError = 24 * time.Hour
+)
 
 func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index, error) {
 	x := &index{fs: fsys, dir: dir, fault: fault}
@@ -116,11 +120,11 @@ func (x *index) condemn(cause error) error {
 // every start, so an error that comes well after the first condemns the index.
 func (x *index) doubt(cause error) error {
 	first, err := x.fs.Stat(doubted(x.dir))
-	if err == nil && time.Since(first.ModTime()) > passingError {
-		return x.condemn(cause)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && time.Since(first.ModTime()) > unrelatedError:
 		cause = errors.Join(cause, x.mark(doubted(x.dir)))
+	case err == nil && time.Since(first.ModTime()) > passingError:
+		return x.condemn(cause)
 	}
 	return x.fault.set(fmt.Errorf("%s: %w", x.dir, cause))
 }

@@ -15,7 +15,7 @@ type table byte
 // payload starts with the rest of its key.
 const (
 	blocks    table = 'b' // height → place
-	columns   table = 'c' // batch → place, seats
+	columns   table = 'c' // batch → place
 	manifests table = 'm' // batch → place
 	snapshots table = 's' // height → place
 )
@@ -41,9 +41,6 @@ const (
 
 // progress has one key, which holds the latest checkpoint.
 const progress table = 'k'
-
-// seated has one key, which holds Store.seat.
-const seated table = 'q'
 
 func (t table) start() []byte            { return append(make([]byte, 0, 48), byte(t)) }
 func (t table) end() []byte              { return (t + 1).start() }

@@ -153,20 +153,36 @@ func (k *KeyShares) Get(id batch.ID) (refused batch.Bitmap, shares []group.Scala
 	return h.refused, h.shares, nil
 }
 
-func (k *KeyShares) get(id batch.ID) (*held, error) {
+// get merges a batch's readable records. The newest usually has all that the others
+// do, but not if they could not be read when it was written.
+func (k *KeyShares) get(id batch.ID) (all *held, err error) {
 	if k.aead == nil {
 		return nil, fmt.Errorf("key shares: %w", fs.ErrClosed)
 	}
 	failure := ErrNotFound
 	for place := range k.records.newestFirst(id) {
 		h, err := k.open(id, place)
-		if failedRead(err) {
-			failure = err
-		} else if !errors.Is(err, ErrNotFound) {
-			return h, err
+		if err != nil {
+			if !errors.Is(err, ErrNotFound) {
+				failure = err
+			}
+			continue
+		}
+		if all != nil {
+			merged, _ := all.merge(h)
+			clear(all.shares)
+			clear(h.shares)
+			h = merged
+		}
+		all = h
+		if all.refused.Len() == 0 {
+			break
 		}
 	}
-	return nil, failure
+	if all == nil {
+		return nil, failure
+	}
+	return all, nil
 }
 
 func (k *KeyShares) open(id batch.ID, place segment.Place) (*held, error) {

@@ -181,3 +181,27 @@ func TestHintsFindEveryPlaceNewestFirst(t *testing.T) {
 }
 
 func FuzzHeld(f *testing.F) { wiretest.Fuzz(f, nil, &held{batch.Bitmap{2}, sharesOf(1)}) }
+
+// A gateway has a dealer acknowledge a batch, and delivers it again with bad shares
+// while the dealer's disk cannot read the first record.
+func TestARedeliveryDuringAReadErrorHidesNoKeyShare(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		fsys, failing := failingLog(disktest.NewMem())
+		k := openShares(t, fsys, 1)
+		must(t, k.Put(batchNumber(1), batch.Bitmap{0b100}, sharesOf(1)))
+		failing.Store(true)
+		if restart {
+			must(t, k.Close())
+			k = openShares(t, fsys, 1)
+		}
+		must(t, k.Put(batchNumber(1), batch.Bitmap{0b011}, sharesOf(1)))
+		failing.Store(false)
+		if restart {
+			must(t, k.Close())
+			k = openShares(t, fsys, 1)
+		}
+		if !holds(t, k, 1) {
+			t.Error("the batch is gone")
+		}
+	}
+}

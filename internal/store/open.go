@@ -23,12 +23,8 @@ func open(fsys disk.FS, dir string, limits limits) (*Store, error) {
 	s := newStore(limits)
 	err := s.load(fsys, dir)
 	if errors.Is(err, errBadIndex) {
-		// An index that is newer than its log is the only sign of the blocks that are gone.
-		reached := s.reached.Load()
 		s = newStore(limits)
-		if err = s.load(fsys, dir); err == nil {
-			s.reach(reached)
-		}
+		err = s.load(fsys, dir)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
@@ -115,6 +111,10 @@ func (s *Store) recover() error {
 		return err
 	}
 	if k.located > s.log.End() {
+		// The index is the only sign of the blocks that are gone, and is about to be discarded.
+		if err := s.saveDoubt(); err != nil {
+			return err
+		}
 		return s.index.condemn(errors.New("it is newer than the log"))
 	}
 	s.tip.Store(k.applied)
@@ -127,8 +127,18 @@ func (s *Store) recover() error {
 	if err := s.note(found); err != nil {
 		return err
 	}
-	s.endUnreadable.Store(found.EndUnreadable)
+	if found.Label.Unsure {
+		if err := s.saveDoubt(); err != nil {
+			return err
+		}
+	}
 	return s.Resume(math.MaxInt)
+}
+
+// saveDoubt durably notes how far the log is known to have gone, and that it may have gone further.
+func (s *Store) saveDoubt() error {
+	s.log.SetUnsure(true)
+	return s.log.SaveLabel()
 }
 
 // loadIndex returns the last checkpoint, and loads what else the index remembers.
@@ -140,13 +150,8 @@ func (s *Store) loadIndex() (k checkpoint, err error) {
 	} else if !errors.Is(err, ErrNotFound) {
 		return k, err
 	}
-	if value, err := s.index.get(seated.start()); err == nil {
-		s.seat.Store(numberIn(value))
-	} else if !errors.Is(err, ErrNotFound) {
-		return k, err
-	}
 	if key, err := s.index.last(blocks.start(), blocks.end()); err == nil {
-		s.reach(numberIn(key[1:]))
+		s.log.Reach(numberIn(key[1:]))
 	} else if !errors.Is(err, ErrNotFound) {
 		return k, err
 	}

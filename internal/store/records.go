@@ -35,33 +35,39 @@ func (s *Store) write(t table, record []byte) error {
 	return nil
 }
 
-// keyOf returns the key of a record in the index, and the value that locates it.
-func keyOf(place segment.Place, kind segment.Kind, payload []byte) (key, value []byte, err error) {
-	const idSize = len(batch.ID{})
-	value = number(uint64(place))
+// writeIfAbsent writes a record, unless the store has one under its key that is no suspect.
+func (s *Store) writeIfAbsent(key, record []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, err := s.entry(key); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return s.write(table(key[0]), record)
+}
+
+// keyOf returns the key of a record in the index.
+func keyOf(place segment.Place, kind segment.Kind, payload []byte) ([]byte, error) {
 	switch t := table(kind); {
 	case (t == blocks || t == snapshots) && len(payload) >= 8:
-		return t.at(numberIn(payload)), value, nil
-	case t == columns && len(payload) >= idSize+8:
-		return t.of(batch.ID(payload)), append(value, payload[idSize:idSize+8]...), nil
-	case t == manifests && len(payload) >= idSize:
-		return t.of(batch.ID(payload)), value, nil
+		return t.at(numberIn(payload)), nil
+	case (t == manifests || t == columns) && len(payload) >= len(batch.ID{}):
+		return t.of(batch.ID(payload)), nil
 	}
-	return nil, nil, fmt.Errorf("%v: this build cannot read a record of kind %d and %d bytes", place, kind, len(payload))
+	return nil, fmt.Errorf("%v: this build cannot read a record of kind %d and %d bytes", place, kind, len(payload))
 }
 
 // locate enters a record in the index, as it is written or replayed. s.mu is held.
 func (s *Store) locate(place segment.Place, kind segment.Kind, payload []byte) error {
-	key, value, err := keyOf(place, kind, payload)
+	key, err := keyOf(place, kind, payload)
 	if err != nil {
 		return err
 	}
 	s.checkpoints.bytes += len(payload)
-	if err := s.index.set(key, value); err != nil {
+	if err := s.index.set(key, number(uint64(place))); err != nil {
 		return err
 	}
 	if table(kind) == blocks {
-		s.reach(numberIn(key[1:]))
+		s.log.Reach(numberIn(key[1:]))
 	}
 	return s.setSuspect(key, false)
 }

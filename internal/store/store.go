@@ -75,12 +75,9 @@ type Store struct {
 	fault  *fault
 
 	tip           atomic.Pointer[ledger.Block]
-	seat          atomic.Uint64 // the set of the one seat whose columns are wanted, or 0 for any
 	damaged, torn atomic.Int64
 	mended        atomic.Int64
-	suspects      atomic.Int64  // the number of keys in the table of that name
-	reached       atomic.Uint64 // see Reached
-	endUnreadable atomic.Bool   // see Reached
+	suspects      atomic.Int64 // the number of keys in the table of that name
 
 	open   sync.RWMutex // read-held by each call, so that Close can wait for them
 	closed bool

@@ -74,11 +74,11 @@ func TestNothingIsWrittenTwice(t *testing.T) {
 	}
 }
 
-func TestMoreColumnsReplaceFewer(t *testing.T) {
+func TestAThresholdOfColumnsIsKeptWhole(t *testing.T) {
 	s := openTiny(t, disktest.NewMem())
 	defer s.Close()
 	one, two := []batch.Column{{Seat: 63}}, []batch.Column{{Seat: 0}, {Seat: 63}}
-	for _, cols := range [][]batch.Column{one, two, one} {
+	for _, cols := range [][]batch.Column{two, one} {
 		must(t, s.PutColumns(batch.ID{}, cols))
 	}
 	if got, err := s.Columns(batch.ID{}); len(got) != 2 {
@@ -173,5 +173,5 @@ func FuzzCheckpoint(f *testing.F) {
 }
 
 func FuzzColumnSet(f *testing.F) {
-	wiretest.Fuzz(f, nil, &columnSet{seats: 2, columns: []batch.Column{{Seat: 1, Pieces: []byte("piece")}}})
+	wiretest.Fuzz(f, nil, &columnList{{Seat: 1, Pieces: []byte("piece")}})
 }

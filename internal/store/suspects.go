@@ -155,7 +155,7 @@ func (s *Store) dropIfSuperseded(key []byte) {
 func (s *Store) note(found segment.Findings) error {
 	s.damaged.Add(int64(found.Damaged))
 	s.torn.Add(int64(found.Torn))
-	s.reach(found.Label)
+	s.log.Reach(found.Label.Reached)
 	for _, stretch := range found.Unreadable {
 		if err := s.index.set(unscanned.at(uint64(stretch.From)), number(uint64(stretch.To))); err != nil {
 			return err
@@ -181,7 +181,7 @@ func (s *Store) retryStretches() (failing int, err error) {
 		failing += left
 	}
 	if failing == 0 {
-		s.endUnreadable.Store(false)
+		s.log.SetUnsure(false)
 	}
 	return failing, nil
 }
@@ -190,7 +190,7 @@ func (s *Store) retryStretches() (failing int, err error) {
 // parts that are still unreadable. It returns their number.
 func (s *Store) rescan(stretch segment.Stretch) (left int, err error) {
 	found, err := s.log.ScanStretch(stretch, func(place segment.Place, kind segment.Kind, payload []byte) error {
-		key, _, err := keyOf(place, kind, payload)
+		key, err := keyOf(place, kind, payload)
 		if err != nil {
 			return err
 		}

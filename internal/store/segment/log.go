@@ -35,7 +35,7 @@ type Log struct {
 	next    Place     // where the next byte goes
 	end     Place     // just past the last of the user's records
 	synced  Place
-	label   uint64
+	label   Label
 	err     error
 }
 
@@ -130,20 +130,47 @@ func (l *Log) write(kind Kind, record []byte) {
 	})
 }
 
-// SetLabel gives the log a number that describes all that has been appended, and
-// that never falls. Later witnesses repeat it, so that a scan can tell how far
-// the log's user had come even if the last records are damaged.
-func (l *Log) SetLabel(label uint64) {
+// Label returns the label that the next witness will carry.
+func (l *Log) Label() Label {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.label = max(l.label, label)
+	return l.label
+}
+
+// Reach raises the label. The number must describe only what has been appended.
+func (l *Log) Reach(reached uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.label.Reached = max(l.label.Reached, reached)
+}
+
+// SetUnsure changes that part of the label.
+func (l *Log) SetUnsure(unsure bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.label.Unsure = unsure
+}
+
+// SaveLabel makes the label durable now, in a new segment. Otherwise it waits for the
+// next record that is synced.
+func (l *Log) SaveLabel() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.syncing {
+		l.idle.Wait()
+	}
+	l.finish()
+	l.begin()
+	l.write(witnessKind, witness{label: &l.label}.record())
+	l.do("syncing", func() error { return l.file.SyncData() })
+	return l.err
 }
 
 // attest notes that the log is durable up to p, where it had this label.
-func (l *Log) attest(p Place, label uint64) {
+func (l *Log) attest(p Place, label Label) {
 	if l.err == nil && p > l.synced {
 		l.synced = p
-		l.write(witnessKind, witness{p.Offset(), label}.record())
+		l.write(witnessKind, witness{p.Offset(), &label}.record())
 	}
 }
 

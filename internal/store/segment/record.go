@@ -43,25 +43,45 @@ type Kind uint8
 // witnessKind is that of the record which follows each sync.
 const witnessKind Kind = 0
 
+// A Label is what a log's user knew about its own progress. Witnesses repeat it, so
+// that a scan can tell how far the user had come even if the last records are damaged.
+type Label struct {
+	Reached uint64 // never falls
+	Unsure  bool   // the user may have come further, in records that it could not read
+}
+
 // A witness says what a sync made durable.
 type witness struct {
 	offset uint32 // bytes below it that fail their check are damage, and not a torn write
-	label  uint64 // see [Log.SetLabel]
+	label  *Label // nil after the copy that Open makes, when the user has yet to give one
 }
 
-const witnessSize = 4 + 8
+const (
+	offsetSize = 4
+	labelSize  = 8 + 1
+)
 
 // record lays the witness out, with room for the header.
 func (w witness) record() []byte {
-	record := binary.BigEndian.AppendUint32(make([]byte, HeaderSize, HeaderSize+witnessSize), w.offset)
-	return binary.BigEndian.AppendUint64(record, w.label)
+	record := binary.BigEndian.AppendUint32(make([]byte, HeaderSize, HeaderSize+offsetSize+labelSize), w.offset)
+	if w.label == nil {
+		return record
+	}
+	var unsure byte
+	if w.label.Unsure {
+		unsure = 1
+	}
+	return append(binary.BigEndian.AppendUint64(record, w.label.Reached), unsure)
 }
 
 func parseWitness(payload []byte) (w witness, ok bool) {
-	if len(payload) != witnessSize {
+	if len(payload) == offsetSize+labelSize {
+		w.label = &Label{Reached: binary.BigEndian.Uint64(payload[offsetSize:]), Unsure: payload[len(payload)-1] != 0}
+	} else if len(payload) != offsetSize {
 		return w, false
 	}
-	return witness{binary.BigEndian.Uint32(payload), binary.BigEndian.Uint64(payload[4:])}, true
+	w.offset = binary.BigEndian.Uint32(payload)
+	return w, true
 }
 
 // A Place is where a record starts. Later records have greater places.

@@ -79,15 +79,13 @@ func (l *Log) copyToNewSegment(s Stretch) error {
 		next += Place(len(record))
 		return err
 	}
-	var found Findings
-	err := l.scan(s, &found, func(_ Place, kind Kind, payload []byte) error {
+	err := l.scan(s, new(Findings), func(_ Place, kind Kind, payload []byte) error {
 		return write(kind, append(make([]byte, HeaderSize, HeaderSize+len(payload)), payload...))
 	})
 	if draft == nil {
 		return err
 	}
-	// A witness would hide from the next scan that the log's end is unreadable.
-	if err == nil && !found.EndUnreadable {
+	if err == nil {
 		err = write(witnessKind, witness{offset: next.Offset()}.record())
 	}
 	if err == nil {

@@ -23,11 +23,9 @@ type Findings struct {
 	Loss
 	// Unreadable lists where the disk failed reads. [Log.ScanStretch] tries again.
 	Unreadable []Stretch
-	// Label is the highest that a witness held.
-	Label uint64
-	// EndUnreadable says that no witness follows the last unreadable stretch, so the
-	// log may have had a higher label.
-	EndUnreadable bool
+	// Label has the highest number that a witness held. It is unsure if the last
+	// label was, or if an unreadable stretch follows that label.
+	Label Label
 
 	witnessed uint32 // the offset in the last witness
 }
@@ -94,7 +92,7 @@ func (m Marker) scan(f io.ReaderAt, size int64, p Place, found *Findings, visit 
 		place := At(p.Segment(), uint32(start))
 		if unreadable {
 			found.Unreadable = append(found.Unreadable, Stretch{At(p.Segment(), uint32(at)), place})
-			found.EndUnreadable = true
+			found.Label.Unsure = true
 		} else if start > at {
 			holes = append(holes, at)
 		}
@@ -112,7 +110,10 @@ func (m Marker) scan(f io.ReaderAt, size int64, p Place, found *Findings, visit 
 			synced, _ := slices.BinarySearch(holes, int64(w.offset))
 			holes = holes[synced:]
 			found.Damaged += synced
-			found.Label, found.witnessed, found.EndUnreadable = max(found.Label, w.label), w.offset, false
+			found.witnessed = w.offset
+			if w.label != nil {
+				found.Label = Label{max(found.Label.Reached, w.label.Reached), w.label.Unsure}
+			}
 		}
 	}
 	found.Torn += len(holes)
