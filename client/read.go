@@ -62,7 +62,8 @@ func (m *Member) Read(ctx context.Context, id ID) (*Trade, error) {
 }
 
 // confirmation is how many times the Patience a read waits for dealers that
-// withhold a trade to become a quorum, or to hear of a grant.
+// withhold a trade to become a quorum, or to hear of a grant. It waits as long for
+// another gateway to rebuild a trade that is written off.
 const confirmation = 5
 
 // ReadReceipt is Read for a caller that has the trade's receipt.
@@ -77,7 +78,7 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	if !ok {
 		key, _ = m.keys.GrantKey()
 	}
-	job, patience := read.ForReceipt(r.verified), m.ledger.options.Patience
+	job, patience := &rebuildJob{Job: read.ForReceipt(r.verified)}, m.ledger.options.Patience
 	hopeUntil := time.Now().Add(confirmation * patience)
 	results, err := anyGateway(ctx, m, policy{duty: reading, refusal: code.Unconfirmed}, func(ctx context.Context, g *gateway) ([]read.Result, error) {
 		results, err := m.rebuild(ctx, g, job, &key)
@@ -98,19 +99,14 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 	return newTrade(&results[0], &r.verified.Header), nil
 }
 
-// rebuild is one attempt at a job. Trades that are written off are still tried first.
-func (m *Member) rebuild(ctx context.Context, g *gateway, job *read.Job, key *group.Scalar) ([]read.Result, error) {
+// readThrough asks the dealers for a job's trades by way of one gateway.
+func (m *Member) readThrough(ctx context.Context, g *gateway, job *read.Job, key *group.Scalar) ([]read.Result, error) {
 	l := m.ledger
 	if err := l.meet(ctx, g); err != nil {
 		return nil, err
 	}
 	epoch := l.verifier.Latest().Epoch
 	results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
-	if errors.Is(err, code.Unavailable) {
-		if lost := job.WrittenOff(m.writtenOff(ctx, g)); lost != nil {
-			return lost, nil
-		}
-	}
 	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
 		return nil, l.moveOn(ctx, g, epoch, err)
 	}

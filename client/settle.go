@@ -242,7 +242,7 @@ func (m *Member) settleEntry(ctx context.Context, b *block, entry int, from uint
 			verdicts = append(verdicts, verdict{position: position})
 		}
 	}
-	job := read.ForEntry(b.Block, entry, &b.manifests[entry], from)
+	job := &rebuildJob{Job: read.ForEntry(b.Block, entry, &b.manifests[entry], from)}
 	if job.Keep(held.covers) == 0 {
 		return verdicts, nil
 	}

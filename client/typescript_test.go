@@ -27,6 +27,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
@@ -382,6 +383,19 @@ func TestTypeScriptRefusesAnExposedKey(t *testing.T) {
 	profile := s.profile(t, ann, s.good)
 	must(t, os.Chmod(filepath.Join(profile, "key"), 0o644))
 	ts.expect(code.BadConfig, request{Profile: profile, Verb: "prepare", To: "bob", Body: body})
+}
+
+func TestTypeScriptNamesAGapOnlyIfEveryGatewayFails(t *testing.T) {
+	s, ts := scripted(t, 4)
+	drafts, _ := s.Trade(1, 300)
+	s.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	hiding := vice{relays: func(*read.Query) quorum.Seats { return 1 }}
+	s.bad.set(hiding)
+	for s.bad.count(api.GatewayServiceReadProcedure) == 0 { // a new member starts at a random gateway
+		ts.reads(s.profile(t, bob, s.bad, s.good), drafts[0].ID(), "any", drafts[0].Body)
+	}
+	s.good.set(hiding)
+	ts.expect(code.WrittenOff, request{Profile: s.profile(t, bob, s.bad, s.good), Verb: "read", ID: drafts[0].ID()})
 }
 
 func TestTypeScriptFailsOver(t *testing.T) {

@@ -2,11 +2,51 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read"
 )
+
+// A rebuildJob is a job, and what the attempts of one call have failed to do about it.
+type rebuildJob struct {
+	*read.Job
+
+	mu       sync.Mutex
+	failed   map[*gateway]bool
+	lost     []read.Result // set once its trades are proven to be written off
+	provenAt time.Time
+}
+
+// rebuild is one attempt at a job. A trade that is written off may still be recoverable,
+// and a gateway can make any read fail. So such a trade is reported as a gap only when it
+// has failed at every gateway, or when the others have had their time and not rebuilt it.
+func (m *Member) rebuild(ctx context.Context, g *gateway, job *rebuildJob, key *group.Scalar) ([]read.Result, error) {
+	results, err := m.readThrough(ctx, g, job.Job, key)
+	if !errors.Is(err, code.Unavailable) {
+		return results, err
+	}
+	lost := job.WrittenOff(m.writtenOff(ctx, g))
+
+	job.mu.Lock()
+	defer job.mu.Unlock()
+	if job.failed == nil {
+		job.failed = make(map[*gateway]bool)
+	}
+	job.failed[g] = true
+	if job.lost == nil {
+		job.lost, job.provenAt = lost, time.Now()
+	}
+	waited := time.Since(job.provenAt) > confirmation*m.ledger.options.Patience
+	if job.lost != nil && (len(job.failed) == len(m.ledger.gateways) || waited) {
+		return job.lost, nil
+	}
+	return nil, err
+}
 
 // writeOffs holds the positions that one gateway has proven to be written off. No decree
 // takes a write-off back, so a proof of any age is good for ever.

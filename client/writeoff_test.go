@@ -78,3 +78,33 @@ func TestAGapIsNamedOnlyOnProofAndAfterAFailedRead(t *testing.T) {
 		t.Errorf("once the batch is back, settle gives %q and %v", marks, err)
 	}
 }
+
+// The batch is back, or was written off by mistake. The member tries the liar first.
+func TestOneGatewayCannotPassARecoverableTradeOffAsAGap(t *testing.T) {
+	s := newSite(t, 4)
+	drafts, _ := s.Trade(1, 100)
+	s.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	hiding := vice{relays: func(*read.Query) quorum.Seats { return 1 }}
+	s.bad.set(hiding)
+	// With this much Patience, no wait for the honest gateway runs out.
+	l, err := client.Connect(s.Genesis, client.Options{Gateways: []client.Gateway{s.bad.Gateway, s.good.Gateway}, Patience: ample})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if _, err := l.Member(readtest.Counterparty).Via("bad").Read(within(t, ample), drafts[0].ID()); err != nil {
+		t.Errorf("a read gives %v", err)
+	}
+	for trade, err := range l.Member(readtest.Settlement).Via("bad").Settle(within(t, ample), 1, false) {
+		if err != nil || trade.WrittenOff {
+			t.Errorf("settle gives %+v and %v", trade, err)
+		}
+	}
+
+	// Nor can one gateway keep a real gap from being named, by never admitting a failure.
+	s.good.set(hiding)
+	s.bad.set(refusingOnly(api.GatewayServiceReadProcedure, math.MaxInt32, code.Overloaded.Errorf("try again")))
+	if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, client.ErrWrittenOff) {
+		t.Errorf("a read of a lost trade gives %v", err)
+	}
+}

@@ -126,13 +126,14 @@ func (n *node) mendHistory() error {
 }
 
 // resume moves the tip over blocks that the log held beyond a hole, as a restart
-// would, and reports whether it moved.
+// would, and reports whether it moved. Once the node has caught up, its term must hear
+// of every block, so blocks that come to light after that are left to fillHole.
 func (n *node) resume() (moved bool, err error) {
 	n.extending.Lock()
 	defer n.extending.Unlock()
 	n.raiseFloor(0)
 	before := n.now()
-	if behind, _ := n.behind(before); !behind {
+	if behind, _ := n.behind(before); !behind || n.caughtUp.Load() {
 		return false, nil
 	}
 	if err := n.store.Resume(resumeRun); err != nil {
@@ -175,12 +176,17 @@ func (n *node) fillHole() bool {
 	return added
 }
 
-// fetchBlock asks every other node in turn for one block, until one passes check.
+// fetchBlock asks every other node in turn for one block, until one passes check. The
+// search has no deadline and keeps its pace, so a liar that stalls costs one hedge. The
+// dealers are asked in random order, so liars cannot charge that for every block of a hole.
 func (n *node) fetchBlock(height uint64, check func(*ledger.Block) error) (found *ledger.Block, sender remote.Node, err error) {
-	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
-	defer cancel()
-	err = follow.Ask(ctx, follow.Search{Sources: n.sources(n.now(), 0), Width: 1, Hedge: fillHedge, BackOff: true},
+	v := n.now()
+	sources := n.sources(v, 0)
+	follow.Shuffled(sources[:min(len(sources), len(v.Committee.Seats))])
+	err = follow.Ask(n.ctx, follow.Search{Sources: sources, Width: 1, Hedge: fillHedge},
 		func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
 			return from.Block(ctx, height)
 		}, func(from remote.Node, b *ledger.Block, err error) (useful, enough bool) {
 			if err != nil {

@@ -31,6 +31,7 @@ export interface Options {
 }
 
 // How long a read waits for dealers that withhold a trade to become a quorum, or to hear of a grant.
+// It waits as long for another gateway to rebuild a trade that is written off.
 const CONFIRMATION_MS = 5_000;
 
 /** The trade may or may not have been saved, or may yet be. Saving the draft again settles it. */
@@ -63,6 +64,7 @@ export class Member {
   readonly #verifier: Verifier;
   readonly #grantMemory = new Memory();
   readonly #failover: Record<"saving" | "listing" | "reading", Failover>;
+  readonly #gatewayCount: number;
   readonly #onCheckpoint: Options["onCheckpoint"];
 
   /** It makes no call yet. */
@@ -79,6 +81,7 @@ export class Member {
       return way ? [new Gateway(genesis.id, listing, way)] : [];
     });
     ensure(gateways.length > 0, "bad_config", "route: leads to no gateway; give the URL of at least one");
+    this.#gatewayCount = gateways.length;
     const failover = () => new Failover(gateways, patienceMs);
     this.#failover = { saving: failover(), listing: failover(), reading: failover() };
   }
@@ -160,9 +163,21 @@ export class Member {
     const memory = () => (key === this.#keys.grantKey() ? this.#grantMemory : new Memory());
     const hopeUntil = performance.now() + CONFIRMATION_MS;
     const policy = { timeoutMs: deadline - performance.now(), signal, refusal: "unconfirmed" };
-    const verdict = await this.#call("reading", policy, (service) =>
+    // A trade that is written off may still be recoverable, and a gateway can make any read fail.
+    // So it is a gap only when it has failed at every gateway, or when the others have had their time.
+    const failed = new Set<Gateway>();
+    let provenAt = Infinity;
+    const isGap = async (service: Service, gateway: Gateway) => {
+      const { epoch } = this.#verifier.latest;
+      if (provenAt === Infinity && (await this.#writtenOff(service, receipt.position))) provenAt = performance.now();
+      if (provenAt < Infinity) await this.#follow(service).catch(() => {});
+      if (this.#verifier.latest.epoch > epoch) return false; // it asked dealers that have left
+      failed.add(gateway);
+      return provenAt < Infinity && (failed.size === this.#gatewayCount || performance.now() - provenAt > CONFIRMATION_MS);
+    };
+    const verdict = await this.#call("reading", policy, (service, gateway) =>
       new Climb(this.#verifier, memory(), relay(service), proof, key).run(road).catch(async (err) => {
-        if (err.code === "unavailable" && (await this.#writtenOff(service, receipt.position))) {
+        if (err.code === "unavailable" && (await isGap(service, gateway))) {
           return new SealedError("written_off", "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost");
         }
         throw err.code === "unconfirmed" && performance.now() < hopeUntil
@@ -183,14 +198,14 @@ export class Member {
   #call<T>(
     duty: "saving" | "listing" | "reading",
     policy: Parameters<Failover["run"]>[0],
-    attempt: (service: Service) => Promise<T>,
+    attempt: (service: Service, gateway: Gateway) => Promise<T>,
   ): Promise<T> {
     return this.#failover[duty].run(policy, async (gateway, signal) => {
       const service = gateway.as(this.#keys, signal);
       if (this.#verifier.latest.epoch === 0) await this.#follow(service);
       const { epoch } = this.#verifier.latest;
       ensure(epoch > 0, "unavailable", "the founders are still making the vault key");
-      return attempt(service).catch(async (err) => {
+      return attempt(service, gateway).catch(async (err) => {
         // Dealers that have left do not answer, which looks to a reader like any other outage.
         if (err.code === "stale_epoch" || (duty === "reading" && ["unavailable", "unconfirmed"].includes(err.code))) {
           if (this.#verifier.latest.epoch === epoch) await this.#follow(service).catch(() => {}); // err says more
