@@ -156,3 +156,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One bad sector in the signing record kept a node from starting | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestABadSectorInTheRecordCostsNothing` |
 | A wiped late winner began a new signing record, and could sign twice | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestAWipedLateWinnerIsNotNewlySeatedAgain` |
 | A double vote stopped a node that could not write its proof | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestAProofThatCannotBeKeptStopsNoNode` |
+| A restart made a node forget that its log's end was unreadable or gone | an independent attack | [damaged history](damaged-history.md#attacked-independently) | `TestARestartDoesNotForgetThatTheLogsEndIsUnreadable`, `TestALostLastSegmentIsNotForgotten` |
+| Liars that stalled kept a node from mending a block | the same attack | the same | `TestLiarsThatStallCannotKeepANodeBehind` |
+| A delivery during a read error hid acknowledged key shares | the same attack | the same | `TestARedeliveryDuringAReadErrorHidesNoKeyShare` |
+| Two passing read errors, at any distance, rebuilt the index | the same attack | the same | `TestOnlyALastingReadErrorRebuildsTheIndex` |
+| One gateway made a written-off but recoverable trade a gap | the same attack | [scrub](scrub.md#attacked-independently) | `TestOneGatewayCannotPassARecoverableTradeOffAsAGap` |

@@ -50,7 +50,7 @@ The copy gets its name only when it is synced. Without that, a start that failed
 
 **The marker is taken only from where a record must start.** Searching a segment for any record that verifies would let a trade's author plant one under a marker of their own.
 
-**One read error does not rebuild the index.** In the fifth year a rebuild reads the whole history, and a passing error on every node would become a long outage. The store stops, and rebuilds only if an error comes again at least ten minutes after the first.
+**One read error does not rebuild the index.** In the fifth year a rebuild reads the whole history, and a passing error on every node would become a long outage. The store stops, and rebuilds only if an error comes again at least ten minutes after the first, and within a day.
 
 ## What held, and what is left
 
@@ -58,3 +58,23 @@ We expected Pebble to deny a saved trade when its manifest was damaged, since it
 `TestADamagedIndexNeverDeniesASavedTrade` flips, cuts, blanks and removes each of its files.
 
 A sealed block that is damaged on every node stops the nodes that need it to start, and they then serve no reads either: their view may lack a revocation. Nothing overrides that.
+
+## Attacked independently
+
+Each of these was shown by a test that failed before its cure.
+
+| Attack | What happened | Cure |
+|---|---|---|
+| Restart a node whose log's end is unreadable | The second start was certain that block 3 of 6 was its last. The first start's copy had become the last segment, and its witness cleared the doubt. | A witness says whether its writer was unsure, and the copy's witness says nothing. |
+| Restart a node whose last segments are gone | Only the discarded index had known the floor, and the first start kept it in memory. | The floor is synced in a witness before the index is discarded. |
+| 21 liars stall a request for a block | A node that was behind had 0 of 34 blocks after a simulated minute. The search slowed down, gave up after 10 s, and began again in the same public order. | It keeps its pace, has no deadline, and shuffles the dealers. |
+| Deliver a batch again, with bad shares, during a read error | The new record hid shares that the dealer had acknowledged. | A read merges all of a batch's records. It stops at the first with no refusal, which is the usual one. |
+| Two passing errors in the index, a year apart | The second counted as lasting, and began a rebuild. | After a day, an error is a first one again. |
+
+A dealer's signing record covers the first two, except for the last block, so they threatened standbys most. The price of the first cure is that a restart no longer frees a ledger
+on which more than f dealers have a bad sector at the log's end; [the specification](../docs/spec/storage.md#a-node-that-is-behind-its-own-log) says what does.
+
+The same liars did not keep a manifest from a node, because each call for one times out by itself. By reading only, a torn tail cannot leave a node behind for good: a block that
+survives beyond a hole proves that a quorum had stored the one before it, and a manifest is durable on a quorum before it is ordered.
+
+Since a node can no longer change pools, the store no longer records whose columns it holds, and `Reseat` is gone.

@@ -52,7 +52,18 @@ spent failing, which makes under 250 attempts on the first day, and the pages ta
 
 ## What is left
 
-- A lying gateway can make a reader report a written-off trade that could still be rebuilt. It cannot do so for any other trade.
 - A write-off lets nobody past a block or a manifest that every node has lost. Those are kept whole on all 600.
 - A damaged file of the index stops the node until it has read its whole log again, which in the fifth year takes a day or more.
 - Nothing shows how many pools hold a batch until some node cannot rebuild it.
+
+## Attacked independently
+
+**One gateway could make a recoverable trade a gap.** The first failed read counted, so a gateway that relayed nothing kept a trade out of settlement for good once it was written off,
+although a write-off is meant to give way when a disk comes back. A reader that had missed a handover would have done the same with no liar. A gap now takes a failure at every gateway.
+Waiting for all of them without limit would let one gateway stop settlement by never admitting a failure, so the wait is bounded (`TestOneGatewayCannotPassARecoverableTradeOffAsAGap`).
+
+**What held.** The scrub's check of a table caught a flipped bit in every byte of one, footer included, and took each for damage, so none can hold a pass up for ever.
+By reading only: a waived batch becomes a gap again when a block gives it positions, a committee heeds only a write-off that the authority signed, and a refresh waits for every batch that its dealers have not vouched for.
+
+**Left as it is.** An index cannot be rebuilt past a manifest that all nodes have lost, even if its batch is written off. Passing it would make the node deny saved trades, and disagree with the others about duplicates.
+A cure needs a third answer, "unknown", for those IDs, or the IDs in the blocks.
