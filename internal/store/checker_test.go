@@ -41,6 +41,7 @@ func orderedKeys(s *Store) (keys [][]byte) {
 
 // On a real disk the Checker reads with O_DIRECT, and in memory it falls back.
 func TestTheCheckerFindsDamageToEveryRecord(t *testing.T) {
+	t.Parallel()
 	for name, fsys := range map[string]disk.FS{"disk": disk.OS, "memory": disktest.NewMem()} {
 		t.Run(name, func(t *testing.T) {
 			h, dir := newHistory(1, 40), t.TempDir()
@@ -109,6 +110,7 @@ func TestARecordThatOnlyTheCacheCanReadIsWrittenAgain(t *testing.T) {
 }
 
 func TestTheCheckerFindsDamageToTheIndex(t *testing.T) {
+	t.Parallel()
 	h := newHistory(4, 80)
 	sound := filled(t, h)
 	scrubIndex := func(s *Store) error {

@@ -26,13 +26,20 @@ func (c *cluster) blackout() {
 	c.kill(c.Processes...)
 }
 
-// blackoutAtATrade is a blackout at which the last block is that of a new trade,
-// and no dealer has signed for a later one. Nodes post notes of their own for a
-// while after a handover, so that may take a few tries.
+// blackoutAtATrade is a blackout at which the last block is that of a new trade.
 func (c *cluster) blackoutAtATrade() (last recordKey) {
 	c.t.Helper()
+	return c.blackoutAt(func() uint64 { return c.save(1, 2000)[0].Height })
+}
+
+// blackoutAt is a blackout at which the last block is the one that addBlock has made,
+// and no dealer has signed for a later one. Nodes post notes of their own for a
+// while after a handover, so that may take a few tries.
+func (c *cluster) blackoutAt(addBlock func() (height uint64)) (last recordKey) {
+	c.t.Helper()
 	c.eventually(func() error {
-		height := c.save(1, 2000)[0].Height
+		c.waitFit(c.Nodes()...)
+		height := addBlock()
 		c.blackout()
 		for _, p := range c.Nodes() {
 			if c.held(p)[blockAt(height+1)] || order.SignedHeight(disk.OS, filepath.Join(c.DataDir(p), node.EngineDir)) > height {
@@ -239,10 +246,15 @@ func (c *cluster) cutBefore(p devnet.Process, key recordKey) {
 func TestSigningRecordsKeepTruncatedLogsFromRollingBack(t *testing.T) {
 	c := newWarmCluster(t)
 	saved := c.save(6, 2000)
-	c.issueGrant() // a signature vouches for the blocks before its own, and the next test is about that one
 	keepers := c.standbys()[:2]
 	others := c.Where(func(p devnet.Process) bool { return !slices.Contains(keepers, p) })
-	c.blackout()
+	c.blackoutAt(func() uint64 {
+		height := c.issueGrant() // a signature vouches for the blocks before its own, and the next test is about that one
+		for _, p := range keepers {
+			c.waitHeld(p, blockAt(height))
+		}
+		return height
+	})
 	for _, p := range others {
 		if !p.IsGateway() {
 			c.cutBefore(p, blockAt(saved[2].Height))

@@ -42,14 +42,16 @@ func scanAll(t testing.TB, fsys disk.FS) (payloads []string, loss Loss) {
 	return payloads, found.Loss
 }
 
-// firstCopies leaves out the records that Open has repeated.
-func firstCopies(payloads []string) (first []string) {
+// firstCopies sets apart the records that Open has repeated.
+func firstCopies(payloads []string) (first, repeated []string) {
 	for _, payload := range payloads {
-		if !slices.Contains(first, payload) {
+		if slices.Contains(first, payload) {
+			repeated = append(repeated, payload)
+		} else {
 			first = append(first, payload)
 		}
 	}
-	return first
+	return first, repeated
 }
 
 func TestTheFormatIsFixed(t *testing.T) {
@@ -106,7 +108,12 @@ func TestATornTailIsLeftBehind(t *testing.T) {
 		must(t, errors.Join(err, next.Sync()))
 
 		got, loss := scanAll(t, crashed.Crash())
-		got = firstCopies(got)
+		got, copies := firstCopies(got)
+		// Open copies, once and in order, what survived after the sync, or everything if its witness
+		// was torn. The second crash took the witness of "z", so that is copied too.
+		if len(got) > 4 && !slices.Equal(copies, got[4:]) && !slices.Equal(copies, got) {
+			t.Fatalf("seed %d: %d records, and %d copies", seed, len(got), len(copies))
+		}
 		if len(got) < 5 || !slices.Equal(got[:4], payloads[:4]) || got[len(got)-1] != "z" || !slices.IsSorted(got) || loss.Damaged > 0 {
 			t.Fatalf("seed %d: %d records, %+v", seed, len(got), loss)
 		}
