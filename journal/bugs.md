@@ -161,3 +161,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A delivery during a read error hid acknowledged key shares | the same attack | the same | `TestARedeliveryDuringAReadErrorHidesNoKeyShare` |
 | Two passing read errors, at any distance, rebuilt the index | the same attack | the same | `TestOnlyALastingReadErrorRebuildsTheIndex` |
 | One gateway made a written-off but recoverable trade a gap | the same attack | [scrub](scrub.md#attacked-independently) | `TestOneGatewayCannotPassARecoverableTradeOffAsAGap` |
+| A dealer that had lost its voting key and won a seat again could not accept or complain, so one liar made the draw lapse | an independent attack | [node keys](node-keys.md#attacked-independently-on-clusters) | `TestAWinnerThatLostItsSittingKeysIsHeard` |
+| A reset waited for its node to catch up, which a flood of strangers can prevent | the same attack | the same | `TestAResetGetsInThoughNoStrangerIsAnswered` |
+| A crash while a reset was taken up left its file and key for good, in the way of the next reset | the same attack | the same | `TestPowerFailsWhileAResetIsTakenUp` |
+| Strangers who posted resets and hung up queued fetches of the registry at a gateway, ahead of true resets | reading the code | the same | `TestStrangersQueueNoFetchesOfTheRegistry` |

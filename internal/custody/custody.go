@@ -108,6 +108,9 @@ func Open(c Config, s *ledger.State) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := k.eraseSpentReset(key); err != nil {
+		return nil, err
+	}
 	saved, lost, err := k.ring.Load(s.Committee.Epoch)
 	defer clear(saved)
 	if err != nil {

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ratchet"
 )
 
 const (
@@ -65,6 +67,22 @@ func (k *Keeper) takeReset(s *ledger.State) bool {
 		k.Log.Error("cannot use the reset; remove the file and make a new one", "file", path, "error", err)
 	}
 	return false
+}
+
+// eraseSpentReset finishes what a crash cut short, after the key file had taken a reset's
+// place. The file would otherwise keep a key for good, and be in the way of the next reset.
+func (k *Keeper) eraseSpentReset(key *ratchet.File) error {
+	path := k.Key + keyring.ResetSuffix
+	file, _, err := keyring.ReadKeyFile(k.KeyFS, path)
+	spent := errors.Is(err, disk.ErrBlank)
+	if err == nil {
+		spent = file.ID == key.ID && file.Key == nil && file.Generation <= key.Generation
+		file.Erase()
+	}
+	if !spent {
+		return nil
+	}
+	return disk.Shred(k.KeyFS, path)
 }
 
 // A reset is an encoded ledger.Note on its way to one of the gateways.

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
@@ -20,7 +22,13 @@ func (g *gateway) postReset(ctx context.Context, reset *handover.Rekey, encoded 
 	if err != nil {
 		return err
 	}
-	registry, err := g.nodes.current(ctx, g, e)
+	tip := g.recent.tip().Header // there is one, since a committee sits
+	registry, err := g.nodes.asOf(ctx, &tip, func(ctx context.Context) (provenRegistry, error) {
+		return first(ctx, e, func(ctx context.Context, from remote.Node) (p provenRegistry, err error) {
+			p.record, p.at, err = follow.Registry(ctx, from, g.verifier, &tip, remote.RegistryRequest{Pools: true})
+			return p, err
+		})
+	})
 	if err != nil {
 		return err
 	}
@@ -38,32 +46,39 @@ func (g *gateway) postReset(ctx context.Context, reset *handover.Rekey, encoded 
 // listedNodes holds the registry with its pools, which a gateway needs only for resets. It
 // is fetched at most once for each decree, however often a stranger asks.
 type listedNodes struct {
-	mu     sync.Mutex
-	record *ledger.RegistryRecord
-	height uint64 // of the header that proved it
+	latest   atomic.Pointer[provenRegistry]
+	fetching singleflight.Group
 }
 
-func (l *listedNodes) current(ctx context.Context, g *gateway, e *epoch) (*ledger.RegistryRecord, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	tip := g.recent.tip().Header // there is one, since a committee sits
-	if l.record != nil && (l.height >= tip.Height || l.record.Verify(&tip) == nil) {
-		return l.record, nil
+type provenRegistry struct {
+	record *ledger.RegistryRecord
+	at     *ledger.Header // that proved it
+}
+
+// asOf returns the registry as of tip or later. Callers share one fetch, and none waits for
+// it after hanging up, so a stranger cannot queue work ahead of a true reset.
+func (l *listedNodes) asOf(ctx context.Context, tip *ledger.Header, fetch func(context.Context) (provenRegistry, error)) (*ledger.RegistryRecord, error) {
+	for {
+		if p := l.latest.Load(); p != nil && (p.at.Height >= tip.Height || p.at.Registry == tip.Registry) {
+			return p.record, nil
+		}
+		// The fetch outlives its caller, or one who hangs up could have it repeated for ever.
+		fetched := l.fetching.DoChan("", func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
+			defer cancel()
+			p, err := fetch(ctx)
+			if err == nil {
+				l.latest.Store(&p)
+			}
+			return nil, err
+		})
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case result := <-fetched:
+			if result.Err != nil {
+				return nil, result.Err
+			}
+		}
 	}
-	// The fetch outlives its caller, or one who hangs up could have it repeated for ever.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
-	defer cancel()
-	type proven struct {
-		record *ledger.RegistryRecord
-		at     *ledger.Header
-	}
-	found, err := first(ctx, e, func(ctx context.Context, from remote.Node) (p proven, err error) {
-		p.record, p.at, err = follow.Registry(ctx, from, g.verifier, &tip, remote.RegistryRequest{Pools: true})
-		return p, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	l.record, l.height = found.record, found.at.Height
-	return l.record, nil
 }

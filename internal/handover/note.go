@@ -121,6 +121,15 @@ func IsAsk(note []byte) bool {
 	return wire.Unmarshal(note, &n) == nil && n.Body.kind() == kindAsk
 }
 
+// WinnerKey returns the key that an encoded accept or complaint names as its signer.
+func WinnerKey(note []byte) (key sign.PublicKey, ok bool) {
+	var n Note
+	if wire.Unmarshal(note, &n) != nil {
+		return key, false
+	}
+	return n.Sender, kinds[n.Body.kind()].incoming
+}
+
 // Sign returns the encoded note by which a seat posts body.
 func (sc Scope) Sign(seat int, key *sign.PrivateKey, body Body) []byte {
 	n := Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: key.Public()}

@@ -121,6 +121,9 @@ func (p *Participant) Step(s *State, in Input) Output {
 		if in.CaughtUp || in.Ready {
 			p.plead(s, in.NowMs)
 			p.post(s, in)
+		} else if p.verdict == ratchet.Resetting {
+			// Until the ledger has its reset the node is a stranger, whom a flood can keep from catching up.
+			p.postRekey(s, in.NowMs)
 		}
 		p.tenure.answers.renew(in.NowMs)
 	}

@@ -69,6 +69,9 @@ func ReadKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, err er
 			return f, bytes.Equal(first, second), nil
 		}
 	}
+	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
+		return nil, false, fmt.Errorf("%s: %w", path, disk.ErrBlank)
+	}
 	return nil, false, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
 }
 

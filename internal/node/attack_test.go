@@ -56,7 +56,7 @@ func (c *cluster) gateways() []devnet.Process { return c.Where(devnet.Process.Is
 
 // Twenty nodes keep claiming to be far ahead, and sit on every request for blocks.
 func TestFalseHintsDoNotKeepADealerBehind(t *testing.T) {
-	c := newCluster(t, 4, 24).up()
+	c := newCluster(t, 4, 24).up().quiet()
 	sitting := c.Committee(c.ctx)
 	victim, liars := c.with(devnet.Dealer, sitting)[0], c.with(devnet.Standby, sitting)
 	c.stop(append(liars, victim)...)
@@ -131,7 +131,7 @@ func TestVotersDoNotDenyATradeAfterARestart(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	lucky, others := c.Nodes()[0], c.Nodes()[1:]
 	frozen := c.hideOutcome(lucky, func(h *ledger.Header) bool { return h.Trades > 0 })
-	c.up().save(1)
+	c.up().quiet().save(1)
 	c.stop(c.Nodes()...)
 	c.start(others...)
 

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/gateway"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -91,6 +92,29 @@ func (c *cluster) up() *cluster {
 		*m, err = client.Open(c.ProfileDir(devnet.MemberName(i)))
 		ok(c.t, err)
 		c.t.Cleanup((*m).Close)
+	}
+	return c
+}
+
+// quiet waits until the rekeys that follow the founding are over, and every node has their
+// last block. Until then a copy of a key file can go stale, and nodes differ in height.
+func (c *cluster) quiet() *cluster {
+	c.t.Helper()
+	rekeyed, height := make(map[sign.PublicKey]bool), uint64(0)
+	for len(rekeyed) < len(c.Nodes()) {
+		reply, err := c.Remote(c.Nodes()[0]).Blocks(c.ctx, remote.BlocksRequest{Height: height + 1, WaitMs: 1000})
+		ok(c.t, err)
+		for _, b := range reply.Blocks {
+			height = b.Header.Height
+			for _, note := range b.Body.Notes {
+				if r := handover.RekeyIn(note.Handover); r != nil && r.Draws > 0 {
+					rekeyed[r.Node] = true
+				}
+			}
+		}
+	}
+	for _, p := range c.Nodes() {
+		c.until(p, "saw the last rekey", func(s *remote.StatusReply) bool { return s.Height >= height })
 	}
 	return c
 }

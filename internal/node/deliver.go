@@ -186,8 +186,8 @@ func (n *node) post(_ context.Context, from peer.Caller, note *ledger.Note) ([]b
 	case refusal == "", refusal == code.Unavailable && note.Decree == nil:
 		// Honest nodes post only their own notes, and repeat them. So a winner that
 		// this dealer does not know of yet loses a second at most.
-		if v.mayPost(from, note) {
-			t.post(*note, from.Key)
+		if owner, ok := v.roomFor(from, note, err == nil); ok {
+			t.post(*note, owner)
 		}
 		if note.Decree != nil && note.Decree.Act == ledger.WriteOff {
 			t.proposedWriteOff.Store(&note.Decree.Lost)

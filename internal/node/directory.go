@@ -58,13 +58,21 @@ func (v *view) seatOf(from peer.Caller) (seat int, ok bool) {
 	return seat, ok && from.Standing == peer.Insider
 }
 
-// mayPost reports whether a caller has room on the agenda for a note. A node key is good
-// for the node's own rekey and for a dealer's request for a refresh, and for nothing else.
-func (v *view) mayPost(from peer.Caller, note *ledger.Note) bool {
+// roomFor says whose room on the agenda a caller's note takes, if any. The note is either
+// verified, or too early to be checked.
+//
+// A node key is good for the node's own rekey and for a dealer's request for a refresh.
+// A winner's verified note takes the room of the key that signed it, whoever brings it. That
+// winner may also sit, and the sitting seat's key, which gives an insider's standing, may be
+// lost or a thief's.
+func (v *view) roomFor(from peer.Caller, note *ledger.Note, verified bool) (owner sign.PublicKey, ok bool) {
 	if rekey := handover.RekeyIn(note.Handover); rekey != nil {
-		return rekey.IsReset() && v.gateways[from.Key] || !rekey.IsReset() && rekey.Node == from.Key
+		return from.Key, rekey.IsReset() && v.gateways[from.Key] || !rekey.IsReset() && rekey.Node == from.Key
 	}
-	return from.Standing == peer.Insider || handover.IsAsk(note.Handover) && v.dealsOrWon(from.Key)
+	if winner, ok := handover.WinnerKey(note.Handover); ok && verified {
+		return winner, true
+	}
+	return from.Key, from.Standing == peer.Insider || handover.IsAsk(note.Handover) && v.dealsOrWon(from.Key)
 }
 
 // standing gives a link a dealer's standing only by the seat's voting key, and a node's only

@@ -70,6 +70,14 @@ func TestKeysStolenAfterTheFoundingForgeNoLedger(t *testing.T) {
 			t.Errorf("the founding key %v is still there", key)
 		}
 	}
+	for _, p := range c.Processes {
+		for _, key := range c.keys(p) {
+			delete(loot, key.Public())
+		}
+	}
+	if len(loot) > 0 {
+		t.Errorf("%d keys lie outside the processes' key files", len(loot))
+	}
 }
 
 // A bare quorum founds the ledger, although each is restarted on the way and one

@@ -57,7 +57,7 @@ func TestVotersDoNotDenyAGrantThatMayBeInForce(t *testing.T) {
 	lucky := c.Nodes()[0]
 	var armed atomic.Bool
 	frozen := c.hideOutcome(lucky, func(*ledger.Header) bool { return armed.Load() })
-	c.up().save(1)
+	c.up().quiet().save(1)
 	c.whole(c.Nodes()...)
 	holder, key := c.holder(devnet.MemberName(2))
 	if _, err := holder.ReadReceipt(c.ctx, c.saved[0].Receipt); !errors.Is(err, client.ErrNotAuthorized) {

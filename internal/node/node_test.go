@@ -147,7 +147,7 @@ func TestAFailedSyncStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 }
 
 func TestEachMethodRefusesJunkAndTheWrongSender(t *testing.T) {
-	c := newCluster(t, 4, 8).up()
+	c := newCluster(t, 4, 8).up().quiet()
 	sitting := c.Committee(c.ctx)
 	dealer, standby := c.with(devnet.Dealer, sitting)[0], c.with(devnet.Standby, sitting)[0]
 	c.save(1)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -66,12 +68,22 @@ func TestEarlyBallotsAreHeldOnlyAmongDealers(t *testing.T) {
 	}
 }
 
+// hearsWhisper reports whether the handler passes a late opening on. The node has no keeper
+// meanwhile, so passing it on panics.
+func (n *node) hearsWhisper(from peer.Caller) (heard bool) {
+	keeper := n.keeper
+	defer func() { n.keeper, heard = keeper, recover() != nil }()
+	n.keeper = nil
+	n.whisper(context.Background(), from, new(remote.Whispered))
+	return false
+}
+
 func TestOnlyDealersHaveRoomForLateOpenings(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	dealers := l.State.Committee.Seats
 	n := bare(l, dealers[0].Key)
 	for from, want := range map[sign.PublicKey]bool{{1}: false, l.Gateway.Public(): false, dealers[1].Key: true} {
-		if _, seated := n.now().seatOf(n.caller(from)); seated != want {
+		if n.hearsWhisper(n.caller(from)) != want {
 			t.Errorf("%v should be heard: %v", from, want)
 		}
 	}
@@ -99,7 +111,7 @@ func TestANodeKeyDoesNotSpeakForASeat(t *testing.T) {
 	early := ledger.Note{Handover: next.Sign(1, sign.NewKey(), new(handover.Enough))}
 	n.post(t.Context(), thief, &early)
 	n.ballot(t.Context(), thief, binary.BigEndian.AppendUint64([]byte{1}, l.State.Committee.Epoch))
-	_, whispers := n.now().seatOf(thief)
+	whispers := n.hearsWhisper(thief)
 	if own.agenda.Knows(early.Hash(), time.Now()) || len(n.early.release(func() {})) > 0 || whispers {
 		t.Error("a note, a vote or a late opening was taken under the node key")
 	}

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -115,6 +116,28 @@ func TestAProofHoldsOnlyWhereItWasMade(t *testing.T) {
 			t.Errorf("%s proof was taken", name)
 		}
 		io.Copy(io.Discard, conn) // returns when the server closes the link
+	}
+}
+
+// Keys change while links are being dialled. Whichever comes first, each end hears the last.
+func TestNoIntroductionIsLostInAHandshake(t *testing.T) {
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	server.Handle(vote, func(context.Context, Caller, []byte) ([]byte, error) { return nil, nil })
+	for range 100 {
+		client, _ := start(t, sign.NewKey(), "")
+		id, key := sign.NewKey().Public(), sign.NewKey()
+		admitsOnly(server, id, key)
+		client.Up(to)
+		for range rand.IntN(20) {
+			server.Show(to.Key, sign.NewKey())
+			client.Show(id, sign.NewKey())
+		}
+		server.Show(to.Key, key)
+		client.Show(id, key)
+		to.Holds = key.Public()
+		eventually(t, "the server's last key is heard", func() bool { return client.Up(to) })
+		want(t, "", errOf(client.Call(t.Context(), to, vote, nil)))
+		client.Close()
 	}
 }
 
