@@ -61,3 +61,26 @@ Only the formats are built. The code holds one vault key and one chain key, and 
 the whole committee, and not of "all else" as in the study, so that a verifier can hash the bytes as they came.
 
 `sealed status` takes the list of overdue nodes from 22 dealers' word. Putting the table of keys into the header's digest would prove it, but would change that digest with every rekey, and have every follower fetch the registry again.
+
+## Attacked independently on clusters
+
+Someone who had not written the ratchet ran it on whole clusters (`internal/lab/theft`, and `keys_test.go` in `internal/node`), and read the links and the keeper as an attacker.
+
+**What broke.**
+
+- **A winner that had lost its sitting seat's key was not heard.** A sitting dealer's standing came only from that key, and accepts needed standing. With four seats, one wiped dealer that was drawn again and one liar
+  among the winners made the draw lapse, although the wiped one does not count in the next committee. Taking the accept under the node key was not enough: a thief with the lost voting key then filled that ID's room with early notes.
+  So a verified accept or complaint takes the room of the key that signed it.
+- **A reset waited for its node to catch up.** A node with no key is a stranger, and strangers share 32 links, so the attack on strangers' notes had only moved to their fetches. A reset needs no state, and now goes at once.
+- **A crash after a reset was taken up left the file for good.** It kept a key, and the next `sealed operator reset` refused to overwrite it. The node now erases a spent reset when it starts.
+- **Strangers could queue work at a gateway.** Each reset hashed all the pools under one lock, and while no dealer served the registry each waited its turn for a fetch of 5 s, also after its caller had hung up. Callers now share one fetch.
+
+**What held.** Power cuts at each of the 40 writes of a round's two rekeys, on one node and on all, raised no alarm. Proofs could not be replayed, relayed or reflected, and no introduction was lost in a handshake.
+Floods under retired keys and by 300 strangers displaced no link that had standing. Each test was seen to fail with a bug planted in what it covers: a key that never changes, no alarm, no reset, a note sent before the key file is saved,
+an erasure before the closing block is durable, a late winner's key not saved, columns or blocks only under a known key, heights that count under any key, standing by the ID, and one room for all links.
+
+**Reasoned, and not measured.** A node that starts a round behind takes most callers for strangers. If it has been drawn meanwhile, 63 dealers share its 32 places, and evict each other until it has caught up. It fetches on links of its own,
+so this should cost handshakes, and up to a second of its votes.
+
+**Two rare failures of older tests** came from the rekeys after the founding, which the tests did not wait for. One copied a standby's key just before it was replaced. The other forbade all fetches of blocks while a dealer could still be a block of rekeys behind.
+We found both causes by reading, and did not reproduce either. Those tests now begin on a quiet ledger.
