@@ -165,3 +165,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A reset waited for its node to catch up, which a flood of strangers can prevent | the same attack | the same | `TestAResetGetsInThoughNoStrangerIsAnswered` |
 | A crash while a reset was taken up left its file and key for good, in the way of the next reset | the same attack | the same | `TestPowerFailsWhileAResetIsTakenUp` |
 | Strangers who posted resets and hung up queued fetches of the registry at a gateway, ahead of true resets | reading the code | the same | `TestStrangersQueueNoFetchesOfTheRegistry` |
+| A past committee's keys could end a stream or deny a trade, for a client that knew a later committee (Go and TypeScript) | [an independent attack](completeness.md#attacked-independently) | "Refuse proofs by a committee that has left, notice grants between runs, and end on a busy ledger" | `TestAStreamRefusesFalseProofsOfItsEnd`, `TestLookupBelievesOnlyAProvenAbsence` |
+| `settle --out` succeeded on a file that lacked a trade which a grant, issued between two runs, covered | reading the code | the same | `TestTranscripts/extended` |
+| `settle` and `find` never ended on a ledger that made blocks faster than they fetched them | [an independent attack](completeness.md#attacked-independently) | the same | `TestAStreamEndsOnABusyLedger` |

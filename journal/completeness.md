@@ -53,3 +53,25 @@ reported an outage that was over. `TestSettleDoesNotPassOverAGrantThatDealersMis
 - A stream that follows cannot tell an idle ledger from gateways that all hold blocks back. It claims nothing meanwhile.
 - `unknown_member`, `unauthenticated`, `throttled` and `malformed` are said if every gateway says so. They are about the gateways' service, and not about the ledger.
 - The progress bar of `settle`.
+
+## Attacked independently
+
+A reviewer who had not written this part attacked it, and broke three things. Each test failed before its cure.
+
+| What broke | Cure | Test |
+|---|---|---|
+| A proof could be of any epoch. With 43 voting keys of any past committee, one gateway ended a stream at a block of its choice, or denied a saved trade, even for a client that knew a later committee. Blocks and receipts were already safe from this. | Go and TypeScript take a proof only from the latest committee that they know. At a handover that can cost one more try. | `TestAStreamRefusesFalseProofsOfItsEnd`, `TestLookupBelievesOnlyAProvenAbsence` |
+| `settle --out` exited 0 on a file that lacked a covered trade, if the grant came between two runs. It did so even right after it had failed with `grant_extended`. | A run finds the file's gaps, and holds them against the registry of a proven tip. | `TestTranscripts/extended`, `TestResumeNoticesAGrantForWhatWasPassedOver`, `TestAFileKnowsWhichPositionsItLacks` |
+| A stream asked for its end only when a gateway had no more blocks. On a busy ledger that never happens to a reader that is slower than the ledger, or more than a block's time away, so `settle` and `find` never ended. | The stream asks for the proof from its start, beside its other work. | `TestAStreamEndsOnABusyLedger` |
+
+There were three ways to learn a file's gaps. Reading it all costs more each year. A second file can fall out of step with it, and one that is too old hides a gap.
+So each line counts the trades so far. Where position and count rise alike there is no gap, and bisection finds the others. A file without gaps costs no further read, and needs no quorum to resume.
+
+**What held.** `TestStreamsAndLookUpsSucceedBesideLiars` has f dealers stay silent or claim false tips, one gateway of two deny every trade, and a stranger flood the honest dealers with
+challenges, while trades are saved and the committee changes. With 64 seats (`-attest-seats 64`), in one run on a crowded machine, the slowest of 11 short settlements took 0.55 s and the slowest denial 2.3 s.
+The load was light: one trade at a time. By reading alone, we found no false claim from a dealer that has lost its signing record, since it waits for the two blocks that it may have signed,
+nor from one with a damaged history, since it applies no block without its manifests and waits for the height in its record.
+
+**The tests that were changed** each failed on a bug that was planted for it: passing over without proof, ending on a gateway's word, passing over what dealers withhold, believing a gateway's
+`unknown_id`, and giving up on a gateway that is still at work. `TestADealerDoesNotDenyATradeAcrossAHandover` could skip itself if its dealer was slow to vote. The closing block now needs
+that vote, and the test fails both without the wait for the block and without the check of the epoch.
