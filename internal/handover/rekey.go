@@ -36,6 +36,9 @@ func RekeyIn(note []byte) *Rekey {
 	return rekey
 }
 
+// KeyEntry returns what the ledger knows of a node's key, or nil. The caller must not change it.
+func (s *State) KeyEntry(id sign.PublicKey) *ratchet.Entry { return s.keys.Entry(id) }
+
 // NodeKey returns the current key of a node that the ledger lists.
 func (s *State) NodeKey(id sign.PublicKey) sign.PublicKey { return s.keys.Entry(id).Key }
 

@@ -39,7 +39,7 @@ func (e *Experiment) TapEvery() int {
 func Tap(c *devnet.Cluster, processes []devnet.Process, every int) (err error) {
 	for _, p := range processes {
 		err = errors.Join(err, tap.Arm(c.ConfigPath(p), tap.Config{
-			Dir: tapDir(c, p), Data: dataDir(c, p), FoundingKey: c.FoundingKeyPath(p), Ledger: c.Genesis.ID(), Every: every,
+			Dir: tapDir(c, p), Data: dataDir(c, p), KeyFile: c.KeyPath(p), FoundingKey: c.FoundingKeyPath(p), Ledger: c.Genesis.ID(), Every: every,
 		}))
 	}
 	return err
@@ -77,6 +77,7 @@ func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findin
 	if err := check.Receipts(h, c.Genesis, order, f); err != nil {
 		return err
 	}
+	check.NodeKeys(ctx, h, order, nodes, len(nodes) == len(c.Nodes()), f)
 	e.Log.Info("checked the history", "after", time.Since(began).Round(time.Millisecond))
 
 	seed, err := c.Seed()
@@ -89,7 +90,7 @@ func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findin
 	}
 	e.Log.Info("read again", "after", time.Since(began).Round(time.Millisecond))
 
-	suspects, err := e.suspects(ctx, h)
+	suspects, err := e.suspects(ctx, h, order)
 	if err != nil {
 		return err
 	}
@@ -99,6 +100,9 @@ func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findin
 	if len(suspects) == 0 {
 		f.Skip("P12: this machine has no taps")
 		return ctx.Err()
+	}
+	if err := check.Alarms(h, suspects, f); err != nil {
+		return err
 	}
 	scratch, err := os.MkdirTemp(filepath.Dir(c.DataDir(c.Processes[0])), "checking-")
 	if err != nil {
@@ -163,13 +167,23 @@ func lostDisk(h *history.History, name string) (times []time.Time) {
 	return times
 }
 
+// usurped returns the epochs in which a node's seat had a thief's keys.
+func usurped(h *history.History, order *check.Order, name string) (epochs []uint64) {
+	for _, l := range h.Theft().Loot {
+		if l.Node == name && l.Source != history.Copied && l.Epoch <= order.Sitting() && l.SitsIn(order.Committees[l.Epoch]) {
+			epochs = append(epochs, l.Epoch)
+		}
+	}
+	return epochs
+}
+
 // suspects returns the processes whose evidence is on this machine.
-func (e *Experiment) suspects(ctx context.Context, h *history.History) (suspects []*check.Suspect, err error) {
+func (e *Experiment) suspects(ctx context.Context, h *history.History, order *check.Order) (suspects []*check.Suspect, err error) {
 	c := e.Cluster
 	for _, p := range c.Processes {
 		s := &check.Suspect{
-			Name: p.Name, Data: dataDir(c, p), Log: c.LogPath(p), Vigil: tap.Vigil(tapDir(c, p)),
-			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name),
+			Name: p.Name, Data: dataDir(c, p), KeyFile: c.KeyPath(p), Log: c.LogPath(p), Vigil: tap.Vigil(tapDir(c, p)),
+			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name), Usurped: usurped(h, order, p.Name),
 		}
 		if s.Lives, err = tap.Lives(tapDir(c, p)); err == nil {
 			s.Metrics, suspects = metrics(ctx, p), append(suspects, s)

@@ -14,7 +14,7 @@ import (
 	"tidewater.example/sealed/internal/share"
 )
 
-const recordFormat = "sealed-lab record 2"
+const recordFormat = "sealed-lab record 3"
 
 // A Record is what one part of an experiment saw.
 type Record struct {

@@ -34,6 +34,7 @@ const (
 type Suspect struct {
 	Name      string
 	Data, Log string // paths; a gateway has no data
+	KeyFile   string // the path of a node's
 	Lives     []tap.Life
 	Vigil     string // the path of its journal
 	Metrics   []byte // as it serves them at the end
@@ -41,6 +42,7 @@ type Suspect struct {
 	Lied     bool
 	Sound    bool        // it never lied, and has recovered from every fault
 	LostDisk []time.Time // when it was wiped or rolled back
+	Usurped  []uint64    // the epochs in which its seat had a thief's keys
 }
 
 // Secrets returns the last version seen of the secrets with which s sat in an
@@ -158,7 +160,7 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		}
 		if logs[ack.Epoch] == nil {
 			from, k := next.Found, a.order.seated(secrets, ack.Epoch)
-			if k == nil && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
+			if k == nil && holdsClosing(history, ack.Epoch) && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
 				from, k, retired[ack.Epoch] = life.Held, s.Secrets(a.order, ack.Epoch), true
 			}
 			if k == nil {
@@ -186,6 +188,13 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		}
 	}
 	return nil
+}
+
+// holdsClosing reports whether a disk has the block that closed an epoch. Only then may it
+// lack that epoch's keys.
+func holdsClosing(history *store.Store, epoch uint64) bool {
+	tip := history.Tip()
+	return tip != nil && (tip.Header.Epoch > epoch || tip.Header.Epoch == epoch && tip.Header.Closes())
 }
 
 func (a *diskAudit) collect(history *store.Store, ack *tap.Ack, refused batch.Bitmap, shares []group.Scalar, who string) {

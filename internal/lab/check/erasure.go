@@ -17,14 +17,16 @@ const (
 	erasedLate    = "P12: a retired epoch's secrets outlived the deadline"
 	erasureUnseen = "P12: there is no evidence of an erasure in time"
 
-	// Grace is the 10 s that are promised, and time for a busy node to act.
-	Grace = 15 * time.Second
+	// Promptly is the time for a busy node to act on what is due at once.
+	Promptly = 5 * time.Second
+	// Grace is the 10 s for which key shares stay, and that time.
+	Grace = 10*time.Second + Promptly
 )
 
 // Erasures holds every honest node to the deadline for every epoch that is over, by
 // what its vigil saw on the live disk. It waits for those that are still in their grace.
 func Erasures(ctx context.Context, o *Order, suspects []*Suspect, f *Findings) ([]history.Erasure, error) {
-	retired := o.Sealed[len(o.Sealed)-1].Header.Epoch
+	retired := o.Sitting()
 	erasures := make([]history.Erasure, retired)
 	for _, s := range suspects {
 		if s.Data == "" || s.Lied {
@@ -65,7 +67,7 @@ func (s *Suspect) awaitErasure(ctx context.Context, retired uint64, deadline tim
 		if len(looks) > 0 {
 			last = looks[len(looks)-1]
 		}
-		gone := last.Tip >= retired && !slices.ContainsFunc(last.Holds, func(epoch uint64) bool { return epoch < retired })
+		gone := last.Sitting >= retired && !slices.ContainsFunc(last.Holds, func(epoch uint64) bool { return epoch < retired })
 		if gone || late || !s.Sound || !follow.Sleep(ctx, 250*time.Millisecond) {
 			return looks, ctx.Err()
 		}
@@ -83,12 +85,16 @@ func (o *Order) erasuresOf(s *Suspect, looks []vigil.Look, erasures []history.Er
 	for epoch := range uint64(len(erasures)) {
 		e, stay := &erasures[epoch], vigil.StayOf(epoch, looks, s.LostDisk)
 		keyed := slices.ContainsFunc(o.Committees[epoch].Seats, func(seat committee.Seat) bool { return seat.Name == s.Name && !seat.Keyless() })
+		keyed = keyed && !slices.Contains(s.Usurped, epoch)
+		e.SlowestSecrets = max(e.SlowestSecrets, stay.SecretsOverstayed)
 		if stay.Overstayed > e.Slowest {
 			e.Slowest, e.SlowestNode = stay.Overstayed, s.Name
 		}
 		switch {
+		case stay.SecretsOverstayed > Promptly:
+			f.Add(erasedLate, "%s ran for %v with its keys of epoch %d and the closing block", s.Name, stay.SecretsOverstayed.Round(100*time.Millisecond), epoch)
 		case stay.Overstayed > Grace:
-			f.Add(erasedLate, "%s ran for %v with those of epoch %d and a later block", s.Name, stay.Overstayed.Round(100*time.Millisecond), epoch)
+			f.Add(erasedLate, "%s ran for %v with key shares of epoch %d and the closing block", s.Name, stay.Overstayed.Round(100*time.Millisecond), epoch)
 		case !stay.Gone && !s.Sound:
 			if keyed {
 				e.Excused++

@@ -13,17 +13,20 @@ import (
 	"tidewater.example/sealed/internal/lab/vigil"
 )
 
-// life returns a look for each second of a life: s if the node sits in epoch 0, r if
-// it has retired and holds the secrets, g if they are gone, and e if the disk is empty.
-// At a dot the vigil does not look.
+// life returns a look for each second of a life: s if the node sits in epoch 0, k if
+// it has the closing block and still its keys, r if only key shares are left, g if all is
+// gone, and e if the disk is empty. At a dot the vigil does not look.
 func life(start int64, seconds string) (looks []vigil.Look) {
 	for i, state := range seconds {
 		l := vigil.Look{Life: start, Began: time.Duration(i) * time.Second, Ended: time.Duration(i) * time.Second}
-		if state == 's' || state == 'r' {
+		if strings.ContainsRune("sk", state) {
+			l.Secrets = []uint64{0}
+		}
+		if strings.ContainsRune("skr", state) {
 			l.Holds = []uint64{0}
 		}
-		if state == 'r' || state == 'g' {
-			l.Tip = 1
+		if strings.ContainsRune("krg", state) {
+			l.Sitting = 1
 		}
 		if state != '.' {
 			looks = append(looks, l)
@@ -42,19 +45,23 @@ func TestErasureIsHeldToItsDeadline(t *testing.T) {
 		want          string
 		timed         int
 	}{
-		"in time":                   {first: "ss" + r(10) + "g", timed: 1},
-		"at the deadline":           {first: "ss" + r(14) + "g", timed: 1},
-		"late":                      {first: "ss" + r(15) + "g", want: erasedLate},
-		"never":                     {first: "ss" + r(30), want: erasedLate},
-		"in time, across a restart": {first: "ss" + r(6), second: r(4) + "g", timed: 1},
-		"late, across a restart":    {first: "ss" + r(9), second: r(9) + "g", want: erasedLate},
-		"gone, and back":            {first: "ss" + r(10) + "gg", second: r(10) + "g", want: erasedLate},
-		"down through the handover": {first: "ss", second: strings.Repeat("s", 40) + r(10) + "g", timed: 1},
-		"late, and then dead":       {first: "ss" + r(20), alter: dead, want: erasedLate},
-		"dead within the grace":     {first: "ss" + r(3), alter: dead},
-		"rolled back":               {first: "ss" + r(10) + "g", second: "ss" + r(10) + "g", alter: lostDisk, timed: 1},
-		"late, and then wiped":      {first: "ss" + r(20), second: "eg", alter: lostDisk, want: erasedLate},
-		"wiped while it sat":        {first: "ss", second: "eg", alter: lostDisk},
+		"in time":                     {first: "ss" + r(10) + "g", timed: 1},
+		"at the deadline":             {first: "ss" + r(14) + "g", timed: 1},
+		"late":                        {first: "ss" + r(15) + "g", want: erasedLate},
+		"keys in time":                {first: "sskkkkrrg", timed: 1},
+		"keys late":                   {first: "sskkkkkrrg", want: erasedLate},
+		"keys late, across a restart": {first: "sskkk", second: "kkkrg", want: erasedLate},
+		"its seat was a thief's":      {first: "eeg", alter: func(s *Suspect) { s.Usurped = []uint64{0} }},
+		"never":                       {first: "ss" + r(30), want: erasedLate},
+		"in time, across a restart":   {first: "ss" + r(6), second: r(4) + "g", timed: 1},
+		"late, across a restart":      {first: "ss" + r(9), second: r(9) + "g", want: erasedLate},
+		"gone, and back":              {first: "ss" + r(10) + "gg", second: r(10) + "g", want: erasedLate},
+		"down through the handover":   {first: "ss", second: strings.Repeat("s", 40) + r(10) + "g", timed: 1},
+		"late, and then dead":         {first: "ss" + r(20), alter: dead, want: erasedLate},
+		"dead within the grace":       {first: "ss" + r(3), alter: dead},
+		"rolled back":                 {first: "ss" + r(10) + "g", second: "ss" + r(10) + "g", alter: lostDisk, timed: 1},
+		"late, and then wiped":        {first: "ss" + r(20), second: "eg", alter: lostDisk, want: erasedLate},
+		"wiped while it sat":          {first: "ss", second: "eg", alter: lostDisk},
 
 		"no journal":                 {want: erasureUnseen},
 		"copied before the handover": {first: "sss", want: erasureUnseen},

@@ -13,9 +13,12 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -36,6 +39,7 @@ type Order struct {
 	Ledger     digest.Hash
 	Sealed     []*ledger.Block
 	Committees []*committee.Committee // by epoch
+	Rekeys     []*ratchet.Note        // with the resets
 	ReachedAt  time.Time              // by then, every sound node had the last block
 
 	sequel  *sequel
@@ -51,7 +55,7 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 	orders := make([]Order, len(sample))
 	for i, n := range sample {
 		orders[i] = Order{Ledger: g.ID(), Committees: []*committee.Committee{g.Founders()}, batches: make(map[batch.ID]*ordering)}
-		orders[i].sequel = &sequel{from: nodes[n], chain: ledger.NewChain(g)}
+		orders[i].sequel = &sequel{from: nodes[n], chain: ledger.NewChain(g), draws: make(map[sign.PublicKey]uint64)}
 		whole.Go(func() error {
 			if err := follow.Walk(ctx, nodes[n], g, orders[i].add); err != nil {
 				f.Add(logUnreadable, "%s: %v", nodes[n].Name, err)
@@ -102,6 +106,7 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	}
 	o.keep(b, manifests)
 	o.sequel.add(b)
+	o.Rekeys = append(o.Rekeys, rekeysIn(b)...)
 	noted := history.Block{Height: h.Height, Epoch: h.Epoch, Time: time.UnixMilli(int64(h.TimeMs)), First: h.First, Trades: uint64(h.Trades)}
 	for i := range b.Body.Notes {
 		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))
@@ -115,6 +120,18 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	}
 	return nil
 }
+
+func rekeysIn(b *ledger.Block) (notes []*ratchet.Note) {
+	for i := range b.Body.Notes {
+		if rekey := handover.RekeyIn(b.Body.Notes[i].Handover); rekey != nil {
+			notes = append(notes, &rekey.Note)
+		}
+	}
+	return notes
+}
+
+// Sitting returns the epoch that sits after the last block. All before it have closed.
+func (o *Order) Sitting() uint64 { return uint64(len(o.Committees) - 1) }
 
 // weigh notes what a block spends on certificates.
 func (o *Order) weigh(noted *history.Block, b *ledger.Block) {

@@ -10,19 +10,17 @@ import (
 	"tidewater.example/sealed/internal/remote/remotetest"
 )
 
-func TestOnlyALaterCommitteesBlockRetiresAnEpoch(t *testing.T) {
+func TestOnlyItsClosingBlockRetiresAnEpoch(t *testing.T) {
 	idle := func(l *ledgertest.Ledger) *ledger.Block { return l.Add(ledger.Proposal{}) }
 	closed := func(l *ledgertest.Ledger) *ledger.Block { l.Handover(); return l.Blocks[len(l.Blocks)-1] }
-	signed := func(l *ledgertest.Ledger) *ledger.Block { l.Handover(); return idle(l) }
-	forged := func(l *ledgertest.Ledger) *ledger.Block { b := signed(l); b.Header.TimeMs++; return b }
+	forged := func(l *ledgertest.Ledger) *ledger.Block { b := closed(l); b.Header.TimeMs++; return b }
 	for name, c := range map[string]struct {
 		then  func(*ledgertest.Ledger) *ledger.Block // once the order is read
 		after time.Duration                          // from that block to the look at a disk
 		want  bool
 	}{
-		"a handover just before the look": {signed, time.Millisecond, true},
-		"a handover just after it":        {signed, -time.Millisecond, false},
-		"a close, but no block after it":  {closed, time.Hour, false},
+		"a handover just before the look": {closed, time.Millisecond, true},
+		"a handover just after it":        {closed, -time.Millisecond, false},
 		"a block with no true seal":       {forged, time.Hour, false},
 		"no handover":                     {idle, time.Hour, false},
 	} {

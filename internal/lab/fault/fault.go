@@ -20,7 +20,9 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/power"
+	"tidewater.example/sealed/internal/lab/thief"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 )
 
@@ -122,8 +124,9 @@ func (d *Director) play(ctx context.Context, f, earlier *fault, over <-chan stru
 		}
 		defer d.forgetDisks(f)
 	}
-	if d.sleep(ctx, f.At.Duration()); f.Kind == workload.Handover {
-		return d.handOver(ctx, f)
+	d.sleep(ctx, f.At.Duration())
+	if f.Kind == workload.Handover || f.Kind == workload.Theft {
+		return d.playRounds(ctx, f)
 	}
 	if earlier != nil {
 		<-earlier.picked
@@ -170,10 +173,37 @@ func (f *fault) roll() (names []string) {
 	return names
 }
 
-// handOver calls the next round, and waits until its committee has signed a block.
-func (d *Director) handOver(ctx context.Context, f *fault) error {
+// playRounds plays a fault that has no victims of the Director's choosing: one handover, or a theft.
+func (d *Director) playRounds(ctx context.Context, f *fault) (err error) {
 	f.Began = time.Since(d.start)
 	d.log.Info("fault", "at", f.Began.Round(time.Millisecond), "kind", f.Kind)
+	if f.Kind == workload.Theft {
+		f.Theft, err = d.steal(ctx, f)
+	} else {
+		err = d.handOver(ctx)
+	}
+	if err == nil {
+		f.Ended = time.Since(d.start)
+	}
+	return err
+}
+
+// steal spreads a thief's rounds evenly over the rest of the load.
+func (d *Director) steal(ctx context.Context, f *fault) (*history.Theft, error) {
+	if len(d.local) < len(d.cluster.Processes) {
+		return nil, errors.New("the thief reads the nodes' files, so all must be on one machine")
+	}
+	c := thief.Config{Cluster: d.cluster, Log: d.log, Handover: d.handOver, State: func() *ledger.State { return d.ledger.sight().State }}
+	length := (d.workload.Duration() - f.At.Duration()) / time.Duration(f.Rounds)
+	for round := range f.Rounds {
+		c.Rounds = append(c.Rounds, d.start.Add(f.At.Duration()+time.Duration(round)*length))
+	}
+	return thief.Run(ctx, c)
+}
+
+// handOver calls the next round, and waits until its committee has signed a block.
+func (d *Director) handOver(ctx context.Context) error {
+	began := time.Now()
 	before := d.ledger.sight().State
 	calling, stop := context.WithCancel(ctx)
 	defer stop()
@@ -192,8 +222,7 @@ func (d *Director) handOver(ctx context.Context, f *fault) error {
 		s := d.ledger.sight().Handover.Status()
 		return fmt.Errorf("%w (%v: %s%s)", err, s.Phase, s.Waiting, s.Lapse)
 	}
-	f.Ended = time.Since(d.start)
-	d.log.Info("handed over", "took", (f.Ended - f.Began).Round(time.Millisecond))
+	d.log.Info("handed over", "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
 
@@ -223,7 +252,7 @@ func Merge(w *workload.Workload, machines [][]history.Fault) []history.Fault {
 		felt := slices.ContainsFunc(all.Victims, func(v history.Victim) bool {
 			return v.Effect > 0 || all.Kind.Stops() && !v.WasDown || all.Kind == workload.WipeDisk || all.Kind == workload.OldDisk
 		})
-		if !felt && all.Kind != workload.Handover {
+		if !felt && all.Kind != workload.Handover && all.Kind != workload.Theft {
 			all.Failure = cmp.Or(all.Failure, "all its victims were down")
 		}
 	}

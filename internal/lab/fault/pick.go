@@ -38,6 +38,8 @@ func Check(w *workload.Workload, c *devnet.Cluster) error {
 			return code.BadConfig.Errorf("faults[%d] needs %d %s, but there are %d; start more, or scale it in a copy of the workload", i, max(1, f.Count), f.Who, size)
 		case f.Who == workload.Gateways && (f.Kind == workload.WipeDisk || f.Kind == workload.OldDisk):
 			return code.BadConfig.Errorf("faults[%d] is %s, but gateways have no disk", i, f.Kind)
+		case f.Kind == workload.Theft && c.Genesis.Size().Faulty() == 0:
+			return code.BadConfig.Errorf("faults[%d] is %s, but %d dealers tolerate no thief; start at least 4", i, f.Kind, dealers)
 		case f.Liar != "" && (!slices.Contains(liars, liar.Name(f.Liar)) || f.Who == workload.All):
 			return code.BadConfig.Errorf("faults[%d].liar is %q; it must be one of %q, and who must not be all", i, f.Liar, liars)
 		}

@@ -14,6 +14,7 @@ type Fault struct {
 	workload.Fault
 	Began, Ended time.Duration // Ended is zero if the victims never recovered
 	Victims      []Victim
+	Theft        *Theft // of a fault of that kind
 	Failure      string // why it did not take effect; empty if it did
 }
 

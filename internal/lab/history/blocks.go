@@ -16,9 +16,10 @@ type Block struct {
 
 // An Erasure sums up how the honest dealers of one epoch destroyed its secrets.
 type Erasure struct {
-	Epoch       uint64
-	Timed       int           // dealers that were seen to do so by the deadline
-	Excused     int           // dealers that lost their disks first, or never recovered from a fault
-	Slowest     time.Duration // from a later block on its disk, at most
-	SlowestNode string
+	Epoch          uint64
+	Timed          int           // dealers that were seen to do so by the deadline
+	Excused        int           // dealers that lost their disks first, or never recovered from a fault
+	Slowest        time.Duration // from the closing block on its disk until its key shares were gone too, at most
+	SlowestNode    string
+	SlowestSecrets time.Duration // likewise, until its keys and vault share were gone
 }

@@ -20,12 +20,25 @@ type Fault struct {
 	// ResumeMs runs from the end of a partition or a loss of power to the first
 	// receipt from a block that was proposed after it.
 	ResumeMs *Figure `json:"resume_ms,omitempty"`
+	Theft    *Theft  `json:"theft,omitempty"`
+}
+
+// A Theft counts what a moving attacker did. What came of it is among the report's checks.
+type Theft struct {
+	Rounds    int `json:"rounds"`
+	Copies    int `json:"copies"`
+	TakenOver int `json:"taken_over"`
+	Resets    int `json:"resets"`
+	OldRekeys int `json:"old_rekeys"`
 }
 
 func (r *Report) addFaults(h *history.History, blocks []history.Block) {
 	r.Faults = []Fault{}
 	for i, f := range h.Faults {
 		told := Fault{Kind: f.Kind, Who: f.Who, BeganMs: millis(f.Began), EndedMs: endless, Victims: f.Victims}
+		if t := f.Theft; t != nil {
+			told.Theft = &Theft{t.Rounds, t.Copies, len(t.TakenOver), t.Resets, len(t.OldRekeys)}
+		}
 		if f.Ended > 0 {
 			told.EndedMs = millis(f.Ended)
 			if f.Kind == workload.Partition || f.Kind == workload.PowerLoss {

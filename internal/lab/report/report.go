@@ -101,11 +101,12 @@ type Handover struct {
 
 // An Erasure says how the honest dealers of an epoch destroyed its secrets.
 type Erasure struct {
-	Epoch       uint64 `json:"epoch"`
-	Timed       int    `json:"timed"`
-	Excused     int    `json:"excused"`
-	SlowestMs   Figure `json:"slowest_ms"`
-	SlowestNode string `json:"slowest_node,omitempty"`
+	Epoch            uint64 `json:"epoch"`
+	Timed            int    `json:"timed"`
+	Excused          int    `json:"excused"`
+	SlowestMs        Figure `json:"slowest_ms"`
+	SlowestNode      string `json:"slowest_node,omitempty"`
+	SlowestSecretsMs Figure `json:"slowest_secrets_ms"` // for all but the key shares
 }
 
 // A Second is one point of a run's time series.
@@ -151,7 +152,7 @@ func New(run Run) *Report {
 		NotChecked: append([]string{}, run.NotChecked...), Erasures: []Erasure{},
 	}
 	for _, e := range run.Erasures {
-		r.Erasures = append(r.Erasures, Erasure{e.Epoch, e.Timed, e.Excused, millis(e.Slowest), e.SlowestNode})
+		r.Erasures = append(r.Erasures, Erasure{e.Epoch, e.Timed, e.Excused, millis(e.Slowest), e.SlowestNode, millis(e.SlowestSecrets)})
 	}
 	r.addTrades(run.History, run.Workload.Duration())
 	r.addBlocks(run.History, run.Blocks)

@@ -38,6 +38,9 @@ func (r *Report) WriteText(w io.Writer) error {
 			b.Sent, b.Saved, b.Refused, b.Throttled, b.BytesPerBadTrade, b.BytesPerGoodTrade)
 	}
 	for _, f := range r.Faults {
+		if t := f.Theft; t != nil {
+			line("thief", "%d rounds, %d copies; %d nodes taken over, %d reset; %d rekeys tried with old copies", t.Rounds, t.Copies, t.TakenOver, t.Resets, t.OldRekeys)
+		}
 		if f.ResumeMs != nil {
 			line("resumed", "%v ms after the %s that ended at %v ms", *f.ResumeMs, f.Kind, f.EndedMs)
 		}
@@ -47,7 +50,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	for _, e := range r.Erasures {
 		if e.Timed > 0 {
-			line("erased", "epoch %d on %d disks, the slowest within %v ms", e.Epoch, e.Timed, e.SlowestMs)
+			line("erased", "epoch %d on %d disks, secrets within %v ms, key shares within %v ms", e.Epoch, e.Timed, e.SlowestSecretsMs, e.SlowestMs)
 		}
 	}
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(r.Checked)), 4) {

@@ -27,9 +27,10 @@ func slot(b []byte) uint64 {
 	return binary.LittleEndian.Uint64(b) * 0x9e3779b97f4a7c15 >> (64 - filterBits)
 }
 
-// add ignores what is too short to be told from chance.
+// add ignores what is too short to be told from chance, and zeros, which stand for a key
+// that a late winner lacks and are found everywhere.
 func (n *needles[T]) add(secret []byte, label T) {
-	if len(secret) < needleSize {
+	if len(secret) < needleSize || [needleSize]byte(secret) == [needleSize]byte{} {
 		return
 	}
 	secret = secret[:needleSize]

@@ -87,6 +87,9 @@ func cloneEach[K comparable](m map[K]points) map[K]points {
 // ledger, and their key shares both from the traffic and from their disks.
 func (p *pool) add(traitors ...traitor) error {
 	for _, t := range traitors {
+		if t.Late {
+			continue // it has only a voting key, and zeros that would match every seat with no keys
+		}
 		own := spot{t.Epoch, t.Seat}
 		if t.Shares != nil {
 			p.vault[own] = t.Shares.Vault

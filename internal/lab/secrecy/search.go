@@ -8,14 +8,17 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/lab/check"
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -31,11 +34,40 @@ var memberName = regexp.MustCompile(`[ "=](m\d+|settlement)[ ":,]`)
 
 // A find is a thing that must not be found.
 type find struct {
-	what    string
-	member  bool           // a gateway may know it
-	owner   *check.Suspect // may have it in its secrets file,
-	retired bool           // until its epoch is over
+	what   string
+	member bool           // a gateway may know it
+	owner  *check.Suspect // may have it in the files that its uses allow
+	// A late winner votes with a node key, which then has both uses.
+	inSeat, asNodeKey use
 }
+
+// A use is a reason for a node to keep a secret in one of its files.
+type use int
+
+const (
+	never use = iota
+	ended     // the epoch has closed, or the ledger has replaced the key
+	lasting
+)
+
+// useIn returns the use that could allow f in a place of its owner's, and what it is to keep
+// f there once that has ended.
+func (f *find) useIn(place string) (u use, violation string) {
+	_, inKeyring := keyring.EpochOf(place)
+	switch {
+	case inKeyring && f.inSeat != never:
+		return f.inSeat, unerased
+	case strings.TrimSuffix(place, disk.DraftSuffix) == keyFilePlace && f.asNodeKey != never:
+		return f.asNodeKey, keyKept
+	}
+	return never, ""
+}
+
+// keyFilePlace names a node's key file in a violation. The files beside it are named alike.
+const (
+	besideKey    = "key folder's file "
+	keyFilePlace = besideKey + "key"
+)
 
 // search goes through every node's disk, and every process's traffic, log and metrics.
 func (r *Run) search(truth *loot) error {
@@ -76,18 +108,47 @@ func addScalars(n *needles[*find], f *find, scalars ...group.Scalar) {
 }
 
 func (r *Run) addDealers(n *needles[*find]) {
+	replaced := r.replacedKeys()
 	for _, s := range r.Suspects {
-		for _, life := range s.Lives {
-			for _, k := range life.Secrets {
-				f := &find{what: "a secret of " + s.Name, owner: s, retired: r.retired(k)}
-				n.add(k.Signing[:], f)
-				n.add(k.Storage[:], f)
-				if addScalars(n, f, k.Delivery, k.Resharing); k.Shares != nil {
-					addScalars(n, f, k.Shares.Vault, k.Shares.Draw)
-				}
+		for seed, f := range r.secretsOf(s, replaced) {
+			n.add(seed[:], f)
+			if f.asNodeKey == ended && mustErase(s) {
+				r.Checked("replaced_node_keys_searched_for", 1)
 			}
 		}
 	}
+}
+
+// secretsOf returns every secret that a node was seen to have, with its uses.
+func (r *Run) secretsOf(s *check.Suspect, replaced map[sign.PublicKey]bool) map[[32]byte]*find {
+	finds := make(map[[32]byte]*find)
+	of := func(secret [32]byte) *find {
+		if finds[secret] == nil {
+			finds[secret] = &find{what: "a secret of " + s.Name, owner: s}
+		}
+		return finds[secret]
+	}
+	unless := func(over bool) use {
+		if over {
+			return ended
+		}
+		return lasting
+	}
+	for _, life := range s.Lives {
+		for _, seed := range life.NodeKeys {
+			of(seed).asNodeKey = unless(replaced[sign.KeyFromSeed(seed).Public()])
+		}
+		for _, k := range life.Secrets {
+			secrets := [][32]byte{k.Signing, k.Storage, k.Delivery.Bytes(), k.Resharing.Bytes()}
+			if k.Shares != nil {
+				secrets = append(secrets, k.Shares.Vault.Bytes(), k.Shares.Draw.Bytes())
+			}
+			for _, secret := range secrets {
+				of(secret).inSeat = max(of(secret).inSeat, unless(r.retired(k)))
+			}
+		}
+	}
+	return finds
 }
 
 // addTrades adds what would open a trade, or be one more share of it than the
@@ -140,17 +201,15 @@ func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
 	scan := func(place, counter string, data []byte) {
 		r.Checked(counter, len(data))
-		_, inKeyring := keyring.EpochOf(place)
 		n.find(data, func(f *find) {
-			switch {
+			switch u, violation := f.useIn(place); {
 			case f.member && s.Data == "" && (place == "log" || place == tap.Submit):
 			case f.member:
 				r.Add(named, "%s, in the %s of %s", f.what, place, s.Name)
-			case f.owner == s && f.retired && mustErase(s):
-				r.Add(unerased, "one is in the %s of %s", place, s.Name)
-			case f.owner == s && inKeyring:
-			default:
+			case f.owner != s || u == never:
 				r.Add(exposed, "%s, in the %s of %s", f.what, place, s.Name)
+			case u == ended && mustErase(s):
+				r.Add(violation, "one is in the %s of %s", place, s.Name)
 			}
 		})
 	}
@@ -172,11 +231,20 @@ func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
 	if name := memberName.Find(log); name != nil {
 		r.Add(named, "%s is in the log of %s", name, s.Name)
 	}
-	return fs.WalkDir(os.DirFS(s.Data), ".", func(name string, d fs.DirEntry, err error) error {
+	limit := diskBudget / int64(len(r.Suspects))
+	return errors.Join(
+		eachFile(s.Data, limit, func(name string, data []byte) { scan(name, "disk_bytes_searched", data) }),
+		eachFile(filepath.Dir(s.KeyFile), limit, func(name string, data []byte) { scan(besideKey+name, "disk_bytes_searched", data) }),
+	)
+}
+
+// eachFile calls visit with the start of every file in or below dir.
+func eachFile(dir string, limit int64, visit func(name string, data []byte)) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
 		var data []byte
 		if err == nil && !d.IsDir() {
-			data, err = head(filepath.Join(s.Data, name), diskBudget/int64(len(r.Suspects)))
-			scan(name, "disk_bytes_searched", data)
+			data, err = head(filepath.Join(dir, name), limit)
+			visit(name, data)
 		}
 		if errors.Is(err, fs.ErrNotExist) { // the node is running
 			return nil

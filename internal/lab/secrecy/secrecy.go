@@ -5,11 +5,13 @@
 // then succeed by the same code, or the failure meant nothing. That control
 // also yields the true secrets, so every disk, log and message can be searched
 // for them, which stands for all the attacks that nobody thought of (search.go).
+// If the run had a thief, it tries the same with all that the thief got (moving.go).
 // Last, it looks for anything that two trades of one member share (links.go).
 package secrecy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +24,7 @@ import (
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -33,6 +36,7 @@ const (
 	named         = "P11: a node saw who a member is"
 	linked        = "P11: two trades of one member can be linked"
 	unerased      = "P12: a retired epoch's secrets are still there"
+	keyKept       = "P29: a node key that was replaced is still there"
 )
 
 const maxTargets = 1000
@@ -85,7 +89,11 @@ func (r *Run) Check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.afterTheGrace(ctx); err != nil {
+	if err := r.moving(); err != nil {
+		return err
+	}
+	r.awaitKeyFiles(ctx)
+	if err := r.afterTheClosing(ctx); err != nil {
 		return err
 	}
 	r.links()
@@ -215,18 +223,36 @@ func (r *Run) collude() (truth *loot, err error) {
 	return truth, nil
 }
 
-// retired reports whether a later committee than k's has signed a block.
-func (r *Run) retired(k *handover.Secrets) bool {
-	return k.Epoch < r.Order.Sealed[len(r.Order.Sealed)-1].Header.Epoch
+// retired reports whether k's epoch has closed.
+func (r *Run) retired(k *handover.Secrets) bool { return k.Epoch < r.Order.Sitting() }
+
+// replacedKeys returns the node keys that the ledger once listed, and no longer does.
+func (r *Run) replacedKeys() map[sign.PublicKey]bool {
+	replaced, current := make(map[sign.PublicKey]bool), make(map[sign.PublicKey]sign.PublicKey)
+	for _, note := range r.Order.Rekeys {
+		replaced[cmp.Or(current[note.Node], note.Node)] = true
+		current[note.Node] = note.Next
+	}
+	return replaced
+}
+
+// awaitKeyFiles gives the honest nodes their time to act on the order's last rekeys.
+func (r *Run) awaitKeyFiles(ctx context.Context) {
+	replaced := r.replacedKeys()
+	keeps := func(s *check.Suspect) bool {
+		return mustErase(s) && slices.ContainsFunc(tap.NodeKeysIn(s.KeyFile), func(key *sign.PrivateKey) bool { return replaced[key.Public()] })
+	}
+	for time.Since(r.Order.ReachedAt) < check.Promptly && slices.ContainsFunc(r.Suspects, keeps) && follow.Sleep(ctx, 250*time.Millisecond) {
+	}
 }
 
 // mustErase reports whether s is honest, and has had the chance to.
 func mustErase(s *check.Suspect) bool { return s.Data != "" && s.Sound }
 
-// afterTheGrace pools whatever all honest nodes still have of past epochs.
-func (r *Run) afterTheGrace(ctx context.Context) error {
+// afterTheClosing pools whatever all honest nodes still have of past epochs.
+func (r *Run) afterTheClosing(ctx context.Context) error {
 	var hoarders []traitor
-	for deadline := r.Order.ReachedAt.Add(check.Grace); ; {
+	for deadline := r.Order.ReachedAt.Add(check.Promptly); ; {
 		late := time.Now().After(deadline)
 		hoarders = nil
 		for _, s := range r.Suspects {

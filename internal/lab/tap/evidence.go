@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -32,6 +33,7 @@ type Life struct {
 	Start       time.Time
 	Found, Held Disk
 	Secrets     []*handover.Secrets // every version, oldest first
+	NodeKeys    [][32]byte          // the seeds of all that the key file was seen to hold
 	Acks        []Ack
 	Messages    []Message
 }
@@ -70,6 +72,8 @@ func (l *Life) read(record *gob.Decoder) {
 		switch e := new(entry); {
 		case record.Decode(e) != nil:
 			return
+		case e.NodeKey != nil:
+			l.NodeKeys = append(l.NodeKeys, *e.NodeKey)
 		case e.Ack != nil:
 			l.Acks = append(l.Acks, *e.Ack)
 		case e.Message != nil:
@@ -138,6 +142,15 @@ func parseSecrets(data []byte) []*handover.Secrets {
 
 // SecretsIn returns the secrets that a node's own folder holds now.
 func SecretsIn(data string) []*handover.Secrets { return parseSecrets(loadSecrets(data)) }
+
+// NodeKeysIn returns the keys that a node's key file holds now, or none if it cannot be read.
+func NodeKeysIn(keyFile string) []*sign.PrivateKey {
+	f, _, err := keyring.ReadKeyFile(disk.OS, keyFile)
+	if err != nil {
+		return nil
+	}
+	return f.Keys()
+}
 
 // Secrets returns the secrets on the disk.
 func (d Disk) Secrets() []*handover.Secrets {

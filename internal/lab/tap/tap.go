@@ -70,6 +70,7 @@ type Ack struct {
 // An entry of the record has one of its fields.
 type entry struct {
 	Secrets []byte
+	NodeKey *[32]byte
 	Ack     *Ack
 	Message *Message
 }
@@ -78,6 +79,7 @@ type entry struct {
 type Config struct {
 	Dir         string // for all its lives; on the file system of Data
 	Data        string // the node's folder, or empty for a gateway
+	KeyFile     string // a node's
 	FoundingKey string // its path
 	Ledger      digest.Hash
 	Every       int // one batch or message in this many is kept
@@ -142,12 +144,29 @@ func Attach(ctx context.Context, configPath string, o *daemon.Options) (context.
 		if err := vigil.Keep(ctx, t.Data, t.FoundingKey, Vigil(t.Dir), start, t.fail); err != nil {
 			return nil, err
 		}
+		seen := make(map[[32]byte]bool)
+		t.noteNodeKeys(seen)
 		go t.watchKeys(ctx)
+		go func() {
+			for follow.Sleep(ctx, glanceEvery) {
+				t.noteNodeKeys(seen)
+			}
+		}()
 	}
 	wrapNetwork, wrapService := o.Network, o.Service
 	o.Network = func(links peer.Network) peer.Network { return wrapNetwork(network{links, t}) }
 	o.Service = func(s api.GatewayServiceHandler) api.GatewayServiceHandler { return service{wrapService(s), t} }
 	return ctx, nil
+}
+
+// noteNodeKeys records those in the key file that are new.
+func (t *tap) noteNodeKeys(seen map[[32]byte]bool) {
+	for _, key := range NodeKeysIn(t.KeyFile) {
+		if seed := key.Seed(); !seen[seed] {
+			seen[seed] = true
+			t.write(entry{NodeKey: &seed})
+		}
+	}
 }
 
 func (t *tap) watchKeys(ctx context.Context) {

@@ -23,8 +23,10 @@ const (
 	checksumSize = 4 // before the contents of a small file
 	// A block's record has a marker, a version, a kind, a length, a checksum and a
 	// height, and then the version of the block's header.
-	epochAt    = 8 + 1 + 1 + 4 + 4 + 8 + 1
-	recordHead = epochAt + 8
+	epochAt = 8 + 1 + 1 + 4 + 4 + 8 + 1
+	// The header's hash of the next committee is zero unless the block closes its epoch.
+	nextAt     = epochAt + 3*8 + 32 + 8 + 2*4 + 2*32
+	recordHead = nextAt + 32
 
 	window = 64 << 10
 )
@@ -35,7 +37,7 @@ type folder struct {
 	founding string              // the path of epoch 0's secret, which lies elsewhere
 	secrets  map[[32]byte]uint64 // the epoch of each that was ever seen
 
-	epoch    uint64           // of the last block found
+	epoch    uint64           // that sits after the last block found
 	searched map[string]int64 // bytes, by segment
 }
 
@@ -50,9 +52,31 @@ func unlessGone(err error) error {
 	return err
 }
 
-// holds returns, in rising order, the epochs that have a folder of key shares, or a
-// secret in the bytes of any file at the top, or a founding key.
-func (f *folder) holds() (epochs []uint64, err error) {
+// holds returns, in rising order, the epochs that have a secret or a folder of key shares,
+// and those that have a secret.
+func (f *folder) holds() (epochs, secrets []uint64, err error) {
+	secrets, err = f.secretsHeld()
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, err := os.ReadDir(filepath.Join(f.dir, node.KeySharesDir))
+	if unlessGone(err) != nil {
+		return nil, nil, err
+	}
+	epochs = slices.Clone(secrets)
+	for _, entry := range entries {
+		var epoch uint64
+		if _, err := fmt.Sscanf(entry.Name(), "epoch-%d", &epoch); err == nil {
+			epochs = append(epochs, epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs), secrets, nil
+}
+
+// secretsHeld returns, in rising order, the epochs that have a secret in the bytes of any
+// file at the top, or a founding key.
+func (f *folder) secretsHeld() (epochs []uint64, err error) {
 	if _, err := os.Lstat(f.founding); err == nil {
 		epochs = append(epochs, 0)
 	} else if unlessGone(err) != nil {
@@ -77,15 +101,6 @@ func (f *folder) holds() (epochs []uint64, err error) {
 			}
 		}
 	}
-	if entries, err = os.ReadDir(filepath.Join(f.dir, node.KeySharesDir)); unlessGone(err) != nil {
-		return nil, err
-	}
-	for _, entry := range entries {
-		var epoch uint64
-		if _, err := fmt.Sscanf(entry.Name(), "epoch-%d", &epoch); err == nil {
-			epochs = append(epochs, epoch)
-		}
-	}
 	slices.Sort(epochs)
 	return slices.Compact(epochs), nil
 }
@@ -107,12 +122,12 @@ func (f *folder) learn(file []byte) {
 			f.secrets[scalars[i].Bytes()] = k.Epoch
 		}
 	}
-	delete(f.secrets, [32]byte{}) // which is what an overwritten file is full of
+	delete(f.secrets, [32]byte{}) // an overwritten file is full of zeros, and a late winner has them for the keys that it lacks
 }
 
-// tip returns the epoch of the last block in the history's log, synced or not. It
-// searches backwards, so a long history costs nothing.
-func (f *folder) tip() (uint64, error) {
+// sitting returns the epoch that sits after the last block in the history's log, synced or
+// not. It searches backwards, so a long history costs nothing.
+func (f *folder) sitting() (uint64, error) {
 	history := filepath.Join(f.dir, node.HistoryDir)
 	format, err := os.ReadFile(filepath.Join(history, "format"))
 	if err != nil || len(format) < 8 {
@@ -151,7 +166,11 @@ func (f *folder) search(path string, blockStart []byte) (done bool, err error) {
 		}
 		whole := max(0, len(data)-recordHead+len(blockStart))
 		if at := bytes.LastIndex(data[:whole], blockStart); at >= 0 {
-			f.epoch = max(f.epoch, binary.BigEndian.Uint64(data[at+epochAt:]))
+			epoch := binary.BigEndian.Uint64(data[at+epochAt:])
+			if [32]byte(data[at+nextAt:]) != [32]byte{} {
+				epoch++
+			}
+			f.epoch = max(f.epoch, epoch)
 			return true, nil
 		}
 	}

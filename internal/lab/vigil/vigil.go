@@ -32,11 +32,12 @@ const (
 
 // A Look is one line of the journal.
 type Look struct {
-	Life  int64         `json:"life"`  // when the process started, in ns since 1970
-	Began time.Duration `json:"began"` // in running time since then
-	Ended time.Duration `json:"ended"`
-	Tip   uint64        `json:"tip"`   // the epoch of the last block
-	Holds []uint64      `json:"holds"` // the epochs of which there is any secret or key share
+	Life    int64         `json:"life"`  // when the process started, in ns since 1970
+	Began   time.Duration `json:"began"` // in running time since then
+	Ended   time.Duration `json:"ended"`
+	Sitting uint64        `json:"sitting"` // the epoch after the last block; those before it have closed
+	Holds   []uint64      `json:"holds"`   // the epochs of which there is any secret or key share
+	Secrets []uint64      `json:"secrets"` // those of which there is more than key shares
 }
 
 // Keep watches the node's folder in data, and the file of its founding key, until ctx
@@ -105,18 +106,18 @@ type vigil struct {
 
 func (v *vigil) look() (err error) {
 	l := Look{Life: v.life, Began: v.clock.now()}
-	if l.Holds, err = v.folder.holds(); err != nil {
+	if l.Holds, l.Secrets, err = v.folder.holds(); err != nil {
 		return err
 	}
-	if l.Tip, err = v.folder.tip(); err != nil {
+	if l.Sitting, err = v.folder.sitting(); err != nil {
 		return err
 	}
 	l.Ended = v.clock.now()
 	if err := v.out.Encode(l); err != nil {
 		return err
 	}
-	news := l.Life != v.synced.Life || l.Tip != v.synced.Tip || !slices.Equal(l.Holds, v.synced.Holds)
-	if retired := len(l.Holds) > 0 && l.Holds[0] < l.Tip; news || retired && l.Ended-v.synced.Ended >= syncEvery {
+	news := l.Life != v.synced.Life || l.Sitting != v.synced.Sitting || !slices.Equal(l.Holds, v.synced.Holds) || !slices.Equal(l.Secrets, v.synced.Secrets)
+	if retired := len(l.Holds) > 0 && l.Holds[0] < l.Sitting; news || retired && l.Ended-v.synced.Ended >= syncEvery {
 		v.synced = l
 		select {
 		case v.unsynced <- struct{}{}:

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
@@ -40,7 +41,7 @@ func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 	f := newFolder(dir, founding)
 	holds := func(want ...uint64) {
 		t.Helper()
-		if got, err := f.holds(); err != nil || !slices.Equal(got, want) {
+		if got, _, err := f.holds(); err != nil || !slices.Equal(got, want) {
 			t.Errorf("it holds %v, %v; want %v", got, err, want)
 		}
 	}
@@ -63,22 +64,29 @@ func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 	must(t, err)
 	must(t, shares.Close())
 	holds(1, 2)
+	if _, secrets, _ := f.holds(); !slices.Equal(secrets, []uint64{2}) {
+		t.Errorf("key shares count as secrets: %v", secrets)
+	}
 }
 
-func TestTheTipIsReadFromTheLog(t *testing.T) {
+func TestTheSittingEpochIsReadFromTheLog(t *testing.T) {
 	dir := t.TempDir()
 	following, height := newFolder(dir, ""), uint64(0)
 	for epoch := range uint64(40) {
 		s, err := store.Open(disk.OS, filepath.Join(dir, node.HistoryDir))
 		must(t, err)
 		height++
-		must(t, s.Append(&ledger.Block{Header: ledger.Header{Epoch: epoch, Height: height, First: 1}}))
+		// Every other epoch shows only in the block that closes the one before.
+		full := digest.Hash(storageKey(0))
+		h := ledger.Header{Epoch: epoch - epoch%2, Height: height, First: 1, Body: full, Registry: full}
+		h.Next[epoch%32] = byte(epoch % 2)
+		must(t, s.Append(&ledger.Block{Header: h}))
 		// Sooner or later the block lies across two windows.
-		must(t, s.PutSnapshot(height, make([]byte, window-300+8*epoch)))
+		must(t, s.PutSnapshot(height, make([]byte, window-420+8*epoch)))
 		must(t, s.Close())
 		for _, f := range []*folder{following, following, newFolder(dir, "")} {
-			if got, err := f.tip(); got != epoch || err != nil {
-				t.Fatalf("the tip is of epoch %d, %v; want %d", got, err, epoch)
+			if got, err := f.sitting(); got != epoch || err != nil {
+				t.Fatalf("epoch %d sits, %v; want %d", got, err, epoch)
 			}
 		}
 	}

@@ -70,6 +70,7 @@ func (w *Workload) check() error {
 		c.prefix = fmt.Sprintf("faults[%d].", i)
 		f.check(c)
 		c.that(f.At.Duration() <= w.Duration(), "at_s", "is after the last phase has ended")
+		c.that(f.Kind != Theft || len(w.Faults) == 1, "kind", "is %q, which takes all the seats that are tolerated, and must be the only fault", f.Kind)
 	}
 	c.prefix = "expect."
 	if p := w.Expect.P99Ms; p != nil {
@@ -112,14 +113,19 @@ func (b *BadClients) check(c *checker) {
 func (f Fault) check(c *checker) {
 	between(c, "at_s", f.At, 0, maxSeconds)
 	between(c, "for_s", f.For, 0, maxSeconds)
-	oneOf(c, "kind", f.Kind, Kill, PowerLoss, Pause, Slow, Partition, WipeDisk, OldDisk, Lie, Handover)
-	if f.Kind == Handover {
+	oneOf(c, "kind", f.Kind, Kill, PowerLoss, Pause, Slow, Partition, WipeDisk, OldDisk, Lie, Handover, Theft)
+	if f.Kind == Handover || f.Kind == Theft {
 		c.that(f.Who == "" && f.Count == 0 && f.For == 0, "kind", "is %q, which takes no who, count or for_s", f.Kind)
 	} else {
 		oneOf(c, "who", f.Who, Dealers, Proposer, Outgoing, Incoming, Standbys, Gateways, All)
 		c.that(f.Count >= 0, "count", "must not be negative")
 	}
 	c.that(f.Liar == "" || f.Kind == Lie, "liar", "needs kind to be %q", Lie)
+	if f.Kind == Theft {
+		between(c, "rounds", f.Rounds, 1, maxFactor)
+	} else {
+		c.that(f.Rounds == 0, "rounds", "needs kind to be %q", Theft)
+	}
 	if f.Kind == Slow {
 		between(c, "delay_ms", f.DelayMs, 0.001, 1000*maxSeconds)
 	} else {

@@ -99,7 +99,8 @@ type Fault struct {
 	Who     Who       `json:"who,omitempty"`
 	Count   int       `json:"count,omitempty"` // zero: all whom Who names
 	DelayMs float64   `json:"delay_ms,omitempty"`
-	Liar    string    `json:"liar,omitempty"` // for Lie; the default is a mix
+	Liar    string    `json:"liar,omitempty"`   // for Lie; the default is a mix
+	Rounds  int       `json:"rounds,omitempty"` // for Theft
 }
 
 // A FaultKind is what happens in a Fault.
@@ -115,6 +116,7 @@ const (
 	OldDisk   FaultKind = "old_disk"
 	Lie       FaultKind = "lie"
 	Handover  FaultKind = "handover"
+	Theft     FaultKind = "theft"
 )
 
 // Stops reports whether the fault ends its victims' processes.
