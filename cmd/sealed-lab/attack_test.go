@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/ratchet"
 )
 
 // clusters bounds how many run at once, each of up to ten processes.
@@ -86,7 +87,19 @@ func TestFaults(t *testing.T) {
 			if strings.Contains(c.faults, handOver) && len(r.Handovers) == 0 {
 				t.Error("the report has no handover")
 			}
+			if lost := f.Kind == workload.WipeDisk || f.Kind == workload.OldDisk; lost && r.Checked["lost_disks_without_an_alarm"] != c.victims {
+				t.Errorf("the log of the node that lost its disk was not checked for an alarm: %v", r.Checked)
+			}
 		})
+	}
+}
+
+// A late winner's secrets are a node key, and zeros for the keys that it lacks. The
+// searches must look for the first, allow it where it belongs, and ignore the zeros.
+func TestTheChecksCoverALateWinner(t *testing.T) {
+	r := attack(t, 4, `"faults": [{"at_s": 0.5, "for_s": 16, "kind": "pause", "who": "dealers", "count": 1}, {"at_s": 1, "kind": "handover"}]`)
+	if r.Checked["late_winners_keys_searched_for"] == 0 {
+		t.Errorf("no late winner's key was searched for: %v", r.Checked)
 	}
 }
 
@@ -96,6 +109,9 @@ func TestLiars(t *testing.T) {
 		v := r.Faults[0].Victims[0]
 		if v.Liar != string(name) || v.Effect == 0 {
 			t.Errorf("the victim is %+v", v)
+		}
+		if spent := r.Checked["rekeys_spent_by_liars"]; name == "boaster" && spent < ratchet.Allowance {
+			t.Errorf("the ledger took only %d of the boaster's rekeys", spent)
 		}
 		if name == "twins" && (v.DoubleProposals == 0 || v.DoubleProposals == v.Effect) {
 			t.Errorf("the twins must both propose and vote two ways: %+v", v)

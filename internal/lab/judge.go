@@ -152,7 +152,9 @@ func (e *Experiment) readAgain(ctx context.Context, r check.Readers, h *history.
 		return err
 	}
 	defer r.Ledger.Close()
-	if r.Reread(ctx, h, order, f); len(h.Faults) > 0 && !e.SettleOnce {
+	r.Reread(ctx, h, order, f)
+	r.Absences(ctx, order, f)
+	if len(h.Faults) > 0 && !e.SettleOnce {
 		r.Resettle(ctx, h, order, f)
 	}
 	return nil

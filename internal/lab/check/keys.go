@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 )
 
 const (
@@ -32,8 +33,13 @@ const (
 // locked out or overdue. They must be honest and running; allSound says that they are all there are.
 func NodeKeys(ctx context.Context, h *history.History, o *Order, nodes []remote.Node, allSound bool, f *Findings) {
 	ordered := make(map[digest.Hash]bool)
+	current := make(map[sign.PublicKey]sign.PublicKey)
 	for _, note := range o.Rekeys {
 		ordered[note.Hash(o.Ledger)] = true
+		if current[note.Node] == note.Next { // no honest node names the same key twice
+			f.Checked("rekeys_spent_by_liars", 1)
+		}
+		current[note.Node] = note.Next
 	}
 	for _, rekey := range h.Theft().OldRekeys {
 		if ordered[rekey.Note] {

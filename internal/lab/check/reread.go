@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -16,9 +17,11 @@ import (
 )
 
 const (
-	lost = "P3: a saved trade cannot be rebuilt after the run"
+	lost     = "P3: a saved trade cannot be rebuilt after the run"
+	unproven = "P6: the ledger cannot prove what it lacks"
 
-	rereads = 200
+	rereads  = 200
+	absences = 8
 	// patience is how long a read may take once the load and the faults are over.
 	patience = 30 * time.Second
 )
@@ -125,6 +128,43 @@ func (r *Readers) reread(ctx context.Context, h *history.History, t *history.Tra
 			return err == nil && splitter.Scope().Epoch > receipt.Epoch
 		})
 	}
+}
+
+// Absences has the dealers prove that IDs which nobody sent are not saved, and that the
+// ledger ends. Nothing in a load asks for either, so only this gives liars their chance at them.
+func (r *Readers) Absences(ctx context.Context, o *Order, f *Findings) {
+	if r.NoQuorum {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var questions sync.WaitGroup
+	for range absences {
+		questions.Go(func() {
+			var id client.ID
+			cryptorand.Read(id[:])
+			if _, err := r.Ledger.Member(r.Members[0]).Lookup(ctx, id); code.Of(err) != code.UnknownID {
+				f.Add(unproven, "a look-up of a random ID gave %v", err)
+				return
+			}
+			f.Checked("absences_proven", 1)
+		})
+		questions.Go(func() {
+			next := max(1, uint64(len(o.IDs))) // the last trade, which a false end would hide
+			for got, err := range r.Ledger.Member(r.Settlement).Settle(ctx, next, false) {
+				if err != nil {
+					f.Add(unproven, "settlement did not come to an end: %v", err)
+					return
+				}
+				next = got.Position + 1
+			}
+			if next <= uint64(len(o.IDs)) {
+				f.Add(unsettled, "it ended before position %d, after the run", next)
+			}
+			f.Checked("ends_proven", 1)
+		})
+	}
+	questions.Wait()
 }
 
 // Resettle rebuilds every trade of the order again. Settlement that follows the

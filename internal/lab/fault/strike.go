@@ -238,6 +238,9 @@ func (d *Director) release(ctx context.Context, f *fault) error {
 	d.setActive(f, false)
 	err := d.giveAll()
 	for _, p := range f.victims {
+		if f.Kind == workload.Lie && d.isLocal(p) && !p.IsGateway() {
+			err = errors.Join(err, d.reform(ctx, p))
+		}
 		switch s := d.wanted(p); {
 		case !d.isLocal(p) || s.down:
 		case f.Kind.Stops():
@@ -249,6 +252,14 @@ func (d *Director) release(ctx context.Context, f *fault) error {
 		}
 	}
 	return err
+}
+
+// reform has the operator of a former liar reset it, if its rekeys have locked it out.
+func (d *Director) reform(ctx context.Context, p devnet.Process) error {
+	if status := d.cluster.Statuses(ctx, []devnet.Process{p})[0]; status != nil && status.LockedOut {
+		return d.cluster.Reset(p)
+	}
+	return nil
 }
 
 func (d *Director) giveAll() (err error) {

@@ -17,8 +17,11 @@ type benched struct {
 func (b benched) seatless() bool { return !b.forger.status().Dealer }
 
 func (b benched) serve(ctx context.Context, r request) ([]byte, error) {
-	if (r.method == remote.Blocks || r.method == remote.Columns || r.method == remote.Repair || r.method == remote.Manifest) && b.seatless() {
-		return b.forger.serve(ctx, r)
+	switch r.method {
+	case remote.Blocks, remote.Block, remote.Columns, remote.Repair, remote.Manifest, remote.Registry, remote.Tip:
+		if b.seatless() {
+			return b.forger.serve(ctx, r)
+		}
 	}
 	return b.liar.serve(ctx, r)
 }

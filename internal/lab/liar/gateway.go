@@ -160,7 +160,7 @@ func (c *counterfeiter) answer(_ context.Context, question any, truth func() (an
 }
 
 // A tamperer spoils half of what it relays to readers: answers, the seats that
-// they are from, blocks, manifests and successions.
+// they are from, blocks, manifests, successions, registries and proofs of the tip.
 type tamperer struct{ honest }
 
 func (t tamperer) answer(_ context.Context, _ any, truth func() (any, error)) (any, error) {
@@ -193,6 +193,15 @@ func (t tamperer) answer(_ context.Context, _ any, truth func() (any, error)) (a
 		answer = forged
 	case *api.SuccessionsResponse:
 		answer = &api.SuccessionsResponse{Epoch: a.Epoch + 1, Successions: allFlipped(a.Successions)}
+	case *api.TipResponse:
+		answer = &api.TipResponse{Proof: flipped(a.Proof)}
+	case *api.RegistryResponse:
+		var proof ledger.RegistryProof
+		if wire.Unmarshal(a.Proof, &proof) != nil {
+			return answer, nil
+		}
+		forgeRegistry(&proof)
+		answer = &api.RegistryResponse{Proof: wire.Marshal(&proof)}
 	default:
 		return answer, nil
 	}

@@ -46,13 +46,18 @@ func (i *insider) scope(epoch uint64) share.Scope {
 	return share.Scope{Ledger: i.ledger, Epoch: epoch, Size: i.size}
 }
 
-// status asks the honest node within.
-func (i *insider) status() (s remote.StatusReply) {
-	if h := i.handlers[remote.Status.ID].Load(); h != nil {
-		if data, err := (*h)(context.Background(), peer.Caller{}, wire.Marshal(new(remote.StatusRequest))); err == nil {
-			_ = wire.Unmarshal(data, &s)
-		}
+// ask puts a question to the honest node within, and reports whether it answered.
+func (i *insider) ask(m peer.Method, request, reply wire.Value) bool {
+	h := i.handlers[m.ID].Load()
+	if h == nil {
+		return false
 	}
+	data, err := (*h)(context.Background(), peer.Caller{}, wire.Marshal(request))
+	return err == nil && wire.Unmarshal(data, reply) == nil
+}
+
+func (i *insider) status() (s remote.StatusReply) {
+	i.ask(remote.Status, new(remote.StatusRequest), &s)
 	return s
 }
 

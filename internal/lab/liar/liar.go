@@ -94,6 +94,7 @@ type Self struct {
 	Genesis *genesis.Genesis
 	ID      sign.PublicKey
 	Dir     string // a node's data; empty for a gateway
+	KeyFile string // likewise
 }
 
 // A Mask lets a process change liars as it runs. With none on, it costs an atomic
@@ -218,6 +219,14 @@ func (s service) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.BlocksR
 
 func (s service) Successions(ctx context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
 	return ask(ctx, s.mask, r, s.GatewayServiceHandler.Successions)
+}
+
+func (s service) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse, error) {
+	return ask(ctx, s.mask, r, s.GatewayServiceHandler.Tip)
+}
+
+func (s service) Registry(ctx context.Context, r *api.RegistryRequest) (*api.RegistryResponse, error) {
+	return ask(ctx, s.mask, r, s.GatewayServiceHandler.Registry)
 }
 
 func ask[Q, A any](ctx context.Context, m *Mask, question *Q, truth func(context.Context, *Q) (*A, error)) (*A, error) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -13,11 +14,12 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// A forger serves wrong shares, pieces, columns, blocks, manifests and receipts,
-// all well formed, and denies what it knows.
+// A forger serves wrong shares, pieces, columns, blocks, manifests, registries and receipts,
+// all well formed. It denies what it knows, and signs that the ledger ends early.
 type forger struct{ honest }
 
 func (f forger) plot(ctx context.Context) { f.lure(ctx, always) }
@@ -37,10 +39,11 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 			return len(*l) > 0 && flip((*l)[0].Next.Seats[0].Signing[:])
 		})
 	case remote.Tip:
-		return edit(f.honest, r, func(reply *remote.TipReply) bool { return reply.Claim != nil && flip(reply.Claim.Signature[:]) })
+		return edit(f.honest, r, func(reply *remote.TipReply) bool { return f.tip(r.data, reply) })
 	case remote.Deny:
-		f.lied()
-		return make([]byte, 64), nil
+		return f.denial(r)
+	case remote.Registry:
+		return edit(f.honest, r, forgeRegistry)
 	case remote.Read:
 		return edit(f.honest, r, func(a *read.Answer) bool { return f.disclosure(r.data, a) })
 	case remote.Lookup:
@@ -71,6 +74,68 @@ func (f forger) blocks(reply *remote.BlocksReply) bool {
 		b.Body.Entries = b.Body.Entries[1:]
 	} else {
 		b.Header.TimeMs++
+	}
+	return true
+}
+
+// tip spoils a proof that the epoch has closed, the tip or its claim, or else hides all
+// blocks but the first behind a claim that is truly signed.
+func (f forger) tip(request []byte, reply *remote.TipReply) bool {
+	switch {
+	case reply.Closed != nil:
+		return flip(reply.Closed.Next.Seats[0].Signing[:])
+	case reply.Tip != nil && (reply.Claim == nil || oneIn(3)):
+		reply.Tip.Header.Height++
+		return true
+	case reply.Claim != nil && oneIn(2):
+		return flip(reply.Claim.Signature[:])
+	}
+	var first ledger.Block
+	if !f.ask(remote.Block, new(remote.Height(1)), &first) {
+		return false
+	}
+	reply.Tip = first.Sealed()
+	return f.claim(request, reply, 1)
+}
+
+// claim puts into a reply the dealer's true signature that the ledger ends at any height.
+func (i *insider) claim(request []byte, reply *remote.TipReply, height uint64) bool {
+	var r remote.TipRequest
+	if wire.Unmarshal(request, &r) != nil {
+		return false
+	}
+	key, root := i.signer(r.Epoch), attest.Combine([]digest.Hash{r.Challenge}).Root()
+	if key == nil || reply.Closed != nil {
+		return false
+	}
+	reply.Claim = &attest.TipClaim{
+		Seat: i.seat, Height: height, Inclusion: attest.Inclusion{Count: 1}, Signature: key.Sign(attest.TipDigest(i.ledger, r.Epoch, height, root)),
+	}
+	return true
+}
+
+// denial says that a trade is not saved without looking, half of the time under a true signature.
+func (f forger) denial(r request) ([]byte, error) {
+	var question remote.DenyRequest
+	if wire.Unmarshal(r.data, &question) != nil {
+		return r.truth()
+	}
+	var signature sign.Signature
+	if key := f.signer(question.Epoch); key != nil && oneIn(2) {
+		signature = key.Sign(attest.DenialDigest(f.ledger, question.Epoch, question.ID, question.Challenge))
+	}
+	f.lied()
+	return wire.Marshal(&signature), nil
+}
+
+// forgeRegistry makes up a decree that has revoked every grant. Half of the time it also
+// makes up a later header that names the result.
+func forgeRegistry(p *ledger.RegistryProof) bool {
+	p.Record.Grants = nil
+	p.Record.Decrees++
+	if oneIn(2) {
+		p.Header.Height++
+		p.Header.Registry = p.Record.Digest()
 	}
 	return true
 }
@@ -124,10 +189,14 @@ func spoilShares(d *read.Disclosure, secret read.Secret) {
 	}
 }
 
-// A boaster claims heights that it has not reached, or none at all.
+// A boaster claims heights that it has not reached, or none at all, and signs for them.
+// It also puts as many rekeys on the ledger as that will take.
 type boaster struct{ honest }
 
-func (b boaster) plot(ctx context.Context) { b.lure(ctx, always) }
+func (b boaster) plot(ctx context.Context) {
+	go b.spendRekeys(ctx)
+	b.lure(ctx, always)
+}
 
 func (b boaster) serve(_ context.Context, r request) ([]byte, error) {
 	claim := func(height *uint64) bool {
@@ -139,12 +208,17 @@ func (b boaster) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(b.honest, r, func(s *remote.StatusReply) bool { return claim(&s.Height) })
 	case remote.Blocks:
 		return edit(b.honest, r, func(reply *remote.BlocksReply) bool { return claim(&reply.Tip) })
+	case remote.Tip:
+		return edit(b.honest, r, func(reply *remote.TipReply) bool {
+			height := b.status().Height
+			return claim(&height) && b.claim(r.data, reply, height)
+		})
 	}
 	return r.truth()
 }
 
 // A dripper hands out true blocks one at a time and late, and now and then
-// withholds them. It never answers for a column, a manifest or a reader.
+// withholds them. It answers no other request for data.
 type dripper struct{ honest }
 
 // drip is slower than blocks are made, and quicker than anyone's timeout.
@@ -163,7 +237,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.Lookup, remote.Deny, remote.Tip:
+	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -60,6 +60,14 @@ var bugs = []bug{
 		{"internal/custody/files.go", "disk.Shred(k.KeyFS, k.FoundingKey)", `disk.Shred(k.KeyFS, "")`},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
+	{"a replaced node key stays in the key file", []edit{
+		{"internal/ratchet/file.go", "return Current, true", "return Current, false"},
+	}, []string{"P29: a node key that was replaced is still there"}},
+
+	{"a restart locks a node out", []edit{
+		{"internal/ratchet/file.go", "f.Note.Code(c)", ""},
+	}, []string{"P29: an honest node is locked out", "P29: a node raised the alarm with no cause"}},
+
 	{"duplicates are not looked for", []edit{
 		{"internal/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},
 		{"internal/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},
@@ -125,6 +133,23 @@ var bugs = []bug{
 var longGrace = bug{"the grace is too long", []edit{
 	{"internal/node/grace.go", "grace = 10 * time.Second", "grace = 20 * time.Second"},
 }, []string{"P12: a retired epoch's secrets outlived"}}
+
+// So do keys that stay on the disk for a part of the grace.
+var keysInGrace = bug{"old secrets outlast the closing block", []edit{
+	{"internal/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 8_000"},
+	{"internal/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
+	{"internal/custody/custody.go", "k.ring.Retire(first)", "nil"},
+}, []string{"P12: a retired epoch's secrets outlived"}}
+
+// idleStandbys shows best in that trial too, where no refresh comes to ask for more offers.
+var idleStandbys = bug{"a node rekeys only when it offers", []edit{
+	{"internal/handover/nodekey.go", "e.Draws < s.drawsEnded()", "false"},
+}, []string{"P29: an honest node is overdue"}}
+
+// noRatchet needs a thief. Each rekey names the same key again, so a copy is good for ever.
+var noRatchet = bug{"the ratchet is taken out", []edit{
+	{"internal/ratchet/file.go", "Note: note, Key: newKey(rand)}", "Note: note, Key: new(*f.Key)}"},
+}, []string{"P29: the ledger took a rekey from an old copy", "P29: a moving attacker opened the vault"}}
 
 // earlyErasure needs one with no handover, after which the secrets would be rightly gone.
 var earlyErasure = bug{"a sitting dealer's secrets are erased", []edit{

@@ -42,6 +42,7 @@ func overlay(t *testing.T, edits []edit) string {
 
 type report struct {
 	Violations []string
+	Unmet      []string
 	Checked    map[string]int
 }
 
@@ -59,12 +60,12 @@ func run(t *testing.T, trial string, edits []edit) (r report, passed bool) {
 	if json.Unmarshal(out, &r) != nil {
 		t.Fatalf("no report: %v\n%s", err, &log)
 	}
-	t.Log(strings.Join(r.Violations, "\n"))
+	t.Log(strings.Join(append(r.Unmet, r.Violations...), "\n"))
 	return r, err == nil
 }
 
 func TestEveryBugHasItsPlace(t *testing.T) {
-	for _, b := range append(bugs, longGrace, earlyErasure) {
+	for _, b := range append(bugs, longGrace, keysInGrace, idleStandbys, noRatchet, earlyErasure) {
 		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
 	}
 }
@@ -73,27 +74,37 @@ func TestEveryBugIsCaught(t *testing.T) {
 	if !*long {
 		t.Skip("run `make test-planted`")
 	}
-	t.Run("none", func(t *testing.T) {
-		r, passed := run(t, "trial", nil)
+	passes(t, "theft", `
+		thief_alarms thief_old_copies_refused thief_seats_copied thief_seats_dealt thief_committees_at_the_limit thief_trades_attacked`)
+	noRatchet.isCaught(t, "theft")
+	passes(t, "trial", `
+		receipts_verified_offline seals_verified certificates_verified acks_on_disk_at_a_restart stored_shares_valid
+		logs logs_on_disk resends cheats_saved lookups_after_a_receipt reads strangers_refused settled settled_again
+		reread_by_vault reread_by_key_shares trades_attacked control_opened_by_key_shares control_opened_by_vault
+		disk_bytes_searched log_bytes_searched traffic_bytes_searched trades_compared_with_their_members_others
+		retired_dealers_disks erasures_timed absences_proven ends_proven node_keys_current replaced_node_keys_searched_for`)
+	for _, b := range bugs {
+		b.isCaught(t, "trial")
+	}
+	longGrace.isCaught(t, "calm")
+	keysInGrace.isCaught(t, "calm")
+	idleStandbys.isCaught(t, "calm")
+	earlyErasure.isCaught(t, "still")
+}
+
+// passes requires a trial to pass with no bug planted, and each of the checks to have looked at something.
+func passes(t *testing.T, trial, checks string) {
+	t.Run("none in "+trial, func(t *testing.T) {
+		r, passed := run(t, trial, nil)
 		if !passed {
 			t.Error("the run failed with no bug planted")
 		}
-		for _, check := range strings.Fields(`
-			receipts_verified_offline seals_verified certificates_verified acks_on_disk_at_a_restart stored_shares_valid
-			logs logs_on_disk resends cheats_saved lookups_after_a_receipt reads strangers_refused settled settled_again
-			reread_by_vault reread_by_key_shares trades_attacked control_opened_by_key_shares control_opened_by_vault
-			disk_bytes_searched log_bytes_searched traffic_bytes_searched trades_compared_with_their_members_others
-			retired_dealers_disks erasures_timed`) {
+		for _, check := range strings.Fields(checks) {
 			if r.Checked[check] == 0 {
 				t.Errorf("the run passed with no %s", check)
 			}
 		}
 	})
-	for _, b := range bugs {
-		b.isCaught(t, "trial")
-	}
-	longGrace.isCaught(t, "calm")
-	earlyErasure.isCaught(t, "still")
 }
 
 func (b bug) isCaught(t *testing.T, trial string) {

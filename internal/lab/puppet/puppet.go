@@ -94,7 +94,7 @@ func RunNode(ctx context.Context, path string, log io.Writer) error {
 			return err
 		}
 	}
-	return run(ctx, path, &c.Process, liar.Self{ID: c.ID, Dir: c.Dir}, o, daemon.RunNode)
+	return run(ctx, path, &c.Process, liar.Self{ID: c.ID, Dir: c.Dir, KeyFile: c.Key}, o, daemon.RunNode)
 }
 
 // RunGateway is daemon.RunGateway for a puppet.

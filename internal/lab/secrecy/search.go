@@ -112,6 +112,9 @@ func (r *Run) addDealers(n *needles[*find]) {
 	for _, s := range r.Suspects {
 		for seed, f := range r.secretsOf(s, replaced) {
 			n.add(seed[:], f)
+			if f.asNodeKey != never && f.inSeat != never && mustErase(s) {
+				r.Checked("late_winners_keys_searched_for", 1)
+			}
 			if f.asNodeKey == ended && mustErase(s) {
 				r.Checked("replaced_node_keys_searched_for", 1)
 			}
