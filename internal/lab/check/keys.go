@@ -20,9 +20,9 @@ const (
 	falseAlarm   = "P29: a node raised the alarm with no cause"
 	noAlarm      = "P29: a node that was taken over raised no alarm"
 
-	// A node leaves its rekey with one dealer for 15 s before it picks another. With a third
-	// of them faulty, twelve picks all fail twice in a million times.
-	rekeyPatience            = 20 * time.Second
+	// A node's rekey waits for the turn of the one dealer that has it. Every 15 s the node picks
+	// another, and with a third of them faulty, twelve picks all fail twice in a million times.
+	rekeyPatiencePerSeat     = 3 * time.Second
 	rekeyPatienceAmongFaulty = 3 * time.Minute
 
 	// alarmText begins the line of a node's log that tells its operator of a lockout.
@@ -49,9 +49,9 @@ func NodeKeys(ctx context.Context, h *history.History, o *Order, nodes []remote.
 		}
 	}
 
-	patience := rekeyPatienceAmongFaulty
-	if allSound {
-		patience = rekeyPatience
+	patience := time.Duration(len(o.Committees[0].Seats)) * rekeyPatiencePerSeat
+	if !allSound {
+		patience = max(patience, rekeyPatienceAmongFaulty)
 	}
 	for _, node := range o.sequel.overdue(ctx, nodes, patience) {
 		f.Add(overdue, "%s has not rekeyed since the draw before last", node.Name)

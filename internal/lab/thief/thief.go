@@ -32,6 +32,9 @@ const (
 	pollEvery = 50 * time.Millisecond
 	// patience outlasts the longest rest before a refresh, and the refresh.
 	patience = 3 * time.Minute
+	// stragglerWait is how long a round waits for the last nodes to rekey. When blocks are
+	// slow, the last of many can take minutes.
+	stragglerWait = 10 * time.Second
 )
 
 // Config is what a thief needs. Every process of the cluster must be on this machine.
@@ -84,11 +87,10 @@ func (t *thief) play(ctx context.Context) error {
 }
 
 func (t *thief) round(ctx context.Context) error {
-	// The promise about old copies holds once their nodes have been heard after the last draw.
-	if err := t.await(ctx, "every node to rekey", t.calm); err != nil {
+	seats, err := t.chooseSeats(ctx)
+	if err != nil {
 		return err
 	}
-	seats := t.fresh[:min(len(t.fresh), (t.faulty+1)/2)]
 	t.useOldCopies(ctx, seats)
 	if err := t.useFreshCopies(ctx, seats); err != nil {
 		return err
@@ -105,9 +107,31 @@ func (t *thief) round(ctx context.Context) error {
 	if err := t.answerAlarms(ctx); err != nil {
 		return err
 	}
-	err := t.await(ctx, "the thief to be evicted", t.calm)
+	err = t.await(ctx, "the thief to be evicted", t.calm)
 	t.impostors = nil
 	return err
+}
+
+// chooseSeats returns half of the seats that were just copied. It takes those whose nodes have
+// all rekeyed since the last draw, so that no rekey of theirs is on its way to cross the thief's.
+func (t *thief) chooseSeats(ctx context.Context) (seats []int, err error) {
+	began, wanted := time.Now(), (t.faulty+1)/2
+	err = t.await(ctx, "the nodes to rekey", func(s *ledger.State) (bool, error) {
+		if calm, err := t.calm(s); !calm {
+			return false, err
+		}
+		unheard := t.Cluster.Where(func(p devnet.Process) bool { return !p.IsGateway() && !heard(s, p) })
+		seats = slices.DeleteFunc(slices.Clone(t.fresh), func(seat int) bool {
+			return slices.ContainsFunc(unheard, func(p devnet.Process) bool { return p.Seat == seat })
+		})
+		return len(seats) >= wanted && (len(unheard) == 0 || time.Since(began) > stragglerWait), nil
+	})
+	return seats[:min(wanted, len(seats))], err
+}
+
+// heard reports whether the ledger has a rekey that a node made after the last draw.
+func heard(s *ledger.State, p devnet.Process) bool {
+	return s.Handover.KeyEntry(p.Key).Draws >= s.Committee.Round
 }
 
 // useFreshCopies takes over every node in the pools of some seats. The thief does not wait
@@ -126,14 +150,15 @@ func (t *thief) useFreshCopies(ctx context.Context, seats []int) error {
 }
 
 // useOldCopies tries the copies from before the last draw, for seats in the round after
-// this one. It takes no more pools than it can leave silent without halting the ledger.
+// this one. A node that has not been heard since is still exposed and would count, so its copy
+// waits for another round. It takes no more pools than it can leave silent without halting the ledger.
 func (t *thief) useOldCopies(ctx context.Context, spared []int) {
-	round, room := t.State().Committee.Round, max(1, t.faulty-len(spared))
+	s, room := t.State(), max(1, t.faulty-len(spared))
 	var taken []int
 	var kept []*copied
 	for _, c := range t.unused {
 		switch {
-		case c.round == round, slices.Contains(spared, c.Seat), len(taken) == room && !slices.Contains(taken, c.Seat):
+		case c.round == s.Committee.Round, !heard(s, c.Process), slices.Contains(spared, c.Seat), len(taken) == room && !slices.Contains(taken, c.Seat):
 			kept = append(kept, c)
 		case t.impersonates(c.Process):
 		case t.use(ctx, c, true) && !slices.Contains(taken, c.Seat):
@@ -176,8 +201,7 @@ func (t *thief) answerAlarms(ctx context.Context) error {
 }
 
 // calm reports whether the ledger is at rest: the thief has been shut out of every node and
-// seat, every seat has keys, and every node has rekeyed since the last draw. Meanwhile it
-// fills the thief's quota in each committee that comes.
+// seat, and every seat has keys. Meanwhile it fills the thief's quota in each committee that comes.
 func (t *thief) calm(s *ledger.State) (bool, error) {
 	filled, err := t.fillQuota(s)
 	if !filled || s.Handover.Status().Asked != 0 || slices.ContainsFunc(t.impostors, func(i *impostor) bool { return !i.evicted.Load() }) {
@@ -189,9 +213,7 @@ func (t *thief) calm(s *ledger.State) (bool, error) {
 			return false, nil
 		}
 	}
-	return !slices.ContainsFunc(t.Cluster.Nodes(), func(p devnet.Process) bool {
-		return s.Handover.KeyEntry(p.Key).Draws < s.Committee.Round
-	}), nil
+	return true, nil
 }
 
 // fillQuota copies sitting dealers, with the standbys of their pools, until as many seats
