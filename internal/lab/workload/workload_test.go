@@ -42,10 +42,12 @@ func TestExamplesLoad(t *testing.T) {
 
 func TestErrorsNameTheField(t *testing.T) {
 	for fields, want := range map[string]string{
-		`"rate": 1`:                                                   `unknown field "rate"`,
-		`"reads": {"agee": "x"}`:                                      `unknown field "agee"`,
-		`"reads": {"age": "young"}`:                                   `reads.age is "young"`,
-		`"name": ""`:                                                  "name is missing",
+		`"rate": 1`:                     `unknown field "rate"`,
+		`"reads": {"agee": "x"}`:        `unknown field "agee"`,
+		`"reads": {"age": "young"}`:     `reads.age is "young"`,
+		`"name": ""`:                    "name is missing",
+		`"faults": [{"kind": "theft"}]`: "faults[0].rounds is 0",
+		`"faults": [{"kind": "theft", "rounds": 1}, {"kind": "handover"}]`: "must be the only fault",
 		`"controllers": 0`:                                            "controllers is 0",
 		`"sender_skew": -1`:                                           "sender_skew is -1",
 		`"sizes": [{"bytes": 65537, "weight": 1}]`:                    "sizes[0].bytes is 65537",
