@@ -10,7 +10,7 @@ import (
 type Theft struct {
 	Rounds    int      // that it played to the end
 	Copies    int      // of one node each
-	TakenOver []string // a node's name for each time that the ledger had to take the thief's rekey
+	TakenOver []string // a node's name for each time that the ledger took the thief's rekey
 	Resets    int      // by operators, each in answer to an alarm
 	OldRekeys []Rekey  // signed with copies from an earlier round
 	Loot      []Loot

@@ -30,6 +30,7 @@ type impostor struct {
 	links  *peer.Links
 
 	inControl atomic.Bool // the ledger has taken its first rekey
+	beaten    atomic.Bool // or has taken one of the true node's instead
 	evicted   atomic.Bool // the operator has reset the node since
 }
 
@@ -61,11 +62,13 @@ func (t *thief) use(ctx context.Context, c *copied, old bool) bool {
 			continue
 		}
 		t.impostors = append(t.impostors, i)
-		t.record.TakenOver = append(t.record.TakenOver, c.Name)
 		t.running.Go(func() {
 			defer links.Close()
-			i.takeOver(ctx, file.Pending.Note.Hash(s.Ledger), rekey)
-			i.serve(ctx, file, c.saved)
+			if i.takeOver(ctx, &file.Pending.Note, rekey) {
+				i.serve(ctx, file, c.saved)
+			} else {
+				i.beaten.Store(true)
+			}
 		})
 		return true
 	}
@@ -74,15 +77,20 @@ func (t *thief) use(ctx context.Context, c *copied, old bool) bool {
 
 func nowMs() uint64 { return uint64(time.Now().UnixMilli()) }
 
-// takeOver repeats the first rekey until the ledger has it.
-func (i *impostor) takeOver(ctx context.Context, note [32]byte, rekey []byte) {
-	var sent time.Time
-	for i.thief.State().Handover.KeyEntry(i.Key).Note != note && follow.Sleep(ctx, pollEvery) {
+// takeOver repeats the first rekey until the ledger has one at its count, and reports whether
+// that is the thief's. It may be the true node's offer, if a refresh has opened meanwhile.
+func (i *impostor) takeOver(ctx context.Context, note *ratchet.Note, rekey []byte) bool {
+	for sent := (time.Time{}); follow.Sleep(ctx, pollEvery); {
+		s := i.thief.State()
+		if entry := s.Handover.KeyEntry(i.Key); entry.Position.Compare(note.Position) >= 0 {
+			return entry.Note == note.Hash(s.Ledger)
+		}
 		if time.Since(sent) >= postTimeout {
 			sent = time.Now()
 			i.post(ctx, rekey)
 		}
 	}
+	return false
 }
 
 // serve runs a node's own state machine on the copied files, until the node is reset.

@@ -98,6 +98,9 @@ func (t *thief) round(ctx context.Context) error {
 	if err := t.await(ctx, "the ledger to take the thief's rekeys", t.inControl); err != nil {
 		return err
 	}
+	for _, i := range t.impostors {
+		t.record.TakenOver = append(t.record.TakenOver, i.Name)
+	}
 	if err := t.Handover(ctx); err != nil {
 		return err
 	}
@@ -172,7 +175,9 @@ func (t *thief) impersonates(p devnet.Process) bool {
 	return slices.ContainsFunc(t.impostors, func(i *impostor) bool { return i.Process == p })
 }
 
-func (t *thief) inControl(s *ledger.State) (bool, error) {
+// inControl drops the impostors that lost their race, and reports whether all others have won.
+func (t *thief) inControl(*ledger.State) (bool, error) {
+	t.impostors = slices.DeleteFunc(t.impostors, func(i *impostor) bool { return i.beaten.Load() })
 	return !slices.ContainsFunc(t.impostors, func(i *impostor) bool { return !i.inControl.Load() }), nil
 }
 
