@@ -40,6 +40,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
+| [moving-attacker](moving-attacker.md) | A thief in the lab who copies other nodes each round and uses the copies, with the ratchet and without. |
 | [arithmetic](arithmetic.md) | Holding the assembly to outside references and a proof, and the planted bugs that they catch. |
 | [faults](faults.md) | Liars, bad clients and faults on the real cluster. |
 | [secrets-and-votes](secrets-and-votes.md) | Keeping vault shares through damage, telling a torn write from decay, and voting again after a lost record. |
