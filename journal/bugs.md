@@ -97,7 +97,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | After a restart at the close of an epoch, old key shares waited for a slow save | review | adff2b6 | `TestKeySharesGoThoughTheirTermIsNeverOpened` |
 | The lab took a bit that its own cheater had flipped, at a seat with no key, for a link between two trades | [a trial run](checking.md#a-false-link) | 3a16aab | `TestOnlyOneFlippedBitIsPutDownToACheater` |
 | A test hid precommits for no block too, so one late round hung it for good. Dropping the first proposal gives the same symptom; that a late round caused the one failure seen is an inference | `go test -race` | "Let a test's late round end" | `TestVotersDoNotDenyATradeAfterARestart` |
-| The lab reported keys as lost that a refresh during its checks had rightly erased, and excused any that were missing 10 s later | [`TestFaults`, once](checking.md#keys-that-were-rightly-gone) | f5404c6 | `TestOnlyALaterCommitteesBlockRetiresAnEpoch`, `TestFaults` (roll back a disk late), a planted bug |
+| The lab reported keys as lost that a refresh during its checks had rightly erased, and excused any that were missing 10 s later | [`TestFaults`, once](checking.md#keys-that-were-rightly-gone) | f5404c6 | `TestOnlyItsClosingBlockRetiresAnEpoch`, `TestFaults` (roll back a disk late), a planted bug |
 | A reply queued behind a pong passed for the oldest, so under attack a prompt reader's link could be cut off first | [repeating the tests](standbys.md#a-pong-in-the-queue) | 74862e5 | `TestAPongBeginsAQueue` |
 | `sealed-lab layout` lets go of its ports when it ends, so another new cluster on the machine can take them before `start`, which does not notice that its nodes died. Taking the ports by hand gives the same message as the one failure seen, whose logs are gone: that it had this cause is an inference | `TestTranscripts/parts`, once in four runs of `make test` | none | none |
 | The bug with ports above: a cluster's ports were guarded only while the program that laid it out ran, and `sealed-lab start` waited for nothing. Each block of ports now has a lease that lasts as long as the cluster's folder, and `start` fails with the last words of a process that exits | as above | "Keep a cluster's ports for as long as its folder" | `TestAStoppedClusterKeepsItsPorts`, `TestTranscripts/parts` |
