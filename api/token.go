@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"crypto/subtle"
 	"encoding/base64"
 	"sync"
@@ -28,9 +29,13 @@ type Audience struct {
 
 // A Token lets its bearer use a gateway in a member's name. It gives no right
 // to author or read a trade.
+//
+// The salt keeps a member from signing one token twice, as two commands in one second
+// would. Ed25519 then repeats its nonce, and one flipped bit gives the gateway the key.
 type Token struct {
 	Member    sign.PublicKey
 	Expires   uint64 // Unix seconds
+	Salt      [16]byte
 	Signature sign.Signature
 }
 
@@ -38,16 +43,18 @@ func (t *Token) Code(c *wire.Codec) {
 	c.Version(1)
 	t.Member.Code(c)
 	c.U64(&t.Expires)
+	c.Fixed(t.Salt[:])
 	t.Signature.Code(c)
 }
 
 func (t *Token) digest(a Audience) digest.Hash {
-	return digest.Sum(digest.GatewayToken, a.Ledger[:], a.Gateway[:], t.Member[:], digest.U64(t.Expires))
+	return digest.Sum(digest.GatewayToken, a.Ledger[:], a.Gateway[:], t.Member[:], digest.U64(t.Expires), t.Salt[:])
 }
 
 // Equal takes the same time wherever the signatures differ.
 func (t *Token) Equal(other *Token) bool {
-	return subtle.ConstantTimeCompare(t.Signature[:], other.Signature[:]) == 1 && t.Member == other.Member && t.Expires == other.Expires
+	return subtle.ConstantTimeCompare(t.Signature[:], other.Signature[:]) == 1 &&
+		t.Member == other.Member && t.Expires == other.Expires && t.Salt == other.Salt
 }
 
 // String returns the token as it follows "Bearer ".
@@ -111,6 +118,7 @@ func (c *Credential) Authorization(a Audience, now time.Time) string {
 	held := &c.issued[i]
 	if latest := now.Add(tokenLife).Unix(); held.expires < now.Add(tokenRenewal).Unix() || held.expires > latest {
 		t := Token{Member: c.key.Public(), Expires: uint64(latest)}
+		rand.Read(t.Salt[:])
 		t.Signature = c.key.Sign(t.digest(a))
 		held.expires, held.header = latest, bearer+t.String()
 	}

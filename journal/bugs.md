@@ -168,3 +168,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A past committee's keys could end a stream or deny a trade, for a client that knew a later committee (Go and TypeScript) | [an independent attack](completeness.md#attacked-independently) | "Refuse proofs by a committee that has left, notice grants between runs, and end on a busy ledger" | `TestAStreamRefusesFalseProofsOfItsEnd`, `TestLookupBelievesOnlyAProvenAbsence` |
 | `settle --out` succeeded on a file that lacked a trade which a grant, issued between two runs, covered | reading the code | the same | `TestTranscripts/extended` |
 | `settle` and `find` never ended on a ledger that made blocks faster than they fetched them | [an independent attack](completeness.md#attacked-independently) | the same | `TestAStreamEndsOnABusyLedger` |
+| A roster made from one that was never ordered brought back a retired key, and changed past verdicts | an independent attack | [rosters](rosters.md#attacked-independently) | `TestARosterFromAnAbandonedOneChangesNoVerdict` |
+| One computing fault in a token or card that was signed twice gave away the member's key | an independent attack | [one rule](one-rule.md#attacked-independently) | `TestOneFaultInARepeatedTokenKeepsTheKey`, `TestTwoProofsOfPossessionShareNoNonce` |

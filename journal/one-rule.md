@@ -81,3 +81,29 @@ if the new committee is silent. Reads under a grant keep their suspects, since t
 
 The grant's column is what a party paid before. So under the worst attack a party's read costs six times the CPU. The review's other cure, in which a gateway
 learns of liars from proofs and shuns them for everyone, would win that back. It needs answers that can be shown to a third party, and is not built.
+
+## Attacked independently
+
+**What broke.** The cure for computing faults missed two things that a controller signs again. Two commands in one second made the same bearer token, and Ed25519 then repeats its nonce.
+With one bit flipped in the second signature's challenge, the test recovers the member's signing key from what the gateway sees. A card that is printed twice did the same for both keys.
+Each now has a random salt. Verifying each signature would have kept the formats, but costs more than making it. Nodes, gateways and holders also sign some messages twice, and are not covered.
+
+**What junk costs settlement.** `BenchmarkBesideCheats` settles an entry of 256 trades of 2 KB, from 64 seats, on one shared core. The figures are CPU for each trade of the entry, in µs, from one run of 15 rounds.
+
+| Spoilt trades | By key shares: reader, all dealers | By the vault: reader, all dealers |
+|---|---|---|
+| None | 101 (130 in a noisy round), 12 | 173, 152 |
+| 1 that does not decrypt | 103, 11 | 183, 170 |
+| 13 that do not decrypt | 102, 12 | 245, 215 |
+| 1 with a wrong signature | 141, 11 | 211, 149 |
+| 13 with a wrong signature | 143, 11 | 215, 153 |
+| 13 with bad key shares for 21 seats each | 109, 16 | 174, 157 |
+
+The cheapest attack is one wrong signature in each entry. It makes the whole entry's signatures be checked one by one, which costs the reader 40% more, or 0.8 cores at the peak.
+More of them add nothing, so we left it. Junk costs one more round trip, for proofs, and only by the vault. Bad key shares cost two more, and the stream's window covers those.
+
+**What held,** by reading the code and the argument. We found no way to forge a refusal, to frame a dealer, to split readers' verdicts, to have an honest trade judged malformed,
+to give an ID two bodies, or to link trades by the nonce. A party's read depends on no earlier read. It does depend on the member's clock for 15 s after a handover, so a clock that is far off shows then.
+
+**The tests.** We planted 15 bugs in the rule, the ladder and the cards' proofs. Tests missed an empty body, a body of the wrong class, and a dealer that lies only in bare pieces, and now catch each.
+One more is harmless: without the vault road's check of r·G = R, redoing the split still refuses the trade.

@@ -47,3 +47,26 @@ makes successive runs come round. A file that grows by more than that between ru
 
 The transcripts `settlement.txt` and `damaged-files.txt` run the reviews' attacks on real processes. The formats changed, so they cannot run on 55a26c1.
 Each cure was taken out in turn instead, and its tests failed.
+
+## Attacked independently
+
+**What broke.** A roster covered any header with a lower number, and the ledger took any higher number. Both assumed that the signed rosters form one line.
+They do not, because a change can be signed and never ordered, and holders work offline from whichever roster they are handed. With an abandoned roster 2 in place of
+the real one, which retired a stolen key, the holders saw only "admit m3" and signed a roster 3 in which that key still held. It booked the thief's trades as debts, with no need
+to be ordered: one gateway could serve it. The ledger would have ordered it too.
+
+| Option | |
+|---|---|
+| Accept only the very roster that a header names | Gateways would have to keep every roster, and settlement would download one of 3.6 MB for each change. |
+| Name only the roster before | A reader cannot check older headers without the rosters in between. |
+| **List the digests of all earlier rosters, and name the amended one in the decree** | 32 bytes for each change, which is 58 KB after one a day for five years. |
+
+**The first roster is still not pinned.** Genesis cannot name it, because cards are made for a ledger's ID. A decree could, but then a new ledger would need the authority before its
+first trade, and every trade before that would have to be refused. That is not built. The first change of the roster now settles which first roster counts, a reader that has used another
+stops there (`TestARivalFirstRosterIsFoundOut`), and holders are told when they sign a first roster.
+
+**A test had become weaker.** The test of cards spoilt both keys at once, and the test of proposals spoilt a key together with its proof. So either check for a key that anyone can use could be deleted
+unnoticed. `TestNobodyPossessesAKeyThatAnyoneCanUse` gives each a proof that holds.
+
+**What held,** by reading the code: no body, name or time that an author can choose breaks a line of settlement or its resumption, no card can take half of another's address,
+and Go and TypeScript apply the same rules to rosters and to sales.

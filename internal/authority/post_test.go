@@ -13,7 +13,8 @@ import (
 // A ledger that lacks a decree may have ordered it since, unless its tip is recent.
 func TestADecreeIsRefusedOnlyOnProof(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	tipMs := l.State.Tip.TimeMs
+	const tipMs = 1_000_000 // long ago, so that going by this machine's clock would show
+	l.State.Tip.TimeMs = tipMs
 	for name, c := range map[string]struct {
 		change      func(*ledger.Decree)
 		recent, old code.Code

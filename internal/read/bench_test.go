@@ -112,7 +112,7 @@ func BenchmarkBesideCheats(b *testing.B) {
 		},
 	}
 	for _, name := range slices.Sorted(maps.Keys(cheats)) {
-		for _, count := range []int{1, 13} {
+		for _, count := range []int{1, 13} { // of 256
 			w := readtest.New(b, 64)
 			splits := make([]*share.Split, 256)
 			for i := range splits {

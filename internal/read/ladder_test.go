@@ -174,6 +174,23 @@ func TestLiarsAreAvoidedAndThenPardoned(t *testing.T) {
 	}
 }
 
+// Its shares and its proven pieces are right, so only the redone split shows its lie.
+func TestADealerThatLiesOnlyInBarePiecesIsCaught(t *testing.T) {
+	w := readtest.New(t, 7)
+	drafts, _ := w.Trade(1, 100)
+	liars := seats(2, 2)
+	w.Break(readtest.Faults{Liars: liars, Lie: func(q *read.Query, h *read.Holding, d *read.Disclosure) {
+		if q.Text == read.Pieces {
+			readtest.WrongText(q, h, d)
+		}
+	}})
+	r := newReader(w)
+	wantTrades(t, drafts, readOne(t, w, r, drafts[0].ID(), readtest.Settlement, read.AnyRoad))
+	if r.Suspects() != liars {
+		t.Errorf("suspects %b", r.Suspects())
+	}
+}
+
 // An onlooker is a gateway that notes whom each query may go to.
 type onlooker struct {
 	*readtest.World

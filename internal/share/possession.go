@@ -1,6 +1,7 @@
 package share
 
 import (
+	"crypto/rand"
 	"encoding/hex"
 
 	"tidewater.example/sealed/internal/digest"
@@ -11,7 +12,11 @@ import (
 
 // A Possession proves that one party holds both secrets of an Address. It is two
 // signatures over a claim and the whole address, so neither fits with another key.
+//
+// Both signatures derive their nonces from what they sign. The salt makes that new in
+// every proof, or one flipped bit in a proof that is made again would reveal a key.
 type Possession struct {
+	Salt digest.Hash    `json:"salt"`
 	Sign sign.Signature `json:"sign"`
 	Read readSignature  `json:"read"`
 }
@@ -24,10 +29,12 @@ type readSignature struct {
 
 // ProvePossession signs a claim with both of the member's keys.
 func (k *Keys) ProvePossession(claim digest.Hash) Possession {
-	statement := possessionStatement(k.address, claim)
+	var p Possession
+	rand.Read(p.Salt[:])
+	statement := p.statement(k.address, claim)
 	// A nonce of only 252 bits is close enough to uniform, because the group's order is just over 2^252.
 	nonce := group.HashToScalar(digest.PossessionNonce, k.seed[:], statement[:])
-	p := Possession{Sign: k.signer.Sign(statement), Read: readSignature{t: public(&nonce)}}
+	p.Sign, p.Read.t = k.signer.Sign(statement), public(&nonce)
 	challenge := p.Read.challenge(statement)
 	p.Read.z.Mul(&challenge, &k.read)
 	p.Read.z.Add(&p.Read.z, &nonce)
@@ -36,7 +43,7 @@ func (k *Keys) ProvePossession(claim digest.Hash) Possession {
 
 // Verify checks both signatures, and refuses keys for which anyone can sign.
 func (p *Possession) Verify(a Address, claim digest.Hash) bool {
-	statement := possessionStatement(a, claim)
+	statement := p.statement(a, claim)
 	key, usable := decodeKey(a.Read)
 	if !usable || !a.Sign.Sound() || !a.Sign.Verify(statement, p.Sign) {
 		return false
@@ -49,8 +56,8 @@ func (p *Possession) Verify(a Address, claim digest.Hash) bool {
 	return t.Encode() == p.Read.t
 }
 
-func possessionStatement(a Address, claim digest.Hash) digest.Hash {
-	return digest.Sum(digest.Possession, claim[:], a.Sign[:], a.Read[:])
+func (p *Possession) statement(a Address, claim digest.Hash) digest.Hash {
+	return digest.Sum(digest.Possession, claim[:], a.Sign[:], a.Read[:], p.Salt[:])
 }
 
 func (s *readSignature) challenge(statement digest.Hash) group.Scalar {

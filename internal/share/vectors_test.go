@@ -191,6 +191,17 @@ func TestOpenVectors(t *testing.T) {
 	other.Body = []byte("never saved")
 	other.Sign(w.Author, w.Scope.Ledger)
 	add("a second body for the commitment", s.Commitment, valid.Shared, w.Splitter.Split(&other).Ciphertext)
+	empty := *d
+	empty.Body = nil
+	empty.Sign(w.Author, w.Scope.Ledger)
+	split := w.Splitter.Split(&empty)
+	add("an empty body", split.Commitment, valid.Shared, split.Ciphertext)
+	front := s.Commitment
+	front.Class++
+	roomy := make([]byte, front.Class.CiphertextSize(w.Scope.Size)-12-16)
+	copy(roomy, padded(w, d))
+	split = w.Splitter.Seal(share.Deal(w.Scope, front, &d.Secret, encrypt(valid.Shared, d.ID(), roomy)))
+	add("a body of a smaller class", split.Commitment, valid.Shared, split.Ciphertext)
 	own := w.Splitter.Deal(d)
 	own.F[1] = w.Scalar()
 	own.F.AtSeats(own.KeyShares)

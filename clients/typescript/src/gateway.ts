@@ -4,6 +4,7 @@ import { type DescMessage, ScalarType } from "@bufbuild/protobuf";
 import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import { type Client, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { randomBytes } from "@noble/hashes/utils.js";
 import { GatewayService, RefusalSchema } from "./generated/sealed/v1/gateway_pb.js";
 import type { Listing } from "./genesis.js";
 import type { Keys } from "./share.js";
@@ -65,9 +66,11 @@ export class Gateway {
     const now = Math.floor(Date.now() / 1000);
     let held = this.#tokens.get(keys);
     if (!held || held.expires < now + 600 || held.expires > now + 1200) {
-      const claim = join(keys.address.sign, u64(now + 1200));
+      // Without the salt one token could be signed twice, and a flipped bit in either signature would reveal the key.
+      const claim = join(keys.address.sign, u64(now + 1200), randomBytes(16));
       const token = join(VERSION, claim, keys.sign(H("token", this.ledger, this.#key, claim)));
-      held = { expires: now + 1200, header: `Bearer ${base64(token).replaceAll("+", "-").replaceAll("/", "_")}` };
+      const unpadded = base64(token).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+      held = { expires: now + 1200, header: `Bearer ${unpadded}` };
       this.#tokens.set(keys, held);
     }
     return held.header;
