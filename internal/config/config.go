@@ -62,7 +62,7 @@ func LoadNode(path string) (*Node, error) {
 	if err == nil && n.ID == (sign.PublicKey{}) {
 		err = code.BadConfig.Errorf("%s: id: is missing; give the node's key from its operator's descriptor", path)
 	}
-	if err == nil && strings.HasPrefix(filepath.Clean(n.Key), filepath.Clean(n.Dir)+string(filepath.Separator)) {
+	if err == nil && inside(n.Dir, n.Key) {
 		err = code.BadConfig.Errorf("%s: key: lies inside dir, so emptying that would lock the node out; move the key file elsewhere", path)
 	}
 	if err == nil && filepath.Clean(n.FoundingKey) == filepath.Clean(n.Key) {
@@ -72,6 +72,14 @@ func LoadNode(path string) (*Node, error) {
 		err = code.BadConfig.Errorf("%s: segment_kib: is %d; choose from %d to %d, or leave it out", path, n.SegmentKiB, minSegmentKiB, maxSegmentKiB)
 	}
 	return n, err
+}
+
+// inside reports whether path lies under dir. Either may be relative to the working directory.
+func inside(dir, path string) bool {
+	dir, badDir := filepath.Abs(dir)
+	path, badPath := filepath.Abs(path)
+	rest, err := filepath.Rel(dir, path)
+	return errors.Join(badDir, badPath, err) == nil && filepath.IsLocal(rest)
 }
 
 // LoadGateway reads and checks a gateway's file.

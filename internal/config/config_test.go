@@ -41,6 +41,19 @@ func TestTheIdentityIsNoFoundingKey(t *testing.T) {
 	refused(t, err, "founding_key: is the identity's file")
 }
 
+func TestTheKeyFileLiesOutsideTheDataFolder(t *testing.T) {
+	for _, c := range []struct{ key, dir string }{{"data/key", "data"}, {"key", "."}, {"key", ".."}, {"HERE/data/key", "data"}, {"data/key", "HERE/data/"}} {
+		here := t.TempDir()
+		t.Chdir(here)
+		place := strings.NewReplacer("HERE", here).Replace
+		if err := Write("node.toml", Node{Process: Process{Genesis: "g", Key: place(c.key), Listen: ":1"}, ID: sign.PublicKey{1}, Dir: place(c.dir)}); err != nil {
+			t.Fatal(err)
+		}
+		_, err := LoadNode("node.toml")
+		refused(t, err, "key: lies inside dir")
+	}
+}
+
 func TestErrorsNameTheField(t *testing.T) {
 	const paths = "genesis = 'g'\nkey = 'k'\nroster = 'r'\n"
 	for text, want := range map[string]string{

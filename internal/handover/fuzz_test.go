@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 	"tidewater.example/sealed/internal/wire/wiretest"
 )
@@ -29,15 +30,31 @@ func FuzzNote(f *testing.F) {
 			seeds = append(seeds, decode[Note](f, note))
 		}
 	}
+	next := m.signingKey()
 	wiretest.Fuzz(f, func(t *testing.T, n *Note) {
 		for _, b := range m.blocks {
 			s := b.state.Clone()
 			note := Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Sign(n.Seat, m.signerOf(s, m.nodes[n.Seat%4], n.Body), n.Body)
+			if r, ok := n.Body.(*Rekey); ok {
+				note = m.resign(s, *r, next)
+			}
 			if s.Apply(note, b.env) != nil && !bytes.Equal(wire.Marshal(s), wire.Marshal(b.state)) {
 				t.Fatal("a refused note changed the state")
 			}
 		}
 	}, seeds...)
+}
+
+// resign makes a rekey the next one of its node, so that the offer inside is looked at.
+func (m *sim) resign(s *State, r Rekey, next *sign.PrivateKey) []byte {
+	if nd := m.byKey[r.Node]; nd != nil {
+		e, authority := s.keys.Entry(r.Node), nd.operator
+		if !r.IsReset() {
+			r.Generation, r.Count, authority = e.Generation, e.Count+1, m.key(nd, e.Key)
+		}
+		r.Sign(m.rules.Ledger, authority, next)
+	}
+	return r.Encode()
 }
 
 func FuzzState(f *testing.F) {

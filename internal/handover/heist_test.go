@@ -29,7 +29,7 @@ type heist struct {
 // A plan has the chance of each move in one step.
 type plan struct {
 	copy, cut, damage, stealOperator float64 // of one node
-	seize, usurp, useOld             float64 // of each node that has been copied
+	seize, usurp, useOld             float64 // for each node
 	answer                           float64 // that an operator answers an alarm
 	daring                           int     // pools beyond f in which the thief may leave nodes exposed or locked out
 	lawless                          bool    // it ignores the referee
@@ -40,6 +40,10 @@ func newHeist(t testing.TB, seed uint64, n quorum.Size) *heist {
 	h := &heist{sim: m, thief: m.newThief(), muted: map[*node]uint64{}, events: map[string]int{}}
 	h.referee = m.newReferee(h.thief)
 	m.untilEpoch(1, 5_000)
+	for _, nd := range m.nodes {
+		// The thief starts with a backup of every key file from before the founding.
+		h.thief.keepNodeKey(nd, decode[ratchet.File](t, nd.keyFiles[0]).Key)
+	}
 	m.hold = func(nd *node, _ *Note) bool { return m.nowMs < h.muted[nd] }
 
 	// Squaring makes most seeds mild in most respects, so that handovers still end.
@@ -155,9 +159,6 @@ func (h *heist) use(nd *node) {
 	if th.keys[nd.OperatorKey] != nil && h.chance(4*h.stealOperator) && h.dares(nd) {
 		th.reset(nd)
 		h.events["resets under stolen keys"]++
-	}
-	if len(th.nodeKeys[nd]) == 0 {
-		return
 	}
 	mayOffer := s.phase == Keying && s.wonSeat(nd.Key) >= 0 && !s.offered.Has(nd.seat)
 	switch key := th.keys[s.NodeKey(nd.Key)]; {

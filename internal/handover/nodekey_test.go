@@ -79,7 +79,7 @@ func TestOldCopiesWinNoShares(t *testing.T) {
 			forged++
 		}
 	}
-	m.untilEpoch(3, 15_000)
+	m.until("epoch 3", 15_000, func() bool { th.speak(0); return m.epoch() == 3 })
 	m.run(1_000)
 	for seat := range 21 {
 		th.copy(m.dealer(42 + seat))
@@ -248,12 +248,17 @@ func TestLateWinnersAndSilentLiars(t *testing.T) {
 	m.untilEpoch(2, 12_000)
 	m.hold = nil
 	m.corrupt(first(2), silent{})
-	m.run(1_000)
+	late := m.nodes[5:]
+	late[0].unready, late[1].unready = true, true // which holds back their requests
+	m.until("late winners' rekeys", 5_000, func() bool {
+		return !slices.ContainsFunc(late, func(nd *node) bool { return m.head().keys.Entry(nd.Key).Draws < m.head().drawsEnded() })
+	})
 	for seat := 2; seat < 7; seat++ {
 		if k := m.dealer(seat).p.Keys(2); k == nil || k.Signing.Public() != m.head().sitting.Seats[seat].Signing {
 			t.Fatalf("seat %d cannot vote", seat)
 		}
 	}
+	late[0].unready, late[1].unready = false, false
 	m.until("refresh", 20_000, func() bool { return m.epoch() == 3 && m.whole() })
 }
 

@@ -176,6 +176,9 @@ func (r *referee) taken(note []byte, s *State, offered quorum.Seats) {
 		r.rekeyed(r.m.byKey[rekey.Node], rekey, s)
 	}
 	t := r.running(s)
+	if n := decode[Note](r.m.t, note); kinds[n.Body.kind()].incoming && r.thief.keys[n.Sender] != nil && !t.counted.Has(n.Seat) && !r.over {
+		r.m.t.Fatalf("the ledger took the thief's %s for seat %d, which does not count", n.Kind(), n.Seat)
+	}
 	for seat := range offered.Each() {
 		t.offers[seat] = s.offers[seat]
 		r.keyed(t, seat)
@@ -269,7 +272,13 @@ func (r *referee) checkHeard(nd *node) {
 	if (rec.impersonated || !held) && !nd.p.LockedOut() {
 		m.t.Fatalf("%s raises no alarm, though the ledger's entry for it is not its own", nd.Name)
 	}
-	if nd.p.key.Pending != nil || rec.lockedOut {
+	if rec.lockedOut {
+		return
+	}
+	if pending := nd.p.key.Pending; pending != nil {
+		if err := m.head().Screen((&Rekey{pending.Note}).Encode()); err != nil && !nd.p.LockedOut() {
+			m.t.Fatalf("the ratchet of %s stands still, with no alarm: %v", nd.Name, err)
+		}
 		return
 	}
 	nd.disturbed = false

@@ -361,9 +361,10 @@ func (m *sim) act(nd *node, out Output) {
 		case *Rekey:
 			n.Seat = nd.seat
 			m.sayOnce(nd, slot{kindRekey, body.Generation, body.Count}, note, "rekey")
-			for _, k := range secretsOn(m.t, nd.disk()) {
-				if offer := body.Offer(); offer != nil && k.signs(offer.Signing) {
-					m.sayOnce(nd, slot{0, body.Generation, k.Attempt}, offer.Signing[:], "offer")
+			if offer, s := body.Offer(), m.blocks[nd.height].state; offer != nil && s.phase == Keying && offer.proven(s.Scope(), nd.seat) {
+				m.sayOnce(nd, slot{0, body.Generation, s.number}, note, "offer")
+				if out.KeyFile != nil && !slices.ContainsFunc(secretsOn(m.t, nd.disk()), func(k *Secrets) bool { return k.signs(offer.Signing) }) {
+					m.t.Fatalf("%s offered keys that it has not saved", nd.Name)
 				}
 			}
 		}

@@ -62,6 +62,12 @@ var flaws = []flaw{
 	{"K2 a rekey is sent before it is saved", []edit{
 		{nodekeyGo, "offer, p.rand)\n\tp.keyDirty = true", "offer, p.rand)"},
 	}, "handover.TestStorms" + heists},
+	{"K2 the keeper sends before it saves", []edit{
+		{"internal/custody/custody.go", "if !out.NewlySeated {\n", "k.send(host, s, out)\nif !out.NewlySeated {\n"},
+	}, "custody.TestARekeyIsDurableBeforeItIsSent"},
+	{"K2 the key file may lie in the data folder", []edit{
+		{"internal/config/config.go", "inside(n.Dir, n.Key)", "false"},
+	}, "config.TestTheKeyFileLiesOutsideTheDataFolder"},
 	{"K2 an offer is sent before its keys are saved", []edit{
 		{dutiesGo, "p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true", "p.saved.Secrets = append(p.saved.Secrets, k)"},
 	}, "handover.TestStorms" + heists},

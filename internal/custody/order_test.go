@@ -1,0 +1,74 @@
+package custody
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"syscall"
+	"testing"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/ratchet"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A bystander is a host and a network that only hears what the keeper posts.
+type bystander struct {
+	Host
+	peer.Network
+	posted func()
+}
+
+func (bystander) Seat(*ledger.State, *handover.Keys) error { return nil }
+func (bystander) Stepped() error                           { return nil }
+func (bystander) Show(sign.PublicKey, ...*sign.PrivateKey) {}
+func (b bystander) Post(*ledger.Note)                      { b.posted() }
+
+// Each operation on the disk fails in turn. Whenever the key file has the rekey, the secrets
+// that it offers are durable, and whenever the note is sent, so is the key file.
+func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
+	s := ledgertest.New(t, 4).State
+	file := ratchet.First(sign.NewKey())
+	file.Rekey(s.Ledger, 1, nil, rand.Reader)
+	secrets := &handover.Saved{Secrets: []*handover.Secrets{{Epoch: 2}}}
+	for failAt, done := 1, false; !done; failAt++ {
+		mem, operations, sent := disktest.NewMem(), 0, false
+		durable := func() (key, saved bool) {
+			after := mem.Crash()
+			found, _, err := keyring.ReadKeyFile(after, "/keys/key")
+			data, _, _ := keyring.New(after, "/data").Load(1)
+			return err == nil && bytes.Equal(found.Marshal(), file.Marshal()), bytes.Equal(data, secrets.Marshal())
+		}
+		fsys := disktest.Intercept(mem, func(_, _ string, do func() error) error {
+			if operations++; operations == failAt {
+				return syscall.EIO
+			}
+			return do()
+		})
+		host := bystander{posted: func() {
+			sent = true
+			if key, saved := durable(); !key || !saved {
+				t.Fatalf("the note was sent first (key file durable: %v, secrets: %v)", key, saved)
+			}
+		}}
+		participant, err := handover.NewParticipant(handover.Rules{}, file, nil, rand.Reader)
+		if err := errors.Join(err, disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys")); err != nil {
+			t.Fatal(err)
+		}
+		k := &Keeper{
+			Config: Config{ID: s.Committee.Seats[0].Key, Files: Files{KeyFS: fsys, Key: "/keys/key"}, Network: host},
+			ring:   keyring.New(fsys, "/data"), participant: participant,
+		}
+		err = k.act(host, s, handover.Output{Save: secrets.Marshal(), KeyFile: file.Marshal(), Rekey: []byte("note"), RekeyTo: 1})
+		done = operations < failAt
+		if key, saved := durable(); key && !saved || sent != (err == nil) || done && !sent {
+			t.Fatalf("operation %d failed: key file durable: %v, secrets: %v, sent: %v, error: %v", failAt, key, saved, sent, err)
+		}
+	}
+}
