@@ -170,3 +170,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | `settle` and `find` never ended on a ledger that made blocks faster than they fetched them | [an independent attack](completeness.md#attacked-independently) | the same | `TestAStreamEndsOnABusyLedger` |
 | A roster made from one that was never ordered brought back a retired key, and changed past verdicts | an independent attack | [rosters](rosters.md#attacked-independently) | `TestARosterFromAnAbandonedOneChangesNoVerdict` |
 | One computing fault in a token or card that was signed twice gave away the member's key | an independent attack | [one rule](one-rule.md#attacked-independently) | `TestOneFaultInARepeatedTokenKeepsTheKey`, `TestTwoProofsOfPossessionShareNoNonce` |
+| A liar who offered a winner's copied keys made that winner use up its allowance, so that its ratchet stood still for a round with no alarm | an independent attack | [node keys](node-keys.md#attacked-independently-in-simulation) | `TestARefusedOfferDoesNotStopTheRatchet` |
+| A dealer that was reset twice in one attempt stopped showing its voting key on its links | the same attack | [node keys](node-keys.md#attacked-independently-in-simulation) | `TestResetsDoNotCrowdOutTheVotingKey` |
+| A key file inside the data folder was accepted if `dir` was `.`, or only one of the two paths was absolute | planting the model's flaws | [node keys](node-keys.md#attacked-independently-in-simulation) | `TestTheKeyFileLiesOutsideTheDataFolder` |

@@ -84,3 +84,54 @@ so this should cost handshakes, and up to a second of its votes.
 
 **Two rare failures of older tests** came from the rekeys after the founding, which the tests did not wait for. One copied a standby's key just before it was replaced. The other forbade all fetches of blocks while a dealer could still be a block of rekeys behind.
 We found both causes by reading, and did not reproduce either. Those tests now begin on a quiet ledger.
+
+## Attacked independently in simulation
+
+Someone who had not written the ratchet attacked the real `Participant` and `State` in the handover's seeded simulator. `TestHeists` gives a thief the real cryptography and nothing else. It copies files and memory,
+prefers nodes in mid-rekey or cut off, offers and rekeys in their names, steals operators' keys and replays old notes, while machines crash between writes, are wiped and are restored. A referee keeps the counting rule
+from events alone. After every step it checks that the thief has no key of a seat that does not count, that those seats can vote and hold the vault key, and that alarms and impersonations match. At the end the thief tries
+all that it has against every re-sharing on the ledger, and every node must recover. A run in which more than f come to count ends there. BIGRUN
+The simulator has no consensus, links or `replace-node`, and the thief starts after the founding.
+
+**What held.** We found no way inside the counting rule to learn or lose the vault key, to raise a false alarm, or to delay a handover by rekeys.
+
+**What broke.**
+
+- **A refused offer stopped the ratchet.** A liar offered keys that it had copied from a winner, whose own offer was then a duplicate. The winner repeated it in a new rekey until its allowance was gone. It could not rekey after
+  that draw, so a copy outlived the promise by a round, with no alarm. We found this by counting an honest node's rekeys. A larger allowance would not help, and dropping the check for duplicates would let liars share a seat's keys.
+  A winner now offers once. The same count showed that an honest node can need all four rekeys, where a comment said three.
+- **Resets crowded out a voting key.** A node shows its three newest seat keys on its links, and made another after each reset. After two resets in one attempt a dealer that did not count had no standing. We found this by reading,
+  and the storm found it too, in 1 run of 4,509. Keys from before a reset are now destroyed.
+- **The check that the key file lies outside the data folder compared text,** and missed four of the five ways in which we wrote the paths.
+
+**What the documents had wrong.** A copy of an unused reset never expires, so a forgotten `key.reset` is a standing risk. Ending that needs a clock, or a node that uses up needless resets, which the design's attacker had ruled out.
+An ex-dealer that is cut off is not overdue if the thief rekeys for it. A late winner's key file counts as its disk. Liars can add 16 KB each to a round, and not 220 bytes. All four are now stated.
+
+### The model's flaws, planted in the real code
+
+`make test-keys-planted` takes out one rule at a time, and demands that named tests fail. It has 39 flaws, and all are caught. These are the 19 of the design study's model. The last column counts the failures among the 90 default runs of `TestHeists`.
+
+| The model's flaw | Caught by | Heists |
+|---|---|---|
+| No ratchet | `TestOldCopiesWinNoShares`: the thief has the vault key, at 64 seats | 90 |
+| A late offer is refused with its rekey | `TestLateWinnersAndSilentLiars` | 20 |
+| No count | `TestRefusals`, by the code alone: the signature of the current key still stops the replay | |
+| No cap | `TestAllowances`, `TestAFloodOfRekeysIsBoundedAndDelaysNothing` | 29 |
+| Only winners rekey | `TestOldCopiesWinNoShares`: the thief has the vault key | 90 |
+| Sent before it is saved | `TestStorms` in the participant, and `TestARekeyIsDurableBeforeItIsSent` in the keeper | 90 |
+| The key file is in the data folder | `TestTheKeyFileLiesOutsideTheDataFolder`. The pure code has no counterpart, so it is planted in the config's check | |
+| No alarm | `TestVerdicts` | 85 |
+| Only the next key is compared | `TestAThiefCannotHideBehindThePendingKey` | 30 |
+| Alarm when behind | `TestANodeReturnsByItselfAfterManyRounds` | 85 |
+| No reset | `TestAResetEvictsAThiefWhoRekeysAsFastAsItCan` | 72 |
+| A reset bears the next count | The same. A count of 0 is what marks a reset here, so the planted form demands the next generation | 71 |
+| A reset replays | `TestRefusals`, `TestAnUnusedResetLastsUntilALaterOne` | 58 |
+| The first key signs for a seat | `TestACopiedNodeKeyForgesNoAccept`: 21 dealers have shares, at 64 seats | 85 |
+| A late winner votes with its first key | `TestLateWinnersAndSilentLiars` | 29 |
+| A late winner has no vote | The same | 29 |
+| A rekey destroys a late winner's vote | The same | 28 |
+| Late erasure | `TestCutOffExDealersHoldNothingOrAreOverdue`: 54 shares from 54 ex-dealers, at 64 seats | 12 |
+| Retired keys give a link standing | It belongs to links, and is not in this list | |
+
+The first run of that target failed in four places, each a test that was too weak. The storm missed a ratchet that stood still for one round, and its thief lacked the nodes' first keys. The test of late winners looked before they had rekeyed.
+And `TestStorms` had stopped noticing an offer whose keys were not saved, when offers moved into rekeys. `FuzzNote` had likewise stopped reaching the checks of an offer, because it did not sign rekeys.

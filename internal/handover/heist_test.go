@@ -41,7 +41,8 @@ func newHeist(t testing.TB, seed uint64, n quorum.Size) *heist {
 	h.referee = m.newReferee(h.thief)
 	m.untilEpoch(1, 5_000)
 	for _, nd := range m.nodes {
-		// The thief starts with a backup of every key file from before the founding.
+		// The thief starts with a backup of every key file from before the founding, which the standbys have yet to outlive.
+		h.referee.records[nd].exposed = m.head().NodeKey(nd.Key) == nd.Key
 		h.thief.keepNodeKey(nd, decode[ratchet.File](t, nd.keyFiles[0]).Key)
 	}
 	m.hold = func(nd *node, _ *Note) bool { return m.nowMs < h.muted[nd] }

@@ -210,10 +210,15 @@ func (r *referee) rekeyed(nd *node, n *Rekey, s *State) {
 	if rec.rekeys > ratchet.Allowance+1 {
 		r.m.t.Fatalf("the ledger has taken %d rekeys of %s in attempt %d", rec.rekeys, nd.Name, s.number)
 	}
-	pending := decode[ratchet.File](r.m.t, nd.keyFile()).Pending
-	rec.impersonated = pending == nil || pending.Note.Hash(s.rules.Ledger) != n.Hash(s.rules.Ledger)
+	holdsNote := func(file []byte) bool {
+		pending := decode[ratchet.File](r.m.t, file).Pending
+		return pending != nil && pending.Note.Hash(s.rules.Ledger) == n.Hash(s.rules.Ledger)
+	}
+	// A note from a key file that has since been lost is still the node's own, and a restored file may bring it back.
+	awaited := holdsNote(nd.keyFile())
+	rec.impersonated = !awaited && !slices.ContainsFunc(nd.keyFiles, holdsNote)
 	switch {
-	case !rec.impersonated:
+	case awaited:
 		if r.bornMs[n.Next] > rec.sinceMs {
 			rec.exposed, rec.lockedOut = false, false
 		}
