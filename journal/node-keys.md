@@ -90,7 +90,9 @@ We found both causes by reading, and did not reproduce either. Those tests now b
 Someone who had not written the ratchet attacked the real `Participant` and `State` in the handover's seeded simulator. `TestHeists` gives a thief the real cryptography and nothing else. It copies files and memory,
 prefers nodes in mid-rekey or cut off, offers and rekeys in their names, steals operators' keys and replays old notes, while machines crash between writes, are wiped and are restored. A referee keeps the counting rule
 from events alone. After every step it checks that the thief has no key of a seat that does not count, that those seats can vote and hold the vault key, and that alarms and impersonations match. At the end the thief tries
-all that it has against every re-sharing on the ledger, and every node must recover. A run in which more than f come to count ends there. BIGRUN
+all that it has against every re-sharing on the ledger, and every node must recover. A run in which more than f come to count ends there.
+Of the 1,924 runs of `make test-seeds` on 32 cores (at 4 and 7 seats, and four at 64), 1,767 lasted to the end, with 17,345 handovers, 56,758 copies and no breach. Exactly f counted in 10,723 committees. That takes 11 minutes of CPU.
+An earlier run failed at 13 seeds, all through two errors of the referee, and the seeds stayed. It had not marked standbys as exposed by the thief's first backups, and it took a node's own reset for a forgery once a restored file had brought it back.
 The simulator has no consensus, links or `replace-node`, and the thief starts after the founding.
 
 **What held.** We found no way inside the counting rule to learn or lose the vault key, to raise a false alarm, or to delay a handover by rekeys.
