@@ -74,6 +74,9 @@ var flaws = []flaw{
 	{"K2 a refused offer is repeated", []edit{
 		{dutiesGo, "k != nil && k.Position != p.key.Position", "false"},
 	}, "handover.TestARefusedOfferDoesNotStopTheRatchet"},
+	{"K2 the keeper sends before it saves the key file", []edit{
+		{"internal/custody/custody.go", "\tif !out.NewlySeated {\n", "k.send(host, s, out)\nif out.KeyFile != nil { time.Sleep(20 * time.Millisecond) }\nif !out.NewlySeated {\n"},
+	}, "lab/theft.TestPowerFailsAtEveryWriteOfARekey"},
 
 	{"K3 no alarm", []edit{
 		{fileGo, ">= 0:\n\t\treturn LockedOut, false", ">= 0:\n\t\treturn Behind, false"},
@@ -131,6 +134,16 @@ var flaws = []flaw{
 		{participantGo, "&tenure{epoch: s.sitting.Epoch}", "&tenure{epoch: s.sitting.Epoch, began: s.progress}"},
 		{participantGo, "type tenure struct {\n", "type tenure struct {\nbegan uint64\n"},
 	}, "handover.TestCutOffExDealersHoldNothingOrAreOverdue handover.TestOldSecretsAreDestroyed handover.TestNoClockOrRestartDelaysAnErasure" + heists},
+
+	{"K7 a node's first key keeps its standing", []edit{
+		{"internal/node/directory.go", "d.outsiders[p.ID]; listed && p.Holds(key)", "d.outsiders[p.ID]; listed && (p.Holds(key) || p.Holds(p.ID))"},
+	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect"},
+	{"K7 strangers displace links that have standing", []edit{
+		{"internal/peer/guest.go", "return o.is(from) })", "return o.is(from) || from.Standing == Stranger && o.caller.Load() != nil })"},
+	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect lab/theft.TestHundredsOfStrangersKeepOutNoRekeyOrReset"},
+	{"K7 a height counts under any key", []edit{
+		{"internal/node/catchup.go", "case proven:", "case true:"},
+	}, "node.TestFalseHeightsUnderOtherKeysEndNoSurvey"},
 
 	// The ledger gives no reason for dropping an offer, so each of its checks is taken out by itself.
 	{"an offer's signing key is not proved", []edit{{offerGo, " && o.Signing.Verify(context, o.SigningProof)", ""}}, copiedKeys},
