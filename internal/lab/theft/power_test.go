@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/keyring"
@@ -38,13 +41,15 @@ func TestPowerFailsAtEveryWriteOfARekey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var cuts atomic.Int32
-			var running sync.WaitGroup
+			var running errgroup.Group
+			running.SetLimit(max(1, runtime.GOMAXPROCS(0)/3))
 			for first := range int32(clusters) {
-				running.Go(func() {
+				running.Go(func() error {
 					t.Run(fmt.Sprint(first), func(t *testing.T) { cuts.Add(cutAtWrites(t, struck, 1+first, clusters)) })
+					return nil
 				})
 			}
-			running.Wait()
+			_ = running.Wait()
 			t.Logf("the power failed at %d writes", cuts.Load())
 			if cuts.Load() < fewestWrites {
 				t.Error("that is too few for two rekeys")
