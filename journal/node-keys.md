@@ -111,7 +111,7 @@ An ex-dealer that is cut off is not overdue if the thief rekeys for it. A late w
 
 ### The model's flaws, planted in the real code
 
-`make test-keys-planted` takes out one rule at a time, and demands that named tests fail. It has 39 flaws, and all are caught. These are the 19 of the design study's model. The last column counts the failures among the 90 default runs of `TestHeists`.
+`make test-keys-planted` takes out one rule at a time, and demands that named tests fail. It has 39 flaws, and all are caught. These are the 19 of the design study's model. The last column counts the failures among the 90 default runs of `TestHeists`, measured before the referee's two corrections.
 
 | The model's flaw | Caught by | Heists |
 |---|---|---|
@@ -133,7 +133,7 @@ An ex-dealer that is cut off is not overdue if the thief rekeys for it. A late w
 | A late winner has no vote | The same | 29 |
 | A rekey destroys a late winner's vote | The same | 28 |
 | Late erasure | `TestCutOffExDealersHoldNothingOrAreOverdue`: 54 shares from 54 ex-dealers, at 64 seats | 12 |
-| Retired keys give a link standing | It belongs to links, and is not in this list | |
+| Retired keys give a link standing | It belongs to links, and is not in this list. `TestRetiredKeysFloodLinksToNoEffect` covers it | |
 
 The first run of that target failed in four places, each a test that was too weak. The storm missed a ratchet that stood still for one round, and its thief lacked the nodes' first keys. The test of late winners looked before they had rekeyed.
 And `TestStorms` had stopped noticing an offer whose keys were not saved, when offers moved into rekeys. `FuzzNote` had likewise stopped reaching the checks of an offer, because it did not sign rekeys.
