@@ -60,7 +60,7 @@ func serve(t testing.TB, submit func([]byte) ([]byte, error)) (*stand, *Client, 
 			s.connections.Add(1)
 		}
 	}
-	go server.ServeTLS(listener, "", "")
+	go Serve(server, listener)
 	c := NewClient(s.audience, s.address)
 	t.Cleanup(func() { c.Close(); server.Close() })
 	return s, c, NewCredential(sign.NewKey())

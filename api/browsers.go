@@ -9,7 +9,7 @@ import (
 
 // OpenToBrowsers turns a server of NewServer into one that pages from the given
 // origins can call. A browser cannot pin a key, so this one shows a certificate.
-// Without one, start it with Serve, and only on loopback.
+// Without one, it speaks plain HTTP, so serve it only on loopback.
 //
 // Whoever can forge that certificate gets what a lying gateway has, and the
 // member's token for this gateway. Neither opens or forges a trade.

@@ -31,14 +31,16 @@ type Client struct {
 
 // NewClient connects when it is first used.
 func NewClient(a Audience, address string) *Client {
+	config := pin.Client(func(key sign.PublicKey) bool { return key == a.Gateway })
+	config.NextProtos = protocols
 	p := newPool(&http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		TLSClientConfig:     pin.Client(func(key sign.PublicKey) bool { return key == a.Gateway }),
-		TLSHandshakeTimeout: 10 * time.Second,
-		ForceAttemptHTTP2:   true,
-		DisableCompression:  true,
-		MaxConnsPerHost:     1,
-		IdleConnTimeout:     5 * time.Minute,
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return pin.Dial(ctx, address, config)
+		},
+		ForceAttemptHTTP2:  true,
+		DisableCompression: true,
+		MaxConnsPerHost:    1,
+		IdleConnTimeout:    5 * time.Minute,
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize: 1 << 20,
 			SendPingTimeout:  10 * time.Second,

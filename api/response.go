@@ -48,7 +48,8 @@ func (c *waryCodec) UnmarshalRead(_ context.Context, from io.Reader, response an
 	if fields(buffer.Bytes(), m.ProtoReflect().Descriptor()) > maxFields {
 		return errors.New("the response has too many fields")
 	}
-	return proto.Unmarshal(buffer.Bytes(), m)
+	// Whoever keeps a part of the response must not keep a liar's padding with it.
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(buffer.Bytes(), m)
 }
 
 // fields counts those of a message and of all within it, as far as they are well formed.

@@ -54,3 +54,17 @@ func TestALyingGatewayCannotFillAMembersMemory(t *testing.T) {
 		liar.Close()
 	}
 }
+
+// The console keeps each second of a gateway's status for five minutes.
+func TestAClientKeepsNoUnknownFields(t *testing.T) {
+	second := &Second{Unix: 7}
+	second.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 1<<16)))
+	client := serveStatus(t, &StatusResponse{Seconds: []*Second{second}}, func(*http.Server, *sign.PrivateKey) {})
+	status, err := client.Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := status.Seconds[0]; got.Unix != 7 || len(got.ProtoReflect().GetUnknown()) > 0 {
+		t.Errorf("second %d came with %d unknown bytes", got.Unix, len(got.ProtoReflect().GetUnknown()))
+	}
+}

@@ -3,7 +3,9 @@ package api
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +18,9 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
+// protocols are those that both ends offer in the TLS handshake.
+var protocols = []string{"h2", "http/1.1"}
+
 // A Call is what is known of a request before its body is read.
 type Call struct {
 	Procedure string
@@ -27,7 +32,7 @@ type Call struct {
 // A Gate stands before every call. It refuses the call, or returns what serve returns.
 type Gate func(ctx context.Context, call Call, serve func(context.Context) error) error
 
-// NewServer returns a gateway's server, to be started with ServeTLS(listener, "", "").
+// NewServer returns a gateway's server, to be started with Serve.
 // Errors of package code reach the caller intact; others are only logged.
 func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, log *slog.Logger) *http.Server {
 	server := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
@@ -74,4 +79,13 @@ func callOf(ctx context.Context, spec connect.Spec) Call {
 		call.Size = min(size, MaxRequest)
 	}
 	return call
+}
+
+// Serve runs a server of NewServer until it is closed, over TLS unless it has no TLSConfig.
+func Serve(server *http.Server, listener net.Listener) error {
+	if server.TLSConfig == nil {
+		return server.Serve(listener)
+	}
+	server.TLSConfig.NextProtos = slices.Clone(protocols)
+	return server.Serve(pin.NewListener(listener, server.TLSConfig.Clone()))
 }

@@ -64,7 +64,7 @@ func newFake(t testing.TB, w *readtest.World, name string) *fake {
 	f := &fake{Gateway: client.Gateway{Name: name, Address: listener.Addr().String(), Key: key.Public()}, world: w, calls: map[string]int{}}
 	server := api.NewServer(key, f, f.gate, slog.New(slog.DiscardHandler))
 	f.stop = server.Close
-	go server.ServeTLS(listener, "", "")
+	go api.Serve(server, listener)
 	t.Cleanup(func() { server.Close() })
 	return f
 }

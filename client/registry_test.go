@@ -32,7 +32,7 @@ func TestAGatewayCannotForgeOrRollBackTheGrants(t *testing.T) {
 	}
 	admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
 	server := api.NewServer(chain.Gateway, served, admit, slog.New(slog.DiscardHandler))
-	go server.ServeTLS(listener, "", "")
+	go api.Serve(server, listener)
 	defer server.Close()
 	l, err := Connect(chain.Genesis, Options{Gateways: []Gateway{{Name: "g", Address: listener.Addr().String(), Key: chain.Gateway.Public()}}})
 	if err != nil {

@@ -37,7 +37,7 @@ func serveRoster(t *testing.T, r *client.Roster) client.Gateway {
 	key := sign.NewKey()
 	admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
 	server := api.NewServer(key, rosterGateway{encoded: wire.Marshal(r)}, admit, slog.New(slog.DiscardHandler))
-	go server.ServeTLS(listener, "", "")
+	go api.Serve(server, listener)
 	t.Cleanup(func() { server.Close() })
 	return client.Gateway{Address: listener.Addr().String(), Key: key.Public()}
 }

@@ -39,6 +39,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |
+| [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [moving-attacker](moving-attacker.md) | A thief in the lab who copies other nodes each round and uses the copies, with the ratchet and without. |
 | [arithmetic](arithmetic.md) | Holding the assembly to outside references and a proof, and the planted bugs that they catch. |

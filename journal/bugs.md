@@ -173,3 +173,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A liar who offered a winner's copied keys made that winner use up its allowance, so that its ratchet stood still for a round with no alarm | an independent attack | [node keys](node-keys.md#attacked-independently-in-simulation) | `TestARefusedOfferDoesNotStopTheRatchet` |
 | A dealer that was reset twice in one attempt stopped showing its voting key on its links | the same attack | [node keys](node-keys.md#attacked-independently-in-simulation) | `TestResetsDoNotCrowdOutTheVotingKey` |
 | A key file inside the data folder was accepted if `dir` was `.`, or only one of the two paths was absolute | planting the model's flaws | [node keys](node-keys.md#attacked-independently-in-simulation) | `TestTheKeyFileLiesOutsideTheDataFolder` |
+| A certificate or a hello of a few hundred kilobytes cost up to 20 MB to keep, before anyone was authenticated | an independent review of 55a26c1 | [memory](memory.md) | `TestADiallerRefusesACostlyCertificate`, `TestAClientRefusesACostlyCertificate` |
+| A console kept the unknown fields in a gateway's status for five minutes | an independent review of 55a26c1 | [memory](memory.md) | `TestAClientKeepsNoUnknownFields` |
+| A decoy with a batch's header made the batch free of its gateway's quota | an independent review of 55a26c1 | [memory](memory.md) | `TestADecoyDoesNotMakeItsBatchFree` |

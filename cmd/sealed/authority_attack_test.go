@@ -326,7 +326,7 @@ func TestADormantDecreeUndoesARevocation(t *testing.T) {
 	key, trap := sign.NewKey(), new(trapGateway)
 	admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
 	server := api.NewServer(key, trap, admit, slog.New(slog.DiscardHandler))
-	go server.ServeTLS(listener, "", "")
+	go api.Serve(server, listener)
 	defer server.Close()
 
 	// First the founders lie to `propose` about the next number, and name their own gateway.

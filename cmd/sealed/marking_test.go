@@ -84,7 +84,7 @@ func mark(ts *testscript.TestScript, _ bool, args []string) {
 	key := sign.NewKey()
 	admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
 	server := api.NewServer(key, m, admit, slog.New(slog.DiscardHandler))
-	go server.ServeTLS(listener, "", "")
+	go api.Serve(server, listener)
 	defer server.Close()
 	ledger, err := client.Connect(g, client.Options{Gateways: []client.Gateway{{Name: "marker", Address: listener.Addr().String(), Key: key.Public()}}})
 	ts.Check(err)

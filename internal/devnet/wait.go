@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -127,8 +126,7 @@ func (c *Cluster) listening(ctx context.Context, p Process) bool {
 		_, err := c.Remote(p).Status(ctx, remote.StatusRequest{})
 		return err == nil
 	}
-	dialer := tls.Dialer{Config: pin.Client(func(key sign.PublicKey) bool { return key == p.Key })}
-	conn, err := dialer.DialContext(ctx, "tcp", p.Address)
+	conn, err := pin.Dial(ctx, p.Address, pin.Client(func(key sign.PublicKey) bool { return key == p.Key }))
 	if err != nil {
 		return false
 	}

@@ -25,14 +25,11 @@ type Browsers struct {
 func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.GatewayServiceHandler) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	start := func(whom string, server *http.Server, listener net.Listener) {
-		serve := server.Serve
-		if server.TLSConfig != nil {
-			serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
-		}
 		context.AfterFunc(ctx, func() { server.Close() })
 		g.Log.Info("serving "+whom, "address", listener.Addr().String())
 		servers.Go(func() error {
-			if err := serve(newTurnstile(listener, &g.door.trades)); ctx.Err() == nil {
+			err := api.Serve(server, newTurnstile(listener, &g.door.trades))
+			if ctx.Err() == nil {
 				return fmt.Errorf("serving %s: %w", whom, err)
 			}
 			return nil

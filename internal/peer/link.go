@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/sealed/internal/pin"
 )
 
 // A link is what both ends of a connection share: a queue, a writer that drains
@@ -42,6 +44,14 @@ func newLink(parent context.Context) *link {
 // two ends introduce themselves.
 func (k *link) handshake(s *socket, conn *tls.Conn, dialler bool, ours *credentials) (err error) {
 	k.socket, k.tls = s, conn
+	// The limit covers the introduction too, since TLS takes handshake messages at any time.
+	limit := pin.FromClient
+	if dialler {
+		limit = pin.FromServer
+	}
+	limited := pin.Limit(s.Conn, limit)
+	s.Conn = limited
+	defer limited.Lift()
 	context.AfterFunc(k.ctx, func() { s.Close() })
 	timeout := time.AfterFunc(handshakeTimeout, func() { k.close(context.DeadlineExceeded) })
 	defer timeout.Stop()

@@ -127,3 +127,25 @@ func TestEarlyNotesAreNotDecodedAgainUntilTheHandoverMoves(t *testing.T) {
 		t.Errorf("%v allocations to look through %d notes", allocations, notesPerSender)
 	}
 }
+
+// A batch is charged before its size is checked, so a decoy with the same header can claim any.
+func TestADecoyDoesNotMakeItsBatchFree(t *testing.T) {
+	var q Quota
+	liar, now := sign.PublicKey{1}, time.Unix(100, 0)
+	const size = 2 << 20
+	for i := range byte(quotaBytes / size) {
+		if err := q.Charge(liar, batch.ID{i}, 1, now); err != nil {
+			t.Fatal(err)
+		}
+		err := q.Charge(liar, batch.ID{i}, size, now)
+		if last := i == quotaBytes/size-1; (err != nil) != last {
+			t.Fatalf("batch %d: %v", i, err)
+		}
+	}
+	for i := range byte(quotaBytes / size) {
+		q.Refund(batch.ID{i})
+	}
+	if q.owed[liar] != 0 {
+		t.Errorf("after every refund it owes %d bytes", q.owed[liar])
+	}
+}

@@ -30,7 +30,8 @@ type charge struct {
 	at      time.Time
 }
 
-// Charge counts a batch against its gateway, once, or refuses it.
+// Charge counts a batch against its gateway, or refuses it. The size is the gateway's
+// unchecked claim, so a repeat that claims more pays the difference.
 func (q *Quota) Charge(gateway sign.PublicKey, id batch.ID, bytes int, now time.Time) error {
 	if q.charges == nil {
 		q.charges, q.owed = make(map[batch.ID]charge), make(map[sign.PublicKey]int)
@@ -43,14 +44,16 @@ func (q *Quota) Charge(gateway sign.PublicKey, id batch.ID, bytes int, now time.
 			}
 		}
 	}
-	if _, charged := q.charges[id]; charged {
+	bytes += batchBytes
+	due := bytes - q.charges[id].bytes
+	if due <= 0 {
 		return nil
 	}
-	if bytes += batchBytes; q.owed[gateway]+bytes > quotaBytes {
+	if q.owed[gateway]+due > quotaBytes {
 		return code.Overloaded.After(time.Second, "this gateway has too much that is not ordered")
 	}
 	q.charges[id] = charge{gateway, bytes, now}
-	q.owed[gateway] += bytes
+	q.owed[gateway] += due
 	return nil
 }
 
