@@ -22,7 +22,8 @@ For each committee at the limit, one more dealer must open the vault, which show
 
 ## Results
 
-Both runs had 64 dealers among 128 nodes and 20 trades a second for 240 s, on 32 cores at a load average of 100 to 300 from other work. Their waits and pauses therefore mean nothing.
+Both runs had 64 dealers among 128 nodes and 20 trades a second for 240 s, on 32 cores at a load average of 60 to 300 from other work. Their waits and pauses therefore mean nothing.
+The lab was that of cd8dc09 for the first, and of d28dc9c for the second.
 
 ```
 go build -o bin/ ./cmd/sealed-lab
@@ -32,15 +33,15 @@ bin/sealed-lab run --workload workloads/moving_attacker.json --dealers 64 --node
 
 | | With the ratchet | Without |
 |---|---|---|
-| Rounds played, of 4 | 4 | 2 |
+| Rounds played, of 4 | 4 | 4 |
 | Trades saved, of 4,794 | all | all |
-| Copies of nodes | 796 | 464 |
-| Rekeys from old copies: tried, and taken by the ledger | 460, **0** | 93, **21** |
-| Nodes taken over in those rounds, and reset after an alarm | 88, 88 | 53, 53 |
-| Seats copied, and seats dealt to the thief | 354, 108 | 209, 91 |
-| Committees with exactly 21 seats that count, where a 22nd dealer opens the vault | 22 of 22 | 12 of 14 |
-| Trades opened | **0 of 568** | **545 of 545, with the vault key** |
-| Slowest erasure of secrets after a closing block | 1.1 s | 1.0 s |
+| Copies of nodes | 796 | 982 |
+| Rekeys from old copies: tried, and taken by the ledger | 460, **0** | 104, **50** |
+| Nodes taken over, and reset after an alarm | 88, 88 | 138, 138 |
+| Seats copied, and seats dealt to the thief | 354, 108 | 458, 225 |
+| Committees with exactly 21 seats that count, where a 22nd dealer opens the vault | 22 of 22 | 27 of 30 |
+| Trades opened | **0 of 568** | **704 of 704, with the vault key** |
+| Slowest erasure of secrets after a closing block | 1.1 s | 0.8 s |
 
 With 7 seats, `make test-planted` plays three rounds each way. Each took 45 s on that machine, with its build, and they run side by side.
 
@@ -50,7 +51,7 @@ With 7 seats, `make test-planted` plays three rounds each way. Each took 45 s on
   once in 40 s, so most picks are wasted and the last of 64 standbys is very late. A round of 15 minutes has room for that. We stopped the run, and the thief now tries a copy only once that node has been heard, which is also what the promise says.
 - **Resets that are made together cost four or five refreshes.** Each goes to one dealer, so 22 of them reached the ledger over 10 to 30 s. The first opens a refresh, in which the thief offers again for the nodes that are not yet reset.
   Its seats fell as 11, 8, 4, 1, 0 in the first round. It never gains one, so this costs only time.
-- **Without the ratchet the thief stuck in its third round,** after it had the vault key. It had taken over a sitting dealer with an old copy, which has no shares, and so its own state machine asked for a refresh.
+- **In a first run without the ratchet, the thief stuck in its third round.** It already had the vault key, and opened 545 of 545 trades. It had taken over a sitting dealer with an old copy, which has no shares, and so its own state machine asked for a refresh.
   The true dealers' offers then crossed its other rekeys, which it repeated for ever. It now gives up a race that it has lost.
 
 ## The other checks
@@ -61,4 +62,5 @@ With 7 seats, `make test-planted` plays three rounds each way. Each took 45 s on
 - **Liars' lies about tips and denials had bad signatures,** and so tested only the check of signatures. Forgers and boasters now sign them truly. No load asks for a denial, and few for a tip, so the check after each run asks for both.
 - **A boaster spends its rekeys on the same key.** With new keys, the honest code behind it would lose its links' standing and its vote, and the boaster would have nobody left to lie to.
 
+With those liars, `handover` and `siege` passed on 128 nodes at `--scale 0.01 --safety-only`. A count of the requests that reached liars in a small run showed tips, denials and registries among them.
 No workload reaches the lies about `Block`, because a node asks for a single block only to mend a damaged disk.
