@@ -47,6 +47,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [secrets-and-votes](secrets-and-votes.md) | Keeping vault shares through damage, telling a torn write from decay, and voting again after a lost record. |
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
+| [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |
 | [bugs](bugs.md) | Every bug found in code that had been thought finished, with its fix and test. |
 | **Around the ledger** | |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,6 +161,16 @@ func (n *node) sources(v *view, likely quorum.Seats) []remote.Node {
 	var nodes []committee.Node
 	n.plan.with(func(p *catchup.Planner, now time.Time) { nodes = p.Sources(now, n.planView(v), likely) })
 	return n.remotes(nodes)
+}
+
+// othersOnce removes this node from a list, in place, and all but the first mention of any other.
+func (n *node) othersOnce(nodes []remote.Node) []remote.Node {
+	seen := map[sign.PublicKey]bool{n.self: true}
+	return slices.DeleteFunc(nodes, func(r remote.Node) bool {
+		repeated := seen[r.Addr.Key]
+		seen[r.Addr.Key] = true
+		return repeated
+	})
 }
 
 // columnSources is sources for a column. Until a new committee has sealed a block, only

@@ -209,7 +209,8 @@ func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
 	defer cancel()
-	return n.manifest(ctx, b.Header.Epoch, &b.Body.Entries[entry].Certificate, 0)
+	manifests, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries[entry:entry+1], 0)
+	return manifests[0], err
 }
 
 func (n *node) closingBlock(epoch uint64) (*ledger.Block, error) {

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -21,7 +22,7 @@ func bareDealer(t *testing.T, l *ledgertest.Ledger) *term {
 	n := bare(l, c.Seats[0].Key)
 	n.store, n.Log = emptyHistory(t), slog.New(slog.DiscardHandler)
 	n.metrics = newMetrics(n)
-	own := &term{node: n, committee: c, scope: l.State.Scope(c.Epoch), agenda: agenda.New(c.Size())}
+	own := &term{node: n, committee: c, scope: l.State.Scope(c.Epoch), dealers: remote.Dealers(nil, c), agenda: agenda.New(c.Size())}
 	n.terms.add(own)
 	return own
 }
@@ -38,7 +39,7 @@ func TestABackdatedBlockCannotOrderAnExpiredDecree(t *testing.T) {
 		if err != nil || len(b.Body.Notes) != 1 {
 			t.Fatalf("the proposer could not compose its block: %v", err)
 		}
-		return voter.Check(t.Context(), 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
+		return voter.Check(t.Context(), 1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
 	}
 	if err := check(time.Now().Add(time.Hour)); err != nil {
 		t.Errorf("before the expiry: %v", err)

@@ -165,7 +165,7 @@ func (n *node) certify(_ context.Context, from peer.Caller, c *batch.Certificate
 	t.running.Go(func() {
 		defer func() { <-t.awaiting }()
 		// Others can propose it meanwhile, so there is no hurry to fetch.
-		if m, err := n.manifest(t.ctx, c.Epoch, c, 4*deliveryWait); err == nil {
+		if m, err := n.manifest(t.ctx, c.Epoch, c, 4*deliveryWait, nil); err == nil {
 			offer(m)
 		}
 	})

@@ -186,27 +186,45 @@ func (n *node) keepColumns(id batch.ID, columns []batch.Column) error {
 }
 
 // manifests returns the manifest of each entry, fetching those that it must.
-func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Entry, patience time.Duration) ([]*batch.Manifest, error) {
+//
+// It asks the block's proposer first, if that is given: an honest one holds every manifest
+// of its block, so liars cannot make that block fail. A dealer's vote may wait on the search,
+// so a dealer goes on to the other dealers in a random order. The certificate's signers
+// would not do, because its gateway chooses them. One order serves the whole block, or
+// else a block of many batches would give liars many chances of coming first.
+func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Entry, patience time.Duration, proposer ...remote.Node) ([]*batch.Manifest, error) {
+	preferred := sync.OnceValue(func() []remote.Node {
+		v := n.now()
+		if !v.dealer {
+			return proposer
+		}
+		return slices.Concat(proposer, follow.Shuffled(remote.Dealers(n.Network, v.Committee)))
+	})
 	manifests, errs := make([]*batch.Manifest, len(entries)), make([]error, len(entries))
 	var fetching sync.WaitGroup
 	for i := range entries {
-		fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, epoch, &entries[i].Certificate, patience) })
+		fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, epoch, &entries[i].Certificate, patience, preferred) })
 	}
 	fetching.Wait()
 	return manifests, errors.Join(errs...)
 }
 
 // manifest returns a certified batch's manifest. If that is not delivered in
-// time it is fetched: f+1 honest dealers hold it.
-func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate, patience time.Duration) (*batch.Manifest, error) {
+// time it is fetched: f+1 honest dealers hold it. If preferred is not nil, it
+// names the nodes to ask before the certificate's signers.
+func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate, patience time.Duration, preferred func() []remote.Node) (*batch.Manifest, error) {
 	if await(ctx, &n.arrived, patience, func() bool { held, _ := n.store.Has(c.Batch); return held }) {
 		if m, err := n.store.Manifest(c.Batch); !absent(err) {
 			return m, err
 		}
 	}
 	v := n.now()
+	sources := n.sources(v, c.Holders())
+	if preferred != nil {
+		sources = n.othersOnce(slices.Concat(preferred(), sources))
+	}
 	var found *batch.Manifest
-	err := follow.Ask(ctx, follow.Search{Sources: n.sources(v, c.Holders()), Width: 1, Hedge: deliveryWait, BackOff: true},
+	err := follow.Ask(ctx, follow.Search{Sources: sources, Width: 1, Hedge: deliveryWait, BackOff: true},
 		func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()

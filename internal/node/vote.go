@@ -18,7 +18,6 @@ import (
 const (
 	blockInterval = 200 * time.Millisecond
 	clockSlack    = 10 * time.Second // how far a proposer's clock may be from this one
-	checkPatience = time.Second      // for the manifests of a proposal
 )
 
 var errMovedOn = errors.New("the ledger is not at that height")
@@ -146,7 +145,7 @@ func (t *term) Propose(_ context.Context, height uint64) (header, body []byte, e
 }
 
 // Check implements order.App.
-func (t *term) Check(ctx context.Context, height uint64, header, body []byte) error {
+func (t *term) Check(ctx context.Context, height uint64, proposer int, header, body []byte) error {
 	if !t.node.running.Begin() {
 		return errStopping
 	}
@@ -170,9 +169,8 @@ func (t *term) Check(ctx context.Context, height uint64, header, body []byte) er
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkPatience)
-	defer cancel()
-	manifests, err := t.node.manifests(ctx, t.scope.Epoch, b.Body.Entries, deliveryWait)
+	// The search has no deadline of its own, because only the engine's grows until it is long enough.
+	manifests, err := t.node.manifests(ctx, t.scope.Epoch, b.Body.Entries, deliveryWait, t.dealers[proposer])
 	if err != nil {
 		return err
 	}
@@ -190,7 +188,7 @@ func (t *term) Check(ctx context.Context, height uint64, header, body []byte) er
 }
 
 // Commit implements order.App.
-func (t *term) Commit(d order.Decided) error {
+func (t *term) Commit(d order.Decided, proposer int) error {
 	n := t.node
 	if !n.running.Begin() {
 		return errStopping
@@ -204,7 +202,7 @@ func (t *term) Commit(d order.Decided) error {
 	after := t.stateAfter(d.Header)
 	// A quorum may have decided a block whose batches never reached this dealer.
 	for after == nil && n.now().Tip.Height < d.Height {
-		if _, err := n.manifests(t.ctx, t.scope.Epoch, b.Body.Entries, 0); err == nil {
+		if _, err := n.manifests(t.ctx, t.scope.Epoch, b.Body.Entries, 0, t.dealers[proposer]); err == nil {
 			break
 		}
 		if !follow.Sleep(t.ctx, retryPause) {

@@ -347,7 +347,7 @@ func (d *dealer) Propose(ctx context.Context, height uint64) (header, body []byt
 	return fmt.Appendf(nil, "%d by %d: %x", height, d.seat, rand.Uint64()), make([]byte, d.c.bodySize), err
 }
 
-func (d *dealer) Check(ctx context.Context, height uint64, header, _ []byte) error {
+func (d *dealer) Check(ctx context.Context, height uint64, _ int, header, _ []byte) error {
 	defer d.called()()
 	if !bytes.HasPrefix(header, fmt.Appendf(nil, "%d by ", height)) {
 		return errors.New("junk")
@@ -358,7 +358,7 @@ func (d *dealer) Check(ctx context.Context, height uint64, header, _ []byte) err
 	return nil
 }
 
-func (d *dealer) Commit(b Decided) error {
+func (d *dealer) Commit(b Decided, _ int) error {
 	defer d.called()()
 	if d.commit != nil {
 		if err := d.commit(); err != nil {

@@ -41,7 +41,7 @@ func (d *driver) run() error {
 	decided, err := d.decide()
 	committed := make(chan error, 1)
 	if d.hangUp() && decided != nil {
-		go func() { committed <- d.cfg.App.Commit(*decided) }()
+		go func() { committed <- d.cfg.App.Commit(*decided, d.proposer(decided.Height, decided.Seal.Round)) }()
 	} else {
 		committed <- err
 	}
@@ -207,7 +207,7 @@ func (d *driver) propose(round int, block *machine.Block, polka *votes) {
 
 // check asks the App about r's proposal.
 func (d *driver) check(ctx context.Context, r *round, block *machine.Block) {
-	err := d.cfg.App.Check(ctx, d.h.number, block.Header, block.Body)
+	err := d.cfg.App.Check(ctx, d.h.number, r.proposer, block.Header, block.Body)
 	if err != nil && ctx.Err() != nil {
 		return
 	}

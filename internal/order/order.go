@@ -36,11 +36,13 @@ type App interface {
 	// Propose returns the block to follow height-1, which may be empty if the
 	// work is at other dealers. An error gives up the turn.
 	Propose(ctx context.Context, height uint64) (header, body []byte, err error)
-	// Check judges a proposed block. It may block until ctx ends.
-	Check(ctx context.Context, height uint64, header, body []byte) error
+	// Check judges the block that a seat has proposed. It may block until ctx ends,
+	// which is when the height is decided or a later round needs the App.
+	Check(ctx context.Context, height uint64, proposer int, header, body []byte) error
 	// Commit stores a decided block, durably once it returns. The block may not
 	// have been through Check, and the ledger may have it already. An error is fatal.
-	Commit(Decided) error
+	// The proposer is that of the round which sealed the block.
+	Commit(block Decided, proposer int) error
 	// HasWork reports whether there is reason to make a block.
 	HasWork() bool
 	// Behind says that seat claims to be at a later height. It may be lying.

@@ -1,0 +1,25 @@
+# Searches that liars could stall
+
+An independent review of 55a26c1 halted the ledger twice in one way. A vote waited on a search that asked nodes in a public order, slowed down exponentially,
+gave up at a fixed time, and began again from the top. These are the small cures. One fetcher for everything is to replace them, and must pass the same tests.
+
+The tests run real nodes in simulated time, with 1 ms each way (`internal/node/mesh_test.go`). They use the smallest committee in which each attack works,
+and `-stall-seats 64` gives the full size. Each figure is from one run.
+
+## A withheld manifest
+
+A voter had one second to fetch a manifest, and asked the certificate's signers in a ring that began at a seat given by its ID. That reached seven nodes.
+The gateway chooses the signers, so it could put seven liars first. The review measured no block in 120 s at 64 seats, and a veto of draws and decrees.
+
+A voter now asks the proposer, and then the dealers in one random order for the whole block. The check ends only when the engine ends it.
+
+| 22 seats, 7 liars | Before | After |
+|---|---|---|
+| The liars stall and abstain | No block in 60 s | A block after 0.4 s |
+| The next trade's wait after a liar's block, in three trials | 1.3 to 1.5 s | 0.2 to 0.4 s |
+
+- The review tried the proposer alone. A lying proposer's block then still took 5.3 s to commit.
+- We kept the back-off. Without it 21 liars would cost at most 0.84 s, but a dealer on a slow link would ask all 63 for every manifest. So the wait after a
+  liar's block is random: if k liars come before the first honest holder it is 80 ms × (1.5ᵏ − 1), and each further liar is less than half as likely.
+- The random order ignores which nodes were lately slow. Liars can answer quickly until they choose to stall, and would then all come first.
+- Nothing is shuffled or sent unless a manifest is missing. A dealer that lags now opens links to more dealers, and uses the proposer's uplink. We did not measure that under load.
