@@ -15,6 +15,17 @@ Checking the certificate's size in `VerifyConnection` would come after it had be
 - `net/http` does not say when a handshake is over. Doing it in the listener would hide new connections from the limit on their number. So a gateway lifts the limit in `VerifyConnection`,
   one message early. A stranger can still have it buffer 256 KiB there, but must send every byte. Browsers no longer resume sessions.
 
+## Padding
+
+A gateway keeps 256 blocks, and each pointed into the reply that had brought it. One dealer sent each true block among 255 junk ones, and both gateways died within 46 s, with no warning.
+Refusing blocks that were not asked for names that liar, but is not enough: junk can have the right heights, or come as attachments. So whatever outlives a reply is now copied by `wire.Clone`.
+In the test, 16 blocks kept 18 MB alive before.
+
+The same pointer was in the verifier, which keeps successions for ever, in the observer behind the console, and in a node's catching up, where the state keeps parts of a block. The last two were found by reading, and have no test of their own.
+Manifests and columns from attachments are encoded afresh by the store. A reply of a tip or a registry is bounded, and only the latest is kept.
+
+Not examined: what a gateway's HTTP/2 side keeps for each connection, the consensus engine's messages, and the TypeScript client.
+
 ## Unknown fields, and a decoy
 
 A console kept each second of a gateway's status for five minutes, and protobuf kept unknown fields inside it: 623 MB after 20 s. The Go client now discards them.

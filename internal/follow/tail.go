@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
 )
 
 const (
@@ -126,7 +127,8 @@ func (t *tail) poll(ctx context.Context) {
 		from := remote.At(t.network, pick(sitting, t.genesis, failures%8 == 7))
 		for losses := 0; losses < tailLosses; losses++ {
 			wait, cancel := context.WithTimeout(ctx, 2*tailWait)
-			reply, err := from.Blocks(wait, remote.BlocksRequest{Height: t.next(), WaitMs: int(tailWait.Milliseconds())})
+			asked := t.next()
+			reply, err := from.Blocks(wait, remote.BlocksRequest{Height: asked, WaitMs: int(tailWait.Milliseconds())})
 			cancel()
 			if err != nil || len(reply.Blocks) == 0 {
 				if failures++; failures > 3 {
@@ -134,7 +136,7 @@ func (t *tail) poll(ctx context.Context) {
 				}
 				break
 			}
-			fresh, err := t.take(reply)
+			fresh, err := t.take(asked, reply)
 			if err != nil {
 				t.log.Warn("refused a block", "sender", from.Name, "error", err)
 				Sleep(ctx, retryPause/4)
@@ -149,30 +151,39 @@ func (t *tail) poll(ctx context.Context) {
 	}
 }
 
-// scout asks any dealer for what it has now. It leaves failures to poll.
+// scout asks any dealer for what it has now.
 func (t *tail) scout(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*tailWait)
 	defer cancel()
 	from := remote.At(t.network, pick(t.verifier.Latest(), t.genesis, false))
-	if reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: t.next()}); err == nil {
-		t.take(reply)
+	asked := t.next()
+	reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: asked})
+	if err != nil {
+		return
+	}
+	if _, err := t.take(asked, reply); err != nil {
+		t.log.Warn("refused a block", "sender", from.Name, "error", err)
 	}
 }
 
-func (t *tail) take(reply *remote.BlocksReply) (fresh bool, err error) {
+// take passes on the new blocks of a reply to a request for the height asked.
+func (t *tail) take(asked uint64, reply *remote.BlocksReply) (fresh bool, err error) {
+	if err := reply.CheckHeights(asked); err != nil {
+		return false, err
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.farAhead = t.farAhead || reply.Tip > t.height+jumpDistance
 	for i := range reply.Blocks {
 		b := &reply.Blocks[i]
 		if b.Header.Height != t.height+1 {
-			continue
+			continue // another reply brought it first, or the follower has jumped
 		}
 		if err := t.verifier.Block(b); err != nil {
 			return fresh, err
 		}
 		t.height, fresh = b.Header.Height, true
-		t.Block(b)
+		t.Block(wire.Clone(b))
 		t.noteCaughtUp()
 	}
 	return fresh, nil

@@ -52,7 +52,7 @@ func (n *trap) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 		follow.Sleep(ctx, 20*time.Millisecond)
 	} else if n.enter(&r) {
 		follow.Sleep(ctx, 1500*time.Millisecond)
-		return n.drip(), nil
+		return n.drip(r.Height), nil
 	} else {
 		defer n.leave(&r)
 	}
@@ -88,11 +88,15 @@ func (n *trap) leave(r *remote.BlocksRequest) {
 }
 
 // drip gives each request just enough to count as news.
-func (n *trap) drip() []byte {
+func (n *trap) drip(from uint64) []byte {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.dripped = min(n.dripped+2, n.tip())
-	return wire.Marshal(&remote.BlocksReply{Blocks: []ledger.Block{*n.Blocks[n.dripped-2], *n.Blocks[n.dripped-1]}})
+	var reply remote.BlocksReply
+	for height := from; height <= n.dripped; height++ {
+		reply.Blocks = append(reply.Blocks, *n.Blocks[height-1])
+	}
+	return wire.Marshal(&reply)
 }
 
 func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {

@@ -91,11 +91,11 @@ func (v *Verifier) Extend(s *Succession) error {
 	if err := s.Verify(v.ledger, c); err != nil {
 		return err
 	}
-	v.Restore(s)
+	v.Restore(wire.Clone(s))
 	return nil
 }
 
-// Restore is Extend without the checks, for a checkpoint verified earlier.
+// Restore is Extend without the checks, for a checkpoint verified earlier. It keeps s itself.
 func (v *Verifier) Restore(s *Succession) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -114,7 +114,7 @@ func (v *Verifier) Block(b *Block) error {
 		return err
 	}
 	if s := b.Succession(); s != nil {
-		v.Restore(s)
+		v.Restore(wire.Clone(s))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // There is one way to get a block that this node did not vote for: pull, which
@@ -57,6 +58,9 @@ func (n *node) askBlocks(ctx context.Context, p catchup.Pull, attached bool) (*r
 	})
 	if err != nil {
 		return nil, err
+	}
+	if err := reply.CheckHeights(v.Tip.Height + 1); err != nil {
+		return nil, n.blame(p.From.Key, "block", err)
 	}
 	// A dealer that is only a little behind has mostly had the batches delivered.
 	// One that has not would spend a round trip on each block, and never catch up.
@@ -127,6 +131,7 @@ func (n *node) nextRun(ctx context.Context, from remote.Node, reply *remote.Bloc
 		if err := n.accept(ctx, from, &chain, b, reply); err != nil {
 			return run, err
 		}
+		b = wire.Clone(b) // the state keeps parts of it, such as a handover's messages
 		run, chain = append(run, link{Block: b}), chain.After(b)
 		if b.Header.Closes() || time.Since(began) > runTime {
 			break

@@ -3,6 +3,7 @@ package remote
 import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
@@ -40,6 +41,16 @@ type BlocksReply struct {
 	CaughtUp bool
 	Blocks   []ledger.Block
 	Batches  []Attachment
+}
+
+// CheckHeights refuses a reply whose blocks are not consecutive from the height asked for.
+func (r *BlocksReply) CheckHeights(asked uint64) error {
+	for i := range r.Blocks {
+		if got, want := r.Blocks[i].Header.Height, asked+uint64(i); got != want {
+			return code.BadBlock.Errorf("block %d came in place of block %d", got, want)
+		}
+	}
+	return nil
 }
 
 // Attached returns the attachment for a batch, or nil.

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 const (
@@ -131,7 +132,8 @@ func (o *Observer) Block(ctx context.Context, height uint64) (*ledger.Block, err
 		if err != nil || len(reply.Blocks) == 0 || reply.Blocks[0].Header.Height != height {
 			return nil, code.Unavailable
 		}
-		return &reply.Blocks[0], o.verifier.Block(&reply.Blocks[0])
+		b := wire.Clone(&reply.Blocks[0])
+		return b, o.verifier.Block(b)
 	})
 }
 

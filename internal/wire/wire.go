@@ -47,6 +47,17 @@ func Unmarshal(data []byte, v Value) error {
 	return c.err
 }
 
+// Clone returns a copy of a decoded value that shares no memory with it. A part of a
+// message keeps the whole message alive, and its sender chooses how large that is,
+// so whatever outlives a message must be a clone.
+func Clone[T any, P Pointer[T]](v P) P {
+	clone := P(new(T))
+	if err := Unmarshal(Marshal(v), clone); err != nil {
+		panic(fmt.Sprintf("wire: a %T does not survive its own encoding: %v", v, err))
+	}
+	return clone
+}
+
 // Decoding reports whether c fills fields.
 func (c *Codec) Decoding() bool { return c.decoding }
 
