@@ -23,3 +23,19 @@ A voter now asks the proposer, and then the dealers in one random order for the 
   liar's block is random: if k liars come before the first honest holder it is 80 ms × (1.5ᵏ − 1), and each further liar is less than half as likely.
 - The random order ignores which nodes were lately slow. Liars can answer quickly until they choose to stall, and would then all come first.
 - Nothing is shuffled or sent unless a manifest is missing. A dealer that lags now opens links to more dealers, and uses the proposer's uplink. We did not measure that under load.
+
+## A stalled repair
+
+A new dealer votes only when it holds every earlier column. A repair that was one column short asked seven more nodes in its ten seconds, and the next attempt took
+nearly the same path. 8551e51 put the outgoing dealers first and stallers last. That left the attack standing: with 11 liars in a row at 34 seats, the next committee
+made no block in 60 s. A staller is remembered for 5 s, which is over before the next attempt.
+
+- A dealer or a winner now takes the seats in a random order. Standbys keep their fixed one, which keeps each on a few links.
+- While a vote waits, the search has no deadline, and only each call has. After each wait it brings in at least twice as many nodes as it had to after the last.
+  So it passes 21 stallers in four waits (2 s) and 600 in nine (19 s). Without this, 591 of 600 silent standbys were never asked.
+
+The same first block now comes 0.9 s after the close.
+
+- The review's cure dropped the back-off. By arithmetic, a winner whose own link takes 2 s would then ask for 198 columns where it needs 22, against 110 with the back-off.
+  Doubling asks for no more than before until the fifth wait, at 3.3 s.
+- Not cured: a liar that refuses just before it would be thought mute, at 200 ms, is never put last. We estimate 0.7 s for each 16 batches of a backlog, and did not run it.

@@ -175,9 +175,10 @@ func (n *node) othersOnce(nodes []remote.Node) []remote.Node {
 
 // columnSources is sources for a column. Until a new committee has sealed a block, only
 // the outgoing dealers are sure to hold the last batches, so they are asked first.
-func (n *node) columnSources(v *view) []remote.Node {
+func (n *node) columnSources(v *view, shuffled bool) []remote.Node {
 	var nodes []committee.Node
 	asked := n.columnView(v)
+	asked.Shuffled = shuffled
 	n.plan.with(func(p *catchup.Planner, now time.Time) { nodes = p.Sources(now, asked, 0) })
 	return n.remotes(nodes)
 }

@@ -83,7 +83,9 @@ func inMesh(t *testing.T, size quorum.Size, test func(*mesh)) {
 type meshEnd struct {
 	mesh     *mesh
 	id       sign.PublicKey
-	abstains atomic.Bool // it sends no proposal and no vote
+	abstains atomic.Bool                         // it sends no proposal and no vote
+	barred   atomic.Bool                         // its requests for columns fail at once
+	lastTerm atomic.Pointer[committee.Committee] // if set, it abstains in every later committee
 
 	mu       sync.Mutex
 	stalls   []peer.Method // it never answers these, unless the gateway asks
@@ -132,6 +134,9 @@ func (e *meshEnd) Call(ctx context.Context, to peer.Addr, m peer.Method, request
 	if !follow.Sleep(ctx, 2*meshDelay) {
 		return nil, ctx.Err()
 	}
+	if m == remote.Columns && e.barred.Load() {
+		return nil, code.Unavailable
+	}
 	reply, err := e.mesh.ends[to.Key].serve(ctx, e, m, request)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -140,7 +145,7 @@ func (e *meshEnd) Call(ctx context.Context, to peer.Addr, m peer.Method, request
 }
 
 func (e *meshEnd) Send(to peer.Addr, m peer.Method, message []byte) {
-	if m == remote.Vote && e.abstains.Load() {
+	if m == remote.Vote && !e.votesWith(to.Holds) {
 		return
 	}
 	due := time.Now().Add(meshDelay)
@@ -153,6 +158,11 @@ func (e *meshEnd) Send(to peer.Addr, m peer.Method, message []byte) {
 	case e.queue(to.Key) <- arrive:
 	default:
 	}
+}
+
+func (e *meshEnd) votesWith(votingKey sign.PublicKey) bool {
+	last := e.lastTerm.Load()
+	return !e.abstains.Load() && (last == nil || slices.Contains(last.SigningKeys(), votingKey))
 }
 
 // queue returns the channel that keeps the messages to one peer in order.

@@ -139,7 +139,7 @@ func (n *node) repair(id batch.ID, m *batch.Manifest) error {
 			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
 		}
 		if g.gather(ctx, id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
-			others := follow.Search{Sources: n.columnSources(v), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true}
+			others := follow.Search{Sources: n.columnSources(v, hurried || v.dealer), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true, Widen: hurried}
 			if err := g.gather(ctx, id, 2*callTimeout, others); err != nil {
 				return nil, shortage{err, g.seats.Len()}
 			}
@@ -159,10 +159,21 @@ type gathering struct {
 	seats    quorum.Seats
 }
 
+// gather runs a search for at most limit. A search that widens is one for which a vote waits, and
+// there the limit applies to each call instead. So it ends only when every source has been
+// asked, and liars cannot make it begin again before it reaches an honest holder.
 func (g *gathering) gather(ctx context.Context, id batch.ID, limit time.Duration, search follow.Search) error {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+	if !search.Widen {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
 	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
+		if search.Widen {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, limit)
+			defer cancel()
+		}
 		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
 		defer time.AfterFunc(g.hedge*4/5, func() { g.node.mute(from.Addr.Key) }).Stop()
 		began := time.Now()

@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -79,7 +82,8 @@ func TestACopyIsWaitedForAsLongAsDealersTake(t *testing.T) {
 	})
 }
 
-func TestAHurryEndsTheLongWaitsOfASlowLink(t *testing.T) {
+// lackingAtAHandover returns a ledger whose new committee has yet to sign, and a history that lacks one column.
+func lackingAtAHandover(t *testing.T) (*ledgertest.Ledger, *store.Store, ledger.Offer) {
 	l, history := ledgertest.New(t, 4), emptyHistory(t)
 	offer := l.Offer(nil, l.Draft())
 	l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
@@ -91,6 +95,11 @@ func TestAHurryEndsTheLongWaitsOfASlowLink(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return l, history, offer
+}
+
+func TestAHurryEndsTheLongWaitsOfASlowLink(t *testing.T) {
+	l, history, offer := lackingAtAHandover(t)
 	synctest.Test(t, func(t *testing.T) {
 		n := bare(l, l.State.Committee.Seats[0].Key)
 		n.ctx, n.store, n.Network = t.Context(), history, &tardy{delay: time.Hour}
@@ -103,6 +112,45 @@ func TestAHurryEndsTheLongWaitsOfASlowLink(t *testing.T) {
 		began := time.Now()
 		if n.repair(offer.Certificate.Batch, offer.Manifest); time.Since(began) != time.Second {
 			t.Errorf("the hurry began after 1s, and the repair went on for %v", time.Since(began))
+		}
+	})
+}
+
+// A silent network answers no call, and notes who was called.
+type silent struct {
+	peer.Network
+	called sync.Map
+}
+
+func (n *silent) Call(ctx context.Context, to peer.Addr, _ peer.Method, _ []byte) ([]byte, error) {
+	n.called.Store(to.Key, true)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// Any number of standbys may lie, and the last honest holder may come after them all.
+// A search that gave up and began again would never reach it.
+func TestARepairForWhichAVoteWaitsAsksEveryNode(t *testing.T) {
+	l, history, offer := lackingAtAHandover(t)
+	synctest.Test(t, func(t *testing.T) {
+		n, network := bare(l, l.State.Committee.Seats[0].Key), new(silent)
+		n.ctx, n.store, n.Network = t.Context(), history, network
+		pools := n.now().Registry.Pools
+		for seat := range pools {
+			for i := range 150 {
+				pools[seat] = append(pools[seat], committee.Node{Key: sign.PublicKey{byte(seat), byte(i)}})
+			}
+		}
+		began := time.Now()
+		n.repair(offer.Certificate.Batch, offer.Manifest)
+		missed := 0
+		for _, other := range slices.Concat(pools...) {
+			if _, called := network.called.Load(other.Key); !called && other.Key != n.self {
+				missed++
+			}
+		}
+		if took := time.Since(began); missed > 0 || took > 30*time.Second {
+			t.Errorf("the search ended after %v, with %d nodes not asked", took, missed)
 		}
 	})
 }

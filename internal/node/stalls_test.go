@@ -19,7 +19,7 @@ var stallSeats = flag.Int("stall-seats", 0, "the committee's size in the tests o
 func stallSize(smallest int) quorum.Size { return quorum.Size(cmp.Or(*stallSeats, smallest)) }
 
 // publicOrder returns the other seats in the order that anyone can work out from a dealer's ID.
-// A dealer asks in that order when no vote waits, and the liars bet that it always does.
+// Some searches take that order, and the liars bet that all do.
 func (w *mesh) publicOrder(seat int) (others []int) {
 	size := int(w.Genesis.Size())
 	for i := range size {

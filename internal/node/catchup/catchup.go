@@ -68,6 +68,9 @@ type View struct {
 	// Outgoing is the last committee, if its dealers are to be asked too. The pools
 	// may no longer list them.
 	Outgoing *committee.Committee
+	// Shuffled has [Planner.Sources] take the seats in a fresh random order, so that
+	// liars cannot place themselves where every search meets them.
+	Shuffled bool
 }
 
 // A Pull asks a node for the blocks that follow the tip. The driver adds those

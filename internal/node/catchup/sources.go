@@ -39,14 +39,10 @@ func (p *Planner) source(now time.Time, v View) committee.Node {
 }
 
 // Sources returns every other node: the outgoing dealers and those of the likely seats,
-// the other dealers, the standbys, and last those that it avoids, whatever their role. Each
-// node starts at a seat of its own, which spreads the load and keeps it on the same few links.
+// the other dealers, the standbys, and last those that it avoids, whatever their role.
 func (p *Planner) Sources(now time.Time, v View, likely quorum.Seats) []committee.Node {
-	size := len(v.Committee.Seats)
-	start := int(binary.BigEndian.Uint16(p.self[:]))
 	var first, second, third, last []committee.Node
-	for i := range size {
-		seat := (start + i) % size
+	for _, seat := range p.seatOrder(v) {
 		for _, node := range p.Pool(v, seat) {
 			switch {
 			case p.Avoids(now, node.Key):
@@ -63,6 +59,20 @@ func (p *Planner) Sources(now time.Time, v View, likely quorum.Seats) []committe
 		}
 	}
 	return slices.Concat(first, second, third, last)
+}
+
+// seatOrder returns every seat. Unless the order is to be random, each node starts at a
+// seat of its own, which spreads the load and keeps it on the same few links.
+func (p *Planner) seatOrder(v View) []int {
+	size := len(v.Committee.Seats)
+	if v.Shuffled {
+		return p.random.Perm(size)
+	}
+	seats, start := make([]int, size), int(binary.BigEndian.Uint16(p.self[:]))
+	for i := range seats {
+		seats[i] = (start + i) % size
+	}
+	return seats
 }
 
 // Pool returns the other nodes of a seat: its dealer, its outgoing dealer, and the rest.
