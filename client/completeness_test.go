@@ -245,6 +245,9 @@ func TestAnOldRegistryDoesNotMoveABookmark(t *testing.T) {
 	settles(t, s.as(readtest.Regulator), 1, drafts, 1)
 }
 
+// pastCommittee names the one false denial that only a client which knows a later committee can refuse.
+const pastCommittee = "the founders' keys"
+
 // falseDenials are the ways in which a gateway may call a saved trade unknown.
 func falseDenials(s *site) map[string]vice {
 	all, liars := s.Size.All(), quorum.Size(s.Size.Faulty()).All()
@@ -256,8 +259,7 @@ func falseDenials(s *site) map[string]vice {
 		}),
 		"a denial from before the trade": forging(func(id share.ID, _ digest.Hash) *attest.AbsenceProof { return s.Deny(id, all, digest.Hash{}) }),
 		"a denial of another trade":      forging(func(_ share.ID, c digest.Hash) *attest.AbsenceProof { return s.Deny(share.ID{1}, all, c) }),
-		// This one is for a client that knows of a later committee.
-		"the founders' keys": forging(func(id share.ID, c digest.Hash) *attest.AbsenceProof { return s.DenyBy(0, id, all, c) }),
+		pastCommittee:                    forging(func(id share.ID, c digest.Hash) *attest.AbsenceProof { return s.DenyBy(0, id, all, c) }),
 		"liars counted again": forging(func(id share.ID, c digest.Hash) *attest.AbsenceProof {
 			p := s.Deny(id, liars, c)
 			p.Denials = slices.Repeat(p.Denials, 3)
@@ -272,13 +274,19 @@ func TestLookupBelievesOnlyAProvenAbsence(t *testing.T) {
 	drafts, _ := s.Trade(1, 300)
 	for name, v := range falseDenials(s) {
 		s.bad.set(v)
+		refuses := func(m *client.Member, state string) {
+			if _, err := m.Lookup(within(t, brief), drafts[0].ID()); client.CodeOf(err) != client.ErrUnavailable {
+				t.Errorf("%s, to a client that %s: %v", name, state, err)
+			}
+		}
+		if name != pastCommittee {
+			refuses(s.through(t, s.bad).Member(readtest.Author), "is new")
+		}
 		m := s.through(t, s.bad).Member(readtest.Author)
 		if _, err := m.Splitter(within(t, ample)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := m.Lookup(within(t, brief), drafts[0].ID()); client.CodeOf(err) != client.ErrUnavailable {
-			t.Errorf("%s: %v", name, err)
-		}
+		refuses(m, "knows the sitting committee")
 	}
 }
 

@@ -133,3 +133,38 @@ The allowance was also too wide: in a large run the disks are read after those 1
 | Read on past the end of the order, and excuse missing keys only if a later committee sealed a block before the disk was read | Kept (f5404c6). The later fault passed 12 of 12, and 6 of 6 at each of two later times still. A true violation takes a minute to report on an idle ledger. |
 
 The old case stays as it was, and the later fault is a new one. Nothing had shown that this branch of the check could fail, so a planted bug now erases a sitting dealer's secrets.
+
+## Tests that their attackers changed
+
+Those who attacked the work after 55a26c1 changed some tests themselves. A reader who wrote none of it compared each with its earlier form, and planted a bug where there was doubt. One had become weaker.
+
+| Test | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| `TestLookupBelievesOnlyAProvenAbsence` | No. It gained a case that needs a client which knows the sitting committee. | **It was not.** Every case then used such a client. A new client that believed any denial from an unknown epoch passed all of the Go client's tests. Both kinds of client are now asked, and that bug fails. |
+| `TestALockedBlockOutlivesEveryLog` | Yes: its routing could hold a dealer in a round for ever. | Yes. It fails without the spare block. But neither form failed, in 8 runs each, when a dealer never *proposed* its spare, since repeated prevotes restore the polka. `TestALockedBlockIsProposedAgainWithoutItsPolka` is new, and fails then. |
+| `TestABitInEveryFile`, `TestABitInEachKindOfFile` | Yes: the store already dropped replaced snapshots, as specified. | Yes, and the watch on signing records only adds. A node that drops its latest snapshot passes the first, whose bits seldom hit one, and fails `TestTheScrubMendsColdRotWithNoReader`. |
+| `TestADealerDoesNotDenyATradeAcrossAHandover` | Yes: it could skip itself. | Stricter. It failed 5 runs of 5 without the check of the epoch. |
+| `TestVotersDoNotDenyATradeAfterARestart`, and its twin for grants | Yes. A dealer made to miss the block before the frozen one showed the same symptom for 20 s, and caught up in 0.4 s once the test let it fetch blocks. | Yes. Both fail if a dealer ignores its lock. |
+| `TestEachMethodRefusesJunkAndTheWrongSender` | Yes. A rekey after the test's copy of the key gives the same error. | Yes. Like `TestFalseHintsDoNotKeepADealerBehind`, it only waits longer before it begins. |
+| The two tests of late openings | Yes: they did not call the handler. | Stricter. Both fail if it ignores the seat. |
+| `TestSigningRecordsKeepTruncatedLogsFromRollingBack` | Yes: a later block could spoil its setup. | Yes. It fails if a start ignores the signing record, which a deleted test also showed. |
+| Roster tests and vectors; `damaged-files.txt`, `controller.txt` | The formats changed. | Yes. No verdict changed, and cases were added. A repeated roster number and a wrong parent are both caught. |
+| `TestADecreeIsRefusedOnlyOnProof` | It did not pin the tip's time. | Stricter. It fails if expiry goes by the local clock. |
+| The store's tests of torn tails, lost segments and read errors | No. | They only gained checks. `TestADamagedIndexNeverDeniesASavedTrade` tries 8 damages under the race detector, and `make test` still tries all of them without it. |
+| The handover's simulation and referee | They followed the ratchet. | Yes. The referee now excuses a note from a node's own lost key file, and still catches a missing alarm. Every flaw that was planted at 0d48b71 was caught. |
+| The lab's checks of erasure | The deadline now runs from the closing block. | Stricter. The vigil's test still fails if a record may not lie across two windows. |
+
+Twelve test functions of 55a26c1 are gone.
+
+| Gone | What covers it |
+|---|---|
+| `TestSettle` | `TestSettleEndsAndPassesOverOnlyOnProof` has every case. Without a quorum a stream must now end as unconfirmed. |
+| `TestCardCheck` | `TestACardProvesEachKey`, `TestNobodyPossessesAKeyThatAnyoneCanUse` |
+| `TestOnlyTheRightKeyIsTrusted` | `TestRequestsGoOnlyToTheHolderOfTheKey`. The option `Trusts` is gone. |
+| `TestSignerSurvivesATornWriteButNotTwoBadSlots` | `TestSignerForgetsNoSignatureThatLeft`. The old test allowed a forgotten signature. |
+| `TestADamagedSecretsFileIsErased`, `TestDamageCostsOneFile` | `TestADamagedSecretsFileOfAPastEpochIsErased`, `TestFilesBeyondMendingAreKeptUntilTheirEpochRetires`. The old ones demanded an erasure on suspicion. |
+| `TestADirectoryPastSaving` | `TestTheMarkerIsRecoveredFromTheLog`, `TestALogThatCannotBeRecognisedIsLeftAlone` |
+| `TestANodeThatChangesPoolsFetchesItsNewColumns` | No node can change pools: `TestAnIDIsNeverListedAgain`. |
+| `TestMoreColumnsReplaceFewer` | `TestAThresholdOfColumnsIsKeptWhole`. Only a change of pools replaced columns. |
+| `TestOnlyALaterCommitteesBlockRetiresAnEpoch`, `TestTheTipIsReadFromTheLog` | `TestOnlyItsClosingBlockRetiresAnEpoch`, `TestTheSittingEpochIsReadFromTheLog` |
+| `TestADeadlineFromAnEarlierBuildIsReadAndIgnored` | Nothing. That format is no longer read. |

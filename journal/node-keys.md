@@ -83,7 +83,7 @@ an erasure before the closing block is durable, a late winner's key not saved, c
 so this should cost handshakes, and up to a second of its votes.
 
 **Two rare failures of older tests** came from the rekeys after the founding, which the tests did not wait for. One copied a standby's key just before it was replaced. The other forbade all fetches of blocks while a dealer could still be a block of rekeys behind.
-We found both causes by reading, and did not reproduce either. Those tests now begin on a quiet ledger.
+We found both causes by reading, and [a second reader reproduced both](checking.md#tests-that-their-attackers-changed). Those tests now begin on a quiet ledger.
 
 ## Attacked independently in simulation
 

@@ -282,3 +282,35 @@ func TestALockedBlockOutlivesEveryLog(t *testing.T) {
 		})
 	}
 }
+
+// In the test above, the dealers repeat their last prevotes from their signing records, which
+// restores the polka. Here all have prevoted again since, so the polka is lost with the logs.
+func TestALockedBlockIsProposedAgainWithoutItsPolka(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.setRoute(lockWithoutDeciding(c, 2))
+	c.start()
+	remembered := func(d *dealer) record { return d.engine.Load().signer.remembered() }
+	for _, d := range c.dealers[:2] {
+		eventually(t, "it is locked", func() bool { return d.engine.Load().Locked() == firstHeight })
+	}
+	lockRound := remembered(c.dealers[0]).lock.round
+	c.setRoute(func(_, _ *dealer, _ *message) (time.Duration, bool) { return 0, false })
+	for _, d := range c.dealers {
+		// Votes of two other seats draw a dealer into their round. They are lost with its log.
+		for _, seat := range []int{(d.seat + 1) % 4, (d.seat + 2) % 4} {
+			d.deliver(seat, encode(c.chain.Epoch, firstHeight, c.votesBy(only(seat), seal.Precommit, firstHeight, lockRound+1, seal.BlockID{})))
+		}
+		eventually(t, "it has prevoted in a later round", func() bool { return remembered(d).votes[0].round > lockRound })
+	}
+	for _, d := range c.dealers {
+		d.stop()
+	}
+	for _, d := range c.dealers {
+		eventually(t, "what was on its way is dropped", func() bool { return len(d.inbox) == 0 })
+		d.rotLog()
+	}
+	c.setRoute(nil)
+	c.start()
+	c.grow(2)
+}
