@@ -72,9 +72,10 @@ func (c *Client) Tip(ctx context.Context, as *Credential, challenge []byte) ([]b
 	return r.GetProof(), err
 }
 
-// Successions returns the proofs of the committees that followed an epoch's.
-func (c *Client) Successions(ctx context.Context, fromEpoch uint64) (*SuccessionsResponse, error) {
-	return call(ctx, c, nil, c.service.Successions, &SuccessionsRequest{FromEpoch: fromEpoch})
+// Successions returns the proofs of the committees that followed an epoch's. The credential
+// may be nil, but then the call competes with strangers.
+func (c *Client) Successions(ctx context.Context, as *Credential, fromEpoch uint64) (*SuccessionsResponse, error) {
+	return call(ctx, c, as, c.service.Successions, &SuccessionsRequest{FromEpoch: fromEpoch})
 }
 
 // Blocks returns consecutive blocks and their manifests.

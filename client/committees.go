@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
@@ -17,11 +18,11 @@ import (
 
 // follow learns every committee that g knows. Calls that need it at the same
 // time, as all do at a handover, share one fetch.
-func (l *Ledger) follow(ctx context.Context, g *gateway) error {
+func (l *Ledger) follow(ctx context.Context, g *gateway, as *api.Credential) error {
 	done := g.following.DoChan("", func() (any, error) {
 		defer l.checkpoint()
 		for {
-			more, err := l.followOnce(context.WithoutCancel(ctx), g)
+			more, err := l.followOnce(context.WithoutCancel(ctx), g, as)
 			if err != nil || !more {
 				return nil, err
 			}
@@ -38,11 +39,11 @@ func (l *Ledger) follow(ctx context.Context, g *gateway) error {
 	}
 }
 
-func (l *Ledger) followOnce(ctx context.Context, g *gateway) (more bool, err error) {
+func (l *Ledger) followOnce(ctx context.Context, g *gateway, as *api.Credential) (more bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	from := l.verifier.Latest().Epoch
-	response, err := g.api.Successions(ctx, from)
+	response, err := g.api.Successions(ctx, as, from)
 	if err != nil {
 		return false, code.Unavailable.Errorf("asking who sits: %v", err)
 	}
@@ -59,9 +60,9 @@ func (l *Ledger) followOnce(ctx context.Context, g *gateway) (more bool, err err
 func (l *Ledger) met() bool { return l.followed.Load() && l.verifier.Latest().Epoch > 0 }
 
 // meet follows the committees, unless that has been done.
-func (l *Ledger) meet(ctx context.Context, g *gateway) error {
+func (l *Ledger) meet(ctx context.Context, g *gateway, as *api.Credential) error {
 	if !l.met() {
-		if err := l.follow(ctx, g); err != nil {
+		if err := l.follow(ctx, g, as); err != nil {
 			return err
 		}
 	}
@@ -73,9 +74,9 @@ func (l *Ledger) meet(ctx context.Context, g *gateway) error {
 
 // moveOn returns errAgain if a committee after that of epoch sits by now, and
 // otherwise err, which made the caller suspect so.
-func (l *Ledger) moveOn(ctx context.Context, g *gateway, epoch uint64, err error) error {
+func (l *Ledger) moveOn(ctx context.Context, g *gateway, as *api.Credential, epoch uint64, err error) error {
 	if l.verifier.Latest().Epoch == epoch {
-		l.follow(ctx, g) // err says more than a failure here would
+		l.follow(ctx, g, as) // err says more than a failure here would
 	}
 	if l.verifier.Latest().Epoch > epoch {
 		return errAgain
@@ -84,12 +85,12 @@ func (l *Ledger) moveOn(ctx context.Context, g *gateway, epoch uint64, err error
 }
 
 // knowing runs a check, and once more if it needed a committee that g can supply.
-func (l *Ledger) knowing(ctx context.Context, g *gateway, check func() error) error {
+func (l *Ledger) knowing(ctx context.Context, g *gateway, as *api.Credential, check func() error) error {
 	err := check()
 	if _, ok := errors.AsType[*ledger.UnknownEpochError](err); !ok {
 		return err
 	}
-	if err := l.follow(ctx, g); err != nil {
+	if err := l.follow(ctx, g, as); err != nil {
 		return err
 	}
 	return check()
@@ -101,11 +102,11 @@ type splitting struct {
 	splitter func() (*Splitter, error)
 }
 
-func (l *Ledger) splitterFrom(ctx context.Context, g *gateway) (*Splitter, error) {
-	if err := l.meet(ctx, g); err != nil {
+func (m *Member) splitterFrom(ctx context.Context, g *gateway) (*Splitter, error) {
+	if err := m.ledger.meet(ctx, g, m.credential); err != nil {
 		return nil, err
 	}
-	return l.splitter()
+	return m.ledger.splitter()
 }
 
 func (l *Ledger) splitter() (*Splitter, error) {

@@ -142,6 +142,9 @@ var hung = vice{gate: func(ctx context.Context, _ string) error {
 }}
 
 func (f *fake) gate(ctx context.Context, call api.Call, serve func(context.Context) error) error {
+	if call.Token == "" { // a gateway would count the call among those of strangers
+		return code.Unauthenticated.Errorf("the SDK sent no token with %s", call.Procedure)
+	}
 	f.mu.Lock()
 	f.calls[call.Procedure]++
 	f.mu.Unlock()

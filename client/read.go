@@ -102,17 +102,17 @@ func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
 // readThrough asks the dealers for a job's trades by way of one gateway.
 func (m *Member) readThrough(ctx context.Context, g *gateway, job *read.Job, key *group.Scalar) ([]read.Result, error) {
 	l := m.ledger
-	if err := l.meet(ctx, g); err != nil {
+	if err := l.meet(ctx, g, m.credential); err != nil {
 		return nil, err
 	}
 	epoch := l.verifier.Latest().Epoch
 	results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
 	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
-		return nil, l.moveOn(ctx, g, epoch, err)
+		return nil, l.moveOn(ctx, g, m.credential, epoch, err)
 	}
 	// Dealers whose epoch has ended are sure of nothing.
 	if slices.ContainsFunc(results, unconfirmed) {
-		err = l.moveOn(ctx, g, epoch, nil)
+		err = l.moveOn(ctx, g, m.credential, epoch, nil)
 	}
 	return results, err
 }

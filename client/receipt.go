@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/ledger"
@@ -45,8 +46,8 @@ func newReceipt(v *ledger.Verifier, proof []byte) (*Receipt, error) {
 func blockTime(h *ledger.Header) time.Time { return time.UnixMilli(int64(h.TimeMs)).UTC() }
 
 // receiptFrom verifies what a gateway gave as the receipt of a trade.
-func (l *Ledger) receiptFrom(ctx context.Context, g *gateway, id ID, proof []byte) (r *Receipt, err error) {
-	err = l.knowing(ctx, g, func() error {
+func (l *Ledger) receiptFrom(ctx context.Context, g *gateway, as *api.Credential, id ID, proof []byte) (r *Receipt, err error) {
+	err = l.knowing(ctx, g, as, func() error {
 		r, err = newReceipt(l.verifier, proof)
 		return err
 	})

@@ -21,7 +21,7 @@ func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (re
 	if err := wire.Unmarshal(data, &proof); err != nil {
 		return nil, nil, err
 	}
-	err = m.ledger.knowing(ctx, g, func() (err error) {
+	err = m.ledger.knowing(ctx, g, m.credential, func() (err error) {
 		at, err = m.ledger.verifier.Registry(&proof, h)
 		return err
 	})

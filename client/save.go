@@ -61,13 +61,13 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 	// Our splits are sound, so bad_share is a lie or bad luck, and not a refusal.
 	id, p := d.ID(), policy{duty: saving, refusal: code.Malformed, standsBack: turn.standsBack}
 	attempt := func(ctx context.Context, g *gateway) (*Receipt, error) {
-		sp, err := m.ledger.splitterFrom(ctx, g)
+		sp, err := m.splitterFrom(ctx, g)
 		if err != nil {
 			return nil, err
 		}
 		receipt, err := m.send(ctx, g, id, sp.encoded(d))
 		if errors.Is(err, code.StaleEpoch) {
-			err = m.ledger.moveOn(ctx, g, sp.Scope().Epoch, err)
+			err = m.ledger.moveOn(ctx, g, m.credential, sp.Scope().Epoch, err)
 		}
 		if errors.Is(err, code.BadShare) {
 			d.dropSplit() // in case this machine miscomputed it
@@ -94,7 +94,7 @@ func (m *Member) send(ctx context.Context, g *gateway, id ID, split []byte) (*Re
 	if err != nil {
 		return nil, err
 	}
-	return m.ledger.receiptFrom(ctx, g, id, proof)
+	return m.ledger.receiptFrom(ctx, g, m.credential, id, proof)
 }
 
 // Lookup returns the receipt of a saved trade.
@@ -112,13 +112,13 @@ func (m *Member) Lookup(ctx context.Context, id ID) (*Receipt, error) {
 			return nil, err
 		}
 		if len(response.Absence) == 0 {
-			return l.receiptFrom(ctx, g, id, response.Receipt)
+			return l.receiptFrom(ctx, g, m.credential, id, response.Receipt)
 		}
 		var absence attest.AbsenceProof
 		if err := wire.Unmarshal(response.Absence, &absence); err != nil {
 			return nil, code.BadReceipt.Errorf("the proof of absence: %v", err)
 		}
-		return nil, l.knowing(ctx, g, func() error { return absence.Verify(l.verifier, id, challenge) })
+		return nil, l.knowing(ctx, g, m.credential, func() error { return absence.Verify(l.verifier, id, challenge) })
 	})
 	if err == nil && receipt == nil {
 		return nil, code.UnknownID.Errorf("a quorum of dealers knows of no saved trade with this ID")
@@ -128,7 +128,7 @@ func (m *Member) Lookup(ctx context.Context, id ID) (*Receipt, error) {
 
 // Splitter returns the splitter for the latest committee known.
 func (m *Member) Splitter(ctx context.Context) (*Splitter, error) {
-	return anyGateway(ctx, m, policy{duty: listing}, m.ledger.splitterFrom)
+	return anyGateway(ctx, m, policy{duty: listing}, m.splitterFrom)
 }
 
 // SaveSplit sends a split, as it is, once and to one gateway. After
@@ -137,7 +137,7 @@ func (m *Member) SaveSplit(ctx context.Context, s *Split) (*Receipt, error) {
 	g := m.newRace(policy{duty: saving}, time.Now()).lanes[0].gateway
 	receipt, err := m.send(ctx, g, s.Commitment.ID(), encodeSplit(s))
 	if errors.Is(err, code.StaleEpoch) {
-		m.ledger.moveOn(ctx, g, s.Epoch, err)
+		m.ledger.moveOn(ctx, g, m.credential, s.Epoch, err)
 	}
 	return receipt, err
 }

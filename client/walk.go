@@ -161,7 +161,7 @@ func (m *Member) proveTip(ctx context.Context, g *gateway) (*ledger.Header, erro
 	if err := wire.Unmarshal(data, &proof); err != nil {
 		return nil, code.BadBlock.Errorf("the proof of the tip: %v", err)
 	}
-	if err := l.knowing(ctx, g, func() error { return proof.Verify(l.verifier, challenge) }); err != nil {
+	if err := l.knowing(ctx, g, m.credential, func() error { return proof.Verify(l.verifier, challenge) }); err != nil {
 		return nil, err
 	}
 	// Only more faulty dealers than the ledger tolerates can prove this, as when all have lost blocks.
@@ -203,7 +203,7 @@ func (m *Member) blocksFrom(ctx context.Context, g *gateway, request *api.Blocks
 		if err := wire.Unmarshal(sent.GetBlock(), b.Block); err != nil {
 			return nil, code.BadBlock.Errorf("%v", err)
 		}
-		if err := l.knowing(ctx, g, func() error { return l.verifier.Block(b.Block) }); err != nil {
+		if err := l.knowing(ctx, g, m.credential, func() error { return l.verifier.Block(b.Block) }); err != nil {
 			return nil, err
 		}
 		if len(sent.Manifests) != len(b.Body.Entries) {

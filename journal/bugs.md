@@ -179,3 +179,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One gateway and stalling liars kept voters from a manifest, which halted ordering or let only the liars' blocks pass | an independent review | [stalls](stalls.md#a-withheld-manifest) | `TestWithheldManifestsDoNotHaltOrdering`, `TestALiarsBlockDoesNotStallItsCommit` |
 | A block or a succession kept alive the whole reply that it came in, which one liar could pad until gateways died | an independent review of 55a26c1 | [memory](memory.md) | `TestABlockKeepsNoPaddingAlive`, `TestASuccessionKeepsNoPaddingAlive` |
 | Liars in a row stalled every attempt at a repair, so that the next committee never voted | an independent review | [stalls](stalls.md#a-stalled-repair) | `TestStalledRepairsDoNotKeepADealerFromVoting` |
+| Eight addresses with no token shut a gateway's look-ups, reads and successions | an independent review of 55a26c1 | [memory](memory.md) | `TestStrangersTakeNoPlacesFromMembers`, `TestSuccessionsAreChargedTheirSize` |
+| One member slowed everyone's trades by asking for old blocks | an independent review of 55a26c1 | [memory](memory.md) | `TestOneMemberHasFewFetchesWithTheDealers` |

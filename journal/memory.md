@@ -31,3 +31,16 @@ Not examined: what a gateway's HTTP/2 side keeps for each connection, the consen
 A console kept each second of a gateway's status for five minutes, and protobuf kept unknown fields inside it: 623 MB after 20 s. The Go client now discards them.
 
 A batch was charged to its gateway's disk quota once, at a size that nobody had checked, so a small decoy with the same header made it free: 296 MiB against a quota of 64. A larger repeat now pays the difference.
+
+## Strangers' questions
+
+Strangers shared one room with members, and each address could take two thirds of what was free. Eight addresses held all of it with unread pages of successions, each charged at under a third of its size: 3.5 GB.
+Calls without a token now have their own room of 128 MiB, a page is charged its real size, and members send their token. A token that is not good counts as none, so a wrong clock does not hide a new committee.
+
+A few addresses can still fill the strangers' room, and so keep out `Status` and `Post`. The review also proposed a short deadline for such writes. That was left out, because a stranger can take a place again as soon as it loses it.
+
+## Old blocks
+
+Each call for old blocks had the gateway fetch a whole page, under no limit but memory, on the links by which it follows the tip. With 330 calls open, one member took a one-core gateway's median from 0.14 s to 3.5 s.
+These fetches, and those of the registry, now pass the same kind of limiter as reads, a request for one block fetches one block, and old blocks use the lane for repairs.
+Such a limiter closes only once trades take 1 to 2 s, so these two also have low ceilings: 16 pages, and 128 single blocks or registries. The ceilings are a judgement, and the effect on latency has not been measured.

@@ -35,7 +35,7 @@ type marker struct {
 }
 
 func (m *marker) Successions(ctx context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
-	return m.gateway.Successions(ctx, r.FromEpoch)
+	return m.gateway.Successions(ctx, m.member, r.FromEpoch)
 }
 
 func (m *marker) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {

@@ -29,8 +29,13 @@ func (g *gateway) Successions(ctx context.Context, r *api.SuccessionsRequest) (*
 	}
 	known := g.verifier.Successions(r.FromEpoch)
 	response := &api.SuccessionsResponse{Epoch: g.verifier.Latest().Epoch}
+	size := 0
 	for _, s := range known[:min(len(known), remote.MaxSuccessions)] {
-		response.Successions = append(response.Successions, wire.Marshal(s))
+		encoded := wire.Marshal(s)
+		response.Successions, size = append(response.Successions, encoded), size+len(encoded)
+	}
+	if err := holdAnswer(ctx, size); err != nil {
+		return nil, err
 	}
 	return response, nil
 }
@@ -154,12 +159,21 @@ func (g *gateway) complete(k *kept) {
 
 // fetchPage gets older blocks from a dealer. The member will check them too, but
 // only the gateway can turn to another dealer if they are wrong.
-func (g *gateway) fetchPage(ctx context.Context, height, position uint64, limit int) (page, error) {
+func (g *gateway) fetchPage(ctx context.Context, height, position uint64, limit int) (_ page, err error) {
+	kind, request := fetchingPage, remote.BlocksRequest{Height: height, Position: position, Manifests: true}
+	if limit == 1 && height > 0 {
+		kind, request.Budget = fetchingOne, 1 // any budget buys one block
+	}
+	done, err := g.door.send(ctx, kind, 1)
+	if err != nil {
+		return page{}, err
+	}
+	defer func() { done(err) }()
 	ctx, cancel := context.WithTimeout(ctx, 2*fetchTimeout)
 	defer cancel()
 	return first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (page, error) {
 		p := page{limit: limit}
-		reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: height, Position: position, Manifests: true})
+		reply, err := from.OldBlocks(ctx, request)
 		if err != nil {
 			return p, err
 		}

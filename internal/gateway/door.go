@@ -24,16 +24,19 @@ const (
 	// became of a trade, however many trades are waiting.
 	questionPlaces = 1 << 14
 	answerBytes    = 64 << 10 // of answers, for each place: a gigabyte in all
+	// Calls without a member's token have a smaller room, so that they never keep a member out.
+	strangerPlaces = 1 << 11
 )
 
 // questionWeights is the places that a question takes, by what its answer may hold.
+// Reads, successions and the registry take more once the size of the answer is known.
 var questionWeights = map[string]int{
 	api.GatewayServiceLookupProcedure:      1,
 	api.GatewayServiceTipProcedure:         1,
 	api.GatewayServiceReadProcedure:        4,
 	api.GatewayServiceBlocksProcedure:      32,
-	api.GatewayServiceSuccessionsProcedure: 4,
-	api.GatewayServiceRegistryProcedure:    4,
+	api.GatewayServiceSuccessionsProcedure: 1,
+	api.GatewayServiceRegistryProcedure:    1,
 	api.GatewayServiceRosterProcedure:      16,
 	api.GatewayServicePostProcedure:        16,
 	api.GatewayServiceStatusProcedure:      1,
@@ -48,8 +51,20 @@ const (
 	lookingUp errand = iota
 	readingOne
 	readingMany
+	fetchingOne  // an old block, or the registry
+	fetchingPage // of old blocks
 	errands
 )
+
+// deskSizes is the most places that each desk has. A fetch keeps the gateway itself busy,
+// with checking up to megabytes, and trades would be slow long before the desk noticed.
+var deskSizes = [errands]int{
+	lookingUp:    admission.MaxDesk,
+	readingOne:   admission.MaxDesk,
+	readingMany:  admission.MaxDesk,
+	fetchingOne:  128,
+	fetchingPage: 16,
+}
 
 // A door lets calls in, or says when to come back.
 //
@@ -59,8 +74,9 @@ const (
 type door struct {
 	members           *members
 	trades, questions admission.Room
+	anonymous         admission.Room // for questions without a member's token
 	desks             [errands]*admission.Desk
-	// Calls that need no token are charged to where they come from. Addresses are
+	// Calls without a token are charged to where they come from. Addresses are
 	// without number, so they share these by a secret hash.
 	strangers [1 << 12]account
 	seed      maphash.Seed
@@ -75,8 +91,10 @@ func newDoor(m *members) *door {
 	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: secretRandom()}
 	d.trades.Resize(admission.MaxWindow)
 	d.questions.Resize(questionPlaces)
+	d.anonymous.Resize(strangerPlaces)
 	for i := range d.desks {
 		d.desks[i] = admission.NewDesk()
+		d.desks[i].Adjust(deskSizes[i])
 	}
 	return d
 }
@@ -120,21 +138,16 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 	return err
 }
 
-func (d *door) enter(call api.Call, now time.Time) (_ *visit, err error) {
+func (d *door) enter(call api.Call, now time.Time) (*visit, error) {
 	// When there is no place for anyone, it is not worth finding out who asks.
 	if call.Procedure == api.GatewayServiceSubmitProcedure && d.trades.Taken() >= d.trades.Places() {
 		return nil, overloaded(d.trades.Book(now))
 	}
-	var member *account
-	switch call.Procedure {
-	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
-		member = d.stranger(call.From)
-	default:
-		if member, err = d.members.authenticate(call.Token, now); err != nil {
-			return nil, err
-		}
+	member, room, err := d.caller(call, now)
+	if err != nil {
+		return nil, err
 	}
-	v := &visit{member: member, room: &d.questions, share: &member.questions, places: questionWeights[call.Procedure], arrived: now}
+	v := &visit{member: member, room: room, share: &member.questions, places: questionWeights[call.Procedure], arrived: now}
 	if call.Procedure == api.GatewayServiceSubmitProcedure {
 		if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
 			return nil, &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
@@ -146,6 +159,20 @@ func (d *door) enter(call api.Call, now time.Time) (_ *visit, err error) {
 	}
 	v.holders.Store(1)
 	return v, nil
+}
+
+// caller returns the account that pays for a call, and the room for its questions. A call
+// that needs no token is a stranger's unless it has a good one.
+func (d *door) caller(call api.Call, now time.Time) (*account, *admission.Room, error) {
+	member, err := d.members.authenticate(call.Token, now)
+	if err == nil {
+		return member, &d.questions, nil
+	}
+	switch call.Procedure {
+	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
+		return d.stranger(call.From), &d.anonymous, nil
+	}
+	return nil, nil, err
 }
 
 // stranger returns the account of an IPv4 address, or of an IPv6 network.
@@ -204,8 +231,8 @@ func (d *door) adjust(quorate bool, now time.Time) (crowded bool) {
 	if quorate {
 		ceiling = admission.Ceiling(&d.trades, d.window, now)
 	}
-	for _, desk := range d.desks {
-		desk.Adjust(ceiling)
+	for i, desk := range d.desks {
+		desk.Adjust(min(ceiling, deskSizes[i]))
 	}
 	return d.trades.Crowded(now) || d.window.Delay() > admission.Target
 }
@@ -258,4 +285,13 @@ func (v *visit) hold(bytes int) bool {
 	}
 	v.places += more
 	return true
+}
+
+// holdAnswer is hold for the visit in ctx. It returns the refusal of a caller who may not.
+func holdAnswer(ctx context.Context, bytes int) error {
+	v := ctx.Value(visitKey{}).(*visit)
+	if !v.hold(bytes) {
+		return overloaded(v.room.Book(time.Now()))
+	}
+	return nil
 }

@@ -205,7 +205,7 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 		return nil, code.Overloaded
 	case m == remote.Deliver:
 		return f.deliver(seat, feels, request)
-	case m == remote.Blocks:
+	case m.ID == remote.Blocks.ID: // in either lane
 		return f.serveBlocks(ctx, request)
 	}
 	f.with(func() {

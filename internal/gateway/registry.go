@@ -17,6 +17,11 @@ func (g *gateway) Registry(ctx context.Context, r *api.RegistryRequest) (*api.Re
 	if err != nil {
 		return nil, err
 	}
+	done, err := g.door.send(ctx, fetchingOne, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer done(nil) // a refusal of the answer's size says nothing of the dealers
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	least := r.Height
@@ -37,5 +42,9 @@ func (g *gateway) Registry(ctx context.Context, r *api.RegistryRequest) (*api.Re
 	if err != nil {
 		return nil, err
 	}
-	return &api.RegistryResponse{Proof: wire.Marshal(proof)}, nil
+	encoded := wire.Marshal(proof)
+	if err := holdAnswer(ctx, len(encoded)); err != nil {
+		return nil, err
+	}
+	return &api.RegistryResponse{Proof: encoded}, nil
 }

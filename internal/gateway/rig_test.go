@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -64,14 +65,16 @@ func (r *rig) writeRoster(number uint64, members []*share.Keys, signer *sign.Pri
 	r.must(roster.Save(r.roster))
 }
 
-func (r *rig) startGateway() *api.Client {
+func (r *rig) startGateway() *api.Client { return r.startGatewayOn(r.fakeDealers) }
+
+func (r *rig) startGatewayOn(network peer.Network) *api.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(err)
 	r.address = listener.Addr().String()
 	key := sign.NewKey()
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: r.fakeDealers}, listener); err != nil {
+		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: network}, listener); err != nil {
 			r.t.Error(err)
 		}
 	})

@@ -113,11 +113,11 @@ func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 		}
 		node.Seat, node.Key = seat, a.voting[seat]
 	}
-	switch m {
-	case remote.Tip:
+	switch m.ID { // blocks are asked for in two lanes
+	case remote.Tip.ID:
 		node.Blocks = append(node.Blocks, a.block(tip))
 		return node.Tip(request)
-	case remote.Successions:
+	case remote.Successions.ID:
 		var page remote.SuccessionList
 		var from remote.Epoch
 		wire.Unmarshal(request, &from)
@@ -126,7 +126,7 @@ func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 		}
 		a.sent.Add(int64(len(page)))
 		return wire.Marshal(&page), nil
-	case remote.Blocks:
+	case remote.Blocks.ID:
 		var r remote.BlocksRequest
 		wire.Unmarshal(request, &r)
 		reply := remote.BlocksReply{Tip: tip, CaughtUp: true}

@@ -132,7 +132,7 @@ func TestAClosingEpochFailsItsUnsavedTrades(t *testing.T) {
 	for range 6 { // and that is no offence
 		r.fails(code.StaleEpoch, r.submit(r.client, 0, stale))
 	}
-	proofs, err := r.client.Successions(r.ctx, 1)
+	proofs, err := r.client.Successions(r.ctx, nil, 1)
 	if r.must(err); proofs.Epoch != 2 || len(proofs.Successions) != 1 {
 		t.Fatalf("got %d successions up to epoch %d", len(proofs.Successions), proofs.Epoch)
 	}

@@ -114,6 +114,13 @@ func (n Node) Blocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error)
 	return call[BlocksReply](ctx, n, Blocks, wire.Marshal(&r))
 }
 
+// OldBlocks is Blocks in the lane for repairs, where a large reply does not hold up new blocks.
+func (n Node) OldBlocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error) {
+	method := Blocks
+	method.Lane = peer.Repair
+	return call[BlocksReply](ctx, n, method, wire.Marshal(&r))
+}
+
 // Block returns one unchecked block. Unlike Blocks, it gets a block that the node
 // holds beyond a hole in its history.
 func (n Node) Block(ctx context.Context, height uint64) (*ledger.Block, error) {

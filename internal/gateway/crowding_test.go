@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// Strangers make calls and never read the answers, until no address is let in.
+func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
+	r := newIdleRig(t, 4)
+	r.writeRoster(1, r.members[:rigMembers], r.authority)
+	m := &members{genesis: r.genesis, path: r.roster}
+	_, err := m.reload()
+	r.must(err)
+	d, now := newDoor(m), time.Now()
+	token := func(member int) string {
+		return strings.TrimPrefix(r.as(member).Authorization(m.audience, now), "Bearer ")
+	}
+	enter := func(procedure, token string, address int) error {
+		_, err := d.enter(api.Call{Procedure: procedure, Token: token, From: fmt.Sprintf("192.0.2.%d:1", address)}, now)
+		return err
+	}
+	// A token that proves nothing does no harm, and earns nothing.
+	outsiders := token(rigMembers)
+	r.must(enter(api.GatewayServiceSuccessionsProcedure, outsiders, 0))
+	for address := range 32 {
+		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceSuccessionsProcedure, api.GatewayServiceStatusProcedure} {
+			for enter(procedure, "", address) == nil {
+			}
+		}
+	}
+	r.want(code.Overloaded, enter(api.GatewayServiceSuccessionsProcedure, outsiders, 99))
+	for procedure := range questionWeights {
+		if err := enter(procedure, token(0), 0); err != nil {
+			t.Errorf("a member's call of %s: %v", procedure, err)
+		}
+	}
+}
+
+func TestSuccessionsAreChargedTheirSize(t *testing.T) {
+	f := newFakeDealers(t, 64)
+	g := &gateway{verifier: ledger.NewVerifier(f.genesis), door: newDoor(nil)}
+	g.sitting.Store(new(epoch))
+	for epoch := range uint64(remote.MaxSuccessions) {
+		s := f.blocks[0].Succession()
+		s.Header.Epoch = epoch
+		g.verifier.Restore(s)
+	}
+	v, err := g.door.enter(api.Call{Procedure: api.GatewayServiceSuccessionsProcedure}, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, err := g.Successions(context.WithValue(t.Context(), visitKey{}, v), &api.SuccessionsRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if size := len(slices.Concat(response.Successions...)); v.room.Taken()*answerBytes < size {
+		t.Errorf("an answer of %d KiB is charged as %d KiB", size>>10, v.room.Taken()*answerBytes>>10)
+	}
+}
+
+// A slowArchive is dealers that never answer a request for old blocks or for the registry.
+// It reports the first such request.
+type slowArchive struct {
+	*fakeDealers
+	asked chan archiveRequest
+}
+
+type archiveRequest struct {
+	lane   peer.Lane
+	budget uint64
+}
+
+func (a *slowArchive) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	var r remote.BlocksRequest
+	old := m.ID == remote.Blocks.ID && wire.Unmarshal(request, &r) == nil && r.Manifests
+	if !old && m != remote.Registry {
+		return a.fakeDealers.Call(ctx, to, m, request)
+	}
+	select {
+	case a.asked <- archiveRequest{m.Lane, r.Budget}:
+	default:
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOneMemberHasFewFetchesWithTheDealers(t *testing.T) {
+	first := &api.BlocksRequest_Height{Height: 1}
+	for name, c := range map[string]struct {
+		calls   int
+		request *api.BlocksRequest // or nil for the registry
+		want    archiveRequest
+	}{
+		"pages":    {20, &api.BlocksRequest{From: first}, archiveRequest{peer.Repair, 0}},
+		"blocks":   {100, &api.BlocksRequest{From: first, Limit: 1}, archiveRequest{peer.Repair, 1}},
+		"registry": {100, nil, archiveRequest{peer.Fetch, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newIdleRig(t, 4)
+			r.writeRoster(1, r.members[:rigMembers], r.authority)
+			r.handOver() // so that the gateway starts after block 1
+			archive := &slowArchive{r.fakeDealers, make(chan archiveRequest, 1)}
+			client := r.startGatewayOn(archive)
+			ask := func() (err error) {
+				if c.request == nil {
+					_, err = client.Registry(r.ctx, r.as(0), 0)
+				} else {
+					_, err = client.Blocks(r.ctx, r.as(0), c.request)
+				}
+				return err
+			}
+			ended := make(chan error, c.calls)
+			for range c.calls {
+				go func() { ended <- ask() }()
+			}
+			if got := <-archive.asked; got != c.want {
+				t.Errorf("the dealers were asked %+v, not %+v", got, c.want)
+			}
+			r.want(code.Overloaded, <-ended)
+		})
+	}
+}
