@@ -154,17 +154,17 @@ Those who attacked the work after 55a26c1 changed some tests themselves. A reade
 | The handover's simulation and referee | They followed the ratchet. | Yes. The referee now excuses a note from a node's own lost key file, and still catches a missing alarm. Every flaw that was planted at 0d48b71 was caught. |
 | The lab's checks of erasure | The deadline now runs from the closing block. | Stricter. The vigil's test still fails if a record may not lie across two windows. |
 
-Twelve test functions of 55a26c1 are gone.
+Twelve test functions of 55a26c1 are gone. They are named here without their prefix.
 
 | Gone | What covers it |
 |---|---|
-| `TestSettle` | `TestSettleEndsAndPassesOverOnlyOnProof` has every case. Without a quorum a stream must now end as unconfirmed. |
-| `TestCardCheck` | `TestACardProvesEachKey`, `TestNobodyPossessesAKeyThatAnyoneCanUse` |
-| `TestOnlyTheRightKeyIsTrusted` | `TestRequestsGoOnlyToTheHolderOfTheKey`. The option `Trusts` is gone. |
-| `TestSignerSurvivesATornWriteButNotTwoBadSlots` | `TestSignerForgetsNoSignatureThatLeft`. The old test allowed a forgotten signature. |
-| `TestADamagedSecretsFileIsErased`, `TestDamageCostsOneFile` | `TestADamagedSecretsFileOfAPastEpochIsErased`, `TestFilesBeyondMendingAreKeptUntilTheirEpochRetires`. The old ones demanded an erasure on suspicion. |
-| `TestADirectoryPastSaving` | `TestTheMarkerIsRecoveredFromTheLog`, `TestALogThatCannotBeRecognisedIsLeftAlone` |
-| `TestANodeThatChangesPoolsFetchesItsNewColumns` | No node can change pools: `TestAnIDIsNeverListedAgain`. |
-| `TestMoreColumnsReplaceFewer` | `TestAThresholdOfColumnsIsKeptWhole`. Only a change of pools replaced columns. |
-| `TestOnlyALaterCommitteesBlockRetiresAnEpoch`, `TestTheTipIsReadFromTheLog` | `TestOnlyItsClosingBlockRetiresAnEpoch`, `TestTheSittingEpochIsReadFromTheLog` |
-| `TestADeadlineFromAnEarlierBuildIsReadAndIgnored` | Nothing. That format is no longer read. |
+| `Settle` | `TestSettleEndsAndPassesOverOnlyOnProof` has every case. Without a quorum a stream must now end as unconfirmed. |
+| `CardCheck` | `TestACardProvesEachKey`, `TestNobodyPossessesAKeyThatAnyoneCanUse` |
+| `OnlyTheRightKeyIsTrusted` | `TestRequestsGoOnlyToTheHolderOfTheKey`. The option `Trusts` is gone. |
+| `SignerSurvivesATornWriteButNotTwoBadSlots` | `TestSignerForgetsNoSignatureThatLeft`. The old test allowed a forgotten signature. |
+| `ADamagedSecretsFileIsErased`, `DamageCostsOneFile` | `TestADamagedSecretsFileOfAPastEpochIsErased`, `TestFilesBeyondMendingAreKeptUntilTheirEpochRetires`. The old ones demanded an erasure on suspicion. |
+| `ADirectoryPastSaving` | `TestTheMarkerIsRecoveredFromTheLog`, `TestALogThatCannotBeRecognisedIsLeftAlone` |
+| `ANodeThatChangesPoolsFetchesItsNewColumns` | No node can change pools: `TestAnIDIsNeverListedAgain`. |
+| `MoreColumnsReplaceFewer` | `TestAThresholdOfColumnsIsKeptWhole`. Only a change of pools replaced columns. |
+| `OnlyALaterCommitteesBlockRetiresAnEpoch`, `TheTipIsReadFromTheLog` | `TestOnlyItsClosingBlockRetiresAnEpoch`, `TestTheSittingEpochIsReadFromTheLog` |
+| `ADeadlineFromAnEarlierBuildIsReadAndIgnored` | Nothing. That format is no longer read. |
