@@ -181,3 +181,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Liars in a row stalled every attempt at a repair, so that the next committee never voted | an independent review | [stalls](stalls.md#a-stalled-repair) | `TestStalledRepairsDoNotKeepADealerFromVoting` |
 | Eight addresses with no token shut a gateway's look-ups, reads and successions | an independent review of 55a26c1 | [memory](memory.md) | `TestStrangersTakeNoPlacesFromMembers`, `TestSuccessionsAreChargedTheirSize` |
 | One member slowed everyone's trades by asking for old blocks | an independent review of 55a26c1 | [memory](memory.md) | `TestOneMemberHasFewFetchesWithTheDealers` |
+| One very full block stopped every stream through a distant gateway | an independent review | [stalls](stalls.md#a-full-block) | `TestAStreamPassesTheFullestBlockThroughADistantGateway` |

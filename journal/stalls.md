@@ -39,3 +39,13 @@ The same first block now comes 0.9 s after the close.
 - The review's cure dropped the back-off. By arithmetic, a winner whose own link takes 2 s would then ask for 198 columns where it needs 22, against 110 with the back-off.
   Doubling asks for no more than before until the fifth wait, at 3.3 s.
 - Not cured: a liar that refuses just before it would be thought mute, at 200 ms, is never put last. We estimate 0.7 s for each 16 batches of a backlog, and did not run it.
+
+## A full block
+
+A block could list 177,152 commitments, in 18 MB of manifests. A reply carries about 4 MB, and a gateway fetched the rest one by one within 10 s. The review
+found that no stream passed such a block through a gateway 80 ms from the dealers.
+
+- A block now lists at most 65,536. At five blocks a second that is 327,000 trades a second, and 200,000 needs a block every 327 ms. The review's 32,768 allowed only 160,000.
+- The bound alone is not enough: 256 batches of 256 trades leave over a hundred manifests out of the reply. So a gateway fetches eight at a time.
+  A stream passed 239 such batches in 3.3 s at a round trip of 200 ms (`-full-block`), and without this it never did.
+- We first had every caller fetch eight. An auditor is a stranger to the node, which allows it four calls, and the same test caught that. It has no overall deadline, and asks for one at a time.

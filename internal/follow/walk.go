@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
@@ -43,7 +45,8 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 			if err := chain.Check(b); err != nil {
 				return err
 			}
-			manifests, err := Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply)
+			// A walker is a stranger to the node, which allows it few calls at once.
+			manifests, err := Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply, 1)
 			if err != nil {
 				return err
 			}
@@ -62,22 +65,34 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 }
 
 // Manifests returns the checked manifests of a block's entries, from the reply
-// that brought it or else from its sender.
-func Manifests(ctx context.Context, from remote.Node, scope share.Scope, b *ledger.Block, reply *remote.BlocksReply) ([]*batch.Manifest, error) {
+// that brought it or else from its sender, which is asked for atOnce of them at a time.
+func Manifests(ctx context.Context, from remote.Node, scope share.Scope, b *ledger.Block, reply *remote.BlocksReply, atOnce int) ([]*batch.Manifest, error) {
 	manifests := make([]*batch.Manifest, len(b.Body.Entries))
+	var lacking []int
 	for i := range manifests {
 		id := b.Body.Entries[i].Certificate.Batch
-		var err error
-		if a := reply.Attached(id); a != nil {
-			manifests[i], err = &a.Manifest, remote.CheckManifest(scope, id, &a.Manifest)
-		} else {
-			wait, cancel := context.WithTimeout(ctx, askTimeout)
-			manifests[i], err = from.Manifest(wait, scope, id)
-			cancel()
+		a := reply.Attached(id)
+		if a == nil {
+			lacking = append(lacking, i)
+			continue
 		}
-		if err != nil {
+		if err := remote.CheckManifest(scope, id, &a.Manifest); err != nil {
 			return nil, err
 		}
+		manifests[i] = &a.Manifest
+	}
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(atOnce)
+	for _, i := range lacking {
+		fetches.Go(func() (err error) {
+			wait, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			manifests[i], err = from.Manifest(wait, scope, b.Body.Entries[i].Certificate.Batch)
+			return err
+		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return nil, err
 	}
 	return manifests, nil
 }

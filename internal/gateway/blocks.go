@@ -20,6 +20,10 @@ const (
 	maxBlocksWait = 10 * time.Second
 	fetchTimeout  = 5 * time.Second
 	fetchHedge    = 300 * time.Millisecond
+
+	// manifestsAtOnce is how many of a block's manifests are fetched together. A reply need
+	// not hold them all, and a hundred round trips in turn would outlast fetchPage's deadline.
+	manifestsAtOnce = 8
 )
 
 // Successions implements api.GatewayServiceHandler.
@@ -138,7 +142,7 @@ func (g *gateway) complete(k *kept) {
 	ctx, cancel := context.WithTimeout(k.ctx, fetchTimeout)
 	defer cancel()
 	var fetches errgroup.Group
-	fetches.SetLimit(8)
+	fetches.SetLimit(manifestsAtOnce)
 	for i := range k.entries {
 		if entry := &k.entries[i]; entry.manifest == nil {
 			fetches.Go(func() (err error) {
@@ -186,7 +190,7 @@ func (g *gateway) fetchPage(ctx context.Context, height, position uint64, limit 
 			if err := g.verifier.Block(b); err != nil {
 				return p, err
 			}
-			manifests, err := follow.Manifests(ctx, from, g.verifier.Scope(b.Header.Epoch), b, reply)
+			manifests, err := follow.Manifests(ctx, from, g.verifier.Scope(b.Header.Epoch), b, reply, manifestsAtOnce)
 			if err != nil {
 				return p, err
 			}

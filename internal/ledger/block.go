@@ -27,6 +27,11 @@ const (
 	MaxEntryBytes = 512 << 10 // all certificates together
 	MaxNotes      = 256
 	MaxNoteBytes  = 128 << 10 // all notes together
+
+	// MaxListed bounds the commitments in the manifests of a block's entries, whether they count
+	// or not. Every voter looks each one up, and every stream fetches it. At five blocks a second
+	// it leaves room for 327,000 trades a second.
+	MaxListed = 64 * batch.MaxTrades
 )
 
 // A Header is what a quorum signs. Heights and positions start at 1.

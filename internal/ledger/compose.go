@@ -65,18 +65,19 @@ func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
 	}
 	var (
 		entries []Entry
-		placed  = make(map[share.ID]struct{}, total)
+		placed  = make(map[share.ID]struct{}, min(total, MaxListed))
 		ids     [batch.MaxTrades]share.ID
 		saved   [batch.MaxTrades]bool
 		room    = MaxEntryBytes
+		listed  int
 	)
 	for _, o := range offers {
 		count, size := o.Manifest.Len(), len(wire.Marshal(o.Certificate))
-		if size > room || len(entries) == MaxEntries || o.Certificate.Count != count ||
+		if size > room || len(entries) == MaxEntries || listed+count > MaxListed || o.Certificate.Count != count ||
 			o.Certificate.Epoch != s.Committee.Epoch || o.Manifest.Header.Epoch != s.Committee.Epoch {
 			continue
 		}
-		room -= size
+		room, listed = room-size, listed+count
 		for i := range count {
 			ids[i] = o.Manifest.ID(i)
 		}
