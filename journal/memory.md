@@ -1,7 +1,7 @@
 # What a process keeps
 
 An independent review of 55a26c1 killed dealers, gateways and consoles, all in one way: a limit counted bytes on the wire, and the process kept what it had decoded.
-The figures on this page are that review's, or those of a second review of the same commit. The cures have small regression tests, each seen to fail first. They were not measured again on real processes.
+The attacks' figures are that review's, or those of a second review of the same commit. The cures have small regression tests, each seen to fail first. Only the last was measured again on real processes.
 
 ## Handshakes
 
@@ -43,4 +43,15 @@ A few addresses can still fill the strangers' room, and so keep out `Status` and
 
 Each call for old blocks had the gateway fetch a whole page, under no limit but memory, on the links by which it follows the tip. With 330 calls open, one member took a one-core gateway's median from 0.14 s to 3.5 s.
 These fetches, and those of the registry, now pass the same kind of limiter as reads, a request for one block fetches one block, and old blocks use the lane for repairs.
-Such a limiter closes only once trades take 1 to 2 s, so these two also have low ceilings: 16 pages, and 128 single blocks or registries. The ceilings are a judgement, and the effect on latency has not been measured.
+Such a limiter closes only once trades take 1 to 2 s, so these two also have low ceilings: 16 pages, and 128 single blocks or registries. The ceilings are a judgement, and no others were tried.
+
+The review's program was run against 01e0741 and 4934a0f side by side: four dealers, a gateway on one core, 500 trades a second, and one member with 330 calls open for 20 s. Each was run once, on a busy machine.
+The ranges are over the two halves of the attack.
+
+| The member asks for | Before: median, p99 | After: median, p99 |
+|---|---|---|
+| Nothing | 0.14 s, 0.25 s | 0.14 s, 0.25 s |
+| Whole pages | 1.8 to 2.0 s, 3.6 to 5.9 s; a fifth of the trades queue up | 0.23 to 0.28 s, 0.45 to 0.65 s |
+| Single blocks | 0.24 s, 0.5 to 0.6 s | 0.21 to 0.34 s, 0.4 to 0.9 s |
+
+Single blocks, which the review used, did not slow the old gateway much here, so that row shows no gain. Either way one member can still double everyone's latency at such a gateway.
