@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -37,8 +38,9 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 	file := ratchet.First(sign.NewKey())
 	file.Rekey(s.Ledger, 1, nil, rand.Reader)
 	secrets := &handover.Saved{Secrets: []*handover.Secrets{{Epoch: 2}}}
-	for failAt, done := 1, false; !done; failAt++ {
-		mem, operations, sent := disktest.NewMem(), 0, false
+	for failAt, done := int32(1), false; !done; failAt++ {
+		mem, sent := disktest.NewMem(), false
+		var operations atomic.Int32 // the twins of a secrets file are written at once
 		durable := func() (key, saved bool) {
 			after := mem.Crash()
 			found, _, err := keyring.ReadKeyFile(after, "/keys/key")
@@ -46,7 +48,7 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 			return err == nil && bytes.Equal(found.Marshal(), file.Marshal()), bytes.Equal(data, secrets.Marshal())
 		}
 		fsys := disktest.Intercept(mem, func(_, _ string, do func() error) error {
-			if operations++; operations == failAt {
+			if operations.Add(1) == failAt {
 				return syscall.EIO
 			}
 			return do()
@@ -66,7 +68,7 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 			ring:   keyring.New(fsys, "/data"), participant: participant,
 		}
 		err = k.act(host, s, handover.Output{Save: secrets.Marshal(), KeyFile: file.Marshal(), Rekey: []byte("note"), RekeyTo: 1})
-		done = operations < failAt
+		done = operations.Load() < failAt
 		if key, saved := durable(); key && !saved || sent != (err == nil) || done && !sent {
 			t.Fatalf("operation %d failed: key file durable: %v, secrets: %v, sent: %v, error: %v", failAt, key, saved, sent, err)
 		}

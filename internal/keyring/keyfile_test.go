@@ -31,7 +31,7 @@ func midRekey() []byte {
 // diskWithKeyFile returns a disk on which the key file is exactly these bytes.
 func diskWithKeyFile(t *testing.T, data []byte) *disktest.Mem {
 	mem := disktest.NewMem()
-	must(t, errors.Join(disk.MakeDir(mem, "/keys"), disk.ReplaceRaw(mem, keyPath, data)))
+	must(t, errors.Join(disk.MakeDir(mem, "/keys"), disk.ReplaceRaw(mem, keyPath, bytes.Clone(data))))
 	return mem
 }
 
