@@ -18,6 +18,10 @@ import (
 // gets no further.
 const catchUpPatience = 30 * time.Second
 
+// linkPatience is how long Walk tries to get a lost link back. It covers several of the
+// longest pauses between two dials.
+const linkPatience = 5 * time.Second
+
 // Walk reads one node's whole order, from genesis to where its tip stood once
 // it had caught up. It checks each block's seal and link, and its manifests,
 // which visit gets in the order of the entries.
@@ -31,9 +35,13 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 	chain := ledger.NewChain(g)
 	var end uint64
 	for known, moved := false, time.Now(); !known || chain.Tip.Height < end; {
-		wait, cancel := context.WithTimeout(ctx, 10*askTimeout)
-		reply, err := from.Blocks(wait, remote.BlocksRequest{Height: chain.Tip.Height + 1, Manifests: true})
-		cancel()
+		var reply *remote.BlocksReply
+		err := persist(ctx, func() (err error) {
+			wait, cancel := context.WithTimeout(ctx, 10*askTimeout)
+			defer cancel()
+			reply, err = from.Blocks(wait, remote.BlocksRequest{Height: chain.Tip.Height + 1, Manifests: true})
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -45,8 +53,12 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 			if err := chain.Check(b); err != nil {
 				return err
 			}
-			// A walker is a stranger to the node, which allows it few calls at once.
-			manifests, err := Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply, 1)
+			var manifests []*batch.Manifest
+			err := persist(ctx, func() (err error) {
+				// A walker is a stranger to the node, which allows it few calls at once.
+				manifests, err = Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply, 1)
+				return err
+			})
 			if err != nil {
 				return err
 			}
@@ -62,6 +74,18 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 		}
 	}
 	return nil
+}
+
+// persist repeats a request for a short while if the node is unavailable. A node keeps few
+// links with strangers, so other callers can displace this one in the middle of a long walk.
+func persist(ctx context.Context, ask func() error) error {
+	deadline := time.Now().Add(linkPatience)
+	for {
+		err := ask()
+		if code.Of(err) != code.Unavailable || time.Now().After(deadline) || !Sleep(ctx, retryPause) {
+			return err
+		}
+	}
 }
 
 // Manifests returns the checked manifests of a block's entries, from the reply
