@@ -183,3 +183,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One member slowed everyone's trades by asking for old blocks | an independent review of 55a26c1 | [memory](memory.md) | `TestOneMemberHasFewFetchesWithTheDealers` |
 | One very full block stopped every stream through a distant gateway | an independent review | [stalls](stalls.md#a-full-block) | `TestAStreamPassesTheFullestBlockThroughADistantGateway` |
 | `sealed log` and `sealed audit` gave up when other strangers displaced their link | the check on separate machines | [vm-check](vm-check.md) | `TestAWalkOutlastsADisplacedLink` |
+| A proposer could make every voter look up 177,000 trades by replaying certificates | an independent review | [stalls](stalls.md#replayed-certificates) | `TestReplayedCertificatesCostNoLookUps` |

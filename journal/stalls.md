@@ -49,3 +49,17 @@ found that no stream passed such a block through a gateway 80 ms from the dealer
 - The bound alone is not enough: 256 batches of 256 trades leave over a hundred manifests out of the reply. So a gateway fetches eight at a time.
   A stream passed 239 such batches in 3.3 s at a round trip of 200 ms (`-full-block`), and without this it never did.
 - We first had every caller fetch eight. An auditor is a stranger to the node, which allows it four calls, and the same test caught that. It has no overall deadline, and asks for one at a time.
+
+## Replayed certificates
+
+A block could list 173 old certificates, or one 173 times, and every voter then looked up 177,000 trades on disk. The review put that at 0.6 to 1 s for each liar's turn, by reading.
+
+| Option | Verdict |
+|---|---|
+| The review's: an entry is invalid if it accepts nothing beyond any earlier entry of its batch | Taken within one block. Across blocks, every voter would need the old entries to judge a block, and a gateway that missed the first entry would get no second |
+| Skip the look-ups by the agenda's memory of the last 4,096 batches | A liar would replay older ones |
+| Read the block that first listed the batch | A liar would make voters read 256 large blocks to spare 256 look-ups |
+| Keep the first entry's counted trades in the index, beside its height | Taken. It costs one look-up for each entry and a bit of index for each trade |
+
+What the index says only spares look-ups whose answer is known, so a node that lacks it composes the same block. A replay is still stored, and its manifest is still read and fetched.
+A lying gateway can also pack saved trades into new batches, which nothing tells from honest ones. The bound on commitments limits both to the size of a full honest block.

@@ -11,6 +11,34 @@ import (
 type Offer struct {
 	Certificate *batch.Certificate
 	Manifest    *batch.Manifest
+
+	// Counted may name trades of the batch that an earlier block counted. It spares their
+	// look-ups and never changes the block, so nodes need not agree on how many they know of.
+	Counted batch.Bitmap
+}
+
+// lookUp is index.Saved for the IDs of the offer's trades, but does not ask about those in Counted.
+func (o *Offer) lookUp(index Index, ids []share.ID, saved []bool) error {
+	if len(o.Counted) == 0 {
+		return index.Saved(ids, saved)
+	}
+	var unknown []share.ID
+	for i, id := range ids {
+		if !o.Counted.Has(i) {
+			unknown = append(unknown, id)
+		}
+	}
+	answers := make([]bool, len(unknown))
+	if err := index.Saved(unknown, answers); err != nil {
+		return err
+	}
+	for i := range ids {
+		saved[i] = true
+		if !o.Counted.Has(i) {
+			saved[i], answers = answers[0], answers[1:]
+		}
+	}
+	return nil
 }
 
 // A Proposal is all that a proposer gets to choose.
@@ -57,7 +85,8 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 
 // entries gives a position to each trade that a quorum holds, unless an earlier
 // block, entry or index gave it one. An entry with none still goes in: that is
-// how its gateway learns that they were all saved before.
+// how its gateway learns that they were all saved before. But one that accepts
+// nothing beyond its batch's earlier entries in this block is left out.
 func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
 	total := 0
 	for _, o := range offers[:min(len(offers), MaxEntries)] {
@@ -70,6 +99,7 @@ func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
 		saved   [batch.MaxTrades]bool
 		room    = MaxEntryBytes
 		listed  int
+		earlier = make(map[batch.ID]batch.Bitmap) // what this block's entries of each batch accept
 	)
 	for _, o := range offers {
 		count, size := o.Manifest.Len(), len(wire.Marshal(o.Certificate))
@@ -77,14 +107,23 @@ func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
 			o.Certificate.Epoch != s.Committee.Epoch || o.Manifest.Header.Epoch != s.Committee.Epoch {
 			continue
 		}
+		accepted := o.Certificate.Accepted(s.Committee.Size())
+		covered, repeated := earlier[o.Certificate.Batch]
+		had := covered.Len()
+		for i := range accepted.Each() {
+			covered.Set(i)
+		}
+		if repeated && covered.Len() == had {
+			continue
+		}
+		earlier[o.Certificate.Batch] = covered
 		room, listed = room-size, listed+count
 		for i := range count {
 			ids[i] = o.Manifest.ID(i)
 		}
-		if err := index.Saved(ids[:count], saved[:count]); err != nil {
+		if err := o.lookUp(index, ids[:count], saved[:count]); err != nil {
 			return nil, code.Internal.Errorf("looking for duplicates: %v", err)
 		}
-		accepted := o.Certificate.Accepted(s.Committee.Size())
 		e := Entry{Certificate: *o.Certificate}
 		for i, id := range ids[:count] {
 			if !accepted.Has(i) || saved[i] {

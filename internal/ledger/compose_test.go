@@ -29,3 +29,21 @@ func TestABlockListsBoundedCommitments(t *testing.T) {
 		t.Errorf("the block lists %d commitments", listed)
 	}
 }
+
+func TestABlockDoesNotRepeatAnEntry(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	whole := l.Offer(nil, l.Draft(), l.Draft())
+	refusing := *whole.Certificate
+	refusing.Acks = slices.Clone(refusing.Acks)
+	refusing.Acks[0].Refused = batch.Bitmap{0b10}
+	part := ledger.Offer{Certificate: &refusing, Manifest: whole.Manifest}
+
+	b := l.Add(offers(part, part, whole, whole, part))
+	if got, want := counted(b), [][]int{{0}, {1}}; !slices.EqualFunc(got, want, slices.Equal) {
+		t.Errorf("the entries count %v, want %v", got, want)
+	}
+	// A later block may list the batch again, since that tells its gateway that the trades were saved.
+	if b := l.Add(offers(whole)); len(b.Body.Entries) != 1 || b.Header.Trades != 0 {
+		t.Errorf("a later block has %d entries and %d trades", len(b.Body.Entries), b.Header.Trades)
+	}
+}

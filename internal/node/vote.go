@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -107,7 +108,7 @@ func (t *term) compose(height uint64, proposal func(*ledger.State) ledger.Propos
 	if v.Committee != t.committee || v.Tip.Height+1 != height {
 		return nil, nil, errMovedOn
 	}
-	b, after, err := v.Compose(proposal(v.State), n.store)
+	b, after, err := v.Compose(n.withCounted(proposal(v.State), height), n.store)
 	if err != nil {
 		return nil, nil, n.must(err, "composing a block")
 	}
@@ -116,6 +117,19 @@ func (t *term) compose(height uint64, proposal func(*ledger.State) ledger.Propos
 	defer t.mu.Unlock()
 	t.composed = composition{header, after}
 	return header, wire.Marshal(&b.Body), nil
+}
+
+// withCounted adds to each offer what is known of its batch from the blocks before a height.
+// A certificate that a lying proposer replays then costs one look-up, and not one for each trade.
+func (n *node) withCounted(p ledger.Proposal, height uint64) ledger.Proposal {
+	p.Offers = slices.Clone(p.Offers)
+	for i := range p.Offers[:min(len(p.Offers), ledger.MaxEntries)] {
+		first, counted := n.store.FirstCounted(p.Offers[i].Certificate.Batch)
+		if first < height {
+			p.Offers[i].Counted = counted
+		}
+	}
+	return p
 }
 
 func (t *term) stateAfter(header []byte) *ledger.State {

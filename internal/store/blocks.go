@@ -106,7 +106,7 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 		id := a.Batch
 		err = errors.Join(err, s.index.set(entryKey(height, entry), wire.Marshal(&a)))
 		if !s.index.has(ordered.of(id)) {
-			err = errors.Join(err, s.index.set(ordered.of(id), number(height)))
+			err = errors.Join(err, s.index.set(ordered.of(id), append(number(height), a.Counted...)))
 		} else {
 			err = errors.Join(err, s.index.set(append(repeated.of(id), number(height)...), nil))
 		}
@@ -215,15 +215,21 @@ func (s *Store) Allotment(height uint64, entry int) (*ledger.Allotment, error) {
 
 // FirstOrdered returns the height of the first block that lists a batch, or 0.
 func (s *Store) FirstOrdered(id batch.ID) uint64 {
+	height, _ := s.FirstCounted(id)
+	return height
+}
+
+// FirstCounted is FirstOrdered, and also returns the trades that the batch's first entry counted.
+func (s *Store) FirstCounted(id batch.ID) (height uint64, counted batch.Bitmap) {
 	if s.enter() != nil {
-		return 0
+		return 0, nil
 	}
 	defer s.leave()
 	value, err := s.index.get(ordered.of(id))
 	if err != nil {
-		return 0
+		return 0, nil
 	}
-	return numberIn(value)
+	return numberIn(value), value[8:]
 }
 
 // Restore writes a block at or below the tip again, if its record is a suspect.

@@ -27,7 +27,7 @@ const (
 	closings  table = 'e' // epoch → height of its last block
 	gaps      table = 'g' // height, batch → nothing
 	notes     table = 'n' // height → nothing
-	ordered   table = 'o' // batch → height of the first block that lists it
+	ordered   table = 'o' // batch → height of the first block that lists it, and the trades that its first entry counted
 	positions table = 'p' // a block's last position → height
 	repeated  table = 'r' // batch, height of a block that lists it again → nothing
 	trades    table = 't' // ID → position; sorts last, clear of the busy tables
