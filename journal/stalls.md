@@ -4,7 +4,11 @@ An independent review of 55a26c1 halted the ledger twice in one way. A vote wait
 gave up at a fixed time, and began again from the top. These are the small cures. One fetcher for everything is to replace them, and must pass the same tests.
 
 The tests run real nodes in simulated time, with 1 ms each way (`internal/node/mesh_test.go`). They use the smallest committee in which each attack works,
-and `-stall-seats 64` gives the full size. Each figure is from one run.
+and `-stall-seats 64` gives the full size. Each figure is from one run. At 64 seats, with 21 liars, a block with withheld manifests took 1.0 s,
+the trade after a liar's block 0.2 to 0.3 s, and a first block that waited for a repair 1.2 s.
+
+These tests do not run under the race detector, which crashed on them at once. Go's runtime gives all the timers of simulated time one detector context, and several threads use it together.
+On one thread, the one test that we tried passed under the detector, in 17 s.
 
 ## A withheld manifest
 

@@ -1,3 +1,5 @@
+//go:build !race
+
 package node_test
 
 import (
@@ -32,6 +34,9 @@ import (
 
 // A mesh runs real nodes on real files in simulated time, over a network in memory that loses
 // nothing. Each pool has one node, so a seat keeps its dealer. The test plays the gateway.
+//
+// The race detector crashes on a mesh, because Go's runtime gives it one context for all the timers
+// of simulated time, which several threads then use at once. `make test-go` runs these tests without it.
 type mesh struct {
 	*devnet.Cluster
 	t       *testing.T
