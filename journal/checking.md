@@ -151,7 +151,10 @@ Those who attacked the work after 55a26c1 changed some tests themselves. A reade
 | Roster tests and vectors; `damaged-files.txt`, `controller.txt` | The formats changed. | Yes. No verdict changed, and cases were added. A repeated roster number and a wrong parent are both caught. |
 | `TestADecreeIsRefusedOnlyOnProof` | It did not pin the tip's time. | Stricter. It fails if expiry goes by the local clock. |
 | The store's tests of torn tails, lost segments and read errors | No. | They only gained checks. `TestADamagedIndexNeverDeniesASavedTrade` tries 8 damages under the race detector, and `make test` still tries all of them without it. |
-| The handover's simulation and referee | They followed the ratchet. | Yes. The referee now excuses a note from a node's own lost key file, and still catches a missing alarm. Every flaw that was planted at 0d48b71 was caught. |
+| The handover's simulation | It followed the ratchet. | Yes. Every flaw that was planted at 0d48b71 was caught, with the referee's two corrections in. |
+| The referee's first correction: a node that still has its first key starts as exposed | Yes. The thief has that key, so the node is exposed by the [rule](../docs/spec/keys.md#the-promise). Without it, 12 of 1,924 runs fail at their start, on one standby. | Yes. The node's next rekey ends the mark, and in those 1,924 runs the mark alone made no seat count. |
+| Its second: a node's own note, from a key file that it had lost, is no forgery | By reading, yes: under K3 a node that holds that note raises no alarm. The one run that had failed on this did not fail again with the old referee. | Yes. The count is unchanged, and an alarm is still demanded if the node lacks the key. It excused nothing in 1,924 runs. |
+| `TestPowerFailsAtEveryWriteOfARekey` | No. | Yes. It makes the same cuts and checks, in fewer clusters at once. |
 | The lab's checks of erasure | The deadline now runs from the closing block. | Stricter. The vigil's test still fails if a record may not lie across two windows. |
 
 Twelve test functions of 55a26c1 are gone. They are named here without their prefix.
