@@ -155,6 +155,7 @@ Those who attacked the work after 55a26c1 changed some tests themselves. A reade
 | The referee's first correction: a node that still has its first key starts as exposed | Yes. The thief has that key, so the node is exposed by the [rule](../docs/spec/keys.md#the-promise). Without it, 12 of 1,924 runs fail at their start, on one standby. | Yes. The node's next rekey ends the mark, and in those 1,924 runs the mark alone made no seat count. |
 | Its second: a node's own note, from a key file that it had lost, is no forgery | By reading, yes: under K3 a node that holds that note raises no alarm. The one run that had failed on this did not fail again with the old referee. | Yes. The count is unchanged, and an alarm is still demanded if the node lacks the key. It excused nothing in 1,924 runs. |
 | `TestPowerFailsAtEveryWriteOfARekey` | No. | Yes. It makes the same cuts and checks, in fewer clusters at once. |
+| `TestARekeyIsDurableBeforeItIsSent`, and the key file's helper | Yes: a plain counter and a buffer were shared. | Yes, by reading. No check changed. |
 | The lab's checks of erasure | The deadline now runs from the closing block. | Stricter. The vigil's test still fails if a record may not lie across two windows. |
 
 Twelve test functions of 55a26c1 are gone. They are named here without their prefix.
