@@ -55,3 +55,15 @@ The ranges are over the two halves of the attack.
 | Single blocks | 0.24 s, 0.5 to 0.6 s | 0.21 to 0.34 s, 0.4 to 0.9 s |
 
 Single blocks, which the review used, did not slow the old gateway much here, so that row shows no gain. Either way one member can still double everyone's latency at such a gateway.
+
+## Attacked independently
+
+A reviewer who wrote none of this looked for harm to honest use, and then for new ways to halt. The trials ran one real gateway on fake dealers, once each. Nothing was run at the peak load.
+
+- **Broke.** Six members filled the room for questions with 512 calls that waited for block 2⁴⁰. A member's call for successions was then refused with its token, and served without it.
+  Both SDKs send the token, so their members could not have traded after a handover. The room could be filled in this way before. Such a call now tries the strangers' room too,
+  which gives nobody more than leaving out the token would. Reads, look-ups and streams are still shut out. Charging a waiting call less would only make the attack take more calls.
+- **Not cured.** With dealers that took 100 ms for a page, an honest member got 30 of 30 pages beside four greedy members, 14 beside six, 2 beside eight and 1 beside twelve.
+  The guess had been that three would do, holding 11, 4 and 1. They cannot keep that up, since only a member with at most one place may take the last.
+- **Held.** The longest honest introduction fits in 3 of the 4 KiB, and now has a test. `TestOneLiarCannotKeepAFollowerBehind` still fails without the scout.
+  By reading: an honest node's blocks always pass the check of heights, and a gateway cannot move a charge to another's quota, because a batch's ID covers its gateway.

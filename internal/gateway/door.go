@@ -154,7 +154,15 @@ func (d *door) enter(call api.Call, now time.Time) (*visit, error) {
 		}
 		v.room, v.share, v.places = &d.trades, &member.trades, 1
 	}
-	if v.places += call.Size / placeBytes; !v.room.Enter(v.share, v.places) {
+	v.places += call.Size / placeBytes
+	entered := v.room.Enter(v.share, v.places)
+	// A member could have left its token out, so it may have whatever a stranger may.
+	if !entered && v.room == &d.questions && needsNoToken(call.Procedure) {
+		v.member = d.stranger(call.From)
+		v.room, v.share = &d.anonymous, &v.member.questions
+		entered = v.room.Enter(v.share, v.places)
+	}
+	if !entered {
 		return nil, overloaded(v.room.Book(now))
 	}
 	v.holders.Store(1)
@@ -168,11 +176,14 @@ func (d *door) caller(call api.Call, now time.Time) (*account, *admission.Room, 
 	if err == nil {
 		return member, &d.questions, nil
 	}
-	switch call.Procedure {
-	case api.GatewayServiceSuccessionsProcedure, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure:
+	if needsNoToken(call.Procedure) {
 		return d.stranger(call.From), &d.anonymous, nil
 	}
 	return nil, nil, err
+}
+
+func needsNoToken(procedure string) bool {
+	return procedure == api.GatewayServiceSuccessionsProcedure || procedure == api.GatewayServicePostProcedure || procedure == api.GatewayServiceStatusProcedure
 }
 
 // stranger returns the account of an IPv4 address, or of an IPv6 network.

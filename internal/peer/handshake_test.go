@@ -38,3 +38,16 @@ func TestADiallerRefusesACostlyCertificate(t *testing.T) {
 		t.Error("the dialler finished the handshake")
 	}
 }
+
+// The limits on a handshake must leave room for the longest honest introduction.
+func TestEndsThatShowTheMostKeysCanLink(t *testing.T) {
+	client, server, to := pair(t)
+	keys := make([]*sign.PrivateKey, MaxShown)
+	for i := range keys {
+		keys[i] = sign.NewKey()
+	}
+	client.Show(keys[0].Public(), keys...)
+	server.Show(to.Key, keys...)
+	to.Holds = keys[MaxShown-1].Public()
+	want(t, "", errOf(client.Call(t.Context(), to, echo, make([]byte, 1<<20))))
+}
