@@ -67,3 +67,12 @@ A block could list 173 old certificates, or one 173 times, and every voter then 
 
 What the index says only spares look-ups whose answer is known, so a node that lacks it composes the same block. A replay is still stored, and its manifest is still read and fetched.
 A lying gateway can also pack saved trades into new batches, which nothing tells from honest ones. The bound on commitments limits both to the size of a full honest block.
+
+## Attacked independently
+
+A reviewer who wrote none of this read it for harm to honest use and for new halts, and found none. No attack was run.
+
+- The cap cannot starve a batch: the oldest offer comes first in every honest proposal, and one batch always fits. Whether an offer is left out depends only on the entries before it, so a voter composes the same block.
+- A check without a deadline still ends: each call has one, the sources run out, and the engine cancels it for a later proposal or a decision.
+- A dealer that lags asks the seats of a committee that may have erased its keys. That works, because a request for a manifest asks for no key.
+- Not measured: a gateway that withholds a full block's batches from 21 dealers has them ask an honest proposer for 21 times 6.5 MB at once. Each turns to another dealer too after 40 ms.
