@@ -59,7 +59,8 @@ func settlesThen(t *testing.T, m *client.Member, from uint64, drafts []*share.Dr
 		if ended != nil || err == nil && i == len(drafts) {
 			t.Fatalf("after %d trades and the error %v: %+v, %v", i, ended, trade, err)
 		}
-		if ended = err; err != nil {
+		ended = err
+		if err != nil {
 			continue
 		}
 		d := drafts[i]

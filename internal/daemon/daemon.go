@@ -130,7 +130,8 @@ func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen str
 	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
 		return nil, err
 	}
-	if p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets}); err != nil {
+	p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets})
+	if err != nil {
 		return nil, code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	if p.network = p.links; o.Network != nil {

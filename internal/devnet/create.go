@@ -123,7 +123,8 @@ func (c *Cluster) write(o Options, ports []int) error {
 		g.FoundingKeys[seat] = append(g.FoundingKeys[seat], founding.Public())
 		operator := operatorOf(seat)
 		if operatorKeys[operator] == nil {
-			if operatorKeys[operator], err = c.makeOperator(p); err != nil {
+			operatorKeys[operator], err = c.makeOperator(p)
+			if err != nil {
 				return err
 			}
 		}

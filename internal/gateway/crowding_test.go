@@ -156,7 +156,8 @@ func TestAMemberIsNoWorseOffForSendingItsToken(t *testing.T) {
 
 	v, err := enter(api.GatewayServiceSuccessionsProcedure, 0)
 	r.must(err)
-	if v.leave(); d.anonymous.Taken() != 0 || d.questions.Taken() != questionPlaces {
+	v.leave()
+	if d.anonymous.Taken() != 0 || d.questions.Taken() != questionPlaces {
 		t.Errorf("after the call, %d places of strangers and %d of members are taken", d.anonymous.Taken(), d.questions.Taken())
 	}
 }

@@ -216,7 +216,8 @@ func (h *heist) run() bool {
 	if h.referee.over {
 		return false
 	}
-	if h.checkKey(); h.thief.opensVault() {
+	h.checkKey()
+	if h.thief.opensVault() {
 		h.t.Fatal("the thief has the vault key")
 	}
 	if !bytes.Equal(wire.Marshal(h.replay()), wire.Marshal(h.head())) {
@@ -259,7 +260,8 @@ func TestHeists(t *testing.T) {
 				lasted := h.run()
 				mu.Lock()
 				defer mu.Unlock()
-				if runs++; lasted {
+				runs++
+				if lasted {
 					lawful++
 				}
 				for name, count := range h.events {

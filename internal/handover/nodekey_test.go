@@ -174,7 +174,8 @@ func TestAResetKeepsALateWinnersVote(t *testing.T) {
 				m.step()
 			}
 			nd.cutUntilMs = 0
-			if m.step(); lockedOut {
+			m.step()
+			if lockedOut {
 				m.cure(nd)
 			}
 			m.run(2_000)
@@ -196,7 +197,8 @@ func TestAResetEvictsAThiefWhoRekeysAsFastAsItCan(t *testing.T) {
 	m.untilKeying()
 	th.rekey(nd, th.nodeKey(nd), nil, th.offer(nd.seat))
 	m.untilEpoch(2, 2_000)
-	if m.step(); th.keys[m.head().sitting.Seats[3].Signing] == nil || !nd.p.LockedOut() {
+	m.step()
+	if th.keys[m.head().sitting.Seats[3].Signing] == nil || !nd.p.LockedOut() {
 		t.Fatal("a copy that is used at once should take the seat, and raise the alarm")
 	}
 	if err := m.takeReset(nd, m.reset(nd)); err != nil {
@@ -219,7 +221,8 @@ func TestAThiefCannotHideBehindThePendingKey(t *testing.T) {
 	th.copy(nd)
 	nd.disturbed = true
 	th.rekey(nd, th.nodeKey(nd), new(*nd.p.key.Pending.Key), th.offer(nd.seat))
-	if m.step(); !nd.p.LockedOut() {
+	m.step()
+	if !nd.p.LockedOut() {
 		t.Fatal("there is no alarm")
 	}
 }
@@ -447,7 +450,8 @@ func TestAFloodOfRekeysIsBoundedAndDelaysNothing(t *testing.T) {
 				th.reset(nd)
 			}
 		}
-		if m.step(); step == 3 && m.epoch() != 2 {
+		m.step()
+		if step == 3 && m.epoch() != 2 {
 			t.Fatal("the handover took longer than it does with no flood")
 		}
 	}

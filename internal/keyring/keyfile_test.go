@@ -92,7 +92,8 @@ func TestAFailedSaveIsReportedAndKeepsAKey(t *testing.T) {
 	for failAt, done := 1, false; !done; failAt++ {
 		mem, operations := diskWithKeyFile(t, twice(old)), 0
 		err := SaveKeyFile(disktest.Intercept(mem, func(_, _ string, do func() error) error {
-			if operations++; operations == failAt {
+			operations++
+			if operations == failAt {
 				return syscall.ENOSPC
 			}
 			return do()

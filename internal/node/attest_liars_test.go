@@ -125,7 +125,8 @@ func besideLiars(t *testing.T, lie lie) {
 		var reached uint64
 		for trade, err := range office.Settle(c.ctx, 1, false) {
 			ok(t, err)
-			if reached++; trade.Position != reached {
+			reached++
+			if trade.Position != reached {
 				t.Fatalf("position %d came in place of %d", trade.Position, reached)
 			}
 		}

@@ -162,7 +162,8 @@ func (n *node) fillHole() bool {
 	b, err := n.store.HeldBlock(v.Tip.Height + 1)
 	if err != nil || v.Check(b) != nil {
 		var from remote.Node
-		if b, from, err = n.fetchBlock(v.Tip.Height+1, v.Check); err != nil {
+		b, from, err = n.fetchBlock(v.Tip.Height+1, v.Check)
+		if err != nil {
 			return false
 		}
 		n.hint(committee.Node{Name: from.Name, Key: from.Addr.Key, Address: from.Addr.Address})

@@ -77,7 +77,8 @@ const keepDir = "check key, genesis and dir in the config, and keep the folder a
 // depends on, the node starts before that block, and tendHistory fetches it.
 func (n *node) openHistory() (err error) {
 	dir := n.FS.PathJoin(n.Dir, HistoryDir)
-	if n.store, err = store.OpenSized(n.FS, dir, n.SegmentBytes); err != nil {
+	n.store, err = store.OpenSized(n.FS, dir, n.SegmentBytes)
+	if err != nil {
 		return err
 	}
 	s, err := recovery.Load(n.store, n.Genesis)

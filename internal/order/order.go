@@ -174,7 +174,8 @@ func Start(cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	e.forgotten = signed.forgotten
-	if e.signer, err = openSigner(e.files.recordFile(), signed, cfg.Chain, cfg.Key); err != nil {
+	e.signer, err = openSigner(e.files.recordFile(), signed, cfg.Chain, cfg.Key)
+	if err != nil {
 		return nil, err
 	}
 	e.current, e.next = newHeight(cfg.Chain, number), newHeight(cfg.Chain, number+1)

@@ -58,7 +58,8 @@ func (k *link) handshake(s *socket, conn *tls.Conn, dialler bool, ours *credenti
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
-	if k.binding, err = bindingOf(conn, dialler); err != nil {
+	k.binding, err = bindingOf(conn, dialler)
+	if err != nil {
 		return err
 	}
 	first := ours.join(k)

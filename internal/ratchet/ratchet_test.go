@@ -28,7 +28,8 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	x := &fixture{t: t, file: First(sign.KeyFromSeed([32]byte{1})), operator: sign.KeyFromSeed([32]byte{2})}
 	var err error
-	if x.table, err = x.table.List(committee.Node{Key: x.file.ID, OperatorKey: x.operator.Public()}); err != nil {
+	x.table, err = x.table.List(committee.Node{Key: x.file.ID, OperatorKey: x.operator.Public()})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return x
@@ -39,7 +40,8 @@ func (x *fixture) entry() *Entry { return x.table.Entry(x.file.ID) }
 func (x *fixture) take(n *Note) {
 	x.t.Helper()
 	var err error
-	if x.table, err = x.table.Apply(ledger, n, 7); err != nil {
+	x.table, err = x.table.Apply(ledger, n, 7)
+	if err != nil {
 		x.t.Fatal(err)
 	}
 }
@@ -277,7 +279,8 @@ func TestTheOldKeyIsErased(t *testing.T) {
 	}
 	x.next()
 	keys := x.file.Keys()
-	if x.file.Erase(); *keys[0] != (sign.PrivateKey{}) || *keys[1] != (sign.PrivateKey{}) || len(x.file.Keys()) > 0 {
+	x.file.Erase()
+	if *keys[0] != (sign.PrivateKey{}) || *keys[1] != (sign.PrivateKey{}) || len(x.file.Keys()) > 0 {
 		t.Fatal("a key outlived its file")
 	}
 }

@@ -125,7 +125,8 @@ func (s *Store) Retry() (failing int, err error) {
 		return 0, err
 	}
 	defer s.leave()
-	if failing, err = s.retryStretches(); err != nil {
+	failing, err = s.retryStretches()
+	if err != nil {
 		return 0, err
 	}
 	keys, err := s.suspectKeys(nil, []byte{math.MaxUint8}, math.MaxInt)

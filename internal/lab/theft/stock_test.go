@@ -112,7 +112,8 @@ func (c stock) alarmed(want ...devnet.Process) {
 func (c stock) logs(p devnet.Process, pattern string) (match []string) {
 	c.t.Helper()
 	c.eventually(func() error {
-		if match = regexp.MustCompile(pattern).FindStringSubmatch(c.log(p)); match == nil {
+		match = regexp.MustCompile(pattern).FindStringSubmatch(c.log(p))
+		if match == nil {
 			return fmt.Errorf("%s has not logged %q", p.Name, pattern)
 		}
 		return nil

@@ -106,10 +106,12 @@ type vigil struct {
 
 func (v *vigil) look() (err error) {
 	l := Look{Life: v.life, Began: v.clock.now()}
-	if l.Holds, l.Secrets, err = v.folder.holds(); err != nil {
+	l.Holds, l.Secrets, err = v.folder.holds()
+	if err != nil {
 		return err
 	}
-	if l.Sitting, err = v.folder.sitting(); err != nil {
+	l.Sitting, err = v.folder.sitting()
+	if err != nil {
 		return err
 	}
 	l.Ended = v.clock.now()

@@ -74,7 +74,8 @@ func Replay(h History, s *ledger.State) (*ledger.State, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if s, err = s.Apply(b); err != nil {
+		s, err = s.Apply(b)
+		if err != nil {
 			return nil, err
 		}
 		if b.Header.Closes() {

@@ -51,7 +51,8 @@ func New(t testing.TB, n quorum.Size) *World {
 	if w.Splitter, err = share.NewSplitter(w.Scope, w.Vault, w.Delivery); err != nil {
 		t.Fatal(err)
 	}
-	if w.Opener, err = share.NewOpener(w.Vault); err != nil {
+	w.Opener, err = share.NewOpener(w.Vault)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return w

@@ -55,7 +55,8 @@ func main() {
 		}
 	}
 	for _, r := range rounds {
-		if r.Nodes = len(r.afterMs); r.Nodes > 0 {
+		r.Nodes = len(r.afterMs)
+		if r.Nodes > 0 {
 			r.MedianMs, r.LastMs = r.afterMs[r.Nodes/2], r.afterMs[r.Nodes-1]
 		}
 	}
