@@ -30,6 +30,10 @@ under founding keys that no longer existed, and never became ready. The lab's ru
 Every note used to go to all 64 dealers. For 536 standbys that is 34,000 handshakes in the second after a handover. A routine rekey has a whole round to be ordered, so it goes to one dealer, and
 to another every 15 s. That also spreads the 600 rekeys over 64 proposers' blocks. The dealer is drawn at random, or 21 liars in a row would hold the same nodes' rekeys back in every round. Winners still send to all, since the handover waits for them.
 
+**A wrong guess.** The node first left one dealer when it picked the next, because 64 turns take 13 s on an idle ledger. Under load they take 17 to 40 s, so a node could miss turn after turn.
+The last rekeys took 35 s with 600 nodes at the peak, and 90 s on a starved machine. In [the check on VMs](vm-check.md), whose draws are seconds apart, ten nodes were overdue at the end.
+A node now goes on sending to its last four picks, so an honest first pick proposes the rekey within one round of turns.
+
 ### The note says how many draws its author had seen
 
 If the ledger recorded only when it took a rekey, one that was made before a copy and ordered after the draw would count as that round's, although the copy holds its next key. With the author's own count in the note,

@@ -9,14 +9,19 @@ import (
 	"tidewater.example/sealed/internal/ratchet"
 )
 
-// courierMs is how long a node leaves a routine rekey with one dealer before it picks
-// another. A dealer's turn to propose comes within about 13 s.
-const courierMs = 15_000
+const (
+	// courierMs is how often a node picks another dealer for a routine rekey, in case
+	// those that have it are faulty.
+	courierMs = 15_000
+	// maxCouriers is how many of its latest picks the node goes on sending to. Each is thus
+	// kept for a minute, since under load its turn to propose may be 40 s away.
+	maxCouriers = 4
+)
 
-// A courier is the one dealer to which a node sends a routine rekey. If 600 nodes each
+// A courier picks the few dealers to which a node sends a routine rekey. If 600 nodes each
 // dialled all 64 dealers, the handshakes alone would hold up the new committee.
 type courier struct {
-	seat   int
+	seats  []int // oldest first
 	chosen timer
 	sent   timer
 }
@@ -113,8 +118,11 @@ func (c *courier) pick(n quorum.Size, nowMs uint64, rand io.Reader) (to quorum.S
 	if c.chosen.every(courierMs, nowMs) {
 		var random [8]byte
 		mustRead(rand, random[:])
-		c.seat = int(binary.BigEndian.Uint64(random[:]) % uint64(n))
+		c.seats = append(c.seats, int(binary.BigEndian.Uint64(random[:])%uint64(n)))
+		c.seats = c.seats[max(0, len(c.seats)-maxCouriers):]
 	}
-	to.Add(c.seat)
+	for _, seat := range c.seats {
+		to.Add(seat)
+	}
 	return to
 }

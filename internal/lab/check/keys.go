@@ -20,7 +20,7 @@ const (
 	falseAlarm   = "P29: a node raised the alarm with no cause"
 	noAlarm      = "P29: a node that was taken over raised no alarm"
 
-	// A node's rekey waits for the turn of the one dealer that has it. Every 15 s the node picks
+	// A node's rekey waits for the turn of a dealer that has it. Every 15 s the node picks
 	// another, and with a third of them faulty, twelve picks all fail twice in a million times.
 	rekeyPatiencePerSeat     = 3 * time.Second
 	rekeyPatienceAmongFaulty = 3 * time.Minute
