@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
@@ -17,14 +18,24 @@ import (
 // In a scriptedNetwork every node proves the true tip, and gives the same registry and block.
 type scriptedNetwork struct {
 	network
+	mu       sync.Mutex
 	chain    *ledgertest.Ledger
 	registry ledger.RegistryProof
 	block    ledger.Block
 }
 
+// change alters the script. Calls that an earlier survey abandoned may still be reading it.
+func (n *scriptedNetwork) change(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f()
+}
+
 func (n *scriptedNetwork) Up(peer.Addr) bool { return true }
 
 func (n *scriptedNetwork) Call(_ context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	switch m {
 	case remote.Tip:
 		dealer := remotetest.Dealer{Ledger: n.chain.State.Ledger, Blocks: n.chain.Blocks}
@@ -63,7 +74,8 @@ func TestLiarsCannotSetTheRegistry(t *testing.T) {
 	revoked := enact(l, ledger.RevokeGrant)
 	o, n := observeScripted(t, l, revoked)
 
-	granted := enact(l, ledger.IssueGrant)
+	var granted ledger.RegistryProof
+	n.change(func() { granted = enact(l, ledger.IssueGrant) })
 	emptied, unsealed, poolless, repooled := granted, granted, granted, granted
 	emptied.Record.Grants = nil
 	unsealed.Record.Grants = nil
@@ -73,12 +85,12 @@ func TestLiarsCannotSetTheRegistry(t *testing.T) {
 	for name, lie := range map[string]ledger.RegistryProof{
 		"an earlier registry": revoked, "a grant left out": emptied, "a later header to match": unsealed, "no pools": poolless, "other pools": repooled,
 	} {
-		n.registry = lie
+		n.change(func() { n.registry = lie })
 		if s, err := o.Survey(t.Context()); code.Of(err) != code.Unavailable {
 			t.Errorf("%s: %+v, %v", name, s, err)
 		}
 	}
-	n.registry = granted
+	n.change(func() { n.registry = granted })
 	if s, err := o.Survey(t.Context()); err != nil || len(s.Registry.Grants) != 1 {
 		t.Errorf("the truth: %+v, %v", s, err)
 	}
@@ -96,7 +108,7 @@ func TestLiarsCannotPutADecreeInABlock(t *testing.T) {
 		block ledger.Block
 		valid bool
 	}{"the truth": {truth, true}, "another body": {otherBody, false}, "another header": {unsealed, false}, "another height": {*l.Blocks[0], false}} {
-		n.block = c.block
+		n.change(func() { n.block = c.block })
 		if _, err := o.Block(t.Context(), truth.Header.Height); (err == nil) != c.valid {
 			t.Errorf("%s: %v", name, err)
 		}
