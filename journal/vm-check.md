@@ -1,7 +1,7 @@
 # Checking node keys and recovery on separate machines
 
 Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. Someone who wrote none of them ran them on VMs.
-[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once, and they took 85 core-hours.
+[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours, and the last two, by another checker, took 81.
 
 ## Two ledgers under one timetable (803cff0)
 
@@ -51,3 +51,39 @@ The set-up is that of [performance.md](../docs/performance.md). A slip in our sc
 
 These are single runs on different VMs, so neither the better p99 nor the standbys' 15% more CPU can be put down to the code. [rekeys](../docs/reports/verification/rekeys/main.go) takes the last two rows from the blocks.
 The handovers were 27 s apart, so the second began before the last rekeys of the first were in. We did not find out why the slowest took over two of the 15 s periods at which a node picks a dealer.
+
+## The same timetable after the last fixes (95793de)
+
+The scripts, seeds, times and limits were unchanged. Every trade was saved, every honest node gave one order, and `sealed log` did not break off. **Both runs failed as first judged,** for four reasons.
+[The reports](../docs/reports/verification/vms/95793de) named `later` are of the same ledgers four minutes on, with no fault played again.
+
+1. **Rekeys were slow, which is a defect of the system.** Ten nodes of `rot` were overdue 182 s into the run. None was behind, and all had rekeyed 51 s after the last draw's handover. In other rounds the last took up to 77 s.
+   A node left a dealer before that dealer's turn to propose had come. [Node keys](node-keys.md) has the fix, b0394ac, which came after this run.
+2. **The eight nodes of one VM in `liars` fell up to a minute behind, which is a weakness of the system.** At 182 s four were 150 to 190 blocks behind and overdue, and five honest ones still lacked columns when their logs were read.
+   The slowest caught up 84 s after its restart, nearly a minute after the load had ended. Every trade was saved meanwhile.
+   - *What kept them behind.* Both nodes of a seat share a VM in this layout, so neither had a copy of a missed column for the other, and each rebuilt it from 22 others. After the blackout they rebuilt 9,674 columns, where the other 15 VMs rebuilt 0 to 1,909,
+     and used 431 s of CPU against 225 to 318. A drawn node skips the usual queue for repairs, and draws came every 18 to 34 s. They also fetched over 9,000 false columns in the run, since a liar is avoided for only 5 s.
+   - *What began it* is not known. They were fetching columns from the first handover on, when the lab restarted one of them, and ever more from the partition on. Its host took 117 s of CPU from it, but took more from three VMs of that ledger that kept up.
+     In `rot`, the two VMs that lost the most (371 and 300 s) also rebuilt the most columns, and their slowest node needed 25 s.
+   - At 803cff0 the slowest node caught up in 18 s. Dealers have since come to ask for columns in a random order, and one run cannot say whether that matters. It resembles [the eight nodes that stayed behind](catch-up.md#eight-nodes-that-stayed-behind), except that these recovered. It has no fix.
+3. **The lab found retired secrets and replaced keys in `liars`, which is a defect of the scripts.** They copy the disks without making sure that the ledger is at rest. Three refreshes ran from 213 to 244 s, as the eight came back; the logs do not say who asked for them.
+   So the lab held copies from epoch 9 against a ledger in epoch 12, and called the sitting dealers' secrets retired. On copies taken at rest it found no violation. Those hold the record of the whole run, in which the slowest erasure took 11.4 s.
+4. **The blackout in `liars` missed the re-sharing, which is also a defect of the scripts.** They wait 6 s for it to begin, and that round was still waiting for its last winners' keys. So 15 of the 16 VMs were frozen in the phase before, which the script calls "outside a handover".
+   This run therefore does not show a loss of all power during a re-sharing. That of 803cff0 does.
+
+The lab's `boaster` ended locked out and overdue, as a liar that spends its rekeys does. In `rot`, 37 nodes again blamed the disk for flipped bits.
+
+## 600 nodes again (95793de)
+
+Fetching, the gateway's limits and the rules for blocks had changed, so `two_handovers` was played once more. It met its limit of 2 s and broke no promise, and it was slower in every figure of waiting and CPU.
+
+| | ec6e5c1 | [95793de](../docs/reports/many-machines/handovers-600-4.json) |
+|---|---|---|
+| Pause at each handover | 271 and 216 ms | 532 and 308 ms |
+| p50, and the worst window's p99 | 277 and 874 ms | 376 and 1,320 ms |
+| CPU a trade: dealers, standbys, gateways, clients | 2,473, 2,655, 824 and 1,179 µs | 2,826, 2,960, 979 and 1,352 µs |
+| Reads that failed | 0 of 148,945 | 0 of 148,947 |
+| Settlement's lag | 856 ms | 2,247 ms |
+| All 600 have rekeyed, after the closing block | 34.7 and 35.9 s | 37.7 and 29.4 s |
+
+CPU a trade rose by 11 to 19% in all four roles, the clients included, and the load itself ran later (73 ms against 21 at p99). That suggests slower VMs, but two single runs on different VMs cannot clear the code.
