@@ -1,7 +1,7 @@
 # Checking node keys and recovery on separate machines
 
 Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. Someone who wrote none of them ran them on VMs.
-[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours, and the last two, by another checker, took 81.
+[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the last, by a third, took 35.
 
 ## Two ledgers under one timetable (803cff0)
 
@@ -87,3 +87,33 @@ Fetching, the gateway's limits and the rules for blocks had changed, so `two_han
 | All 600 have rekeyed, after the closing block | 34.7 and 35.9 s | 37.7 and 29.4 s |
 
 CPU a trade rose by 11 to 19% in all four roles, the clients included, and the load itself ran later (73 ms against 21 at p99). That suggests slower VMs, but two single runs on different VMs cannot clear the code.
+
+## The timetable with the fix for slow rekeys (b0394ac)
+
+**One step was replaced before the run.** The scripts copied the disks of `liars` at a fixed moment, although [the lab](../docs/lab.md#what-is-checked) needs copies from 15 s or more after the last change of committee.
+The copy now waits until there has been no block for 15 s, and every node has the last block and its columns. The run fails if that has not happened by 300 s, or if the epoch changes during the copy.
+Who is overdue, behind or short of columns is still judged from 182 s, and erasures are timed on the nodes as they happen, so a later copy excuses neither. Only the lab's own check of `liars`, with its search for leftover keys, comes later.
+Here the ledger was at rest when first asked, at 215 s. The checker wrote this step, and nobody else has reviewed it. All seeds, workloads, limits and times of faults were unchanged.
+
+**`rot` passed, and `liars` failed as first judged, for one reason.** The lab found no violation in either, and no honest node was overdue, behind or short of columns. [The reports](../docs/reports/verification/vms/b0394ac) are kept.
+
+**The blackout in `liars` again missed the re-sharing, which is a defect of the scripts.** They freeze the nodes when re-sharing begins, or else 6 s after the round is called. A handover waits 7 s for a winner that offers no keys.
+Since ff85e99, which came after the first check, the lab's `boaster` never offers any. It won a seat in that round, and the logs show 63 of 64 winners with keys. So whenever the boaster wins, the freeze cannot come late enough.
+All 16 VMs lost power in that wait, and the handover finished 12 s after they restarted. One cure is to call that round a few seconds earlier. That changes the timetable, so it was not tried.
+
+**Rekeys are mostly quicker, and still slow.** These are the seconds from a round's closing block to its last rekey, in single runs on different VMs. Faults fall within all but the last round, and the nodes that fell behind lengthen the times of `liars` at 95793de.
+
+| Round | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|
+| `liars`, 95793de | 29 | 62 | 75 | 93 | 71 | 83 |
+| `liars`, [b0394ac](../docs/reports/verification/vms/b0394ac/liars.rekeys.json) | 24 | 55 | 43 | 53 | 25 | 46 |
+| `rot`, 95793de | 48 | 46 | 74 | 77 | 49 | 51 |
+| `rot`, [b0394ac](../docs/reports/verification/vms/b0394ac/rot.rekeys.json) | 32 | 46 | 77 | 64 | 34 | 37 |
+
+In `rot`, round 6's last rekey was ordered at 178 s, under 4 s before the judgement, so another run could still find a node overdue. Round 7's last came 37 s and over 120 blocks after its handover, which is more than one round of turns.
+A likely cause is that a node signs no rekey while its last is pending, so the waits add up when draws are 9 s apart. We did not confirm that.
+
+**No VM fell behind, but nothing was done to cure that.** After the blackout every node had caught up within 10 s of its restart, and no VM of `liars` rebuilt more than 783 columns, against 9,674 before.
+The hosts were quieter: they took at most 37 s of CPU from a VM of that ledger, where the VM that fell behind had lost 117 s.
+
+A slow restart put every fault from the pause on about 1.6 s late. In `rot`, 29 nodes again blamed the disk for flipped bits.
