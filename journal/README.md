@@ -33,6 +33,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [scrub](scrub.md) | Finding rot in cold data, what a new committee must wait for, and writing off a lost batch. |
 | **Speed** | |
 | [baseline](baseline.md) | The first version that worked, and its figures. |
+| [cost-of-cures](cost-of-cures.md) | What checking every byte, proving every answer and replacing keys cost the main number. |
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, and the search for the ceiling. |
 | [spells](spells.md) | Why a few trades waited for seconds, and how the SDK gets round a gateway that stalls. |

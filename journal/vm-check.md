@@ -93,7 +93,7 @@ CPU a trade rose by 11 to 19% in all four roles, the clients included, and the l
 **One step was replaced before the run.** The scripts copied the disks of `liars` at a fixed moment, although [the lab](../docs/lab.md#what-is-checked) needs copies from 15 s or more after the last change of committee.
 The copy now waits until there has been no block for 15 s, and every node has the last block and its columns. The run fails if that has not happened by 300 s, or if the epoch changes during the copy.
 Who is overdue, behind or short of columns is still judged from 182 s, and erasures are timed on the nodes as they happen, so a later copy excuses neither. Only the lab's own check of `liars`, with its search for leftover keys, comes later.
-Here the ledger was at rest when first asked, at 215 s. The checker wrote this step, and nobody else has reviewed it. All seeds, workloads, limits and times of faults were unchanged.
+Here the ledger was at rest when first asked, at 215 s. The checker wrote this step. A second reader found it as strict: erasure is timed on the spot whenever the copy is taken, and the run now also fails if the ledger never comes to rest. All seeds, workloads, limits and times of faults were unchanged.
 
 **`rot` passed, and `liars` failed as first judged, for one reason.** The lab found no violation in either, and no honest node was overdue, behind or short of columns. [The reports](../docs/reports/verification/vms/b0394ac) are kept.
 
