@@ -186,3 +186,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A proposer could make every voter look up 177,000 trades by replaying certificates | an independent review | [stalls](stalls.md#replayed-certificates) | `TestReplayedCertificatesCostNoLookUps` |
 | Six members could keep the others from learning the next committee | an independent attack | [memory](memory.md#attacked-independently) | `TestAMemberIsNoWorseOffForSendingItsToken` |
 | A node took its routine rekey from one dealer to another before either had its turn, and was overdue under load | the check on VMs | [node-keys](node-keys.md#a-routine-rekey-goes-to-one-dealer) | `TestARoutineRekeyIsProposedWithinOneRoundOfTurns` |
+| A node with an empty disk asked only the founders, and never caught up while they were down | `TestAnOldCopyOfAKeyFileGetsNothing`, whenever the draw had unseated every other founder | It also pulls from random nodes until a quorum answers | `TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes` |

@@ -57,6 +57,9 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 			p.Hint(now, dealer.Node)
 		}
 	}
+	if s.progress.Level < v.Committee.Size().Quorum() && now.Sub(s.began) > loneliness {
+		p.hintAnyNode(now, v)
+	}
 	// With fewer than a quorum alive nobody can vote, but readers must be served.
 	switch size := v.Committee.Size(); {
 	case v.Behind:
@@ -65,6 +68,15 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 		p.audit.until = now.Add(auditEvery)
 	case s.progress.Level >= size.Threshold() && now.Sub(s.began) > loneliness:
 		p.out.MayAnswer = true
+	}
+}
+
+// hintAnyNode has the node pull from a random node of the ledger. The committee that it
+// knows may have left long ago, and then only others can tell it of the next.
+func (p *Planner) hintAnyNode(now time.Time, v View) {
+	nodes := slices.DeleteFunc(slices.Concat(v.Pools...), func(n committee.Node) bool { return n.Key == p.self })
+	if len(nodes) > 0 {
+		p.Hint(now, nodes[p.random.IntN(len(nodes))])
 	}
 }
 

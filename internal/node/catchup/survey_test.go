@@ -42,3 +42,29 @@ func TestANodeThatKnowsOfItsLossDoesNotCountItself(t *testing.T) {
 		}
 	}
 }
+
+// A node with an empty disk knows only the founders as dealers. It used to ask nobody
+// else, and so never caught up while they were down, however many others were up.
+func TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes(t *testing.T) {
+	view := View{Committee: new(committee.Committee), Seat: 0, Dealer: true}
+	for seat := range byte(4) {
+		founder, standby := committee.Node{Key: sign.PublicKey{2: seat}}, committee.Node{Key: sign.PublicKey{2: seat, 3: 1}}
+		view.Committee.Seats = append(view.Committee.Seats, committee.Seat{Node: founder})
+		view.Pools = append(view.Pools, []committee.Node{founder, standby})
+	}
+	alive, began := view.Pools[3][1], time.Unix(0, 0)
+	p := New(view.Pools[0][0].Key, rand.New(rand.NewPCG(1, 2)), began)
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(retryPause) {
+		out := p.Step(now, view)
+		for _, q := range out.Questions {
+			p.Answered(now, q, 0, false)
+		}
+		for _, pull := range out.Pulls {
+			if pull.From.Key == alive.Key {
+				return
+			}
+			p.Pulled(now, pull, Failed, 0, 0)
+		}
+	}
+	t.Error("the only node that is up was not asked within a minute")
+}
