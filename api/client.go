@@ -30,12 +30,15 @@ type Client struct {
 }
 
 // NewClient connects when it is first used.
-func NewClient(a Audience, address string) *Client {
+func NewClient(a Audience, address string) *Client { return NewClientOver(nil, a, address) }
+
+// NewClientOver is NewClient for connections that need not be TCP.
+func NewClientOver(dialer pin.Dialer, a Audience, address string) *Client {
 	config := pin.Client(func(key sign.PublicKey) bool { return key == a.Gateway })
 	config.NextProtos = protocols
 	p := newPool(&http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return pin.Dial(ctx, address, config)
+			return dialer.Dial(ctx, address, config)
 		},
 		ForceAttemptHTTP2:  true,
 		DisableCompression: true,

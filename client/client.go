@@ -11,6 +11,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,10 @@ type Options struct {
 	// to another. The default is a second. One call in twenty may go sooner, once it
 	// has taken twice the usual time and half the Patience.
 	Patience time.Duration
+
+	// Dial, if set, opens each connection to a gateway in place of TCP, for instance through
+	// a proxy. The gateway's key is still checked, and the connection is still encrypted.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // A Ledger is what all the members in a process can share: connections, verified
@@ -86,7 +91,7 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 	for _, entry := range listed {
 		if !slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.Key == entry.Key }) {
 			audience := api.Audience{Ledger: l.verifier.Ledger(), Gateway: entry.Key}
-			l.gateways = append(l.gateways, &gateway{Gateway: entry, api: api.NewClient(audience, entry.Address), rereads: make(chan struct{}, maxRereads)})
+			l.gateways = append(l.gateways, &gateway{Gateway: entry, api: api.NewClientOver(options.Dial, audience, entry.Address), rereads: make(chan struct{}, maxRereads)})
 		}
 	}
 	if len(l.gateways) == 0 {

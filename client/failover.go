@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/random"
 )
 
 const (
@@ -172,7 +172,7 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	for i, g := range all {
 		r.lanes[i].gateway = g
 	}
-	rand.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
+	random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
 	fit := 0
 	for i := range r.lanes {
 		if r.lanes[i].health[p.duty].fit(now, i == 0 && m.first == nil) {
@@ -287,7 +287,7 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 		wait = min(wait<<min(l.sheds, 10), maxRetryWait)
 		l.sheds++
 	}
-	l.resumeAt = now.Add(wait + rand.N(wait/2))
+	l.resumeAt = now.Add(wait + random.Duration(wait/2))
 	l.failures++
 }
 

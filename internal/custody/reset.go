@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -12,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/ratchet"
 )
 
@@ -100,7 +100,7 @@ func (k *Keeper) sendResets(ctx context.Context) error {
 			return nil
 		case r := <-k.resets:
 			if len(r.gateways) > 0 {
-				k.sendReset(ctx, r.gateways[rand.IntN(len(r.gateways))], r.note)
+				k.sendReset(ctx, r.gateways[random.Shared.IntN(len(r.gateways))], r.note)
 			}
 		}
 	}

@@ -4,10 +4,10 @@ package follow
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -92,7 +92,7 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 
 // Shuffled returns the nodes in random order, in place.
 func Shuffled(nodes []remote.Node) []remote.Node {
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	random.Shared.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes
 }
 

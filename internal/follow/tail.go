@@ -3,7 +3,6 @@ package follow
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -190,9 +190,9 @@ func (t *tail) take(asked uint64, reply *remote.BlocksReply) (fresh bool, err er
 }
 
 func pick(c *committee.Committee, g *genesis.Genesis, anyNode bool) committee.Node {
-	seat := rand.IntN(len(c.Seats))
+	seat := random.Shared.IntN(len(c.Seats))
 	if pool := g.Pools[seat]; anyNode {
-		return pool[rand.IntN(len(pool))]
+		return pool[random.Shared.IntN(len(pool))]
 	}
 	return c.Seats[seat].Node
 }

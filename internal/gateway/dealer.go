@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -178,7 +178,7 @@ func (d *dealer) answered(ctx context.Context, began time.Time, err error) {
 // and draws its luck anew.
 func (d *dealer) forgive() {
 	d.answerDelay.Store(d.answerDelay.Load() * 31 / 32)
-	d.luck.Store(100 + rand.Int64N(200))
+	d.luck.Store(100 + random.Shared.Int64N(200))
 }
 
 // hedge returns how long to wait for an answer before asking another dealer too.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"hash/maphash"
 	"math/rand/v2"
 	"net/netip"
@@ -14,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/gateway/throttle"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -88,7 +88,7 @@ type door struct {
 }
 
 func newDoor(m *members) *door {
-	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: secretRandom()}
+	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: random.New()}
 	d.trades.Resize(admission.MaxWindow)
 	d.questions.Resize(questionPlaces)
 	d.anonymous.Resize(strangerPlaces)
@@ -97,12 +97,6 @@ func newDoor(m *members) *door {
 		d.desks[i].Adjust(deskSizes[i])
 	}
 	return d
-}
-
-func secretRandom() *rand.Rand {
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	return rand.New(rand.NewChaCha8(seed))
 }
 
 // A visit is a call that was let in. Its places are held until the call has

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/gateway/pipeline"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
 )
@@ -46,7 +47,7 @@ func (g *gateway) open(ctx context.Context, c *committee.Committee) *epoch {
 		wake: make(chan struct{}, 1), inbox: make(chan *ticket, admission.MaxWindow),
 		claims: make(map[claim]*ticket), shipments: make(map[batch.ID]*shipment),
 	}
-	e.pipeline = pipeline.New[*ticket](e.scope, c, secretRandom())
+	e.pipeline = pipeline.New[*ticket](e.scope, c, random.New())
 	for seat, node := range remote.Dealers(g.Network, c) {
 		e.dealers = append(e.dealers, newDealer(node, g.metrics.seat(seat)))
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
@@ -11,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -39,7 +39,7 @@ func (g *gateway) postReset(ctx context.Context, reset *handover.Rekey, encoded 
 	if !listed || !reset.Signed(g.verifier.Ledger(), node.OperatorKey) {
 		return code.Unauthenticated.Errorf("the reset is not signed for this ledger by the operator of a node that it lists")
 	}
-	e.dealers[rand.IntN(len(e.dealers))].Post(encoded)
+	e.dealers[random.Shared.IntN(len(e.dealers))].Post(encoded)
 	return nil
 }
 

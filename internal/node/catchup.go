@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -26,8 +26,7 @@ type plan struct {
 }
 
 func newPlan(self sign.PublicKey) *plan {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	return &plan{planner: catchup.New(self, random, time.Now()), news: make(chan struct{}, 1)}
+	return &plan{planner: catchup.New(self, random.New(), time.Now()), news: make(chan struct{}, 1)}
 }
 
 func (p *plan) with(f func(*catchup.Planner, time.Time)) {

@@ -4,12 +4,12 @@ package order
 // A stalled dealer tells a few others what it has, and they send what it lacks.
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/seal"
 )
 
@@ -70,7 +70,7 @@ func (e *Engine) ask(now time.Time, out *effects) {
 func pick(sets ...quorum.Seats) quorum.Seats {
 	for _, set := range sets {
 		if seats := slices.Collect(set.Each()); len(seats) > 0 {
-			return only(seats[rand.IntN(len(seats))])
+			return only(seats[random.Shared.IntN(len(seats))])
 		}
 	}
 	return 0

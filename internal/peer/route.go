@@ -5,13 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -203,7 +203,7 @@ func (l *Links) maintain(r *route) {
 			backoff = minBackoff
 		} else {
 			select {
-			case <-time.After(backoff - rand.N(backoff/4)):
+			case <-time.After(backoff - random.Duration(backoff/4)):
 			case <-r.hint:
 			case <-l.ctx.Done():
 			}

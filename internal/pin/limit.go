@@ -52,10 +52,27 @@ func (c *Limited) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Dial connects over TCP, and completes a handshake that reads at most FromServer bytes.
-// The connection is a *tls.Conn.
+// A Dialer opens the connection that lies beneath TLS. The nil Dialer uses TCP.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+func (d Dialer) open(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if d == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	return d(ctx, address)
+}
+
+// Dial is [Dialer.Dial] over TCP.
 func Dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
-	raw, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	return Dialer(nil).Dial(ctx, address, config)
+}
+
+// Dial connects, and completes a handshake that reads at most FromServer bytes.
+// The connection is a *tls.Conn.
+func (d Dialer) Dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	raw, err := d.open(ctx, address)
 	if err != nil {
 		return nil, err
 	}

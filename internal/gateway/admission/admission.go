@@ -3,9 +3,10 @@
 package admission
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/sealed/internal/random"
 )
 
 // A Room has a number of places, which members hold while they are served.
@@ -77,7 +78,7 @@ func (r *Room) book(now time.Time, perSecond int) time.Duration {
 		booked := r.booked.Load()
 		retry := max(minRetry, time.Duration(booked-now.UnixNano())+gap)
 		if retry > horizon {
-			return horizon + rand.N(maxRetry-horizon)
+			return horizon + random.Duration(maxRetry-horizon)
 		}
 		if r.booked.CompareAndSwap(booked, now.Add(retry).UnixNano()) {
 			return retry

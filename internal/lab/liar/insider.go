@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
@@ -67,7 +66,7 @@ func (i *insider) secrets(epoch uint64) (newest *handover.Secrets) {
 	defer i.mu.Unlock()
 	if time.Since(i.read) > 10*time.Millisecond {
 		var saved handover.Saved
-		if wire.Unmarshal(keyring.New(disk.OS, i.self.Dir).Peek(), &saved) == nil {
+		if wire.Unmarshal(keyring.New(i.self.FS, i.self.Dir).Peek(), &saved) == nil {
 			i.read, i.saved = time.Now(), saved
 		}
 	}

@@ -5,12 +5,14 @@
 package liar
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
@@ -93,8 +95,9 @@ type request struct {
 type Self struct {
 	Genesis *genesis.Genesis
 	ID      sign.PublicKey
-	Dir     string // a node's data; empty for a gateway
-	KeyFile string // likewise
+	Dir     string  // a node's data; empty for a gateway
+	KeyFile string  // likewise
+	FS      disk.FS // of those two; nil for the real one
 }
 
 // A Mask lets a process change liars as it runs. With none on, it costs an atomic
@@ -115,6 +118,7 @@ type Mask struct {
 
 // NewMask returns a mask with no liar on.
 func NewMask(self Self) *Mask {
+	self.FS = cmp.Or(self.FS, disk.OS)
 	return &Mask{self: self, serving: make(chan struct{}), takeOff: func() {}}
 }
 

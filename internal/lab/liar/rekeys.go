@@ -3,7 +3,6 @@ package liar
 import (
 	"context"
 
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
@@ -28,7 +27,7 @@ func (i *insider) spendRekeys(ctx context.Context) {
 			}
 			b = new(ledger.Block)
 		}
-		file, _, err := keyring.ReadKeyFile(disk.OS, i.self.KeyFile)
+		file, _, err := keyring.ReadKeyFile(i.self.FS, i.self.KeyFile)
 		if err != nil {
 			continue
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,10 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/lab/clone"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
@@ -52,9 +52,11 @@ func (t *twins) plot(ctx context.Context) {
 
 // double runs a twin for one epoch. The next needs a new copy, with its keys.
 func (t *twins) double(ctx context.Context, epoch uint64) {
-	dir := t.self.Dir + ".twin"
-	defer os.RemoveAll(dir)
-	if errors.Join(os.RemoveAll(dir), copyLive(t.self.Dir, dir)) != nil {
+	fsys, dir := t.self.FS, t.self.Dir+".twin"
+	// The engine's log is on the real file system, whichever holds the rest.
+	remove := func() error { return errors.Join(fsys.RemoveAll(dir), os.RemoveAll(dir)) }
+	defer remove()
+	if errors.Join(remove(), copyLive(fsys, t.self.Dir, dir)) != nil {
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -69,29 +71,35 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	defer t.second.Store(nil)
 	// It has no key file, and needs none to serve the seat. If it fails, the count of double proposals says so.
 	_ = node.Run(ctx, node.Config{
-		Genesis: t.self.Genesis, ID: t.self.ID, KeyFile: filepath.Join(dir, "key"), KeyFS: disk.OS,
-		Dir: dir, FS: disk.OS, Network: second, Log: slog.New(slog.DiscardHandler),
+		Genesis: t.self.Genesis, ID: t.self.ID, KeyFile: filepath.Join(dir, "key"), KeyFS: fsys,
+		Dir: dir, FS: fsys, Network: second, Log: slog.New(slog.DiscardHandler),
 	})
 }
 
 // copyLive copies what a running node only ever adds to. The twin makes the rest afresh.
-func copyLive(from, to string) error {
-	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
-		switch target := to + path[len(from):]; {
-		case err != nil:
-			return err
-		case entry.Name() == "index":
-			return fs.SkipDir
-		case filepath.Base(filepath.Dir(path)) == node.EngineDir && !strings.HasPrefix(entry.Name(), "signed-"):
-			return nil // without its signing record, though, the twin would abstain
-		case entry.IsDir():
-			return os.Mkdir(target, 0o700)
-		case entry.Name() == "lock":
-			return nil // closing it would drop the first node's lock
-		default:
-			return clone.File(path, target, clone.Whole)
-		}
-	})
+func copyLive(fsys disk.FS, from, to string) error {
+	name := filepath.Base(from)
+	switch {
+	case name == "index":
+		return nil
+	case name == "lock":
+		return nil // closing it would drop the first node's lock
+	case filepath.Base(filepath.Dir(from)) == node.EngineDir && !strings.HasPrefix(name, "signed-"):
+		return nil // without its signing record, though, the twin would abstain
+	}
+	info, err := fsys.Stat(from)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return vfs.Copy(fsys, from, to)
+	}
+	names, err := fsys.List(from)
+	err = errors.Join(err, fsys.MkdirAll(to, 0o700))
+	for _, name := range names {
+		err = errors.Join(err, copyLive(fsys, filepath.Join(from, name), filepath.Join(to, name)))
+	}
+	return err
 }
 
 func (t *twins) serve(ctx context.Context, r request) ([]byte, error) {

@@ -1,13 +1,12 @@
 package recovery
 
 import (
-	"math/rand/v2"
-
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/store"
 )
 
@@ -27,7 +26,7 @@ func Mend(h History, g *genesis.Genesis, fetch Fetch) (restored int, err error) 
 		return 0, nil
 	}
 	m := mender{history: h, ledger: g.ID(), founders: g.Founders(), fetch: fetch}
-	for _, i := range rand.Perm(len(heights)) {
+	for _, i := range random.Shared.Perm(len(heights)) {
 		if err = m.mendHole(heights[i]); err != nil {
 			break
 		}
