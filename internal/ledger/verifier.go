@@ -187,28 +187,3 @@ var headerBytes = len(wire.Marshal(&Header{}))
 func (h *leadingHeader) read(placement []byte) bool {
 	return len(placement) >= headerBytes && wire.Unmarshal(placement[:headerBytes], &h.Header) == nil
 }
-
-// A memo remembers the latest results by key. Callers that want the same result
-// at the same time share one computation.
-type memo[V any] struct {
-	mu         sync.Mutex
-	young, old map[string]func() V
-}
-
-const memoGeneration = 512
-
-func (m *memo[V]) get(key []byte, compute func() V) V {
-	m.mu.Lock()
-	result, ok := m.young[string(key)]
-	if !ok {
-		if result, ok = m.old[string(key)]; !ok {
-			result = sync.OnceValue(compute)
-		}
-		if m.young == nil || len(m.young) >= memoGeneration {
-			m.old, m.young = m.young, make(map[string]func() V)
-		}
-		m.young[string(key)] = result
-	}
-	m.mu.Unlock()
-	return result()
-}
