@@ -38,13 +38,14 @@ type layoutCommand struct {
 	Dir string `required:"" placeholder:"DIR" help:"A new folder for the cluster."`
 	shapeFlags
 	Members      int      `default:"40000" help:"Members: at least as many as any workload's controllers."`
-	Hosts        []string `required:"" placeholder:"HOST" help:"The machines that the nodes are dealt out to, in turn."`
+	Hosts        []string `required:"" placeholder:"HOST" help:"The machines that each pool of nodes is spread over."`
 	GatewayHosts []string `placeholder:"HOST" help:"The gateways' machines. The default is the nodes'."`
+	WholePools   bool     `help:"Keep each pool on one machine, so that a machine always has the same number of dealers. Standbys' traffic then never crosses the network."`
 }
 
 func (c *layoutCommand) Run() error {
 	o := c.options(c.Members)
-	o.Hosts, o.GatewayHosts = c.Hosts, c.GatewayHosts
+	o.Hosts, o.GatewayHosts, o.WholePools = c.Hosts, c.GatewayHosts, c.WholePools
 	cluster, err := devnet.Create(c.Dir, o)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -15,14 +16,22 @@ const (
 
 var pacing sync.Once
 
+// defaultGOGC replaces Go's default of 100. A node's live heap is some tens of
+// megabytes, so it would otherwise collect many times a second.
+const defaultGOGC = 400
+
 // paceCollector caps the garbage in bytes, where GOGC caps it as a multiple of
 // what is live. A high GOGC saves CPU while the heap is small, but multiplies
 // every burst, which is just when memory is short. So GOGC is only the ceiling.
 func paceCollector(garbage uint64) {
 	pacing.Do(func() {
 		const least = 50
-		ceiling := debug.SetGCPercent(100)
-		if debug.SetGCPercent(ceiling); ceiling <= least {
+		ceiling := debug.SetGCPercent(defaultGOGC)
+		if os.Getenv("GOGC") == "" {
+			ceiling = defaultGOGC
+		}
+		debug.SetGCPercent(ceiling)
+		if ceiling <= least {
 			return
 		}
 		var adjust func(struct{})

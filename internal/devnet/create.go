@@ -34,6 +34,10 @@ type Options struct {
 	// GatewayHosts likewise. The default is this machine's loopback for the
 	// nodes, and the nodes' machines for the gateways.
 	Hosts, GatewayHosts []string
+	// WholePools leaves out the shift by which each pool is spread over the Hosts. If
+	// their number divides that of the dealers, each then has whole pools, and so the
+	// same number of dealers in every round.
+	WholePools bool
 }
 
 const (
@@ -74,6 +78,21 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+// hostOf returns the machine of node i, whose pool is i modulo the number of dealers.
+// Nodes are dealt out in turn, and whenever a pool would meet its own machine again
+// the turn shifts by one. A pool thus shares no machine until it is on all of them,
+// and a standby's traffic with its dealer crosses the network.
+func (o Options) hostOf(i int) string {
+	period := o.Dealers
+	for period%len(o.Hosts) != 0 {
+		period += o.Dealers
+	}
+	if !o.WholePools {
+		i += i / period
+	}
+	return o.Hosts[i%len(o.Hosts)]
+}
+
 // Create lays out a new cluster in an empty folder, and starts nothing. Its
 // ports are kept from other new clusters for as long as the folder holds it.
 func Create(dir string, o Options) (*Cluster, error) {
@@ -112,7 +131,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 	operatorKeys := make(map[string]*sign.PrivateKey)
 	for i := range o.Nodes {
 		seat := i % o.Dealers
-		p, err := c.add(o, fmt.Sprint("n", i), seat, o.Hosts[i%len(o.Hosts)], ports)
+		p, err := c.add(o, fmt.Sprint("n", i), seat, o.hostOf(i), ports)
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func idle(t *testing.T, o Options) *Cluster {
 }
 
 func TestLayout(t *testing.T) {
-	c := idle(t, Options{Nodes: 150, Members: 100, Hosts: []string{"a", "b"}, GatewayHosts: []string{"c", "d", "e"}})
+	c := idle(t, Options{Nodes: 150, Members: 100, Hosts: []string{"a", "b"}, GatewayHosts: []string{"c", "d", "e"}, WholePools: true})
 	roles := make(map[string]int)
 	founders := c.Genesis.Founders()
 	for _, p := range c.Processes {
@@ -63,6 +63,37 @@ func TestLayout(t *testing.T) {
 	}
 	if _, err := Create(c.Dir, Options{}); !errors.Is(err, code.BadConfig) {
 		t.Errorf("laid out over a cluster: %v", err)
+	}
+}
+
+func TestPoolsAreSpreadEvenlyOverTheMachines(t *testing.T) {
+	for _, hosts := range []int{10, 16, 48, 64, 75, 128} {
+		o := Options{Dealers: 64, Nodes: 600}
+		for i := range hosts {
+			o.Hosts = append(o.Hosts, fmt.Sprint(i))
+		}
+		nodes, pools := make(map[string]int), make(map[string]bool)
+		for i := range o.Nodes {
+			nodes[o.hostOf(i)]++
+			pools[fmt.Sprint(i%o.Dealers, " on ", o.hostOf(i))] = true
+		}
+		if len(pools) != o.Nodes {
+			t.Errorf("on %d machines, %d nodes share one with another of their pool", hosts, o.Nodes-len(pools))
+		}
+		for _, host := range o.Hosts {
+			if extra := nodes[host] - o.Nodes/hosts; extra < 0 || extra > 1 {
+				t.Errorf("machine %s of %d has %d nodes", host, hosts, nodes[host])
+			}
+		}
+	}
+}
+
+func TestAProcessWithItsOwnMachineGetsNoSettings(t *testing.T) {
+	c := idle(t, Options{Dealers: 4, Hosts: []string{"a", "b", "c", "d"}, GatewayHosts: []string{"e", "f"}})
+	for _, p := range c.Processes {
+		if env := c.tuning(p); len(env) > 0 {
+			t.Errorf("%s gets %q", p.Name, env)
+		}
 	}
 }
 

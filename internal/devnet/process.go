@@ -106,21 +106,28 @@ func (c *Cluster) neighbours(p Process) int {
 // busy is how many processes on p's machine may be dealers at once.
 func (c *Cluster) busy(p Process) int { return min(c.neighbours(p), int(c.Genesis.Size())) }
 
-// tuning fits Go's runtime to a shared machine. Left alone, each process would
-// keep a thread for every core, and spend its time waking them.
-func (c *Cluster) tuning(p Process) []string {
+// swarm is how many processes on one machine make its memory scarce.
+const swarm = 200
+
+// tuning gives a process its share of a machine, as a container's limits would. Left
+// alone, each would keep a thread for every core, and spend its time waking them. A
+// process that has its machine to itself gets no setting, just as in a deployment.
+func (c *Cluster) tuning(p Process) (env []string) {
 	cores, neighbours, busy := runtime.GOMAXPROCS(0), c.neighbours(p), c.busy(p)
 	threads, least := 2*cores/busy, 2
-	gc := 300 // heaps are small and memory is the cheaper resource, up to a point
 	switch {
 	case p.IsGateway():
 		threads = max(threads, cores/4)
-	case neighbours > 200:
-		gc = 100
+	case neighbours > swarm:
+		env = append(env, "GOGC=100")
 	case busy >= crowd && neighbours < 2*busy: // a committee with no standbys
-		least, gc = 1, 600
+		least = 1
 	}
-	return []string{fmt.Sprint("GOMAXPROCS=", max(least, min(threads, cores))), fmt.Sprint("GOGC=", gc)}
+	threads = max(least, threads)
+	if threads < cores {
+		env = append(env, fmt.Sprint("GOMAXPROCS=", threads))
+	}
+	return env
 }
 
 // Signal signals those of the processes that are running.
