@@ -87,7 +87,7 @@ func check(s *ledger.State, b *ledger.Block, manifests []*batch.Manifest, seen l
 	convict := func(err error) error {
 		return code.BadBlock.Errorf("block %d is sealed by a quorum of epoch %d, but %v", b.Header.Height, b.Header.Epoch, err)
 	}
-	p := ledger.Proposal{TimeMs: b.Header.TimeMs, Notes: b.Body.Notes}
+	p := ledger.Proposal{TimeMs: b.Header.TimeMs, Turn: b.Header.Turn, Notes: b.Body.Notes}
 	scope, keys := s.Scope(s.Committee.Epoch), s.Committee.SigningKeys()
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))

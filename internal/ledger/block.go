@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/merkle"
 	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/turn"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -40,6 +41,7 @@ type Header struct {
 	Height   uint64
 	TimeMs   uint64 // the proposer's clock; never runs backwards
 	Previous digest.Hash
+	Turn     turn.Turn // in which the block was first proposed; only ordering reads it
 
 	First  uint64 // the position of the block's first trade
 	Trades int    // how many positions it gives out
@@ -222,6 +224,7 @@ func (h *Header) Code(c *wire.Codec) {
 	c.U64(&h.Height)
 	c.U64(&h.TimeMs)
 	h.Previous.Code(c)
+	h.Turn.Code(c)
 	c.U64(&h.First)
 	c.Int(&h.Trades, MaxEntries*batch.MaxTrades)
 	c.Int(&h.Entries, MaxEntries)

@@ -4,6 +4,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/turn"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -44,6 +45,7 @@ func (o *Offer) lookUp(index Index, ids []share.ID, saved []bool) error {
 // A Proposal is all that a proposer gets to choose.
 type Proposal struct {
 	TimeMs uint64
+	Turn   turn.Turn // not a choice: the ordering engine gives it, and checks it
 	Offers []Offer
 	Notes  []Note
 }
@@ -62,7 +64,7 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 	d := s.draft(s.Tip.Height+1, p.TimeMs)
 	d.previous = s.Tip.Hash()
 	b := &Block{Header: Header{
-		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: d.previous, First: s.Tip.End(),
+		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: d.previous, Turn: p.Turn, First: s.Tip.End(),
 	}}
 	var err error
 	if b.Body.Entries, err = s.entries(p.Offers, index); err != nil {

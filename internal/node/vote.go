@@ -177,7 +177,7 @@ func (t *term) Check(ctx context.Context, height uint64, proposer int, header, b
 	if err != nil {
 		return err
 	}
-	p := ledger.Proposal{TimeMs: b.Header.TimeMs, Notes: b.Body.Notes}
+	p := ledger.Proposal{TimeMs: b.Header.TimeMs, Turn: b.Header.Turn, Notes: b.Body.Notes}
 	for i := range b.Body.Entries {
 		if err := t.verify(&b.Body.Entries[i].Certificate); err != nil {
 			return err

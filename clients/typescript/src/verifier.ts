@@ -64,6 +64,7 @@ const readHeader = (d: Decoder) =>
     height: d.u64(),
     timeMs: d.u64(),
     previous: d.hash(),
+    turn: d.fixed(18), // only dealers read it
     first: d.u64(),
     trades: d.u32(),
     entries: d.u32(256),
