@@ -30,6 +30,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has seen no new committee for three rounds.", runbook: Stalled handover}
+      - alert: SealedLedgerDatedAhead
+        expr: sealed_node_block_timestamp_seconds > time() + 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The last block at {{ $labels.instance }} is dated in the future.", runbook: Wrong clock}
       - alert: SealedPeerMisbehaves
         # The second half catches a sender's first offence, which begins a new series.
         expr: increase(sealed_node_refused_total{sender!="stranger"}[10m]) > 0 or (sealed_node_refused_total{sender!="stranger"} unless sealed_node_refused_total offset 10m)

@@ -184,6 +184,16 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{instance="few"}', value: 1}]
 
+  # A proposer may date its block ten seconds ahead.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_block_timestamp_seconds{instance="ahead"}', values: 86400+30x10}
+      - {series: 'sealed_node_block_timestamp_seconds{instance="right"}', values: 10+60x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedLedgerDatedAhead", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="ahead"}', value: 1}]
+
   # An idle ledger makes no blocks, and a trade may be seen before its block is.
   - interval: 15s
     input_series:

@@ -187,3 +187,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Six members could keep the others from learning the next committee | an independent attack | [memory](memory.md#attacked-independently) | `TestAMemberIsNoWorseOffForSendingItsToken` |
 | A node took its routine rekey from one dealer to another before either had its turn, and was overdue under load | the check on VMs | [node-keys](node-keys.md#a-routine-rekey-goes-to-one-dealer) | `TestARoutineRekeyIsProposedWithinOneRoundOfTurns` |
 | A node with an empty disk asked only the founders, and never caught up while they were down | `TestAnOldCopyOfAKeyFileGetsNothing`, whenever the draw had unseated every other founder | It also pulls from random nodes until a quorum answers | `TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes` |
+| One block dated far ahead stopped all handovers and decrees until that date | an independent review | [late-and-early](late-and-early.md) | `TestHandoversGoOnAfterABlockDatedFarAhead` |
+| Liars could veto a draw by making one honest winner 7 s late | an independent review | [late-and-early](late-and-early.md) | `TestOneLateWinnerGivesLiarsNoVeto` |

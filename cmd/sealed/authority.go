@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,8 @@ type authoritySign struct {
 	rosterFlags
 	Key      string `required:"" placeholder:"FILE" help:"The holder's key file."`
 	Proposal string `arg:"" help:"It is signed in place."`
+
+	LedgerTime time.Time `placeholder:"TIME" help:"Judge the expiry by this time, if sealed status shows that the ledger is dated far ahead."`
 }
 
 func (c *authoritySign) Run() error {
@@ -96,7 +99,7 @@ func (c *authoritySign) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := plan.CheckExpiry(time.Now()); err != nil {
+	if err := plan.CheckExpiry(cmp.Or(c.LedgerTime, time.Now())); err != nil {
 		return err
 	}
 	key, err := config.LoadKey(c.Key)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 			p.Roster = 1
 		}
 		var survey *status.Survey
+		now := time.Now()
 		if p.NeedsDecree() {
 			s, err := o.SettledSurvey(ctx)
 			// Dealers that wait for a lost batch do not vote, and so confirm no tip.
@@ -65,7 +67,11 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 				return code.StaleRoster.Errorf("--roster: %s is not roster %d, which is in force; get that one, or apply the proposal that made it again", f.Roster, inForce.Number)
 			}
 			p.Decree, registry = s.Registry.Decrees+1, &s.Registry.Registry
-			p.Follows, p.Expires = s.Registry.Link, time.Now().Add(f.ValidFor).UTC().Truncate(time.Second)
+			if dated := time.UnixMilli(int64(s.Header.TimeMs)); dated.After(now.Add(time.Minute)) {
+				now = dated
+				fmt.Fprintf(os.Stderr, "The ledger is dated ahead of this clock, so the expiry counts from there. Sign with --ledger-time %s.\n", dated.UTC().Format(time.RFC3339Nano))
+			}
+			p.Follows, p.Expires = s.Registry.Link, now.Add(f.ValidFor).UTC().Truncate(time.Second)
 		}
 		if err := fill(p, registry); err != nil {
 			return err
@@ -83,7 +89,7 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 		if err != nil {
 			return err
 		}
-		if err := plan.CheckExpiry(time.Now()); err != nil {
+		if err := plan.CheckExpiry(now); err != nil {
 			return err
 		}
 		fmt.Print(plan)

@@ -71,6 +71,7 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 	if t.vault.Store(keys.Vault); keys.Delivery != nil {
 		t.delivery = group.NewMultiplier(keys.Delivery)
 	}
+	t.agenda.Saw(n.now().Tip.Height, time.Now())
 	t.reserve = newReserve(c.Size(), keys.Seat, t.Up)
 	t.ctx, t.retire = context.WithCancel(n.ctx)
 	return t, nil
@@ -200,6 +201,7 @@ func (t *term) strike(b *ledger.Block, after *ledger.State) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.agenda.Strike(b, after)
+	t.agenda.Saw(b.Header.Height, time.Now())
 	for i := range b.Body.Entries {
 		t.quota.Refund(b.Body.Entries[i].Certificate.Batch)
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
@@ -18,7 +19,6 @@ import (
 
 const (
 	blockInterval = 200 * time.Millisecond
-	clockSlack    = 10 * time.Second // how far a proposer's clock may be from this one
 )
 
 var errMovedOn = errors.New("the ledger is not at that height")
@@ -168,11 +168,12 @@ func (t *term) Check(ctx context.Context, height uint64, proposer int, header, b
 	if err != nil {
 		return err
 	}
-	if b.Header.TimeMs > max(nowMs()+uint64(clockSlack.Milliseconds()), t.node.now().Tip.TimeMs) {
-		return code.BadBlock.Errorf("it is dated %v ahead of this clock", time.Until(time.UnixMilli(int64(b.Header.TimeMs))))
-	}
+	s, now := t.node.now().State, time.Now()
 	t.mu.Lock()
-	err = t.agenda.CheckExpiries(height, b.Body.Notes, time.Now().Add(-clockSlack))
+	err = t.agenda.CheckDate(s, b.Header.TimeMs, now)
+	if err == nil {
+		err = t.agenda.CheckExpiries(height, b.Body.Notes, now.Add(-agenda.ClockSlack))
+	}
 	t.mu.Unlock()
 	if err != nil {
 		return err

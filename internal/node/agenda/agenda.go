@@ -31,6 +31,7 @@ type Agenda struct {
 	size   quorum.Size
 	offers []offer
 	notes  []*note
+	tip    sighting
 
 	ordered map[batch.ID]batch.Bitmap // the trades that blocks have dealt with
 	history []batch.ID                // the keys of ordered, oldest first
@@ -162,7 +163,7 @@ func (a *Agenda) Idle(s *ledger.State, now time.Time) bool {
 
 // Proposal returns what should go in the block after s.
 func (a *Agenda) Proposal(s *ledger.State, now time.Time) ledger.Proposal {
-	p := ledger.Proposal{TimeMs: uint64(now.UnixMilli()), Notes: a.ripe(s, now)}
+	p := ledger.Proposal{TimeMs: a.date(s, now), Notes: a.ripe(s, now)}
 	for _, o := range inTurns(a.offers, func(o offer) sign.PublicKey { return o.Manifest.Gateway }) {
 		p.Offers = append(p.Offers, o.Offer)
 	}
@@ -179,7 +180,7 @@ func (a *Agenda) ripe(s *ledger.State, now time.Time) (notes []ledger.Note) {
 			taken[n.sender]++
 		}
 	}
-	if due, ok := s.Due(uint64(now.UnixMilli())); ok {
+	if due, ok := s.Due(a.date(s, now)); ok {
 		notes = append(notes, due)
 	}
 	return notes
