@@ -50,6 +50,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
+| [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |
 | [bugs](bugs.md) | Every bug found in code that had been thought finished, with its fix and test. |
 | **Around the ledger** | |

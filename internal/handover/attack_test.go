@@ -137,6 +137,41 @@ func TestDelayWinsNoSeatAndNoSecondThrow(t *testing.T) {
 	}
 }
 
+// Two liars of seven offer keys and never accept, so the handover needs every honest winner.
+// One of those is late, by less than the 45 s that the specification asks of an attacker.
+func TestOneLateWinnerGivesLiarsNoVeto(t *testing.T) {
+	m := founded(t, 7, 3)
+	var attempt, untilMs uint64
+	m.hold = func(_ *node, n *Note) bool {
+		if s := m.head(); s.phase == Keying && s.number != attempt {
+			attempt, untilMs = s.number, m.nowMs+LapseMs-5_000
+		}
+		return n.Seat < 2 && n.Body.kind() == kindAccept || n.Seat == 2 && offers(n) && m.nowMs < untilMs
+	}
+	m.call = true
+	m.untilPhase(Keying)
+	winners := m.head().winners
+	m.untilEpoch(2, 3*LapseMs)
+	for seat, got := range m.head().sitting.Seats {
+		if got.Node != winners[seat] || m.head().sitting.Round != 2 {
+			t.Fatalf("seat %d went to %s, and %s won it", seat, got.Name, winners[seat].Name)
+		}
+	}
+}
+
+func TestADrawIsTriedOnlyTwice(t *testing.T) {
+	m := founded(t, 7, 3)
+	m.hold = func(_ *node, n *Note) bool {
+		return n.Seat < 2 && n.Body.kind() == kindAccept || n.Seat == 2 && offers(n)
+	}
+	m.call = true
+	m.untilPhase(Keying)
+	m.until("lapse", 4*LapseMs, func() bool { return m.head().phase == Idle })
+	if s := m.head().Status(); s.Lapses != 2 || m.epoch() != 1 {
+		t.Fatalf("%+v", s)
+	}
+}
+
 func TestUnacceptedResharingsLapse(t *testing.T) {
 	m := founded(t, 4, 2)
 	m.hold = func(_ *node, n *Note) bool { return n.Seat < 2 && n.Body.kind() == kindAccept }

@@ -101,7 +101,7 @@ func (s *State) settle(env Env) {
 	case Keying:
 		// Ticks show that the ledger was running, but liars can hurry them by
 		// claiming later times. A threshold of Enough includes an honest clock.
-		patient := s.waitedMs >= PatienceMs && s.enough.Len() >= n.Threshold()
+		patient := !s.retry && s.waitedMs >= PatienceMs && s.enough.Len() >= n.Threshold()
 		expired := s.waitedMs >= LapseMs
 		if s.offered == n.All() || s.offered.Len() >= n.Quorum() && (patient || expired) {
 			s.enter(Dealing, env)
@@ -156,9 +156,18 @@ func (s *State) nameWinners() {
 
 // giveUp ends an attempt and leaves the sitting committee in place. The next draw
 // is a whole round away, so making one lapse buys no quick second throw.
+//
+// Liars can offer keys, so that Dealing starts without an honest winner that is a little
+// late, and then withhold their accepts. Such a draw is tried once more with the same winners.
 func (s *State) giveUp(env Env) {
 	s.lapses++
 	s.lapse = s.name() + " lapsed: " + s.waitingFor()
+	if s.phase == Dealing && s.offered != s.size().All() && !s.refresh && !s.retry {
+		s.attempt = attempt{number: s.number + 1, retry: true, seed: s.seed, winners: s.winners}
+		s.keys = s.keys.Renew(idsOf(s.winners))
+		s.enter(Keying, env)
+		return
+	}
 	s.endedMs = env.TimeMs
 	if !s.refresh {
 		s.dueMs = env.TimeMs + s.rules.RoundMs

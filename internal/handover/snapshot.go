@@ -54,6 +54,7 @@ func (s *State) codeAttempt(c *wire.Codec) {
 	c.U64(&s.number)
 	c.U8((*uint8)(&s.phase))
 	c.Bool(&s.refresh)
+	c.Bool(&s.retry)
 	c.U64(&s.tickMs)
 	c.U64(&s.waitedMs)
 	wire.Each(c, &s.pools, quorum.MaxSeats, func(pool *[]committee.Node) { wire.List(c, pool, maxPool) })

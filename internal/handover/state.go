@@ -66,6 +66,7 @@ type attempt struct {
 	number  uint64
 	phase   Phase
 	refresh bool // the winners are the sitting dealers
+	retry   bool // the winners are those of the attempt before, and each gets the whole wait
 
 	tickMs   uint64 // block time of the last tick, or of the start of the wait
 	waitedMs uint64 // what the ticks of this wait add up to

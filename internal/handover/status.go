@@ -74,7 +74,7 @@ func (s *State) waitingFor() string {
 	case s.phase == Keying && s.offered.Len() < n.Quorum():
 		return lack(s.offered.Len(), n.Quorum(), "winners posted keys")
 	case s.phase == Keying:
-		return fmt.Sprintf("%d of %d winners posted keys, and the rest get a few seconds more", s.offered.Len(), n)
+		return fmt.Sprintf("%d of %d winners posted keys, and the rest get a little longer", s.offered.Len(), n)
 	case s.phase == Dealing && s.chosen() == 0:
 		return lack(len(s.deals)-s.struck.Len(), n.Threshold(), "dealers posted a re-sharing that stands")
 	case s.phase == Dealing:
