@@ -23,6 +23,7 @@ const (
 	BadShare        Code = "bad_share"       // a share or proof fails its commitment
 	BadBatch        Code = "bad_batch"       // a batch, column or certificate fails its checks
 	BadBlock        Code = "bad_block"       // a block or its seal fails its checks
+	BadCommittee    Code = "bad_committee"   // the proof of a committee fails its checks
 	BadNote         Code = "bad_note"        // a handover message or decree fails its checks
 	ExpiredDecree   Code = "expired_decree"  // a decree's expiry has passed
 	ForeignDecree   Code = "foreign_decree"  // a decree was made for another ledger, or another history of decrees
@@ -36,7 +37,9 @@ const (
 	Unconfirmed     Code = "unconfirmed"     // too few dealers answer to rule out a new grant or a later block
 	GrantExtended   Code = "grant_extended"  // a new grant covers a position that a stream has gone past
 	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
+	StaleCommittee  Code = "stale_committee" // a committee is genuine, but older than the one that the client is pinned to
 	StaleRoster     Code = "stale_roster"    // the roster at hand is too old to judge a trade
+	TooOld          Code = "too_old"         // the ledger is proven to run a version of the protocol that this build lacks
 	Throttled       Code = "throttled"       // the member sent bad shares
 	Overloaded      Code = "overloaded"      // try again after the given time
 	Unavailable     Code = "unavailable"     // cannot be served here or now

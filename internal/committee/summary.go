@@ -3,12 +3,9 @@ package committee
 import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
-
-// Version is the highest version of the protocol that this build supports, and the one
-// at which a ledger is founded.
-const Version = 1
 
 // A Summary is the part of a committee that every version of the protocol can read. Its
 // layout never changes, and its hash is the committee's. So a verifier can follow the
@@ -29,12 +26,21 @@ func (c *Committee) Summary() Summary {
 	if len(c.Draw) > 0 {
 		s.ChainKey = c.Draw[0]
 	}
-	var keys []byte
-	for i := range c.Seats {
-		keys = append(keys, c.Seats[i].Signing[:]...)
-	}
-	s.VotingKeys = digest.Sum(digest.VotingKeys, keys)
+	s.VotingKeys = digestVotingKeys(c.SigningKeys())
 	return s
+}
+
+// HasVotingKeys reports whether keys are the committee's voting keys, by seat.
+func (s *Summary) HasVotingKeys(keys []sign.PublicKey) bool {
+	return digestVotingKeys(keys) == s.VotingKeys
+}
+
+func digestVotingKeys(keys []sign.PublicKey) digest.Hash {
+	joined := make([]byte, 0, len(keys)*len(sign.PublicKey{}))
+	for i := range keys {
+		joined = append(joined, keys[i][:]...)
+	}
+	return digest.Sum(digest.VotingKeys, joined)
 }
 
 // Hash is how a closing block names the committee.

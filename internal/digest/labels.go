@@ -92,6 +92,7 @@ const (
 	Committee          Label = "sealed/1/committee"
 	CommitteeWhole     Label = "sealed/1/committee-whole"
 	VotingKeys         Label = "sealed/1/voting-keys"
+	Vouch              Label = "sealed/1/vouch"
 	Turn               Label = "sealed/1/turn"
 	Decree             Label = "sealed/1/decree"
 	DecreeLink         Label = "sealed/1/decree-link"

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/vault"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -181,12 +182,28 @@ func (s *State) applyResharing(dealer int, r *Resharing) error {
 	if err != nil {
 		return err
 	}
-	if !s.founding() {
-		vaultShare, drawShare := s.vault.At(dealer), s.draw.At(dealer)
-		if !d.vault[0].Equal(&vaultShare) || !d.draw[0].Equal(&drawShare) {
-			return errors.New("it re-shares something other than its shares")
-		}
+	if err := s.checkShares(d); err != nil {
+		return err
 	}
 	s.deals = append(slices.Clip(s.deals), d)
+	return nil
+}
+
+// checkShares checks that a deal re-shares its dealer's own shares, and vouches for the
+// sitting committee. The founders have no shares: they deal random secrets.
+func (s *State) checkShares(d *Deal) error {
+	if s.founding() {
+		if d.Vouch != (vault.Proof{}) {
+			return errors.New("it vouches before there is a chain key")
+		}
+		return nil
+	}
+	vaultShare, drawShare := s.vault.At(d.Dealer), s.draw.At(d.Dealer)
+	if !d.vault[0].Equal(&vaultShare) || !d.draw[0].Equal(&drawShare) {
+		return errors.New("it re-shares something other than its shares")
+	}
+	if _, ok := s.summary.CheckVouch(s.rules.Ledger, new(d.vouch())); !ok {
+		return errors.New("it does not vouch for the sitting committee")
+	}
 	return nil
 }

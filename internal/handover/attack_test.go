@@ -280,7 +280,7 @@ func TestBorrowedEphemeralKeyIsRefused(t *testing.T) {
 	m.until("re-sharing", 2_000, func() bool { return len(m.head().deals) == 1 })
 	s, liar := m.head(), m.dealer(0)
 	honest, k := s.deals[0], group.ScalarOf(5)
-	r := s.Scope().Reshare(0, m.shares(liar), s.resharingKeys(), m.source)
+	r := s.Reshare(0, m.shares(liar), m.source)
 	var multiple group.Point
 	multiple.Mul(&k, &honest.ephemeral)
 
@@ -312,9 +312,30 @@ func TestResharingOfHigherDegreeIsRefused(t *testing.T) {
 	m := founded(t, 4, 1)
 	m.call = true
 	m.untilPhase(Dealing)
-	r := m.head().Scope().Reshare(0, m.shares(m.dealer(0)), m.head().resharingKeys(), m.source)
+	r := m.head().Reshare(0, m.shares(m.dealer(0)), m.source)
 	r.Vault = append(r.Vault, r.Vault[1])
 	m.refuses(m.dealer(0), r, "degree")
+}
+
+// One bad vouch among the chosen re-sharings would leave the next committee without a proof for ever.
+func TestAResharingMustVouchForTheSittingCommittee(t *testing.T) {
+	m := founded(t, 4, 1)
+	m.hold = func(_ *node, n *Note) bool { return n.Body.kind() == kindResharing }
+	m.call = true
+	m.untilPhase(Dealing)
+	s, shares := m.head(), m.shares(m.dealer(0))
+	other := s.summary
+	other.Epoch++
+	r := s.Reshare(0, shares, m.source)
+	for _, r.Vouch = range []vault.Proof{
+		{},
+		other.Vouch(s.rules.Ledger, &shares.Draw).Proof,
+		s.summary.Vouch(digest.Hash{1, 2, 3}, &shares.Draw).Proof,
+		s.summary.Vouch(s.rules.Ledger, &shares.Vault).Proof,
+		s.summary.Vouch(s.rules.Ledger, &m.shares(m.dealer(1)).Draw).Proof,
+	} {
+		m.refuses(m.dealer(0), r, "does not vouch")
+	}
 }
 
 // deals returns every re-sharing on the ledger.

@@ -16,6 +16,9 @@
 //  4. When one quorum has accepted the same threshold of re-sharings, their
 //     interpolation is the new sharing, and the epoch closes.
 //
+// Each re-sharing also vouches for the sitting committee, so the chosen ones are its
+// [committee.Certificate], by which a newcomer believes it without the history.
+//
 // A winner that was cheated and did not say so in time gets its share by an
 // [Opening], off the ledger. One that has no keys can [Ask] for a refresh.
 //

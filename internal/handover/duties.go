@@ -166,7 +166,7 @@ func (p *Participant) postResharing(s *State, voter signer, shares *Pair, nowMs 
 			defer func() { *shares = Pair{} }()
 		}
 		p.dirty = true
-		return d.scope.Reshare(seat, shares, s.resharingKeys(), p.rand)
+		return s.Reshare(seat, shares, p.rand)
 	})
 	p.saved.Reshared = d.resharing.note
 }

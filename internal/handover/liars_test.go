@@ -87,7 +87,7 @@ func (impostor) forge(m *sim, nd *node, n *Note) bool {
 		body.Value = m.head().sitting.Draw[0]
 	case *Resharing:
 		sc := Scope{m.rules.Ledger, n.Epoch, n.Attempt}
-		n.Body = sc.Reshare(n.Seat, &Pair{Vault: group.ScalarOf(7)}, m.blocks[nd.height].state.resharingKeys(), m.source)
+		n.Body = sc.reshare(n.Seat, &Pair{Vault: group.ScalarOf(7)}, m.blocks[nd.height].state.resharingKeys(), m.source)
 	}
 	return true
 }

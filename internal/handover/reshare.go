@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
@@ -27,6 +28,10 @@ type Resharing struct {
 	Ephemeral   group.Encoded   // e·G, from which each winner derives its pad
 	Proof       vault.Proof     // that the dealer knows e
 	Sealed      []Pair          // sub-shares plus pads, by seat; zero where a seat has no key
+
+	// Vouch is the proof in the dealer's committee.Vouch for the sitting committee, whose
+	// public share is Draw[0]. It is zero in epoch 0, which has no chain key.
+	Vouch vault.Proof
 }
 
 // A Complaint reveals the pad of one sub-share, so that anyone can see that it is bad.
@@ -40,8 +45,20 @@ type Complaint struct {
 	Proof  vault.Proof
 }
 
-// Reshare shares secrets with fresh polynomials among the seats that have a key in to.
-func (sc Scope) Reshare(dealer int, secrets *Pair, to []group.Encoded, rand io.Reader) *Resharing {
+// Reshare returns a sitting dealer's re-sharing of its shares among the winners, with its vouch.
+func (s *State) Reshare(dealer int, shares *Pair, rand io.Reader) *Resharing {
+	r := s.Scope().reshare(dealer, shares, s.resharingKeys(), rand)
+	if !s.founding() {
+		r.Vouch = s.summary.Vouch(s.rules.Ledger, &shares.Draw).Proof
+	}
+	return r
+}
+
+// vouch returns the dealer's vouch. The re-sharing must have commitments.
+func (r *Resharing) vouch() committee.Vouch { return committee.Vouch{Share: r.Draw[0], Proof: r.Vouch} }
+
+// reshare shares secrets with fresh polynomials among the seats that have a key in to.
+func (sc Scope) reshare(dealer int, secrets *Pair, to []group.Encoded, rand io.Reader) *Resharing {
 	polynomial := func(secret *group.Scalar) group.Poly {
 		f := make(group.Poly, quorum.Size(len(to)).Threshold())
 		f[0] = *secret
@@ -228,6 +245,7 @@ func (r *Resharing) Code(c *wire.Codec) {
 		p.Vault.Code(c)
 		p.Draw.Code(c)
 	})
+	r.Vouch.Code(c)
 }
 
 func (m *Complaint) Code(c *wire.Codec) {

@@ -46,6 +46,7 @@ type State struct {
 
 	sitting     *committee.Committee
 	vault, draw vault.Commitments // the sitting committee's, decoded
+	summary     committee.Summary // the sitting committee's
 	origin      origin
 	keys        ratchet.Table // of every node
 
@@ -129,6 +130,19 @@ func (s *State) IncomingKey(seat int) sign.PublicKey {
 // block with that note is the epoch's last.
 func (s *State) Closing() *committee.Committee { return s.next }
 
+// Certificate returns the sitting committee's certificate, which is the vouches in the chosen
+// re-sharings. It is nil until Closing is not, and for the founders.
+func (s *State) Certificate() *committee.Certificate {
+	if s.next == nil || s.founding() {
+		return nil
+	}
+	c := &committee.Certificate{Summary: s.summary, Seats: s.chosen()}
+	for _, d := range s.chosenDeals() {
+		c.Vouches = append(c.Vouches, d.vouch())
+	}
+	return c
+}
+
 // Advance seats the committee that Closing returns, which must not be nil.
 func (s *State) Advance() {
 	s.origin = origin{keys: s.resharingKeys(), deals: s.chosenDeals()}
@@ -140,7 +154,8 @@ func (s *State) Advance() {
 }
 
 func (s *State) seat(c *committee.Committee) (err error) {
-	if s.sitting = c; s.founding() {
+	s.sitting, s.summary = c, c.Summary()
+	if s.founding() {
 		return nil
 	}
 	if s.vault, err = vault.Decode(c.Vault); err == nil {

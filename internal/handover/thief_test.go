@@ -186,7 +186,7 @@ func (th *thief) speak(victims quorum.Seats) {
 	for seat := range int(m.n) {
 		share, known := th.shares[s.sitting.Epoch][seat]
 		if key := th.keys[s.sitting.Seats[seat].Signing]; key != nil && known && s.wantsDeal(seat) {
-			r := s.Scope().Reshare(seat, &share, s.resharingKeys(), m.source)
+			r := s.Reshare(seat, &share, m.source)
 			spoil(m, r, victims)
 			th.send(s.Scope().Sign(seat, key, r))
 		}

@@ -65,6 +65,10 @@ type Body struct {
 	Entries []Entry
 	Notes   []Note
 	Next    *committee.Committee // set in a closing block
+
+	// Certificate is that of the committee which seals the block. It is set in every
+	// closing block but the founders', and follows from the re-sharings that were chosen.
+	Certificate *committee.Certificate
 }
 
 // A Block is a header, its body, and a quorum's seal.
@@ -85,10 +89,15 @@ func (h *Header) Closes() bool { return h.Next != digest.Hash{} }
 
 // Verify checks that a quorum of c sealed h.
 func (h *Header) Verify(ledger digest.Hash, c *committee.Committee, s *seal.Seal) error {
-	if h.Epoch != c.Epoch || h.Height < c.First {
-		return code.BadBlock.Errorf("block %d of epoch %d is not of epoch %d", h.Height, h.Epoch, c.Epoch)
+	return h.verify(SealChain(ledger, c), c.First, s)
+}
+
+// verify is Verify for a committee of which only the voting keys and the first height are known.
+func (h *Header) verify(chain seal.Chain, first uint64, s *seal.Seal) error {
+	if h.Epoch != chain.Epoch || h.Height < first {
+		return code.BadBlock.Errorf("block %d of epoch %d is not of epoch %d", h.Height, h.Epoch, chain.Epoch)
 	}
-	if err := s.Verify(SealChain(ledger, c), h.Height, wire.Marshal(h)); err != nil {
+	if err := s.Verify(chain, h.Height, wire.Marshal(h)); err != nil {
 		return code.BadBlock.Errorf("block %d: %v", h.Height, err)
 	}
 	return nil
@@ -244,6 +253,7 @@ func (b *Body) Code(c *wire.Codec) {
 	wire.List(c, &b.Entries, MaxEntries)
 	wire.List(c, &b.Notes, MaxNotes)
 	wire.Optional(c, &b.Next)
+	wire.Optional(c, &b.Certificate)
 }
 
 func (b *Block) Code(c *wire.Codec) {

@@ -80,6 +80,7 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 		b.Body.Notes = append(b.Body.Notes, p.Notes[i])
 		b.Body.Next = d.Handover.Closing()
 	}
+	b.Body.Certificate = d.Handover.Certificate()
 	b.Header.Registry, b.Header.Roster = d.recordDigest, d.roster
 	b.summarize()
 	return b, d.finish(b), nil

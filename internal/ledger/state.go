@@ -72,6 +72,9 @@ func (s *State) Apply(b *Block) (*State, error) {
 	if next := d.Handover.Closing(); (next != nil) != b.Header.Closes() || next != nil && next.Hash() != b.Header.Next {
 		return nil, fmt.Errorf("sealed block %d does not name the committee that its notes lead to", b.Header.Height)
 	}
+	if !d.Handover.Certificate().Equal(b.Body.Certificate) {
+		return nil, fmt.Errorf("sealed block %d does not hold the certificate that its notes lead to", b.Header.Height)
+	}
 	if d.recordDigest != b.Header.Registry || d.roster != b.Header.Roster {
 		return nil, fmt.Errorf("sealed block %d does not name the registry and roster that its decrees lead to", b.Header.Height)
 	}

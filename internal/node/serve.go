@@ -197,7 +197,7 @@ func weight(b *ledger.Block) int {
 		size += 256 + len(b.Body.Notes[i].Handover)
 	}
 	if b.Body.Next != nil {
-		size += 16 << 10
+		size += 19 << 10
 	}
 	return size
 }
