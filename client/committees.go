@@ -52,6 +52,9 @@ func (l *Ledger) followOnce(ctx context.Context, g *gateway, as *api.Credential)
 		if wire.Unmarshal(data, s) != nil || s.Header.Epoch != from+uint64(i) || l.verifier.Extend(s) != nil {
 			return false, code.BadBlock.Errorf("a forged successor to epoch %d", from+uint64(i))
 		}
+		if err := l.verifier.Supported(); err != nil {
+			return false, err
+		}
 	}
 	return len(response.Successions) > 0 && l.verifier.Latest().Epoch < response.Epoch, nil
 }
@@ -69,7 +72,7 @@ func (l *Ledger) meet(ctx context.Context, g *gateway, as *api.Credential) error
 	if l.verifier.Latest().Epoch == 0 {
 		return code.Unavailable.Errorf("the founders are still making the vault key")
 	}
-	return nil
+	return l.verifier.Supported()
 }
 
 // moveOn returns errAgain if a committee after that of epoch sits by now, and

@@ -137,6 +137,9 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 				r.won(o.lane, time.Now())
 				return o.value, nil
 			}
+			if code.Of(o.err) == code.TooOld {
+				return none, o.err // only the verifier finds this, so no other gateway can do better
+			}
 			if ctx.Err() == nil {
 				r.failed(o.lane, o.err, time.Now())
 				if p.duty == saving && m.setback != nil {

@@ -137,7 +137,9 @@ func verifyReceipt(v *ledger.Verifier, data []byte) (*Receipt, error) {
 	}
 	for i, encoded := range f.Successions {
 		epoch := f.Epoch - uint64(len(f.Successions)-i)
-		if err := learn(v, epoch, encoded); err != nil {
+		if err := learn(v, epoch, encoded); code.Of(err) == code.TooOld {
+			return nil, err
+		} else if err != nil {
 			return nil, code.BadReceipt.Errorf("the succession to epoch %d: %v", epoch, err)
 		}
 	}
@@ -165,6 +167,9 @@ func verifyReceipt(v *ledger.Verifier, data []byte) (*Receipt, error) {
 func learn(v *ledger.Verifier, epoch uint64, encoded []byte) error {
 	if known := v.Successions(epoch); len(known) > 0 && bytes.Equal(wire.Marshal(known[0]), encoded) {
 		return nil
+	}
+	if _, err := v.Committee(epoch); err != nil {
+		return err
 	}
 	s := new(ledger.Succession)
 	if err := wire.Unmarshal(encoded, s); err != nil {

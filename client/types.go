@@ -79,6 +79,7 @@ const (
 	ErrUnconfirmed     = code.Unconfirmed     // dealers withhold the trade, but too few to rule out a new grant
 	ErrStaleEpoch      = code.StaleEpoch      // a Split is for a committee that no longer sits
 	ErrStaleRoster     = code.StaleRoster     // the roster is too old to judge a trade; see Member.RosterFor
+	ErrTooOld          = code.TooOld          // the ledger is proven to run a newer version of the protocol; install a newer SDK
 	ErrThrottled       = code.Throttled       // every gateway says that the member sent bad shares
 	ErrOverloaded      = code.Overloaded      // the gateways shed the call until its deadline
 	ErrUnavailable     = code.Unavailable     // the call could not be served by its deadline

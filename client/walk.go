@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -201,7 +202,8 @@ func (m *Member) blocksFrom(ctx context.Context, g *gateway, request *api.Blocks
 	for _, sent := range response.Blocks {
 		b := &block{Block: new(ledger.Block)}
 		if err := wire.Unmarshal(sent.GetBlock(), b.Block); err != nil {
-			return nil, code.BadBlock.Errorf("%v", err)
+			l.follow(ctx, g, m.credential) // the block may be of a newer version, which only the committees can show
+			return nil, cmp.Or(l.verifier.Supported(), code.BadBlock.Errorf("%v", err))
 		}
 		if err := l.knowing(ctx, g, m.credential, func() error { return l.verifier.Block(b.Block) }); err != nil {
 			return nil, err

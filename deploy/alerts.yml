@@ -10,6 +10,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer. Its last log line says why it stopped.", runbook: Full disk}
+      - alert: SealedBuildTooOld
+        expr: sealed_protocol_supported < scalar(max(sealed_node_protocol_allowed))
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} lacks a version of the protocol that the authority has allowed, and stops when that comes in.", runbook: Upgrade}
       - alert: SealedNodeBehind
         expr: sealed_node_caught_up == 0 or sealed_node_stocked == 0 or sealed_node_height < scalar(max(sealed_node_height)) - 500
         for: 10m

@@ -12,6 +12,20 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{instance="dead"}', value: 1}]
 
+  # An older build is no fault until the decree.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_protocol_allowed{instance="newer"}', values: 1x4 2x4}
+      - {series: 'sealed_protocol_supported{instance="newer"}', values: 2x9}
+      - {series: 'sealed_protocol_supported{instance="older"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedBuildTooOld", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="SealedBuildTooOld", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="older"}', value: 1}]
+
   # A standby that stands in for its dealer always lacks the latest columns.
   - interval: 1m
     input_series:

@@ -29,6 +29,7 @@ type proposeCommands struct {
 	RevokeGrant   proposeRevokeGrant   `cmd:"" help:"End every grant to a key."`
 	CallRound     proposeCallRound     `cmd:"" help:"Draw the next committee now."`
 	WriteOff      proposeWriteOff      `cmd:"" help:"Declare saved trades lost, so that handovers and settlements go on without them."`
+	AllowVersion  proposeAllowVersion  `cmd:"" help:"Let a handover raise the version of the protocol."`
 }
 
 type proposeFlags struct {
@@ -229,6 +230,18 @@ type proposeWriteOff struct {
 func (c *proposeWriteOff) Run(ctx context.Context) error {
 	return c.propose(ctx, authority.WriteOff, func(p *authority.Proposal, _ *genesis.Registry) error {
 		p.Lost = p.Lost.With(c.Positions...)
+		return nil
+	})
+}
+
+type proposeAllowVersion struct {
+	proposeFlags
+	Protocol uint32 `arg:"" name:"version" help:"The highest version allowed. Naming the one in force withdraws an earlier decree."`
+}
+
+func (c *proposeAllowVersion) Run(ctx context.Context) error {
+	return c.propose(ctx, authority.AllowVersion, func(p *authority.Proposal, _ *genesis.Registry) error {
+		p.Protocol = c.Protocol
 		return nil
 	})
 }

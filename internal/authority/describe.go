@@ -54,6 +54,9 @@ func (plan *Plan) String() string {
 	case WriteOff:
 		line("  Write off as lost the trades at positions %v, %d in all.", p.Lost, p.Lost.With().Len())
 		line("  No committee will have to hold them again, and this can never be taken back.")
+	case AllowVersion:
+		line("  Let a handover raise the protocol as far as version %d, once a quorum of the incoming dealers support it.", p.Protocol)
+		line("  Every node, gateway and member with an older build then stops, and the version never falls again.")
 	}
 	if d := plan.Decree; d != nil {
 		line("This is decree %d, with %d of the %d signatures that it needs.", d.Number, len(d.Endorsements), g.Authority.Threshold)

@@ -39,6 +39,7 @@ const (
 	RevokeGrant   Act = "revoke-grant"
 	CallRound     Act = "call-round"
 	WriteOff      Act = "write-off"
+	AllowVersion  Act = "allow-version"
 )
 
 // A Proposal is one act, and the signatures that it has so far.
@@ -53,13 +54,14 @@ type Proposal struct {
 	Roster  uint64            `json:"roster,omitzero"`  // the number of the roster that it makes, if any
 
 	// Each act uses a few of these.
-	Cards   []member.SignedCard `json:"cards,omitempty"`
-	Names   []string            `json:"names,omitempty"`
-	Old     sign.PublicKey      `json:"old,omitzero"`
-	Node    committee.Node      `json:"node,omitzero"`
-	Gateway genesis.Gateway     `json:"gateway,omitzero"`
-	Grant   genesis.Grant       `json:"grant,omitzero"`
-	Lost    ledger.Spans        `json:"lost,omitempty"`
+	Cards    []member.SignedCard `json:"cards,omitempty"`
+	Names    []string            `json:"names,omitempty"`
+	Old      sign.PublicKey      `json:"old,omitzero"`
+	Node     committee.Node      `json:"node,omitzero"`
+	Gateway  genesis.Gateway     `json:"gateway,omitzero"`
+	Grant    genesis.Grant       `json:"grant,omitzero"`
+	Lost     ledger.Spans        `json:"lost,omitempty"`
+	Protocol uint32              `json:"protocol,omitzero"`
 
 	DecreeEndorsements []genesis.Endorsement `json:"decree_endorsements,omitempty"`
 	RosterEndorsements []genesis.Endorsement `json:"roster_endorsements,omitempty"`
@@ -70,7 +72,7 @@ func (a Act) decrees() ledger.Act {
 	return map[Act]ledger.Act{
 		AdmitGateway: ledger.AdmitGateway, RemoveGateway: ledger.RemoveGateway, ReplaceNode: ledger.ReplaceNode,
 		IssueGrant: ledger.IssueGrant, RevokeGrant: ledger.RevokeGrant, CallRound: ledger.CallRound, WriteOff: ledger.WriteOff,
-		AdmitMembers: ledger.ChangeMembers, RemoveMembers: ledger.ChangeMembers,
+		AdmitMembers: ledger.ChangeMembers, RemoveMembers: ledger.ChangeMembers, AllowVersion: ledger.AllowVersion,
 	}[a]
 }
 
@@ -152,6 +154,8 @@ func (plan *Plan) workOut() (err error) {
 		return fmt.Errorf("decree: has no number; propose again")
 	case p.Act == WriteOff && (len(p.Lost) == 0 || len(p.Lost) > ledger.MaxSpans):
 		return fmt.Errorf("lost: name from 1 to %d spans of positions", ledger.MaxSpans)
+	case p.Act == AllowVersion && p.Protocol < committee.FirstVersion:
+		return fmt.Errorf("protocol: name a version from %d up", committee.FirstVersion)
 	}
 	for _, text := range []string{p.Node.Name, p.Node.Operator, p.Node.Address, p.Gateway.Name, p.Gateway.Address} {
 		if len(text) > committee.MaxText {
@@ -162,6 +166,7 @@ func (plan *Plan) workOut() (err error) {
 		plan.Decree = &ledger.Decree{
 			Number: p.Decree, Follows: p.Follows, ExpiresMs: uint64(max(p.Expires.UnixMilli(), 0)),
 			Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant, Lost: p.Lost,
+			Protocol:     p.Protocol,
 			Endorsements: p.DecreeEndorsements,
 		}
 	}

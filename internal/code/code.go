@@ -65,8 +65,12 @@ func (c Code) After(wait time.Duration, format string, args ...any) error {
 	return &Error{Code: c, Message: fmt.Sprintf(format, args...), RetryAfter: wait}
 }
 
-// Received returns the Error that another process sent, made safe to show.
+// Received returns the Error that another process sent, made safe to show. TooOld becomes
+// Unavailable, because it stops whoever sees it, and so must never rest on another's word.
 func Received(code, message string, wait time.Duration) error {
+	if Code(Sanitize(code)) == TooOld {
+		code = string(Unavailable)
+	}
 	return &Error{Code: Code(Sanitize(code)), Message: Sanitize(message), RetryAfter: wait}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/gateway"
@@ -127,6 +128,9 @@ func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen str
 		metrics: prometheus.NewRegistry(),
 	}
 	p.metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	supported := prometheus.NewGauge(prometheus.GaugeOpts{Name: "sealed_protocol_supported", Help: "The highest version of the protocol that this build supports."})
+	supported.Set(committee.Version)
+	p.metrics.MustRegister(supported)
 	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
 		return nil, err
 	}
@@ -177,6 +181,9 @@ func (p *process) nodeReady(ctx context.Context) error {
 	status, err := self.Status(ctx, remote.StatusRequest{})
 	if err != nil {
 		return err
+	}
+	if status.Protocol > status.Supports {
+		return fmt.Errorf("too old: install a release that supports version %d of the protocol", status.Protocol)
 	}
 	if !status.CaughtUp {
 		return fmt.Errorf("catching up, at block %d", status.Height)

@@ -179,6 +179,9 @@ func (t *tail) take(asked uint64, reply *remote.BlocksReply) (fresh bool, err er
 		if b.Header.Height != t.height+1 {
 			continue // another reply brought it first, or the follower has jumped
 		}
+		if t.verifier.Supported() != nil {
+			break // the block cannot be judged, and the follower is about to stop
+		}
 		if err := t.verifier.Block(b); err != nil {
 			return fresh, err
 		}

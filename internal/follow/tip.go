@@ -39,9 +39,12 @@ type Tip struct {
 }
 
 // FindTip finds the ledger's tip, and teaches v the committees up to it. It fails
-// only if no block at all can be proven.
+// only if no block at all can be proven, or with code.TooOld.
 func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier) (*Tip, error) {
 	for {
+		if err := v.Supported(); err != nil {
+			return nil, err
+		}
 		sitting := v.Latest()
 		p := newTipPoll(v, sitting, attest.NewChallenge())
 		p.run(ctx, remote.Dealers(network, sitting), standbys(network, g, sitting))

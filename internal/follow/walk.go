@@ -35,6 +35,9 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 	chain := ledger.NewChain(g)
 	var end uint64
 	for known, moved := false, time.Now(); !known || chain.Tip.Height < end; {
+		if err := chain.Committee.Supported(); err != nil {
+			return err
+		}
 		var reply *remote.BlocksReply
 		err := persist(ctx, func() (err error) {
 			wait, cancel := context.WithTimeout(ctx, 10*askTimeout)

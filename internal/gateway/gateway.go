@@ -9,6 +9,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -64,7 +65,8 @@ type gateway struct {
 	running  sync.WaitGroup
 }
 
-// Run serves members until ctx ends, and then returns nil.
+// Run serves members until ctx ends, and then returns nil. It returns code.TooOld once
+// the ledger is proven to run a version of the protocol that this build lacks.
 func Run(ctx context.Context, c Config) error {
 	if c.Sockets == nil {
 		c.Sockets = peer.TCP{}
@@ -95,7 +97,10 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer g.running.Wait()
 	defer cancel()
-	g.running.Go(func() { g.keepHouse(ctx) })
+	g.running.Go(func() {
+		defer cancel()
+		g.keepHouse(ctx)
+	})
 	g.running.Go(func() { g.challenges.Run(ctx, challengeInterval, g.proveTip) })
 	g.running.Go(func() {
 		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, follow.Follower{
@@ -107,7 +112,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	if c.Service != nil {
 		service = c.Service(g)
 	}
-	return g.listen(ctx, listener, service)
+	return cmp.Or(g.listen(ctx, listener, service), g.verifier.Supported())
 }
 
 // onBlock takes verified blocks in rising order.
@@ -163,11 +168,12 @@ func (g *gateway) epochFor(ctx context.Context, want uint64) (*epoch, error) {
 	return e, nil
 }
 
+// keepHouse does the periodic work until ctx ends, or the gateway is too old for the ledger.
 func (g *gateway) keepHouse(ctx context.Context) {
 	ticks, seconds := time.NewTicker(admission.Tick), time.NewTicker(time.Second)
 	defer ticks.Stop()
 	defer seconds.Stop()
-	for {
+	for g.verifier.Supported() == nil {
 		select {
 		case <-ctx.Done():
 			return

@@ -32,6 +32,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.List(c, &s.origin.keys, quorum.MaxSeats)
 	s.codeDeals(c, &s.origin.deals)
 	s.keys.Code(c)
+	c.U32(&s.allowed)
 	s.schedule.code(c)
 	s.codeAttempt(c)
 	if c.Decoding() && !c.Failed() && !s.coherent() {
@@ -117,8 +118,10 @@ func (s *State) coherent() bool {
 	case Drawing:
 		emptyPool := slices.ContainsFunc(s.pools, func(pool []committee.Node) bool { return len(pool) == 0 })
 		return !s.founding() && len(s.pools) == int(n) && !emptyPool
-	case Keying, Dealing:
+	case Keying:
 		return len(s.winners) == int(n)
+	case Dealing:
+		return len(s.winners) == int(n) && s.offered.Len() >= n.Quorum()
 	case Closed:
 		return len(s.winners) == int(n) && s.chosen() != 0 && s.next.Size() == n && new(State).seat(s.next) == nil
 	}

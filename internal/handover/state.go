@@ -39,7 +39,7 @@ const (
 )
 
 // A State is what the ledger says about committees. Every node computes the same
-// one from the same notes. Only Apply, Call, Replace and Advance change it.
+// one from the same notes. Only Apply, Call, Replace, Allow and Advance change it.
 type State struct {
 	rules    Rules
 	progress uint64 // changes so far, which orders any two states of one ledger
@@ -49,6 +49,7 @@ type State struct {
 	summary     committee.Summary // the sitting committee's
 	origin      origin
 	keys        ratchet.Table // of every node
+	allowed     uint32        // the highest version of the protocol that a handover may bring in
 
 	schedule
 	attempt
@@ -96,7 +97,7 @@ func New(rules Rules, founders *committee.Committee, pools [][]committee.Node) *
 	if err != nil {
 		panic("handover: " + err.Error())
 	}
-	s := &State{rules: rules, sitting: founders, keys: keys}
+	s := &State{rules: rules, sitting: founders, keys: keys, allowed: founders.Version}
 	s.openRefresh(Env{})
 	return s
 }

@@ -23,6 +23,8 @@ type Status struct {
 	Asked  quorum.Seats // seats that wait for a refresh
 	Lapses uint64       // since genesis
 	Lapse  string       // why an attempt lapsed, until one succeeds
+
+	Allowed uint32 // the highest version of the protocol that a handover may bring in
 }
 
 // Status describes s.
@@ -30,7 +32,7 @@ func (s *State) Status() Status {
 	status := Status{
 		Phase: s.phase, Attempt: s.number, Round: s.round, Refresh: s.refresh, Waiting: s.waitingFor(),
 		Partials: s.partials, Reshared: dealersOf(s.deals), Struck: s.struck, Offered: s.offered, Accepted: s.acceptors(),
-		Called: s.called, Asked: s.asked, Lapses: s.lapses, Lapse: s.lapse,
+		Called: s.called, Asked: s.asked, Lapses: s.lapses, Lapse: s.lapse, Allowed: s.allowed,
 	}
 	if s.rules.RoundMs > 0 {
 		status.DueMs = s.dueMs
@@ -47,6 +49,7 @@ func (s *Status) Code(c *wire.Codec) {
 	for _, seats := range []*quorum.Seats{&s.Partials, &s.Reshared, &s.Struck, &s.Offered, &s.Accepted, &s.Asked} {
 		seats.Code(c)
 	}
+	c.U32(&s.Allowed)
 	c.Bool(&s.Refresh)
 	c.Bool(&s.Called)
 	c.String(&s.Waiting, maxReason)

@@ -22,7 +22,7 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// Bounds on a block.
+// Bounds on a block in any version of the protocol that this build supports.
 const (
 	MaxEntries    = 256
 	MaxEntryBytes = 512 << 10 // all certificates together

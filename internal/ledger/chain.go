@@ -23,8 +23,12 @@ func NewChain(g *genesis.Genesis) Chain {
 	return Chain{Ledger: id, Committee: g.Founders(), Tip: Header{Previous: id, First: 1}}
 }
 
-// Check reports whether b is the sealed block that comes next.
+// Check reports whether b is the sealed block that comes next. It returns code.TooOld,
+// and passes no judgement on b, if this build lacks the rules for that block.
 func (c *Chain) Check(b *Block) error {
+	if err := c.Committee.Supported(); err != nil {
+		return err
+	}
 	h := &b.Header
 	if h.Height != c.Tip.Height+1 || h.Previous != c.Tip.Hash() || h.First != c.Tip.End() {
 		return code.BadBlock.Errorf("block %d does not follow block %d", h.Height, c.Tip.Height)

@@ -61,19 +61,23 @@ type Index interface {
 // Proposing and voting are this one function: a voter composes the block again
 // from the proposer's choices, and accepts only the same header.
 func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
+	rules, err := s.nextRules()
+	if err != nil {
+		return nil, nil, err
+	}
 	d := s.draft(s.Tip.Height+1, p.TimeMs)
 	d.previous = s.Tip.Hash()
 	b := &Block{Header: Header{
 		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: d.previous, Turn: p.Turn, First: s.Tip.End(),
 	}}
-	var err error
-	if b.Body.Entries, err = s.entries(p.Offers, index); err != nil {
+	b.Body.Entries, err = s.entries(rules, p.Offers, index)
+	if err != nil {
 		return nil, nil, err
 	}
-	room := MaxNoteBytes
+	room := rules.noteBytes
 	for i := range p.Notes {
 		size := len(wire.Marshal(&p.Notes[i]))
-		if size > room || len(b.Body.Notes) == MaxNotes || b.Body.Next != nil || d.apply(&p.Notes[i]) != nil {
+		if size > room || len(b.Body.Notes) == rules.notes || b.Body.Next != nil || d.apply(&p.Notes[i]) != nil {
 			continue
 		}
 		room -= size
@@ -90,7 +94,7 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 // block, entry or index gave it one. An entry with none still goes in: that is
 // how its gateway learns that they were all saved before. But one that accepts
 // nothing beyond its batch's earlier entries in this block is left out.
-func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
+func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry, error) {
 	total := 0
 	for _, o := range offers[:min(len(offers), MaxEntries)] {
 		total += o.Manifest.Len()
@@ -100,13 +104,13 @@ func (s *State) entries(offers []Offer, index Index) ([]Entry, error) {
 		placed  = make(map[share.ID]struct{}, min(total, MaxListed))
 		ids     [batch.MaxTrades]share.ID
 		saved   [batch.MaxTrades]bool
-		room    = MaxEntryBytes
+		room    = rules.entryBytes
 		listed  int
 		earlier = make(map[batch.ID]batch.Bitmap) // what this block's entries of each batch accept
 	)
 	for _, o := range offers {
 		count, size := o.Manifest.Len(), len(wire.Marshal(o.Certificate))
-		if size > room || len(entries) == MaxEntries || listed+count > MaxListed || o.Certificate.Count != count ||
+		if size > room || len(entries) == rules.entries || listed+count > rules.listed || o.Certificate.Count != count ||
 			o.Certificate.Epoch != s.Committee.Epoch || o.Manifest.Header.Epoch != s.Committee.Epoch {
 			continue
 		}

@@ -35,6 +35,7 @@ const (
 	RemoveGateway                // remove the gateway with key Old
 	ChangeMembers                // put Roster in force
 	WriteOff                     // let nobody wait any longer for the trades at the positions Lost
+	AllowVersion                 // let a handover raise the protocol as far as Protocol
 )
 
 // A DecreeLink names the last decree, as the ledger ordered it.
@@ -55,13 +56,14 @@ type Decree struct {
 	ExpiresMs uint64 // no block with a later time may order it
 	Act       Act
 
-	Old     sign.PublicKey
-	Node    committee.Node
-	Gateway genesis.Gateway
-	Grant   genesis.Grant
-	Lost    Spans
-	Roster  RosterRef   // the roster that a change of members or gateways makes
-	Amends  digest.Hash // the digest of the roster from which that one was made
+	Old      sign.PublicKey
+	Node     committee.Node
+	Gateway  genesis.Gateway
+	Grant    genesis.Grant
+	Lost     Spans
+	Protocol uint32
+	Roster   RosterRef   // the roster that a change of members or gateways makes
+	Amends   digest.Hash // the digest of the roster from which that one was made
 
 	Endorsements []genesis.Endorsement
 }
@@ -165,6 +167,8 @@ func (d *Decree) Code(c *wire.Codec) {
 		d.codeRosters(c)
 	case WriteOff:
 		d.Lost.Code(c)
+	case AllowVersion:
+		c.U32(&d.Protocol)
 	default:
 		c.Fail("unknown act %d", d.Act)
 	}

@@ -59,9 +59,12 @@ func (s *State) digestRegistry() {
 	s.recordDigest = s.RegistryRecord().Digest()
 }
 
-// Apply returns the state after a sealed block. An error means that a quorum
-// sealed what this build finds invalid, and the caller must stop.
+// Apply returns the state after a sealed block. An error means that this build is
+// too old, or that a quorum sealed what it finds invalid, and the caller must stop.
 func (s *State) Apply(b *Block) (*State, error) {
+	if err := s.Committee.Supported(); err != nil {
+		return nil, err
+	}
 	d := s.draft(b.Header.Height, b.Header.TimeMs)
 	d.previous, d.first = b.Header.Previous, b.Header.First
 	for i := range b.Body.Notes {
@@ -158,6 +161,9 @@ func (d *draft) apply(n *Note) error {
 		if err := d.Handover.Replace(n.Decree.Old, n.Decree.Node); err != nil {
 			return err
 		}
+	}
+	if n.Decree.Act == AllowVersion {
+		d.Handover.Allow(n.Decree.Protocol)
 	}
 	d.Registry, d.roster = registry, roster
 	d.Decrees++

@@ -59,10 +59,17 @@ func (v *Verifier) Latest() *committee.Committee {
 	return v.committees[len(v.committees)-1]
 }
 
-// Committee returns an epoch's committee, or an UnknownEpochError.
+// Supported returns code.TooOld once the ledger is proven to run a version of the protocol
+// that this build lacks. Blocks and receipts of earlier versions still verify.
+func (v *Verifier) Supported() error { return v.Latest().Supported() }
+
+// Committee returns an epoch's committee, or an UnknownEpochError, or code.TooOld.
 func (v *Verifier) Committee(epoch uint64) (*committee.Committee, error) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
+	if err := v.committees[min(epoch, uint64(len(v.committees)-1))].Supported(); err != nil {
+		return nil, err
+	}
 	if epoch >= uint64(len(v.committees)) {
 		return nil, &UnknownEpochError{epoch}
 	}

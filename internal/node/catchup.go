@@ -52,7 +52,7 @@ func (n *node) planView(v *view) catchup.View {
 	}
 }
 
-// catchUp drives the planner for as long as the node runs.
+// catchUp drives the planner until the node stops, or is too old for the next block.
 func (n *node) catchUp() {
 	began, reported := time.Now(), time.Now()
 	next := time.NewTimer(0)
@@ -60,6 +60,9 @@ func (n *node) catchUp() {
 	for {
 		changed := n.changed.next()
 		v := n.now()
+		if v.tooOld() {
+			return
+		}
 		var out catchup.Output
 		var progress catchup.Progress
 		n.plan.with(func(p *catchup.Planner, now time.Time) { out, progress = p.Step(now, n.planView(v)), p.Progress() })

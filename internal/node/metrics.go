@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -39,6 +40,8 @@ func newMetrics(n *node) *metrics {
 	gauge("trades", "Trades saved since genesis.", func() uint64 { return n.now().Tip.End() - 1 })
 	gauge("epoch", "The sitting committee's epoch.", func() uint64 { return n.now().Committee.Epoch })
 	gauge("round", "The sitting committee's round.", func() uint64 { return n.now().Committee.Round })
+	gauge("protocol_version", "The version of the protocol in force.", func() uint64 { return uint64(n.now().Committee.Version) })
+	gauge("protocol_allowed", "The highest version that the authority lets a handover bring in.", func() uint64 { return uint64(n.now().Handover.Status().Allowed) })
 	gauge("handover_lapses", "Handovers that lapsed since genesis.", func() uint64 { return n.now().Handover.Status().Lapses })
 	for _, phase := range []handover.Phase{handover.Drawing, handover.Keying, handover.Dealing, handover.Idle} {
 		o := opts("handover_phase", "1 for the phase that the latest handover is in.")
@@ -84,6 +87,9 @@ func oneIf(holds func() bool) func() float64 {
 
 // blame names the sender of something invalid, and returns err.
 func (n *node) blame(sender sign.PublicKey, what string, err error) error {
+	if code.Of(err) == code.TooOld {
+		return err // the fault is this build's
+	}
 	name := n.now().names[sender]
 	if name == "" {
 		name = "stranger"

@@ -124,8 +124,8 @@ func newNode(self sign.PublicKey) *node {
 	return n
 }
 
-// Run runs a node until ctx ends, which is no error, or until its state is in
-// doubt, as after a failed write. The caller should then exit.
+// Run runs a node until ctx ends, which is no error, or until its state is in doubt, as
+// after a failed write, or until the ledger has outgrown this build (code.TooOld). The caller should then exit.
 func Run(ctx context.Context, c Config) (err error) {
 	n := newNode(c.ID)
 	n.Config = c
@@ -151,7 +151,10 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	n.serve()
 	n.running.Go(func() { n.challenges.Run(n.ctx, attestInterval, n.attestTip) })
-	n.running.Go(n.catchUp)
+	n.running.Go(func() {
+		n.catchUp()
+		n.stopIfTooOld()
+	})
 	n.running.Go(n.fillColumns)
 	n.running.Go(n.watchHoles)
 	n.running.Go(func() { n.newScrub().Run(n.ctx) })

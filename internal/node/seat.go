@@ -60,7 +60,9 @@ func (h *keeperHost) Post(note *ledger.Note) {
 func (h *keeperHost) Blame(id sign.PublicKey, err error) { h.blame(id, "opening", err) }
 
 func (h *keeperHost) Seat(s *ledger.State, keys *handover.Keys) error {
-	if keys != nil {
+	if keys != nil && s.Committee.Supported() != nil {
+		keys.Erase() // a newer build takes the seat with the keys on the disk
+	} else if keys != nil {
 		if err := h.takeKeys(s, keys); err != nil {
 			return err
 		}

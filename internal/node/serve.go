@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
@@ -91,11 +92,12 @@ func (n *node) status(_ context.Context, _ peer.Caller, r *remote.StatusRequest)
 	s := remote.StatusReply{
 		Ledger: v.Ledger, Epoch: v.Committee.Epoch, Round: v.Committee.Round,
 		Height: v.Tip.Height, TipEpoch: v.Tip.Epoch, Trades: v.Tip.End() - 1, Decrees: v.Decrees,
+		Protocol: v.Committee.Version, Supports: committee.Version,
 		Seat: max(v.seat, 0), Dealer: v.dealer, CaughtUp: n.caughtUp.Load(), Voting: n.voting(),
 		LockedOut: n.keeper.LockedOut(), Missing: holes.missing, Damaged: holes.damaged, Stuck: holes.stuck, Handover: describe(v.Handover.Status()),
 	}
 	behind, unsure := n.behind(v)
-	s.Behind = behind || unsure
+	s.Behind = behind || unsure || v.tooOld()
 	if t := n.term(s.Epoch); t != nil {
 		s.Dealing, s.Vault = s.CaughtUp && t.keys.Delivery != nil, t.vault.Load() != nil
 	}
@@ -172,6 +174,9 @@ func (n *node) blocks(ctx context.Context, from peer.Caller, r *remote.BlocksReq
 			if id := b.Body.Entries[i].Certificate.Batch; !r.Columns || n.store.FirstOrdered(id) == height {
 				room -= n.attach(&reply, id, r.Columns)
 			}
+		}
+		if next := b.Body.Next; next != nil && next.Version > r.Version {
+			break
 		}
 	}
 	return trimmed(wire.Append(make([]byte, 0, remote.ReplyBudget-room+64), &reply)), nil

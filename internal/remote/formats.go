@@ -30,6 +30,10 @@ type BlocksRequest struct {
 	Budget   uint64 // with Height: the reply may end after so many bytes, and not only after ReplyBudget
 	WaitMs   int    // how long to wait if there is none yet
 
+	// Version is the highest version of the protocol that the asker supports, which Node fills in.
+	// A reply ends with the block that brings in a higher one, since the next may not decode.
+	Version uint32
+
 	Manifests bool // attach the batches' manifests,
 	Columns   bool // and the node's own columns of them; not for strangers
 }
@@ -120,10 +124,13 @@ type StatusReply struct {
 	Trades   uint64      `json:"trades"`
 	Decrees  uint64      `json:"decrees"`
 
+	Protocol uint32 `json:"protocol"` // the version in force
+	Supports uint32 `json:"supports"` // the highest version that the node's build supports
+
 	Seat     int    `json:"seat"`
 	Dealer   bool   `json:"dealer"`
 	CaughtUp bool   `json:"caught_up"`
-	Behind   bool   `json:"behind,omitempty"` // damage hides blocks above Height that it held, or may have
+	Behind   bool   `json:"behind,omitempty"` // Height is not to be counted: damage may hide later blocks, or the node is too old for them
 	Voting   bool   `json:"voting"`
 	Dealing  bool   `json:"dealing"`  // takes deliveries
 	Vault    bool   `json:"vault"`    // holds a vault share
@@ -160,6 +167,7 @@ func (r *BlocksRequest) Code(c *wire.Codec) {
 		c.U64(&r.Budget)
 	}
 	c.Int(&r.WaitMs, MaxWaitMs)
+	c.U32(&r.Version)
 	c.Bool(&r.Manifests)
 	c.Bool(&r.Columns)
 }
@@ -224,6 +232,8 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	for _, n := range []*uint64{&s.Epoch, &s.Round, &s.Height, &s.TipEpoch, &s.Trades, &s.Decrees} {
 		c.U64(n)
 	}
+	c.U32(&s.Protocol)
+	c.U32(&s.Supports)
 	c.Int(&s.Seat, quorum.MaxSeats)
 	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.LockedOut} {
 		c.Bool(flag)

@@ -111,13 +111,14 @@ func (n Node) VotersStatus(ctx context.Context) (*StatusReply, error) {
 
 // Blocks returns unchecked blocks.
 func (n Node) Blocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error) {
+	r.Version = committee.Version
 	return call[BlocksReply](ctx, n, Blocks, wire.Marshal(&r))
 }
 
 // OldBlocks is Blocks in the lane for repairs, where a large reply does not hold up new blocks.
 func (n Node) OldBlocks(ctx context.Context, r BlocksRequest) (*BlocksReply, error) {
 	method := Blocks
-	method.Lane = peer.Repair
+	method.Lane, r.Version = peer.Repair, committee.Version
 	return call[BlocksReply](ctx, n, method, wire.Marshal(&r))
 }
 

@@ -50,6 +50,7 @@ func (o *Observer) Node(ctx context.Context, address string) (NodeReport, error)
 func (r NodeReport) print(w io.Writer) {
 	fmt.Fprintf(w, "state\t%s\nround\t%d, epoch %d\nheight\t%d\ntrades\t%d\ndecrees\t%d\nhandover\t%s\n",
 		condition(r.StatusReply), r.Round, r.Epoch, r.Height, r.Trades, r.Decrees, committee.Printable(r.Handover))
+	fmt.Fprintf(w, "protocol\tversion %d; this node supports up to %d\n", r.Protocol, r.Supports)
 	for _, b := range r.Stuck.Oldest {
 		fmt.Fprintf(w, "stuck\tpositions %v, batch %v of block %d, %d good columns found\n", b.Positions, b.Batch, b.Height, b.Found)
 	}
@@ -62,6 +63,8 @@ func condition(s *remote.StatusReply) string {
 		role = "dealer"
 	}
 	switch {
+	case s.Protocol > s.Supports:
+		return role + ", too old"
 	case s.LockedOut:
 		return role + ", locked out"
 	case s.Behind:
@@ -157,6 +160,7 @@ type LedgerReport struct {
 	Time       time.Time       `json:"time"`
 	Trades     uint64          `json:"trades"`
 	Decrees    uint64          `json:"decrees"`
+	Protocol   uint32          `json:"protocol"` // the version in force
 	Grants     []genesis.Grant `json:"grants"`
 	WrittenOff ledger.Spans    `json:"written_off,omitempty"`
 	// Overdue names the nodes that have not rekeyed since the draw before last.
@@ -172,6 +176,8 @@ type Line struct {
 	Address  string `json:"address"`
 	Height   uint64 `json:"height"`
 	State    string `json:"state"`
+	// Supports is the highest version of the protocol that a node says it supports.
+	Supports uint32 `json:"supports,omitempty"`
 }
 
 // Err returns an error unless all that was heard says that trades can be saved.
@@ -208,7 +214,7 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 	r = &LedgerReport{
 		Recent: s.Recent, Round: s.Committee.Round, Epoch: s.Committee.Epoch, Height: s.Header.Height,
 		Time: time.UnixMilli(int64(s.Header.TimeMs)).UTC(), Trades: s.Header.End() - 1, Decrees: s.Registry.Decrees,
-		WrittenOff: s.Registry.WrittenOff,
+		WrittenOff: s.Registry.WrittenOff, Protocol: s.Committee.Version,
 	}
 	if s.Recent {
 		r.Grants = append([]genesis.Grant{}, s.Registry.Grants...)
@@ -258,7 +264,7 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 		}
 		// Who holds a seat is proven, so the node's word on that is not taken.
 		reply.Dealer, reply.CaughtUp = seated, reply.CaughtUp && reply.Epoch >= s.Committee.Epoch
-		line.Height, line.State = reply.Height, condition(reply)
+		line.Height, line.State, line.Supports = reply.Height, condition(reply), reply.Supports
 		if seated && reply.CaughtUp && reply.Voting && reply.Dealing {
 			dealing++
 		}
@@ -289,6 +295,23 @@ func (o *Observer) addGateways(ctx context.Context, r *LedgerReport, s *Survey) 
 	return ready
 }
 
+// readinessForNextVersion counts the nodes that say they support the version after the one in force, if any do.
+func (r *LedgerReport) readinessForNextVersion() string {
+	nodes, ready := 0, 0
+	for _, p := range r.Processes {
+		if p.Seat != nil {
+			nodes++
+		}
+		if p.Supports > r.Protocol {
+			ready++
+		}
+	}
+	if ready == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d of %d nodes say that they support version %d", ready, nodes, r.Protocol+1)
+}
+
 func (r *LedgerReport) print(w io.Writer) {
 	saving, bound := "yes", ""
 	switch {
@@ -300,6 +323,7 @@ func (r *LedgerReport) print(w io.Writer) {
 	fmt.Fprintf(w, "saving\t%s\nround\t%s%d, epoch %d\n", saving, bound, r.Round, r.Epoch)
 	fmt.Fprintf(w, "height\t%s%d, at %s\n", bound, r.Height, r.Time.Format(time.RFC3339))
 	fmt.Fprintf(w, "trades\t%s%d\ndecrees\t%[1]s%[3]d\n", bound, r.Trades, r.Decrees)
+	fmt.Fprintf(w, "protocol\t%sversion %d%s\n", bound, r.Protocol, r.readinessForNextVersion())
 	if !r.Recent {
 		fmt.Fprintln(w, "grants\tunknown")
 	}

@@ -89,7 +89,9 @@ func (s *Survey) Unconfirmed() error {
 // Survey finds the ledger's tip, and proves the registry against it.
 func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 	tip, err := follow.FindTip(ctx, o.links, o.Genesis, o.verifier)
-	if err != nil {
+	if code.Of(err) == code.TooOld {
+		return nil, err
+	} else if err != nil {
 		return nil, code.Unavailable.Errorf("no node of genesis proves a block; check that they run, and can be reached from here")
 	}
 	s := &Survey{Tip: *tip, Registry: o.registry.Load()}

@@ -89,8 +89,9 @@ const sanitize = (text: string) =>
 function refuse(cause: unknown): never {
   const err = ConnectError.from(cause);
   const [refusal] = err.findDetails(RefusalSchema);
+  const code = sanitize(refusal?.code || "unavailable");
   throw new SealedError(
-    sanitize(refusal?.code || "unavailable"),
+    code === "too_old" ? "unavailable" : code, // too_old ends a call, so it must never rest on a gateway's word
     sanitize(err.rawMessage),
     Math.min(refusal?.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS),
   );

@@ -8,7 +8,7 @@ import { parseKey } from "./group.js";
 import { Climb, Memory, type Road, type Source } from "./ladder.js";
 import { AGAIN } from "./race.js";
 import { type Address, Keys, parseDraft, split, type Trade, tradeId } from "./share.js";
-import { parseAbsence, parseProof, type Receipt, Verifier } from "./verifier.js";
+import { ensureSupported, parseAbsence, parseProof, type Receipt, Verifier } from "./verifier.js";
 import { type Bytes, ensure, hex, SealedError, unhex } from "./wire.js";
 
 export interface Options {
@@ -203,6 +203,7 @@ export class Member {
     return this.#failover[duty].run(policy, async (gateway, signal) => {
       const service = gateway.as(this.#keys, signal);
       if (this.#verifier.latest.epoch === 0) await this.#follow(service);
+      ensureSupported(this.#verifier.latest);
       const { epoch } = this.#verifier.latest;
       ensure(epoch > 0, "unavailable", "the founders are still making the vault key");
       return attempt(service, gateway).catch(async (err) => {
@@ -211,6 +212,8 @@ export class Member {
           if (this.#verifier.latest.epoch === epoch) await this.#follow(service).catch(() => {}); // err says more
           if (this.#verifier.latest.epoch > epoch) throw AGAIN;
         }
+        if (err.code === "bad_receipt") await this.#follow(service).catch(() => {}); // it may be in a newer version's form
+        ensureSupported(this.#verifier.latest);
         throw err;
       });
     });

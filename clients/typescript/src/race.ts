@@ -123,6 +123,8 @@ export class Race {
    * Those that do so say nothing of the question, so the policy's refusal must not be the word of fewer.
    */
   verdict(): SealedError | undefined {
+    const tooOld = this.#lanes.find(({ error }) => error?.code === "too_old"); // which only the verifier finds
+    if (tooOld) return tooOld.error;
     const { refusal } = this.policy;
     const refusing = this.#lanes.filter((lane) => this.#refuses(lane));
     if (refusing.length < this.#lanes.length) return undefined;

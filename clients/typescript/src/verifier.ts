@@ -8,7 +8,22 @@ import { commitmentDigest, readCommitment, type Scope, tradeId } from "./share.j
 import { base64, type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, pathRoot, range } from "./wire.js";
 import { u32, u64, unbase64, VERSION } from "./wire.js";
 
+/** The highest version of the protocol that this SDK supports. */
+export const PROTOCOL_VERSION = 1;
+
+/** Throws too_old if this SDK lacks the rules of an epoch. The caller has verified the version, since anyone can claim one. */
+export function ensureSupported({ version, epoch }: { version: number; epoch: number }) {
+  ensure(
+    version <= PROTOCOL_VERSION,
+    "too_old",
+    `the ledger runs version ${version} of the protocol in epoch ${epoch}, and this SDK supports versions up to ${PROTOCOL_VERSION}; ` +
+      `install a release of it that supports version ${version}`,
+  );
+}
+
 export interface Committee {
+  /** Of the protocol. */
+  version: number;
   epoch: number;
   /** The height of its first block. */
   first: number;
@@ -147,7 +162,8 @@ export class Verifier {
   /** The checkpoint is trusted. One that is damaged or of another ledger only costs time. */
   constructor({ id, founders }: Genesis, checkpoint: Bytes = new Uint8Array()) {
     this.ledger = id;
-    this.committees = [{ epoch: 0, first: 1, seats: founders.map((keys) => ({ ...keys, delivery: new Uint8Array(32) })), vault: [] }];
+    const seats = founders.map((keys) => ({ ...keys, delivery: new Uint8Array(32) }));
+    this.committees = [{ version: 1, epoch: 0, first: 1, seats, vault: [] }];
     const [content, sum] = [checkpoint.subarray(0, -32), checkpoint.subarray(-32)];
     if (equal(H("checkpoint", content), sum) && equal(content.subarray(0, 33), join(VERSION, id))) {
       decode(content.subarray(33), (d) => d.list(content.length, readSuccession)).forEach((s) => this.#learn(s));
@@ -175,6 +191,7 @@ export class Verifier {
   /** Returns the keys of the committee that sealed the block. */
   #checkSeal({ epoch, height, encoded }: Proof["header"], seal: Seal): Bytes[] {
     const c = this.committees[epoch];
+    ensureSupported(c ?? this.latest);
     ensure(c, "bad_block", `no proof of the committee of epoch ${epoch}`);
     ensure(height >= c.first, "bad_block", `block ${height} is not of epoch ${epoch}`);
     ensure(height < (this.committees[epoch + 1]?.first ?? Infinity), "bad_block", `epoch ${epoch} closed before block ${height}`);
@@ -186,6 +203,7 @@ export class Verifier {
   /** Checks the succession that closes an epoch, and learns the next committee if it is new. */
   extend(epoch: number, encoded: Bytes) {
     if (this.#successions[epoch] && equal(this.#successions[epoch], encoded)) return;
+    ensureSupported(this.committees[epoch] ?? this.latest);
     checking("bad_block", () => {
       const s = decode(encoded, readSuccession);
       const follows = s.header.epoch === epoch && s.next.epoch === epoch + 1 && s.next.seats.length === this.latest.seats.length;
@@ -255,10 +273,10 @@ export class Verifier {
     return checking("bad_receipt", () => {
       const file = JSON.parse(json);
       ensure(file.ledger === hex(this.ledger), "bad_receipt", "the receipt is not of the ledger that this genesis founded");
-      const proof = parseProof(unbase64(file.proof));
       const successions: Bytes[] = file.successions.map(unbase64);
-      successions.forEach((s, k) => this.extend(proof.header.epoch - successions.length + k, s));
-      const receipt = this.receipt(proof);
+      successions.forEach((s, k) => this.extend(file.epoch - successions.length + k, s));
+      ensureSupported(this.committees[file.epoch] ?? this.latest); // a newer version's proof may not even parse
+      const receipt = this.receipt(parseProof(unbase64(file.proof)));
 
       // Nothing that a person could be shown may go beyond the proof, and parsers differ on a field that comes twice.
       const names = json.match(/"[^"\\]*(?:\\.[^"\\]*)*"\s*:?/g)!.filter((token) => token.endsWith(":"));

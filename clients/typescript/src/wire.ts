@@ -23,11 +23,12 @@ export function ensure(holds: unknown, code: string, reason: string): asserts ho
   if (!holds) throw new SealedError(code, reason);
 }
 
-/** Runs a check of outside input, and gives one code to every way in which it fails. */
+/** Runs a check of outside input, and gives one code to every way in which it fails. Only too_old stays, as it finds no fault. */
 export function checking<T>(code: string, check: () => T): T {
   try {
     return check();
   } catch (err) {
+    if (err instanceof SealedError && err.code === "too_old") throw err;
     throw new SealedError(code, err instanceof SealedError ? err.reason : `not in the expected form (${err})`);
   }
 }

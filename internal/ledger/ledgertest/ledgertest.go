@@ -24,7 +24,7 @@ import (
 type Ledger struct {
 	Genesis   *genesis.Genesis
 	State     *ledger.State
-	Blocks    []*ledger.Block // from height 1
+	Blocks    []*ledger.Block // in order, but for those of a leap
 	Manifests map[batch.ID]*batch.Manifest
 	Operator  *sign.PrivateKey   // of every node
 	Authority []*sign.PrivateKey // any two will do
@@ -33,6 +33,8 @@ type Ledger struct {
 
 	t            testing.TB
 	participants map[sign.PublicKey]*handover.Participant
+	files        map[sign.PublicKey]*files
+	leaps        []*leap
 	saved        index
 	nowMs        uint64
 }
@@ -51,7 +53,7 @@ func New(t testing.TB, seats int) *Ledger {
 	l := &Ledger{
 		t: t, Operator: sign.NewKey(), Gateway: sign.NewKey(), Member: share.NewKeys([32]byte{1}), nowMs: 1_800_000_000_000,
 		Manifests: make(map[batch.ID]*batch.Manifest), saved: make(index),
-		participants: make(map[sign.PublicKey]*handover.Participant),
+		participants: make(map[sign.PublicKey]*handover.Participant), files: make(map[sign.PublicKey]*files),
 	}
 	g := &genesis.Genesis{Version: genesis.Version, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 2}}
 	for range 3 {
@@ -73,7 +75,7 @@ func New(t testing.TB, seats int) *Ledger {
 		p, err := handover.NewParticipant(ledger.Rules(g), ratchet.First(key), nil, rand.Reader)
 		l.check(err)
 		p.Found(founding[i])
-		l.participants[key.Public()] = p
+		l.participants[key.Public()], l.files[key.Public()] = p, &files{key: ratchet.First(key).Marshal()}
 	}
 	l.Genesis, l.State = g, ledger.NewState(g)
 	l.finishHandover()
@@ -145,11 +147,12 @@ func (l *Ledger) Handover() {
 }
 
 func (l *Ledger) finishHandover() {
-	for epoch := l.State.Committee.Epoch; ; {
+	for epoch, began := l.State.Committee.Epoch, len(l.Blocks); ; {
 		var p ledger.Proposal
-		for _, participant := range l.participants {
+		for id, participant := range l.participants {
 			in := handover.Input{NowMs: l.nowMs, CaughtUp: true, Ready: true}
 			out := participant.Step(l.State.Handover, in)
+			l.files[id].keep(out)
 			if out.Rekey != nil {
 				out.Notes = append(out.Notes, out.Rekey)
 			}
@@ -161,7 +164,7 @@ func (l *Ledger) finishHandover() {
 			return
 		}
 		l.Add(p)
-		if len(l.Blocks) > 1000 {
+		if len(l.Blocks) > began+1000 {
 			l.t.Fatal("the handover does not end")
 		}
 	}

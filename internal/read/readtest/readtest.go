@@ -47,6 +47,8 @@ var Authority = sign.KeyFromSeed([32]byte{6})
 // A World is a ledger that has reached epoch 1. Its methods are safe for
 // concurrent use, and it is a read.Source.
 type World struct {
+	Protocol uint32 // the version of the committees that Handover makes, if not the first
+
 	Genesis  *genesis.Genesis
 	Verifier *ledger.Verifier
 	Size     quorum.Size
@@ -147,7 +149,7 @@ func (w *World) HandoverAgo(age time.Duration) {
 	e := &epoch{shares: make([]group.Scalar, w.Size)}
 	f.AtSeats(e.shares)
 	number := uint64(len(w.epochs))
-	next := &committee.Committee{Epoch: number, Round: number, First: w.chain.Tip.Height + 2, Vault: vault.Commit(f)}
+	next := &committee.Committee{Version: max(w.Protocol, committee.FirstVersion), Epoch: number, Round: number, First: w.chain.Tip.Height + 2, Vault: vault.Commit(f)}
 	for _, pool := range w.Genesis.Pools {
 		signer, y := sign.NewKey(), group.RandomScalar(crand.Reader)
 		e.signers, e.delivery = append(e.signers, signer), append(e.delivery, y)
