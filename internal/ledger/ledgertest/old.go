@@ -2,13 +2,14 @@ package ledgertest
 
 import (
 	"crypto/rand"
-	"runtime"
+	"slices"
 	"sort"
-	"sync"
 	"testing"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/committee/committeetest"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ratchet"
@@ -35,40 +36,38 @@ func Old(t testing.TB, seats int, epoch uint64) *Ledger {
 }
 
 // A leap is a run of epochs that have the same dealers and keys, and one block each. A block
-// is made and signed only when it is asked for, since 175,000 seals would take minutes.
+// is made and signed only when it is asked for, since 175,000 of them would take minutes.
 type leap struct {
-	from    ledger.Chain // before its first block
-	signers []*sign.PrivateKey
-	// By block, the hashes of the header before it, of its body, and of the committee that it names.
-	previous, body, next []digest.Hash
+	from     ledger.Chain // before its first block
+	epochs   uint64
+	signers  []*sign.PrivateKey
+	chainKey group.Scalar
 }
 
-// Leap closes so many epochs at once. Each closing block is linked to the one before and has
-// a real seal, so every verifier accepts it. It has no notes, so ledger.State.Apply does not.
+// Leap closes so many epochs at once. Each closing block has a real seal and a real certificate,
+// so its epoch can be proven like any other. But it has no notes, and does not hold the hash
+// of the block before it, so neither a node nor an audit can walk through a leap.
 func (l *Ledger) Leap(epochs uint64) {
-	// The state is cloned because its committee is about to be renumbered in place.
+	// The committee is renumbered in a copy of the state, which is then decoded afresh.
 	s := wire.Clone(l.State)
-	p := &leap{from: l.State.Chain, signers: l.Signers()[:s.Committee.Size().Quorum()]}
-	p.previous, p.body, p.next = make([]digest.Hash, epochs), make([]digest.Hash, epochs), make([]digest.Hash, epochs)
-	var hashing sync.WaitGroup
-	for first, workers := 0, runtime.GOMAXPROCS(0); first < workers; first++ {
-		hashing.Go(func() {
-			for i := uint64(first); i < epochs; i += uint64(workers) {
-				next := p.committee(i + 1)
-				p.body[i], p.next[i] = digest.Of(digest.BlockBody, &ledger.Body{Next: next}), next.Hash()
-			}
-		})
-	}
-	hashing.Wait()
-	for i := range epochs {
-		p.previous[i] = s.Tip.Hash()
-		s.Tip = p.header(i)
-	}
-	*s.Committee = *p.committee(epochs)
-	l.State, l.leaps = s, append(l.leaps, p)
+	p := &leap{from: l.State.Chain, epochs: epochs, signers: l.Signers()[:s.Committee.Size().Quorum()], chainKey: l.chainKey()}
+	s.Tip, *s.Committee = p.block(epochs-1).Header, *p.committee(epochs)
+	l.State, l.leaps = wire.Clone(s), append(l.leaps, p)
 	for id := range l.participants {
 		l.renumber(id, epochs)
 	}
+}
+
+// chainKey puts together the key of which the sitting dealers hold shares.
+func (l *Ledger) chainKey() (key group.Scalar) {
+	c := l.State.Committee
+	for seat, weight := range group.Lagrange(c.Size().All()) {
+		var saved handover.Saved
+		l.check(wire.Unmarshal(l.files[c.Seats[seat].Key].secrets, &saved))
+		i := slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == c.Epoch })
+		key.MulAdd(&weight, &saved.Secrets[i].Shares.Draw, &key)
+	}
+	return key
 }
 
 // committee returns the one that sits after so many of the leap's blocks.
@@ -80,25 +79,21 @@ func (p *leap) committee(closed uint64) *committee.Committee {
 	return &c
 }
 
-func (p *leap) header(i uint64) ledger.Header {
-	tip := &p.from.Tip
-	return ledger.Header{
-		Epoch: p.from.Committee.Epoch + i, Height: tip.Height + 1 + i, TimeMs: tip.TimeMs, Previous: p.previous[i], First: tip.End(),
-		Body: p.body[i], Next: p.next[i], Registry: tip.Registry, Roster: tip.Roster,
-	}
-}
-
 func (p *leap) block(i uint64) *ledger.Block {
-	b := &ledger.Block{Header: p.header(i), Body: ledger.Body{Next: p.committee(i + 1)}}
-	chain := ledger.SealChain(p.from.Ledger, p.committee(i))
-	b.Seal = sealtest.Sign(chain, p.signers, b.Header.Height, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
-	return b
+	tip, sitting := &p.from.Tip, p.committee(i)
+	body := ledger.Body{Next: p.committee(i + 1), Certificate: committeetest.Certify(p.from.Ledger, sitting, group.Poly{p.chainKey})}
+	header := ledger.Header{
+		Epoch: sitting.Epoch, Height: tip.Height + 1 + i, TimeMs: tip.TimeMs, Previous: tip.Hash(), First: tip.End(),
+		Body: digest.Of(digest.BlockBody, &body), Next: body.Next.Hash(), Registry: tip.Registry, Roster: tip.Roster,
+	}
+	seal := sealtest.Sign(ledger.SealChain(p.from.Ledger, sitting), p.signers, header.Height, wire.Marshal(&header), wire.Marshal(&body))
+	return &ledger.Block{Header: header, Body: body, Seal: seal}
 }
 
 // Block returns the block at a height, or nil if there is none.
 func (l *Ledger) Block(height uint64) *ledger.Block {
 	for _, p := range l.leaps {
-		if i := height - p.from.Tip.Height - 1; height > p.from.Tip.Height && i < uint64(len(p.next)) {
+		if i := height - p.from.Tip.Height - 1; height > p.from.Tip.Height && i < p.epochs {
 			return p.block(i)
 		}
 	}
@@ -112,7 +107,7 @@ func (l *Ledger) Block(height uint64) *ledger.Block {
 // Closing returns the block that closed an epoch, or nil if none has.
 func (l *Ledger) Closing(epoch uint64) *ledger.Block {
 	for _, p := range l.leaps {
-		if i := epoch - p.from.Committee.Epoch; epoch >= p.from.Committee.Epoch && i < uint64(len(p.next)) {
+		if i := epoch - p.from.Committee.Epoch; epoch >= p.from.Committee.Epoch && i < p.epochs {
 			return p.block(i)
 		}
 	}

@@ -13,21 +13,30 @@ func TestAnOldLedgerChecksFromGenesisAndGoesOn(t *testing.T) {
 	l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
 	l.Handover()
 
-	chain := ledger.NewChain(l.Genesis)
-	for chain.Tip != l.State.Tip {
-		b := l.Block(chain.Tip.Height + 1)
-		if err := chain.Check(b); err != nil {
+	sitting, trades := l.Genesis.Founders(), 0
+	for height := uint64(1); height <= l.State.Tip.Height; height++ {
+		b := l.Block(height)
+		if err := b.Verify(l.State.Ledger, sitting); err != nil {
 			t.Fatal(err)
 		}
-		if b.Header.Closes() && l.Closing(b.Header.Epoch).Header != b.Header {
-			t.Fatalf("another block closes epoch %d", b.Header.Epoch)
+		trades += b.Header.Trades
+		if !b.Header.Closes() {
+			continue
 		}
-		chain = chain.After(b)
+		if l.Closing(sitting.Epoch).Header != b.Header {
+			t.Fatalf("another block closes epoch %d", sitting.Epoch)
+		}
+		if sitting.Epoch > 0 {
+			if err := ledger.FoundingProof(l.Closing(0)).Then(sitting, b).Verify(l.State.Ledger, l.Genesis.Founders()); err != nil {
+				t.Fatalf("the proof of epoch %d: %v", sitting.Epoch+1, err)
+			}
+		}
+		sitting = b.Body.Next
 	}
-	if c := chain.Committee; c.Epoch != 71 || c.Vault[0] != vaultKey || chain.Tip.End() != 2 {
-		t.Errorf("got epoch %d and %d trades, or another vault key", c.Epoch, chain.Tip.End()-1)
+	if sitting.Epoch != 71 || sitting.Vault[0] != vaultKey || trades != 1 {
+		t.Errorf("got epoch %d and %d trades, or another vault key", sitting.Epoch, trades)
 	}
-	if l.Block(chain.Tip.Height+1) != nil || l.Closing(71) != nil {
+	if l.Block(l.State.Tip.Height+1) != nil || l.Closing(71) != nil {
 		t.Error("got a block beyond the tip")
 	}
 }
