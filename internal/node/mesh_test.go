@@ -5,25 +5,18 @@ package node_test
 import (
 	"context"
 	"crypto/rand"
-	"log/slog"
-	"os"
-	"os/signal"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/lab/sim"
 	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
@@ -32,50 +25,36 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// A mesh runs real nodes on real files in simulated time, over a network in memory that loses
-// nothing. Each pool has one node, so a seat keeps its dealer. The test plays the gateway.
-//
-// The race detector crashes on a mesh, because Go's runtime gives it one context for all the timers
-// of simulated time, which several threads then use at once. `make test-go` runs these tests without it.
+// A mesh is a cluster in simulated time whose gateway is played by the test. Each pool has one
+// node, so a seat keeps its dealer. `make test-go` runs these tests without the race detector.
 type mesh struct {
-	*devnet.Cluster
+	*sim.Cluster
 	t       *testing.T
 	ctx     context.Context
 	ends    map[sign.PublicKey]*meshEnd
 	gateway *meshEnd
 }
 
-const meshDelay = time.Millisecond // each way
-
 func inMesh(t *testing.T, size quorum.Size, test func(*mesh)) {
 	t.Parallel()
-	layout, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: int(size), Nodes: int(size), Gateways: 1})
-	ok(t, err)
-	ok(t, layout.Close())
-	// CometBFT listens for a signal, and a process's first such call must be outside simulated time.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-	synctest.Test(t, func(t *testing.T) {
-		var running sync.WaitGroup
-		ctx, cancel := context.WithCancel(t.Context())
-		defer time.Sleep(time.Minute) // for timers that outlive their nodes
-		defer running.Wait()
-		defer cancel()
-		w := &mesh{Cluster: layout, t: t, ctx: ctx, ends: make(map[sign.PublicKey]*meshEnd)}
-		for _, p := range w.Processes {
-			w.ends[p.Key] = &meshEnd{mesh: w, id: p.Key, handlers: make(map[uint8]peer.Handler), queues: make(map[sign.PublicKey]chan func())}
+	w := &mesh{ends: make(map[sign.PublicKey]*meshEnd)}
+	wrap := func(_ context.Context, p *sim.Process, links peer.Network) peer.Network {
+		w.ends[p.Key].Network = links
+		return w.ends[p.Key]
+	}
+	sim.Run(t, sim.Options{Seats: int(size), Wrap: wrap}, func(t *testing.T, c *sim.Cluster) {
+		w.Cluster, w.t, w.ctx = c, t, c.Context()
+		key, err := config.LoadKey(c.KeyPath(c.Gateways[0].Process))
+		ok(t, err)
+		links, err := peer.New(key, peer.Options{Sockets: c.Network.Sockets(c.Gateways[0].IP)})
+		ok(t, err)
+		defer links.Close()
+		w.gateway = &meshEnd{Network: links, mesh: w, id: key.Public()}
+		for _, p := range c.Nodes() {
+			w.ends[p.Key] = &meshEnd{mesh: w, id: p.Key}
 		}
-		w.gateway = w.ends[w.Where(devnet.Process.IsGateway)[0].Key]
-		for _, p := range w.Nodes() {
-			running.Go(func() {
-				err := node.Run(ctx, node.Config{
-					Genesis: w.Genesis, ID: p.Key, Dir: w.DataDir(p), FS: disk.OS,
-					KeyFile: w.KeyPath(p), FoundingKey: w.FoundingKeyPath(p), KeyFS: disk.OS,
-					Network: w.ends[p.Key], Log: slog.New(slog.DiscardHandler),
-				})
-				if err != nil {
-					t.Errorf("%s: %v", p.Name, err)
-				}
-			})
+		for _, p := range c.Nodes() {
+			p.Start()
 		}
 		w.await(0, "the founding", func(s *remote.StatusReply) bool { return s.TipEpoch == 1 })
 		time.Sleep(3 * time.Second) // the rekeys that follow the founding are ordered meanwhile
@@ -83,112 +62,46 @@ func inMesh(t *testing.T, size quorum.Size, test func(*mesh)) {
 	})
 }
 
-// A meshEnd is one process's peer.Network. Nobody in a mesh is an impostor, so every
-// process is taken to hold the keys that are asked of it.
+// A meshEnd stands between one process and its links.
 type meshEnd struct {
+	peer.Network
 	mesh     *mesh
 	id       sign.PublicKey
 	abstains atomic.Bool                         // it sends no proposal and no vote
 	barred   atomic.Bool                         // its requests for columns fail at once
 	lastTerm atomic.Pointer[committee.Committee] // if set, it abstains in every later committee
-
-	mu       sync.Mutex
-	stalls   []peer.Method // it never answers these, unless the gateway asks
-	handlers map[uint8]peer.Handler
-	standing func(peer.Party) peer.Standing
-	queues   map[sign.PublicKey]chan func()
+	stalls   atomic.Pointer[[]peer.Method]       // it never answers these, unless the gateway asks
 }
 
-func (e *meshEnd) Show(sign.PublicKey, ...*sign.PrivateKey) {}
-func (e *meshEnd) Up(peer.Addr) bool                        { return true }
+func (e *meshEnd) stall(methods ...peer.Method) { e.stalls.Store(&methods) }
 
 func (e *meshEnd) Handle(m peer.Method, h peer.Handler) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.handlers[m.ID] = h
-}
-
-func (e *meshEnd) Admit(standing func(peer.Party) peer.Standing) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.standing = standing
-}
-
-func (e *meshEnd) stall(methods ...peer.Method) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.stalls = methods
-}
-
-func (e *meshEnd) serve(ctx context.Context, from *meshEnd, m peer.Method, request []byte) ([]byte, error) {
-	e.mu.Lock()
-	handler, standing, stalled := e.handlers[m.ID], e.standing, slices.Contains(e.stalls, m)
-	e.mu.Unlock()
-	if handler == nil || standing == nil {
-		return nil, code.Unavailable
-	}
-	if stalled && from != e.mesh.gateway {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	party := peer.Party{ID: from.id, Holds: func(sign.PublicKey) bool { return true }}
-	return handler(ctx, peer.Caller{Key: from.id, Standing: standing(party)}, slices.Clone(request))
+	e.Network.Handle(m, func(ctx context.Context, from peer.Caller, request []byte) ([]byte, error) {
+		if stalls := e.stalls.Load(); stalls != nil && slices.Contains(*stalls, m) && from.Key != e.mesh.gateway.id {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return h(ctx, from, request)
+	})
 }
 
 func (e *meshEnd) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	if !follow.Sleep(ctx, 2*meshDelay) {
-		return nil, ctx.Err()
-	}
 	if m == remote.Columns && e.barred.Load() {
+		time.Sleep(2 * time.Millisecond) // a round trip
 		return nil, code.Unavailable
 	}
-	reply, err := e.mesh.ends[to.Key].serve(ctx, e, m, request)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return slices.Clone(reply), err
+	return e.Network.Call(ctx, to, m, request)
 }
 
 func (e *meshEnd) Send(to peer.Addr, m peer.Method, message []byte) {
-	if m == remote.Vote && !e.votesWith(to.Holds) {
-		return
-	}
-	due := time.Now().Add(meshDelay)
-	arrive := func() {
-		if follow.Sleep(e.mesh.ctx, time.Until(due)) {
-			e.mesh.ends[to.Key].serve(e.mesh.ctx, e, m, message)
-		}
-	}
-	select {
-	case e.queue(to.Key) <- arrive:
-	default:
+	if m != remote.Vote || e.votesWith(to.Holds) {
+		e.Network.Send(to, m, message)
 	}
 }
 
 func (e *meshEnd) votesWith(votingKey sign.PublicKey) bool {
 	last := e.lastTerm.Load()
 	return !e.abstains.Load() && (last == nil || slices.Contains(last.SigningKeys(), votingKey))
-}
-
-// queue returns the channel that keeps the messages to one peer in order.
-func (e *meshEnd) queue(to sign.PublicKey) chan<- func() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.queues[to] == nil {
-		queue := make(chan func(), 256)
-		e.queues[to] = queue
-		go func() {
-			for {
-				select {
-				case arrive := <-queue:
-					arrive()
-				case <-e.mesh.ctx.Done():
-					return
-				}
-			}
-		}()
-	}
-	return e.queues[to]
 }
 
 func (w *mesh) end(seat int) *meshEnd { return w.ends[w.Genesis.Pools[seat][0].Key] }

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/random"
+)
+
+// An image is what a process's disk holds while the process is down.
+//
+// CometBFT opens its log by its path, so while a node runs that one folder is on the real
+// file system. The image has a copy, taken at the same instant as the rest.
+type image struct {
+	files *disktest.Mem
+	logs  map[string][]byte // by path
+}
+
+func newImage(keyPath string, key []byte) image {
+	files := disktest.NewMem()
+	err := errors.Join(disk.MakeDir(files, filepath.Dir(keyPath)), disk.ReplaceRaw(files, keyPath, key))
+	if err != nil {
+		panic(err) // an empty disk in memory has no way to fail
+	}
+	return image{files: files}
+}
+
+func (i *image) remove(dir string) error {
+	i.logs = nil
+	if err := i.files.RemoveAll(dir); err != nil {
+		return err
+	}
+	if _, err := i.files.Stat(filepath.Dir(dir)); err != nil {
+		return nil // it was never started
+	}
+	return disk.SyncDir(i.files, filepath.Dir(dir))
+}
+
+// A volume is the disk of a running process.
+type volume struct {
+	disk.FS
+	files  *disktest.Mem
+	logDir string
+
+	mu        sync.Mutex
+	synced    map[string]int // by a log's path, how many bytes are known to be durable
+	countdown int
+	alarm     func()
+}
+
+func (i *image) mount(logDir string) (*volume, error) {
+	v := &volume{files: i.files, logDir: logDir, synced: make(map[string]int)}
+	v.FS = disktest.Intercept(i.files, v.step)
+	err := errors.Join(os.RemoveAll(logDir), os.MkdirAll(logDir, 0o700))
+	for path, data := range i.logs {
+		v.synced[path] = len(data)
+		err = errors.Join(err, os.WriteFile(path, data, 0o600))
+	}
+	return v, err
+}
+
+// Synced implements order.SyncObserver.
+func (v *volume) Synced(path string, size int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.synced[path] = int(size)
+}
+
+// after has alarm called in place of the start of a later change to the disk.
+func (v *volume) after(changes int, alarm func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.countdown, v.alarm = changes, alarm
+}
+
+func (v *volume) step(_, _ string, do func() error) error {
+	v.mu.Lock()
+	v.countdown--
+	due, alarm := v.countdown == 0, v.alarm
+	v.mu.Unlock()
+	if due {
+		alarm()
+	}
+	return do()
+}
+
+// image returns what a loss of power would leave now.
+func (v *volume) image(survivingPercent int) image {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	i := image{files: v.files.Tear(survivingPercent, random.Shared.Uint64()), logs: make(map[string][]byte)}
+	for path, size := range v.synced {
+		data, err := os.ReadFile(path)
+		if err != nil || filepath.Dir(path) != v.logDir {
+			continue // it has been removed since, or is a twin's
+		}
+		size = min(size, len(data))
+		i.logs[path] = data[:size+(len(data)-size)*survivingPercent/100]
+	}
+	return i
+}
