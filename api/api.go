@@ -1,5 +1,5 @@
-// Package api is the protocol between members and gateways: Connect over
-// protobuf, on TLS that is pinned to the gateway's key. Programs in Go should
+// Package api is the protocol between members and gateways: protobuf messages,
+// carried by frames or by Connect, on TLS that is pinned to the gateway's key. Programs in Go should
 // use package client instead, which verifies what this one only carries.
 package api
 

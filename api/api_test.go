@@ -6,17 +6,35 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/apitest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire/wiretest"
 )
+
+// overHTTP says which way in the tests take. They run once for each.
+var overHTTP bool
+
+func TestMain(m *testing.M) { apitest.BothWays(m, &overHTTP) }
+
+type countingListener struct {
+	net.Listener
+	accepted *atomic.Int32
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted.Add(1)
+	}
+	return c, err
+}
 
 // A stand is a gateway that checks tokens and leaves Submit to the test.
 type stand struct {
@@ -55,12 +73,10 @@ func serve(t testing.TB, submit func([]byte) ([]byte, error)) (*stand, *Client, 
 	key := sign.NewKey()
 	s := &stand{submit: submit, audience: Audience{Gateway: key.Public()}, address: listener.Addr().String()}
 	server := NewServer(key, s, s.gate, slog.New(slog.DiscardHandler))
-	server.ConnState = func(_ net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			s.connections.Add(1)
-		}
+	if overHTTP {
+		server.WithoutFrames()
 	}
-	go Serve(server, listener)
+	go Serve(server, countingListener{listener, &s.connections})
 	c := NewClient(s.audience, s.address)
 	t.Cleanup(func() { c.Close(); server.Close() })
 	return s, c, NewCredential(sign.NewKey())
@@ -149,21 +165,34 @@ func FuzzToken(f *testing.F) {
 	wiretest.Fuzz(f, func(_ *testing.T, token *Token) { token.CheckSignature(Audience{}) }, &Token{Expires: 1})
 }
 
-// BenchmarkSubmit times both ends of a call of a trade's size, many at once.
+// BenchmarkSubmit times both ends of a call of a trade's size, 200 at once for each thread.
 func BenchmarkSubmit(b *testing.B) {
-	_, c, member := serve(b, echo)
-	split := make([]byte, 7000)
-	b.SetParallelism(200)
-	b.ReportAllocs()
-	began := cpu()
-	defer func() { b.ReportMetric(float64((cpu()-began).Microseconds())/float64(b.N), "cpu-µs/op") }()
-	b.RunParallel(func(pb *testing.PB) {
-		for pb.Next() {
-			if _, err := c.Submit(b.Context(), member, split); err != nil {
-				b.Error(err)
-			}
-		}
-	})
+	for _, connections := range []string{"shared", "own", "new"} {
+		b.Run(connections, func(b *testing.B) {
+			s, shared, member := serve(b, echo)
+			split := make([]byte, 7000)
+			b.SetParallelism(200)
+			b.ReportAllocs()
+			began := cpu()
+			defer func() { b.ReportMetric(float64((cpu()-began).Microseconds())/float64(b.N), "cpu-µs/op") }()
+			b.RunParallel(func(pb *testing.PB) {
+				c := shared
+				if connections != "shared" {
+					c = NewClient(s.audience, s.address)
+					c.transport.httpOnly.Store(overHTTP) // spares the handshake in which it would learn that
+					defer c.Close()
+				}
+				for pb.Next() {
+					if _, err := c.Submit(b.Context(), member, split); err != nil {
+						b.Error(err)
+					}
+					if connections == "new" {
+						c.Close()
+					}
+				}
+			})
+		})
+	}
 }
 
 func cpu() time.Duration {

@@ -13,15 +13,18 @@ import (
 //
 // Whoever can forge that certificate gets what a lying gateway has, and the
 // member's token for this gateway. Neither opens or forges a trade.
-func OpenToBrowsers(server *http.Server, certificate *tls.Certificate, origins []string) {
-	server.TLSConfig = nil
+func OpenToBrowsers(server *Server, certificate *tls.Certificate, origins []string) {
+	server.tls = nil
 	if certificate != nil {
-		server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*certificate}}
+		server.tls = &tls.Config{
+			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*certificate},
+			NextProtos: httpProtocols, SessionTicketsDisabled: true,
+		}
 	}
-	server.Handler = cors.New(cors.Options{
+	server.http.Handler = cors.New(cors.Options{
 		AllowedOrigins: origins,
 		AllowedMethods: []string{http.MethodPost},
 		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms"},
 		MaxAge:         7200, // seconds; the most that Chromium honours
-	}).Handler(server.Handler)
+	}).Handler(server.http.Handler)
 }

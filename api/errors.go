@@ -13,29 +13,37 @@ import (
 
 const refusalType = "sealed.v1.Refusal"
 
-// toConnect gives err the nearest Connect code, for the sake of proxies and
-// generic clients, and its own code as a detail.
-func toConnect(err error) *connect.Error {
-	c, message := code.Of(err), err.Error()
-	refusal := &Refusal{}
+// refusalOf returns what a caller may be told of err.
+func refusalOf(err error) *code.Error {
+	c := code.Of(err)
 	if e, ok := errors.AsType[*code.Error](err); ok {
-		message = e.Message
-		refusal.RetryAfterMs = uint32((e.RetryAfter + time.Millisecond - 1).Milliseconds())
-	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		c, message = code.Unavailable, "the time ran out"
-	} else if c == code.Internal {
-		message = "the gateway failed; its log says why"
+		return &code.Error{Code: c, Message: e.Message, RetryAfter: e.RetryAfter}
 	}
-	refusal.Code = string(c)
+	switch {
+	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
+		return &code.Error{Code: code.Unavailable, Message: "the time ran out"}
+	case c == code.Internal:
+		return &code.Error{Code: c, Message: "the gateway failed; its log says why"}
+	}
+	return &code.Error{Code: c, Message: err.Error()}
+}
+
+// toConnect gives a refusal the nearest Connect code, for the sake of proxies and
+// generic clients, and its own code as a detail.
+func toConnect(e *code.Error) *connect.Error {
+	refusal := &Refusal{Code: string(e.Code), RetryAfterMs: uint32((e.RetryAfter + time.Millisecond - 1).Milliseconds())}
 	value, _ := proto.Marshal(refusal) // codes are valid UTF-8
 	// Without Debug, Connect would render the detail a second time, as JSON.
 	detail := &connect.ErrorDetail{Type: refusalType, Value: value, Debug: []byte("{}")}
-	return connect.NewError(connectCode(c), message).WithDetail(detail)
+	return connect.NewError(connectCode(e.Code), e.Message).WithDetail(detail)
 }
 
-// fromConnect reverses toConnect. A failure on the way is code.Unavailable. It is
+// received returns the refusal in err, by whichever way it came. A failure on the way is code.Unavailable. It is
 // sanitized like a refusal, because it may quote whatever the gateway sent.
-func fromConnect(err error, address string) error {
+func received(err error, address string) error {
+	if refusal, ok := errors.AsType[framesRefusal](err); ok {
+		return refusal.error
+	}
 	e, ok := errors.AsType[*connect.Error](err)
 	if ok {
 		for _, detail := range e.Details() {

@@ -27,10 +27,13 @@ func (s fixedStatus) Status(context.Context, *StatusRequest) (*StatusResponse, e
 }
 
 // serveStatus starts a server after change has had its way with it, and returns a client of it.
-func serveStatus(t *testing.T, status *StatusResponse, change func(*http.Server, *sign.PrivateKey)) *Client {
+func serveStatus(t *testing.T, status *StatusResponse, change func(*Server, *sign.PrivateKey)) *Client {
 	key := sign.NewKey()
 	open := func(ctx context.Context, _ Call, serve func(context.Context) error) error { return serve(ctx) }
 	server := NewServer(key, fixedStatus{status: status}, open, slog.New(slog.DiscardHandler))
+	if overHTTP {
+		server.WithoutFrames()
+	}
 	change(server, key)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -43,8 +46,8 @@ func serveStatus(t *testing.T, status *StatusResponse, change func(*http.Server,
 }
 
 func TestAClientRefusesACostlyCertificate(t *testing.T) {
-	client := serveStatus(t, &StatusResponse{}, func(s *http.Server, key *sign.PrivateKey) {
-		s.TLSConfig.Certificates = []tls.Certificate{pintest.CostlyCertificate(t, key)}
+	client := serveStatus(t, &StatusResponse{}, func(s *Server, key *sign.PrivateKey) {
+		s.tls.Certificates = []tls.Certificate{pintest.CostlyCertificate(t, key)}
 	})
 	_, err := client.Status(t.Context())
 	if !errors.Is(err, code.Unavailable) || !strings.Contains(err.Error(), pin.ErrLongHandshake.Error()) {
@@ -53,7 +56,7 @@ func TestAClientRefusesACostlyCertificate(t *testing.T) {
 }
 
 func TestAGatewayRefusesACostlyHelloAndServesBrowsersALongCertificate(t *testing.T) {
-	client := serveStatus(t, &StatusResponse{}, func(s *http.Server, key *sign.PrivateKey) {
+	client := serveStatus(t, &StatusResponse{}, func(s *Server, key *sign.PrivateKey) {
 		OpenToBrowsers(s, new(pintest.CostlyCertificate(t, key)), nil)
 	})
 	conn, err := tls.Dial("tcp", client.address, pintest.CostlyHello("h2"))

@@ -45,11 +45,16 @@ func (c *waryCodec) UnmarshalRead(_ context.Context, from io.Reader, response an
 	if _, err := buffer.ReadFrom(from); err != nil {
 		return err
 	}
-	if fields(buffer.Bytes(), m.ProtoReflect().Descriptor()) > maxFields {
+	return decodeResponse(buffer.Bytes(), m)
+}
+
+// decodeResponse copies what it keeps of data.
+func decodeResponse(data []byte, m proto.Message) error {
+	if fields(data, m.ProtoReflect().Descriptor()) > maxFields {
 		return errors.New("the response has too many fields")
 	}
 	// Whoever keeps a part of the response must not keep a liar's padding with it.
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(buffer.Bytes(), m)
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
 }
 
 // fields counts those of a message and of all within it, as far as they are well formed.

@@ -59,7 +59,7 @@ func TestALyingGatewayCannotFillAMembersMemory(t *testing.T) {
 func TestAClientKeepsNoUnknownFields(t *testing.T) {
 	second := &Second{Unix: 7}
 	second.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 1<<16)))
-	client := serveStatus(t, &StatusResponse{Seconds: []*Second{second}}, func(*http.Server, *sign.PrivateKey) {})
+	client := serveStatus(t, &StatusResponse{Seconds: []*Second{second}}, func(*Server, *sign.PrivateKey) {})
 	status, err := client.Status(t.Context())
 	if err != nil {
 		t.Fatal(err)

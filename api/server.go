@@ -2,24 +2,40 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
-	"strconv"
-	"strings"
+	"runtime/debug"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/proto"
 
+	"tidewater.example/sealed/api/internal/frames"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
 )
 
-// protocols are those that both ends offer in the TLS handshake.
-var protocols = []string{"h2", "http/1.1"}
+// The protocols that the TLS handshake chooses among, best first.
+var (
+	httpProtocols = []string{"h2", "http/1.1"}
+	allProtocols  = append([]string{frames.Protocol}, httpProtocols...)
+)
+
+// Limits on time, which are the same for frames and for HTTP.
+const (
+	readTimeout   = 15 * time.Second
+	answerTimeout = 90 * time.Second
+	idleTimeout   = 10 * time.Minute
+	// abortTimeout is what an aborted call has left to finish a read or a write.
+	abortTimeout = 500 * time.Millisecond
+	// acceptPause is the wait after the system has refused a connection, as for want of files.
+	acceptPause = 10 * time.Millisecond
+)
 
 // A Call is what is known of a request before its body is read.
 type Call struct {
@@ -27,65 +43,194 @@ type Call struct {
 	Token     string
 	From      string // the caller's address
 	Size      int    // the most that the body can turn out to be
+
+	exchange exchange
+	conn     *conn
+}
+
+// An exchange is a call's request and response, in frames or in HTTP.
+type exchange interface {
+	ReadBody() error
+	Abort(deadline time.Time)
+}
+
+// ReadBody is for a gate that means to wait before it serves the call. Later calls on the
+// connection may be stuck behind the body until it is read.
+func (c Call) ReadBody() error { return c.exchange.ReadBody() }
+
+// Abort ends the call's context, and soon any read or write that the caller is holding up.
+// It may be called from any goroutine, even after the call has ended.
+func (c Call) Abort() {
+	if c.exchange != nil {
+		c.exchange.Abort(time.Now().Add(abortTimeout))
+	}
+}
+
+// Identify says which member the call's connection serves. Until then, it counts as its network's.
+func (c Call) Identify(member *sign.PublicKey) {
+	if c.conn != nil {
+		c.conn.member.Store(member)
+	}
 }
 
 // A Gate stands before every call. It refuses the call, or returns what serve returns.
+// It must not wait before it does either, except after Call.ReadBody.
 type Gate func(ctx context.Context, call Call, serve func(context.Context) error) error
+
+// A Server takes calls by frames and by Connect on one port, and passes them all through one Gate.
+type Server struct {
+	// Connections may be replaced before Serve, by those of another server in the process.
+	Connections *Connections
+	// PaceHTTP, if it is set, stands before the connections that turn out to speak HTTP.
+	PaceHTTP func(net.Listener) net.Listener
+
+	gate       Gate
+	log        *slog.Logger
+	tls        *tls.Config // nil for plain HTTP
+	methods    *connect.Server
+	procedures map[string]bool
+	frames     frames.Server
+	http       *http.Server
+
+	open  context.Context // ends when the server is closed
+	close context.CancelFunc
+}
 
 // NewServer returns a gateway's server, to be started with Serve.
 // Errors of package code reach the caller intact; others are only logged.
-func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, log *slog.Logger) *http.Server {
-	server := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
-		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-			err := gate(ctx, callOf(ctx, spec), func(ctx context.Context) error { return fromTransport(next(ctx, spec, stream)) })
-			if err == nil {
-				return nil
-			}
-			refusal := toConnect(err)
-			if refusal.Code() == connectCode(code.Internal) {
-				log.Error("failed to answer a call", "procedure", spec.Procedure, "err", err)
-			}
-			return refusal
+func NewServer(key *sign.PrivateKey, service GatewayServiceHandler, gate Gate, log *slog.Logger) *Server {
+	s := &Server{Connections: NewConnections(), gate: gate, log: log, tls: pin.Server(key), methods: connect.NewServer()}
+	s.open, s.close = context.WithCancel(context.Background())
+	s.tls.NextProtos = allProtocols
+	RegisterGatewayServiceHandler(s.methods, service)
+	s.procedures = make(map[string]bool)
+	for spec := range s.methods.Specs() {
+		s.procedures[spec.Procedure] = true
+	}
+	s.frames = frames.Server{
+		Handle: s.handleFrames, MaxRequest: MaxRequest,
+		ReadTimeout: readTimeout, AnswerTimeout: answerTimeout, IdleTimeout: idleTimeout,
+	}
+	s.http = s.newHTTPServer(service)
+	return s
+}
+
+// WithoutFrames has the server offer only Connect, as a proxy would. Call it before Serve.
+func (s *Server) WithoutFrames() { s.tls.NextProtos = httpProtocols }
+
+// Serve takes connections from the listener until the server is closed.
+func Serve(s *Server, listener net.Listener) error {
+	defer s.Close()
+	context.AfterFunc(s.open, func() { listener.Close() })
+	handed := &handoff{conns: make(chan net.Conn), closed: s.open.Done(), address: listener.Addr()}
+	var paced net.Listener = handed
+	if s.PaceHTTP != nil {
+		paced = s.PaceHTTP(handed)
+	}
+	s.http.Handler = weighed(s.http.Handler)
+	go s.http.Serve(paced)
+	for {
+		raw, err := listener.Accept()
+		if temporary, ok := errors.AsType[temporaryError](err); ok && temporary.Temporary() {
+			s.log.Debug("failed to accept a connection", "error", err)
+			time.Sleep(acceptPause)
+			continue
 		}
+		if err != nil {
+			return err
+		}
+		go s.greet(s.Connections.add(raw, s), handed)
+	}
+}
+
+type temporaryError interface {
+	error
+	Temporary() bool
+}
+
+// Close stops the server, and closes its connections.
+func (s *Server) Close() error {
+	s.close()
+	s.Connections.closeAll(s)
+	return s.http.Close()
+}
+
+// greet completes the handshake, and passes the connection to the protocol that it chose.
+func (s *Server) greet(c *conn, handed *handoff) {
+	var ready net.Conn = c
+	if s.tls != nil {
+		secured, err := pin.Accept(s.open, c, s.tls)
+		if err != nil {
+			s.log.Debug("a handshake failed", "error", err)
+			return
+		}
+		if secured.ConnectionState().NegotiatedProtocol == frames.Protocol {
+			s.frames.Serve(withConn(context.Background(), c), secured, func() { c.Close() })
+			return
+		}
+		ready = secured
+	}
+	c.charge(httpWeight)
+	select {
+	case handed.conns <- ready:
+	case <-s.open.Done():
+		c.Close()
+	}
+}
+
+// pass takes a call through the gate, and returns what the caller is told if it fails.
+func (s *Server) pass(ctx context.Context, call Call, serve func(context.Context) error) (refusal *code.Error) {
+	fail := func(err error) {
+		refusal = refusalOf(err)
+		if refusal.Code == code.Internal {
+			s.log.Error("failed to answer a call", "procedure", call.Procedure, "err", err)
+		}
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	call.conn.called()
+	call.From = call.conn.from
+	err := s.gate(ctx, call, func(ctx context.Context) error {
+		call.conn.calls.Add(1)
+		defer call.conn.calls.Add(-1)
+		return fromTransport(serve(ctx))
 	})
-	RegisterGatewayServiceHandler(server, service)
-	mux := http.NewServeMux()
-	// Nearly every byte is ciphertext or a hash: compression would only cost time.
-	connecthttp.Mount(mux, server, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxRequest))
-	return &http.Server{
-		Handler:        mux,
-		TLSConfig:      pin.Server(key),
-		ReadTimeout:    15 * time.Second,
-		WriteTimeout:   90 * time.Second,
-		IdleTimeout:    10 * time.Minute,
-		ConnState:      (&lobby{most: maxConnections}).note,
-		MaxHeaderBytes: 8 << 10,
-		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          250,
-			MaxReadFrameSize:              128 << 10,
-			MaxReceiveBufferPerConnection: 2 << 20,
-			MaxReceiveBufferPerStream:     256 << 10,
-			WriteByteTimeout:              30 * time.Second,
-		},
+	if err != nil {
+		fail(err)
 	}
+	return refusal
 }
 
-func callOf(ctx context.Context, spec connect.Spec) Call {
-	info, _ := connect.CallInfoForServerContext(ctx)
-	header := info.RequestHeader()
-	call := Call{Procedure: spec.Procedure, From: info.PeerAddr, Token: strings.TrimPrefix(header.Get("Authorization"), bearer), Size: MaxRequest}
-	if size, err := strconv.Atoi(header.Get("Content-Length")); err == nil && size > 0 {
-		call.Size = min(size, MaxRequest)
+func (s *Server) handleFrames(ctx context.Context, r *frames.Request) *code.Error {
+	if !s.procedures[r.Procedure] { // the gate has no weight for it, and metrics must not name it
+		return &code.Error{Code: code.Unavailable, Message: "the gateway has no such procedure"}
 	}
-	return call
+	call := Call{Procedure: r.Procedure, Token: r.Token, Size: min(r.Size, MaxRequest), exchange: r, conn: connOf(ctx)}
+	return s.pass(ctx, call, func(ctx context.Context) error {
+		return s.methods.Call(ctx, r.Procedure, nil, &framesStream{ctx, r})
+	})
 }
 
-// Serve runs a server of NewServer until it is closed, over TLS unless it has no TLSConfig.
-func Serve(server *http.Server, listener net.Listener) error {
-	if server.TLSConfig == nil {
-		return server.Serve(listener)
-	}
-	server.TLSConfig.NextProtos = slices.Clone(protocols)
-	return server.Serve(pin.NewListener(listener, server.TLSConfig.Clone()))
+// A framesStream is a connect.ServerStream of one request and one response.
+type framesStream struct {
+	ctx     context.Context
+	request *frames.Request
 }
+
+func (s *framesStream) Receive(request any) error {
+	return s.request.Decode(func(data []byte) error {
+		if err := proto.Unmarshal(data, request.(proto.Message)); err != nil {
+			return code.Malformed.Errorf("the request: %v", err)
+		}
+		return nil
+	})
+}
+
+func (s *framesStream) Send(response any) error {
+	return s.request.Answer(s.ctx, encoder(response.(proto.Message)))
+}
+
+func (*framesStream) SendHeaders() error { return nil }

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/apitest"
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -27,6 +28,11 @@ import (
 
 // patience is that of every test's Ledger.
 const patience = 100 * time.Millisecond
+
+// overHTTP says whether the fakes offer only Connect. The tests run once with frames and once without.
+var overHTTP bool
+
+func TestMain(m *testing.M) { apitest.BothWays(m, &overHTTP) }
 
 // A fake is a gateway to a World, behind the real server.
 type fake struct {
@@ -63,6 +69,9 @@ func newFake(t testing.TB, w *readtest.World, name string) *fake {
 	key := sign.NewKey()
 	f := &fake{Gateway: client.Gateway{Name: name, Address: listener.Addr().String(), Key: key.Public()}, world: w, calls: map[string]int{}}
 	server := api.NewServer(key, f, f.gate, slog.New(slog.DiscardHandler))
+	if overHTTP {
+		server.WithoutFrames()
+	}
 	f.stop = server.Close
 	go api.Serve(server, listener)
 	t.Cleanup(func() { server.Close() })
@@ -149,6 +158,9 @@ func (f *fake) gate(ctx context.Context, call api.Call, serve func(context.Conte
 	f.calls[call.Procedure]++
 	f.mu.Unlock()
 	if gate := f.get().gate; gate != nil {
+		if err := call.ReadBody(); err != nil { // since the vice may wait
+			return err
+		}
 		if err := gate(ctx, call.Procedure); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"hash/maphash"
 	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -168,6 +167,7 @@ func (d *door) enter(call api.Call, now time.Time) (*visit, error) {
 func (d *door) caller(call api.Call, now time.Time) (*account, *admission.Room, error) {
 	member, err := d.members.authenticate(call.Token, now)
 	if err == nil {
+		call.Identify(&member.key)
 		return member, &d.questions, nil
 	}
 	if needsNoToken(call.Procedure) {
@@ -182,10 +182,7 @@ func needsNoToken(procedure string) bool {
 
 // stranger returns the account of an IPv4 address, or of an IPv6 network.
 func (d *door) stranger(address string) *account {
-	from, _ := netip.ParseAddrPort(address) // any other kind of address counts as zero
-	ip := from.Addr().Unmap()
-	network, _ := ip.Prefix(min(ip.BitLen(), 56))
-	return &d.strangers[maphash.Comparable(d.seed, network)%uint64(len(d.strangers))]
+	return &d.strangers[maphash.Comparable(d.seed, api.Network(address))%uint64(len(d.strangers))]
 }
 
 func (v *visit) leave() {

@@ -49,14 +49,15 @@ type Config struct {
 
 type gateway struct {
 	Config
-	verifier   *ledger.Verifier
-	members    *members
-	door       *door
-	recent     *recent
-	metrics    *metrics
-	posts      posts
-	nodes      listedNodes
-	challenges *challenges.Batcher[*attest.TipProof]
+	verifier    *ledger.Verifier
+	members     *members
+	door        *door
+	connections *api.Connections
+	recent      *recent
+	metrics     *metrics
+	posts       posts
+	nodes       listedNodes
+	challenges  *challenges.Batcher[*attest.TipProof]
 
 	sitting  atomic.Pointer[epoch] // nil until the first block has been seen
 	started  chan struct{}         // closed when it has
@@ -86,7 +87,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	g := &gateway{
 		Config: c, verifier: ledger.NewVerifier(c.Genesis),
 		recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
-		challenges: challenges.NewBatcher[*attest.TipProof](),
+		challenges: challenges.NewBatcher[*attest.TipProof](), connections: api.NewConnections(),
 	}
 	g.members = &members{genesis: c.Genesis, path: c.Roster, log: c.Log, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
 	g.door = newDoor(g.members)
@@ -194,6 +195,7 @@ func (g *gateway) keepHouse(ctx context.Context) {
 			g.metrics.minute.turn(now)
 			g.metrics.roster.Set(float64(g.members.roster.Load().Number))
 			g.metrics.throttled.Set(float64(g.door.sweep(now)))
+			g.metrics.connections.Set(float64(g.connections.Count()))
 			g.members.refresh()
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,11 +23,13 @@ type Browsers struct {
 // a member gains no share by using two.
 func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.GatewayServiceHandler) error {
 	servers, ctx := errgroup.WithContext(ctx)
-	start := func(whom string, server *http.Server, listener net.Listener) {
+	start := func(whom string, server *api.Server, listener net.Listener) {
+		server.Connections = g.connections
+		server.PaceHTTP = func(l net.Listener) net.Listener { return newTurnstile(l, &g.door.trades) }
 		context.AfterFunc(ctx, func() { server.Close() })
 		g.Log.Info("serving "+whom, "address", listener.Addr().String())
 		servers.Go(func() error {
-			err := api.Serve(server, newTurnstile(listener, &g.door.trades))
+			err := api.Serve(server, listener)
 			if ctx.Err() == nil {
 				return fmt.Errorf("serving %s: %w", whom, err)
 			}

@@ -26,7 +26,7 @@ type metrics struct {
 	unsaved, window, throttled, dealersUp   prometheus.Gauge
 	height, epoch, blockTime, ready, roster prometheus.Gauge
 
-	readWindow prometheus.Gauge
+	readWindow, connections prometheus.Gauge
 
 	minute minute
 }
@@ -60,6 +60,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		unsaved:       gauge("unsaved", "Places taken by unsaved trades."),
 		window:        gauge("window", "Places for unsaved trades."),
 		readWindow:    gauge("read_window", "Places for reads of single trades."),
+		connections:   gauge("connections", "Open connections of members and strangers."),
 		throttled:     gauge("throttled_members", "Members turned away for bad shares."),
 		dealersUp:     gauge("dealers_up", "Dealers within reach."),
 		ready:         gauge("ready", "Whether a quorum of dealers that have keys is within reach."),

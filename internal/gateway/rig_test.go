@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/apitest"
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
@@ -35,6 +36,20 @@ type rig struct {
 }
 
 const rigMembers = 40
+
+// overHTTP says which way in the members take. The tests run once for each.
+var overHTTP bool
+
+func TestMain(m *testing.M) { apitest.BothWays(m, &overHTTP) }
+
+// connect returns a client that takes the way in which is being tested.
+func connect(a api.Audience, address string) *api.Client {
+	c := api.NewClient(a, address)
+	if overHTTP {
+		c.WithoutFrames()
+	}
+	return c
+}
 
 func newRig(t *testing.T, n quorum.Size) *rig {
 	r := newIdleRig(t, n)
@@ -78,7 +93,7 @@ func (r *rig) startGatewayOn(network peer.Network) *api.Client {
 			r.t.Error(err)
 		}
 	})
-	c := api.NewClient(api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
+	c := connect(api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
 	r.t.Cleanup(func() { running.Wait(); c.Close() })
 	r.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
 	return c

@@ -145,7 +145,7 @@ func (a *aged) start() *api.Client {
 	key := sign.NewKey()
 	var running sync.WaitGroup
 	running.Go(func() { serve(a.ctx, Config{Genesis: a.genesis, Key: key, Roster: a.roster, Network: a}, listener) })
-	c := api.NewClient(api.Audience{Ledger: a.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
+	c := connect(api.Audience{Ledger: a.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
 	a.t.Cleanup(func() { running.Wait(); c.Close() })
 	a.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
 	return c

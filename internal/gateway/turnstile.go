@@ -21,10 +21,11 @@ const (
 	turnstileLimit = 8 * time.Second
 )
 
-// A turnstile is a listener that takes no new connection while the gateway is
-// behind with those that it has. Go knows no priorities: if every call became a
-// goroutine on arrival, acks, blocks and the door's own ticks would queue behind
-// tens of thousands of them, each holding its memory.
+// A turnstile is a listener that takes no new HTTP connection while the gateway is
+// behind with those that it has. HTTP makes a goroutine of every call on arrival, and
+// Go knows no priorities: acks, blocks and the door's own ticks would queue behind
+// tens of thousands of them, each holding its memory. Connections of frames do not pass
+// it, because they read the next call only when the last has been admitted or refused.
 //
 // Open connections are left alone. Pacing their reads would hold up the bodies
 // of trades that have been let in.

@@ -37,6 +37,9 @@ type Limited struct {
 // Limit returns conn with a limit on the bytes that it reads.
 func Limit(conn net.Conn, bytes int) *Limited { return &Limited{Conn: conn, left: bytes} }
 
+// NetConn returns the connection beneath.
+func (c *Limited) NetConn() net.Conn { return c.Conn }
+
 // Lift ends the limit. It must not run at the same time as Read.
 func (c *Limited) Lift() { c.lifted = true }
 
@@ -65,54 +68,35 @@ func (d Dialer) open(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // Dial is [Dialer.Dial] over TCP.
-func Dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+func Dial(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
 	return Dialer(nil).Dial(ctx, address, config)
 }
 
 // Dial connects, and completes a handshake that reads at most FromServer bytes.
-// The connection is a *tls.Conn.
-func (d Dialer) Dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+func (d Dialer) Dial(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
 	raw, err := d.open(ctx, address)
 	if err != nil {
 		return nil, err
 	}
+	config = config.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address) // a proxy may route by it
+	limited := Limit(raw, FromServer)
+	return shake(ctx, tls.Client(limited, config), limited)
+}
+
+// Accept completes a server's handshake, which reads at most FromClient bytes. It closes raw if that fails.
+func Accept(ctx context.Context, raw net.Conn, config *tls.Config) (*tls.Conn, error) {
+	limited := Limit(raw, FromClient)
+	return shake(ctx, tls.Server(limited, config), limited)
+}
+
+func shake(ctx context.Context, conn *tls.Conn, limited *Limited) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	config = config.Clone()
-	config.ServerName, _, _ = net.SplitHostPort(address) // well formed, since it was dialled
-	limited := Limit(raw, FromServer)
-	conn := tls.Client(limited, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
-		raw.Close()
+		limited.Close()
 		return nil, err
 	}
 	limited.Lift()
 	return conn, nil
-}
-
-// NewListener is tls.NewListener, but reads at most FromClient bytes of a client's hellos.
-// It is for package http, which does not say when a handshake is over. The config must
-// ask for no client certificate, and its VerifyConnection is not used.
-func NewListener(inner net.Listener, config *tls.Config) net.Listener {
-	return listener{inner, config}
-}
-
-type listener struct {
-	net.Listener
-	config *tls.Config
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	raw, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	limited, config := Limit(raw, FromClient), l.config.Clone()
-	config.SessionTicketsDisabled = true // each copy of the config would have ticket keys of its own
-	// Only the client's Finished message comes after this call, and it is a single hash.
-	config.VerifyConnection = func(tls.ConnectionState) error {
-		limited.Lift()
-		return nil
-	}
-	return tls.Server(limited, config), nil
 }

@@ -1,0 +1,238 @@
+package frames
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A connection that is in use is looked at this often. If the server has said nothing
+	// since the last look it is pinged, and after maxSilence such looks it is given up.
+	watchInterval = 5 * time.Second
+	maxSilence    = 3
+	// idleTimeout is well below a server's, so that no call meets the server's closing.
+	idleTimeout = 5 * time.Minute
+)
+
+var (
+	errSilent   = errors.New("the server has stopped answering")
+	errTooLarge = errors.New("the answer is too large")
+)
+
+// A Client is the calling end of one connection. It is safe for concurrent use.
+type Client struct {
+	conn      net.Conn
+	hangUp    func()
+	maxAnswer int
+	out       writer
+	watchdog  *time.Timer
+
+	mu      sync.Mutex
+	calls   map[uint32]*call
+	last    uint32 // the number of the latest call
+	err     error  // that ended the connection
+	watched bool   // the watchdog runs at the watchInterval, and not the idleTimeout
+	heard   bool   // since the watchdog last looked
+	silence int    // looks in a row that found nothing heard
+}
+
+// A call's fields belong to the goroutine that reads, until that has set done.
+type call struct {
+	wake    context.CancelFunc
+	answer  []byte
+	scratch *scratch // that answer began in, if it did
+	err     error
+	done    bool // under the client's lock
+}
+
+// NewClient makes calls on conn, and takes answers of up to maxAnswer bytes. It calls
+// hangUp, which must close the connection, when that has failed or has long been idle.
+func NewClient(conn net.Conn, maxAnswer int, hangUp func()) *Client {
+	c := &Client{conn: conn, hangUp: hangUp, maxAnswer: maxAnswer, calls: make(map[uint32]*call)}
+	c.out = newWriter(conn, c.end)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watchdog = time.AfterFunc(idleTimeout, c.watch)
+	go func() { c.end(c.read()) }()
+	return c
+}
+
+// Close ends the connection, and any calls on it.
+func (c *Client) Close() { c.end(net.ErrClosed) }
+
+// Call returns the context's error, the server's refusal as a *code.Error, or what went wrong on the way.
+func (c *Client) Call(ctx context.Context, procedure, token string, encode Encoder, decode Decoder) error {
+	if len(procedure) > math.MaxUint8 || len(token) > math.MaxUint8 {
+		return errors.New("the procedure's name or the token is too long")
+	}
+	waiting, wake := context.WithCancel(ctx)
+	defer wake()
+	mine := &call{wake: wake}
+	id, err := c.begin(mine)
+	if err != nil {
+		return err
+	}
+	err = c.request(waiting, id, procedure, token, encode)
+	sent := err == nil
+	if sent {
+		<-waiting.Done()
+	}
+
+	c.mu.Lock()
+	delete(c.calls, id)
+	done, broken := mine.done, c.err
+	c.mu.Unlock()
+	switch {
+	case done && mine.err != nil:
+		return mine.err
+	case done:
+		err = decode(mine.answer)
+		if mine.scratch != nil {
+			scratches.Put(mine.scratch)
+		}
+		return err
+	case broken != nil:
+		return broken
+	case sent:
+		c.out.add(math.MaxInt, header{kind: kindCancel, call: id}, "", nil)
+		return ctx.Err()
+	}
+	return err
+}
+
+func (c *Client) begin(mine *call) (id uint32, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return 0, c.err
+	}
+	if !c.watched {
+		c.watched, c.heard = true, false
+		c.watchdog.Reset(watchInterval)
+	}
+	c.last++
+	c.calls[c.last] = mine
+	return c.last, nil
+}
+
+func (c *Client) request(ctx context.Context, id uint32, procedure, token string, encode Encoder) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	buffer := scratches.Get().(*scratch)
+	defer scratches.Put(buffer)
+	body, err := encode(buffer[:0])
+	if err != nil {
+		return err
+	}
+	h := header{kind: kindRequest, procedure: uint8(len(procedure)), token: uint8(len(token)), call: id}
+	return c.out.send(ctx, h, procedure+token, body)
+}
+
+func (c *Client) read() error {
+	var buffer [headerSize]byte
+	for {
+		if _, err := io.ReadFull(c.conn, buffer[:]); err != nil {
+			return err
+		}
+		if err := c.take(parseHeader(&buffer)); err != nil {
+			return err
+		}
+	}
+}
+
+// take reads the rest of one frame. An answer grows only as its bytes arrive.
+func (c *Client) take(h header) error {
+	if h.kind < kindPart || h.kind > kindPong || h.procedure != 0 || h.token != 0 || h.size > maxPart {
+		return errProtocol
+	}
+	c.mu.Lock()
+	c.heard = true
+	to := c.calls[h.call]
+	c.mu.Unlock()
+	size := int(h.size)
+	if to == nil || h.kind == kindPong {
+		_, err := io.CopyN(io.Discard, c.conn, int64(size))
+		return err
+	}
+
+	switch {
+	case h.kind == kindRefusal:
+		to.answer = nil
+	case len(to.answer)+size > c.maxAnswer:
+		return errTooLarge
+	case to.answer == nil && size <= len(scratch{}):
+		to.scratch = scratches.Get().(*scratch)
+		to.answer = to.scratch[:0]
+	}
+	have := len(to.answer)
+	if have+size > cap(to.answer) {
+		to.answer = slices.Grow(to.answer, max(size, min(have, c.maxAnswer-have))) // append would grow by a quarter, and copy five times as much
+	}
+	to.answer = to.answer[:have+size]
+	if _, err := io.ReadFull(c.conn, to.answer[have:]); err != nil || h.kind == kindPart {
+		return err
+	}
+	if h.kind == kindRefusal {
+		to.err = decodeRefusal(to.answer)
+	}
+	c.mu.Lock()
+	delete(c.calls, h.call)
+	to.done = true
+	c.mu.Unlock()
+	to.wake()
+	return nil
+}
+
+// watch finds a connection that has died without a word, or has been idle for long.
+func (c *Client) watch() {
+	if err := c.look(); err != nil {
+		c.end(err)
+	}
+}
+
+func (c *Client) look() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.watched || c.err != nil {
+		return net.ErrClosed
+	}
+	c.silence++
+	if c.heard {
+		c.heard, c.silence = false, 0
+	}
+	switch {
+	case c.silence == maxSilence:
+		return errSilent
+	case c.silence == 1:
+		c.out.add(math.MaxInt, header{kind: kindPing}, "", nil)
+	case c.silence == 0 && len(c.calls) == 0:
+		c.watched = false
+		c.watchdog.Reset(idleTimeout)
+		return nil
+	}
+	c.watchdog.Reset(watchInterval)
+	return nil
+}
+
+func (c *Client) end(err error) {
+	c.mu.Lock()
+	first := c.err == nil
+	if first {
+		c.err = err
+		c.watchdog.Stop()
+		for _, waiting := range c.calls {
+			waiting.wake()
+		}
+	}
+	c.mu.Unlock()
+	if first {
+		c.hangUp()
+	}
+}
