@@ -2,6 +2,7 @@ package order
 
 import (
 	"encoding/binary"
+	"reflect"
 
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
@@ -47,6 +48,20 @@ func EpochOf(msg []byte) uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(msg[1:])
+}
+
+// KindOf names what a message holds, such as "prevote" or "proposal", for tools that watch or disturb traffic.
+func KindOf(msg []byte) string {
+	var m message
+	if wire.Unmarshal(msg, &m) != nil {
+		return "junk"
+	}
+	if v, ok := m.payload.(*votes); ok && v.kind == seal.Prevote {
+		return "prevote"
+	} else if ok {
+		return "precommit"
+	}
+	return reflect.TypeOf(m.payload).Elem().Name()
 }
 
 func encode(epoch, height uint64, p payload) []byte { return wire.Marshal(&message{epoch, height, p}) }

@@ -1,0 +1,116 @@
+//go:build !race
+
+package search_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/lab/search"
+)
+
+// Each trial has a process of its own, which is this program again. So a panic or a deadlock
+// is one more outcome, and the trial can seed crypto/rand and keep to one thread.
+
+const (
+	planVariable = "SEALED_SEARCH_PLAN"
+	outcomeMark  = "\nOUTCOME "
+
+	// trialTimeout ends a trial that works without end while simulated time stands still.
+	trialTimeout = 30 * time.Minute
+)
+
+// A pool has one place for each trial that may run at once.
+type pool chan struct{}
+
+type result struct {
+	search.Outcome
+	cpu time.Duration
+}
+
+func (p pool) try(plan search.Plan) (r result) {
+	p <- struct{}{}
+	defer func() { <-p }()
+	died := func(err error, output []byte) result {
+		return result{Outcome: search.Outcome{Broken: "died", Detail: fmt.Sprintf("%v\n%.100000s", err, output), Plan: plan}}
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return died(err, nil)
+	}
+	// CometBFT syncs its log to a real file, which costs nothing in memory.
+	dir, err := os.MkdirTemp("/dev/shm", "sealed-search")
+	if err != nil {
+		dir, err = os.MkdirTemp("", "sealed-search")
+	}
+	if err != nil {
+		return died(err, nil)
+	}
+	defer os.RemoveAll(dir)
+
+	ctx, cancel := context.WithTimeout(context.Background(), trialTimeout)
+	defer cancel()
+	trial := exec.CommandContext(ctx, program, "-test.run=^TestTrial$", "-story="+*story)
+	trial.Env = append(os.Environ(), planVariable+"="+plan.String(), "TMPDIR="+dir, "GOTMPDIR="+dir, "GOMAXPROCS=1", "GOGC=200")
+	trial.Cancel = func() error { return trial.Process.Signal(syscall.SIGQUIT) } // it prints its goroutines
+	output, err := trial.CombinedOutput()
+	told, outcome, _ := bytes.Cut(output, []byte(outcomeMark))
+	if json.NewDecoder(bytes.NewReader(outcome)).Decode(&r.Outcome) != nil {
+		return died(err, output)
+	}
+	if *story != "" {
+		os.Stdout.Write(told)
+	}
+	r.cpu = trial.ProcessState.UserTime() + trial.ProcessState.SystemTime()
+	return r
+}
+
+// TestTrial is the process of one trial.
+func TestTrial(t *testing.T) {
+	var plan search.Plan
+	if json.Unmarshal([]byte(os.Getenv(planVariable)), &plan) != nil {
+		t.Skip("TestSearch runs this")
+	}
+	var heartbeats atomic.Uint64
+	go watchForDeadlock(&heartbeats)
+	hooks := search.Hooks{Heartbeat: func() { heartbeats.Add(1) }, Done: func(o search.Outcome) {
+		text, _ := json.Marshal(o)
+		fmt.Printf("%s%s\n", outcomeMark, text)
+		syscall.Exit(0)
+	}}
+	if *story != "" {
+		hooks.Story, hooks.Logged = os.Stdout, strings.Split(*story, ",")
+	}
+	search.Try(t, plan, hooks)
+}
+
+// watchForDeadlock ends a process in which neither simulated time nor work goes on. That is a
+// deadlock, or a goroutine that sleeps while it holds a mutex that another waits for.
+func watchForDeadlock(heartbeats *atomic.Uint64) {
+	const patience = 30 // in seconds
+	work := func() time.Duration {
+		var usage syscall.Rusage
+		syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	for {
+		beats, worked := heartbeats.Load(), work()
+		for range patience {
+			time.Sleep(time.Second) // in steps, so that a process that was starved is not taken for idle
+		}
+		if heartbeats.Load() == beats && work()-worked < 50*time.Millisecond {
+			debug.SetTraceback("all")
+			panic("simulated time has stopped: look for a goroutine that waits for a mutex")
+		}
+	}
+}

@@ -1,0 +1,187 @@
+//go:build !race
+
+package search_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/lab/search"
+)
+
+var (
+	seedsFlag = flag.String("seeds", "1-4", "the seeds to try: one, a range such as 1-100, or \"new\" for endless ones from a random start")
+	seatsFlag = flag.String("seats", "4,7,10", "the sizes of committee that a seed draws from")
+	timeLimit = flag.Duration("for", 0, "begin no trial after this long")
+	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many trials run at once, each on one core")
+	stopAt    = flag.String("until", "", "stop at the first failure of one of these checks, separated by commas, or of \"any\"")
+	planFlag  = flag.String("plan", "", "try this plan, as a failure printed it, in place of seeds")
+	times     = flag.Int("times", 1, "how often to try each plan")
+	shrinking = flag.Bool("shrink", false, "shrink each plan that fails")
+	story     = flag.String("story", "", "tell what happens: \"yes\", or also the logs of some processes, as in \"n3,g0\" or \"all\"")
+)
+
+// TestSearch tries plans, and fails if any breaks a promise.
+func TestSearch(t *testing.T) {
+	began, pool := time.Now(), make(pool, *workers)
+	var (
+		running sync.WaitGroup
+		totals  tally
+	)
+	inFlight := make(chan struct{}, *workers)
+	for p := range plans(t) {
+		inFlight <- struct{}{}
+		if *timeLimit > 0 && time.Since(began) > *timeLimit || totals.found(*stopAt) {
+			break
+		}
+		running.Go(func() {
+			defer func() { <-inFlight }()
+			o := pool.try(p)
+			totals.add(o)
+			if o.Broken == "" {
+				return
+			}
+			t.Fail()
+			report("FAILED", o)
+			if *shrinking {
+				report("SHRUNK", pool.shrink(o))
+			}
+		})
+	}
+	running.Wait()
+	fmt.Print(totals.String())
+	if totals.trials > 3 && (totals.lies == 0 || totals.receipts == 0) {
+		t.Error("the trials told no lie, or checked no receipt")
+	}
+}
+
+func report(heading string, o result) {
+	fmt.Printf("%s %s: seed %d, %d seats\n    %s\n    -plan '%v'\n", heading, o.Broken, o.Plan.Seed, o.Plan.Seats, strings.ReplaceAll(o.Detail, "\n", "\n    "), o.Plan)
+}
+
+// plans yields what the flags ask for.
+func plans(t *testing.T) iter.Seq[search.Plan] {
+	var seats []int
+	if err := json.Unmarshal([]byte("["+*seatsFlag+"]"), &seats); err != nil || len(seats) == 0 {
+		t.Fatalf("-seats %q is not a list of numbers", *seatsFlag)
+	}
+	first, last := seedRange(t)
+	draw := func(seed uint64) search.Plan { return search.NewPlan(seed, seats) }
+	if *planFlag != "" {
+		var p search.Plan
+		if err := json.Unmarshal([]byte(*planFlag), &p); err != nil {
+			t.Fatalf("-plan: %v", err)
+		}
+		last, draw = first, func(uint64) search.Plan { return p }
+	}
+	return func(yield func(search.Plan) bool) {
+		for seed := first; seed <= last; seed++ {
+			for range *times {
+				if !yield(draw(seed)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func seedRange(t *testing.T) (first, last uint64) {
+	if *seedsFlag == "new" {
+		first = rand.Uint64N(1e6) * 1e6
+		fmt.Println("seeds from", first)
+		return first, first + 1e9
+	}
+	from, to, _ := strings.Cut(*seedsFlag, "-")
+	first, err := strconv.ParseUint(from, 10, 64)
+	if err == nil {
+		last, err = strconv.ParseUint(cmp.Or(to, from), 10, 64)
+	}
+	if err != nil || last < first {
+		t.Fatalf("-seeds %q is neither a seed, a range nor \"new\"", *seedsFlag)
+	}
+	return first, last
+}
+
+// shrink keeps each simplification with which the same check still fails. A plan
+// does not always replay, so each gets a few tries.
+func (p pool) shrink(o result) result {
+	const tries = 3
+	rejected := make(map[string]bool)
+	for at := 0; ; at++ {
+		simpler := slices.DeleteFunc(o.Plan.Simpler(), func(q search.Plan) bool { return rejected[q.String()] })
+		if len(simpler) == 0 {
+			return o
+		}
+		at %= len(simpler)
+		candidate, results := simpler[at], make(chan result, tries)
+		rejected[candidate.String()] = true
+		for range tries {
+			go func() { results <- p.try(candidate) }()
+		}
+		var failures []result
+		for range tries {
+			if again := <-results; again.Broken == o.Broken {
+				failures = append(failures, again)
+			}
+		}
+		at--
+		// A plan that fails only once in a while is no better for being shorter.
+		if 2*len(failures) > tries {
+			o = failures[0]
+		}
+	}
+}
+
+// A tally sums up trials.
+type tally struct {
+	mu                     sync.Mutex
+	trials                 int
+	broken                 map[string]int
+	slowest                map[string]result // by step
+	cpu, simulated         float64
+	epochs, receipts, lies uint64
+}
+
+func (t *tally) add(r result) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.trials == 0 {
+		t.broken, t.slowest = make(map[string]int), make(map[string]result)
+	}
+	t.trials++
+	t.cpu, t.simulated = t.cpu+r.cpu.Seconds(), t.simulated+r.Seconds
+	t.epochs, t.receipts, t.lies = t.epochs+r.Epochs, t.receipts+r.Receipts, t.lies+r.Lies
+	if r.Broken != "" {
+		t.broken[r.Broken]++
+	} else if r.WaitSeconds > t.slowest[r.Slowest].WaitSeconds {
+		t.slowest[r.Slowest] = r
+	}
+}
+
+func (t *tally) found(checks string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return checks == "any" && len(t.broken) > 0 || slices.ContainsFunc(strings.Split(checks, ","), func(check string) bool { return t.broken[check] > 0 })
+}
+
+func (t *tally) String() string {
+	text := fmt.Sprintf("TOTAL %d trials in %.0f s of CPU: %.0f simulated seconds, %d epochs, %d receipts, %d lies; failures %v\n",
+		t.trials, t.cpu, t.simulated, t.epochs, t.receipts, t.lies, t.broken)
+	for _, step := range slices.Sorted(maps.Keys(t.slowest)) {
+		r := t.slowest[step]
+		text += fmt.Sprintf("    slowest %s: %.1f s, seed %d with %d seats\n", step, r.WaitSeconds, r.Plan.Seed, r.Plan.Seats)
+	}
+	return text
+}

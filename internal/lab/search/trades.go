@@ -1,0 +1,132 @@
+package search
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab/sim"
+	"tidewater.example/sealed/internal/quorum"
+)
+
+// A saved is a trade whose receipt the SDK has verified.
+type saved struct {
+	receipt *client.Receipt
+	body    []byte
+}
+
+// counterparty is the number of the member with whom all others trade.
+const counterparty = 7
+
+func (t *trial) member(i int, l *client.Ledger) *client.Member {
+	return l.Member(t.seed.Keys(devnet.MemberName(i)))
+}
+
+func (t *trial) save(m *client.Member, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	body := fmt.Appendf(nil, "trade %d: 40 kWh at 0.21", t.drafts.Add(1))
+	receipt, err := m.Submit(ctx, t.seed.Keys(devnet.MemberName(counterparty)).Address(), body)
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.saved = append(t.saved, saved{receipt, body})
+	return nil
+}
+
+func (t *trial) feed(f Feed) {
+	m := t.member(1, t.Client(t.lyingGateway()))
+	t.within(time.Hour, func(*view) bool { return t.stage() >= f.From })
+	for i := 0; i < f.Count && t.stage() < Signed; i++ {
+		go t.save(m, 5*time.Second)
+		time.Sleep(ms(f.EveryMs))
+	}
+}
+
+// checkTrades rebuilds every trade that has a receipt, twice.
+func (t *trial) checkTrades() {
+	t.mu.Lock()
+	all := slices.Clone(t.saved)
+	t.mu.Unlock()
+	t.timed("settlement", func() error { return t.settle(all) })
+
+	// Any f+1 honest dealers must do, so each must come to hold its whole column of the history.
+	t.require("columns", Bound, func(v *view) bool {
+		return !slices.ContainsFunc(v.honestDealers(), func(p *sim.Process) bool {
+			s := p.Status()
+			return s.Missing > 0 || s.Height < v.Height
+		})
+	})
+	// A winner that was late has no vault share until a refresh, which the ledger rations.
+	threshold := quorum.Size(t.plan.Seats).Threshold()
+	var kept []*sim.Process
+	t.require("vault shares", Bound, func(v *view) bool {
+		kept = slices.DeleteFunc(v.honestDealers(), func(p *sim.Process) bool { return !p.Status().Vault })
+		return len(kept) >= threshold && v.idle() && v.TipEpoch == v.Epoch
+	})
+	r := generator(t.plan.Seed, "survivors")
+	r.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
+	kept = kept[:threshold]
+	v := t.view.Load()
+	t.say("the only honest nodes left: %s", v.describe(kept))
+	for _, p := range t.Nodes() {
+		if !v.liars[p.Key] && !slices.Contains(kept, p) {
+			p.Crash()
+		}
+	}
+	reader := t.member(counterparty, t.Client()).By(client.VaultRoad)
+	for _, s := range all {
+		t.timed("read", func() error { return t.read(reader, s) })
+	}
+}
+
+// settle streams the whole ledger under a grant, and finds each trade at its receipt's position.
+func (t *trial) settle(all []saved) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	silence := time.AfterFunc(Bound, cancel)
+	defer silence.Stop()
+	unseen := slices.Clone(all)
+	for trade, err := range t.Client().Member(t.seed.Keys(devnet.Settlement)).Settle(ctx, 1, true) {
+		if err != nil {
+			return fmt.Errorf("with %d of %d receipts to go: %w", len(unseen), len(all), err)
+		}
+		silence.Reset(Bound)
+		for _, s := range unseen {
+			if s.receipt.Position == trade.Position {
+				t.compare(s, trade)
+			}
+		}
+		unseen = slices.DeleteFunc(unseen, func(s saved) bool { return s.receipt.Position == trade.Position })
+		if len(unseen) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("the stream ended with %d receipts to go", len(unseen))
+}
+
+func (t *trial) read(m *client.Member, s saved) error {
+	ctx, cancel := context.WithTimeout(t.Context(), Bound)
+	defer cancel()
+	trade, err := m.ReadReceipt(ctx, s.receipt)
+	if err != nil {
+		return fmt.Errorf("position %d, in block %d: %w", s.receipt.Position, s.receipt.Height, err)
+	}
+	t.compare(s, trade)
+	return nil
+}
+
+func (t *trial) compare(s saved, trade *client.Trade) {
+	if trade.ID != s.receipt.ID {
+		t.fail("fork", "position %d has another trade than its receipt says", trade.Position)
+	}
+	if !bytes.Equal(trade.Body, s.body) {
+		t.fail("wrong trade", "position %d was %q, and is read as %q", trade.Position, s.body, trade.Body)
+	}
+}

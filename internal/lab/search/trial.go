@@ -1,0 +1,300 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/lab/sim"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// Bound is how long each step may take on a timely network, beside the liars. It is what
+// the ledger promises after a blackout.
+const Bound = 60 * time.Second
+
+// An Outcome is what one trial showed.
+type Outcome struct {
+	Broken string `json:",omitempty"` // the check that failed, if one did
+	Detail string `json:",omitempty"`
+	Plan   Plan   // with every rule that was drawn
+
+	Slowest     string  // the step that took longest on a timely network
+	WaitSeconds float64 // and how long that was
+
+	Seconds                        float64 // simulated
+	Blocks, Epochs, Receipts, Lies uint64
+}
+
+// Hooks connect a trial to the process that runs it.
+type Hooks struct {
+	// Done takes the outcome and must end the process, because a cluster
+	// that has broken a promise cannot be relied on to stop.
+	Done func(Outcome)
+	// Heartbeat is called whenever some simulated time has passed.
+	Heartbeat func()
+	// Story takes a line for each thing that happens, and the logs of the processes that Logged names.
+	Story  io.Writer
+	Logged []string
+}
+
+type trial struct {
+	*sim.Cluster
+	plan      Plan
+	hooks     Hooks
+	heartbeat func()
+	began     time.Time
+	seed      devnet.Seed
+	rules     *rulebook
+
+	view     atomic.Pointer[view]
+	current  atomic.Int64 // a Stage
+	loss     atomic.Pointer[loss]
+	wiped    atomic.Bool
+	replaced sync.Map
+	lies     atomic.Uint64
+	drafts   atomic.Uint64
+
+	decreeing chan struct{} // held while a decree is on its way, since each names the last
+	decrees   atomic.Int64  // that are not yet ordered
+
+	mu      sync.Mutex
+	saved   []saved
+	outcome Outcome
+}
+
+// Try carries out a plan. It does not return: see [Hooks].
+func Try(t *testing.T, p Plan, h Hooks) {
+	cryptotest.SetGlobalRandom(t, p.Seed)
+	tr := &trial{plan: p, hooks: h, heartbeat: h.Heartbeat, rules: newRulebook(p)}
+	tr.view.Store(&view{StatusReply: &remote.StatusReply{Progress: new(remote.Progress)}, liars: make(map[sign.PublicKey]bool)})
+	sim.Run(t, sim.Options{
+		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Log: tr.log,
+		Latency: func(from, to netip.Addr) time.Duration {
+			return time.Duration(1+generator(p.Seed, from.String()+to.String()).Int64N(int64(ms(p.HopMs)/time.Microsecond))) * time.Microsecond
+		},
+		Wrap: func(ctx context.Context, self *sim.Process, links peer.Network) peer.Network {
+			return filter{links, ctx, self, tr}
+		},
+		Exited: func(p *sim.Process, err error) { tr.fail("exit", "%s stopped by itself: %v", p.Name, err) },
+	}, func(t *testing.T, c *sim.Cluster) {
+		tr.Cluster, tr.began, tr.decreeing = c, time.Now(), make(chan struct{}, 1)
+		var err error
+		tr.seed, err = c.Seed()
+		if err != nil {
+			t.Fatal(err)
+		}
+		tr.found()
+		tr.endure()
+		tr.progress()
+		tr.checkTrades()
+		tr.end("", "")
+	})
+}
+
+func (t *trial) honestGateway() *sim.Process { return t.Gateways[0] }
+func (t *trial) lyingGateway() *sim.Process  { return t.Gateways[1] }
+func (t *trial) stage() Stage                { return Stage(t.current.Load()) }
+func (t *trial) enter(s Stage)               { t.current.Store(int64(s)) }
+
+func (t *trial) found() {
+	for _, p := range slices.Concat(t.Nodes(), t.Gateways) {
+		p.Start()
+	}
+	go (&watcher{trial: t, checked: make(map[*sim.Process]uint64)}).run()
+	t.require("founding", Bound, func(v *view) bool { return v.TipEpoch > 0 })
+}
+
+// endure runs the Faults stage. Trades are sent meanwhile, but need not be saved.
+func (t *trial) endure() {
+	for _, f := range t.plan.Feeds {
+		go t.feed(f)
+	}
+	var striking atomic.Int64
+	for _, e := range t.plan.Events {
+		striking.Add(1)
+		go func() {
+			defer striking.Add(-1)
+			t.strike(e)
+		}()
+	}
+	m := t.member(0, t.Client())
+	for first := true; first || striking.Load() > t.decrees.Load(); first = false {
+		t.save(m, 3*time.Second)
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+// progress requires each thing that the ledger does to happen in time.
+func (t *trial) progress() {
+	t.enter(Trading)
+	m := t.member(0, t.Client())
+	t.trade(m)
+
+	t.enter(Decree)
+	t.require("decree", Bound, func(*view) bool { return t.decrees.Load() == 0 })
+	_, key := t.seed.Keys("auditor").GrantKey()
+	t.requireDecree(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1}})
+
+	// An attempt that began amid the faults may lapse, after two of the ledger's own
+	// waits, and another may have been called. One that is called now may not lapse.
+	const longestAttempt = 2*handover.LapseMs*time.Millisecond + Bound
+	t.await("handover", 2*longestAttempt, (*view).idle)
+	round := t.view.Load().Progress.Round + 1
+	t.enter(Drawing)
+	t.requireDecree(ledger.Decree{Act: ledger.CallRound})
+	t.require("handover", longestAttempt, func(v *view) bool {
+		return v.Round >= round || v.Progress.Round >= round && (v.idle() || v.Progress.Refresh)
+	})
+	closed := t.view.Load()
+	if closed.Round < round {
+		t.fail("lapse", "a draw lapsed on a timely network")
+	}
+
+	t.enter(Closed)
+	t.require("first block", Bound, func(v *view) bool { return v.TipEpoch >= closed.Epoch })
+
+	t.enter(Signed)
+	for _, p := range t.Nodes() {
+		if t.plan.Vanish && !slices.Contains(closed.dealers, p) {
+			p.Crash()
+		}
+	}
+	t.trade(m)
+}
+
+func (t *trial) trade(m *client.Member) {
+	for range 3 {
+		t.timed("trade", func() error { return t.save(m, Bound) })
+	}
+}
+
+func (t *trial) requireDecree(d ledger.Decree) {
+	var ordered atomic.Bool
+	go func() {
+		t.decree(d)
+		ordered.Store(true)
+	}()
+	t.require("decree", Bound, func(*view) bool { return ordered.Load() })
+}
+
+// decree has the authority repeat a decree through the honest gateway until it is ordered.
+func (t *trial) decree(draft ledger.Decree) {
+	t.decrees.Add(1)
+	defer t.decrees.Add(-1)
+	t.decreeing <- struct{}{}
+	defer func() { <-t.decreeing }()
+	number := t.view.Load().Decrees + 1
+	var d *ledger.Decree
+	for !t.within(time.Second, func(v *view) bool {
+		if d == nil || d.Number != number {
+			d, _ = t.Endorsed(draft, v.witness) // the witness may be down, or have gone back
+			if d != nil && d.Number == number {
+				go t.post(d)
+			}
+		}
+		return v.Decrees >= number
+	}) {
+		if d != nil && d.Number == number {
+			go t.post(d)
+		}
+	}
+}
+
+func (t *trial) post(d *ledger.Decree) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	t.Post(ctx, d, t.honestGateway()) // only a block counts
+}
+
+// within reports whether a condition came to hold in time.
+func (t *trial) within(limit time.Duration, holds func(*view) bool) bool {
+	for began := time.Now(); !holds(t.view.Load()); time.Sleep(glance) {
+		if time.Since(began) >= limit {
+			return false
+		}
+	}
+	return true
+}
+
+// await fails a check unless a condition comes to hold in time.
+func (t *trial) await(check string, limit time.Duration, holds func(*view) bool) {
+	if !t.within(limit, holds) {
+		t.fail(check, "not within %v", limit)
+	}
+}
+
+// require is await for a step whose time is reported.
+func (t *trial) require(check string, limit time.Duration, holds func(*view) bool) {
+	t.timed(check, func() error {
+		t.await(check, limit, holds)
+		return nil
+	})
+}
+
+func (t *trial) timed(check string, step func() error) {
+	began := time.Now()
+	t.say("checking: %s", check)
+	if err := step(); err != nil {
+		t.fail(check, "after %v: %v", time.Since(began), err)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if took := time.Since(began).Seconds(); took > t.outcome.WaitSeconds {
+		t.outcome.Slowest, t.outcome.WaitSeconds = check, took
+	}
+}
+
+// fail ends the trial, and says which honest dealers are not in full working order.
+func (t *trial) fail(check, format string, args ...any) {
+	v := t.view.Load()
+	lines := []string{
+		fmt.Sprintf(format, args...),
+		fmt.Sprintf("in stage %d of epoch %d, at block %d of epoch %d; %s", t.stage(), v.Epoch, v.Height, v.TipEpoch, v.Handover),
+		"dealers: " + v.describe(v.dealers),
+	}
+	for _, p := range v.honestDealers() {
+		if s := p.Status(); !s.Voting || !s.Dealing || !s.Vault || s.Missing > 0 || s.Height+2 < v.Height {
+			lines = append(lines, fmt.Sprintf("%s: up %v, votes %v, takes shares %v, has a vault share %v, lacks %d columns, at block %d",
+				p.Name, p.Up(), s.Voting, s.Dealing, s.Vault, s.Missing, s.Height))
+		}
+	}
+	t.end(check, strings.Join(lines, "\n"))
+}
+
+func (t *trial) end(broken, detail string) {
+	t.mu.Lock() // for good, so that there is one outcome
+	o, v := t.outcome, t.view.Load()
+	o.Broken, o.Detail, o.Plan = broken, detail, t.plan
+	o.Plan.Rules, o.Plan.Density = t.rules.all(), nil
+	o.Seconds, o.Blocks, o.Epochs, o.Receipts, o.Lies = time.Since(t.began).Seconds(), v.Height, v.Epoch, uint64(len(t.saved)), t.lies.Load()
+	t.hooks.Done(o)
+}
+
+func (t *trial) say(format string, args ...any) {
+	fmt.Fprintf(cmp.Or(t.hooks.Story, io.Discard), "%8.3f %s\n", time.Since(t.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (t *trial) log(p *sim.Process) *slog.Logger {
+	if !slices.Contains(t.hooks.Logged, p.Name) && !slices.Contains(t.hooks.Logged, "all") {
+		return nil
+	}
+	return slog.New(slog.NewTextHandler(t.hooks.Story, &slog.HandlerOptions{Level: slog.LevelDebug})).With("process", p.Name)
+}
