@@ -2,7 +2,6 @@ package search
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -138,10 +137,10 @@ func (t *trial) lieTo(self *sim.Process, other sign.PublicKey, verb string, m pe
 	if self.IsGateway() {
 		role = "gateway"
 	}
-	kind := fmt.Sprint(role, " ", verb, " ", kindOf(m, data))
-	general, _, _ := strings.Cut(kind, "/")
-	for _, kind := range slices.Compact([]string{kind, general}) {
-		rule, found := t.rules.lookUp(kind)
+	act := role + " " + verb
+	kind := act + " " + kindOf(m, data)
+	for _, covering := range slices.Compact([]string{kind, act + " " + m.Name, act}) {
+		rule, found := t.rules.lookUp(covering)
 		if stage := t.stage(); found && rule.From <= stage && stage < rule.Until && t.among(rule.Peers, v, other) {
 			t.lies.Add(1)
 			return lie{rule, kind, t.rules}

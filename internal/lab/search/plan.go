@@ -26,7 +26,8 @@ type Plan struct {
 	NodeLiar    liar.Name `json:",omitempty"`
 	GatewayLiar liar.Name `json:",omitempty"`
 
-	// Rules are by kind of message, such as "node sends vote/prevote" or "gateway sends deliver".
+	// Rules are by kind of message, such as "node sends vote/prevote" or "gateway calls deliver". The
+	// first that applies is taken: that of the kind, that of "node sends vote", or that of "node sends".
 	Rules map[string]Rule `json:",omitempty"`
 	// Density is the chance, in percent, that a kind with no rule gets one when it is first seen.
 	// It is by the kind's beginning. The plan of an Outcome has those rules, and no Density.
@@ -113,8 +114,8 @@ func NewPlan(seed uint64, seats []int) Plan {
 		Seed: seed, Seats: oneOf(generator(seed, "seats"), seats...), Pool: oneOf(r, 1, 2, 3), HopMs: oneOf(r, 1, 5, 25),
 		Adjacent: r.IntN(2) == 0, LyingStandbys: oneOf(r, 0, 50, 100), Vanish: r.IntN(2) == 0,
 		Density: map[string]int{
-			"node serves": oneOf(r, 20, 50, 80), "node hears": oneOf(r, 0, 0, 20), "node sends": oneOf(r, 0, 20, 50),
-			"node calls": oneOf(r, 0, 0, 20), "gateway": oneOf(r, 0, 20, 50),
+			"node serves ": oneOf(r, 0, 20, 50, 80), "node hears ": oneOf(r, 0, 0, 20), "node sends ": oneOf(r, 0, 20, 50),
+			"node calls ": oneOf(r, 0, 0, 20), "gateway calls ": oneOf(r, 0, 0, 30), "gateway sends ": oneOf(r, 0, 30),
 		},
 		Rules: make(map[string]Rule),
 	}
@@ -126,8 +127,11 @@ func NewPlan(seed uint64, seats []int) Plan {
 		p.GatewayLiar = oneOf(names, liar.Names(liar.Gateway)...)
 	}
 
-	// Most halts need every honest dealer's vote, and a batch that some of them lack. So the two
-	// rules that bring this about are drawn far more often than others.
+	// Most halts need every honest dealer's vote, a batch that some of them lack, and liars that
+	// will not supply it. So the rules that bring this about are drawn far more often than others.
+	if r.IntN(2) == 0 {
+		p.Rules["node serves"] = Rule{Act: oneOf(r, Stall, Stall, Drop), Peers: Peers{Who: "all"}, Until: Never}
+	}
 	if r.IntN(2) == 0 {
 		p.Rules["node sends vote"] = Rule{Act: Drop, Peers: Peers{Who: "all"}, From: oneOf(r, Faults, Trading, Closed), Until: Never}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/sim"
@@ -81,9 +83,14 @@ func (t *trial) checkTrades() {
 		}
 	}
 	reader := t.member(counterparty, t.Client()).By(client.VaultRoad)
-	for _, s := range all {
-		t.timed("read", func() error { return t.read(reader, s) })
-	}
+	t.timed("read", func() error {
+		var reads errgroup.Group
+		reads.SetLimit(8)
+		for _, s := range all {
+			reads.Go(func() error { return t.read(reader, s) })
+		}
+		return reads.Wait()
+	})
 }
 
 // settle streams the whole ledger under a grant, and finds each trade at its receipt's position.

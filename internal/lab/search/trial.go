@@ -57,12 +57,11 @@ type Hooks struct {
 
 type trial struct {
 	*sim.Cluster
-	plan      Plan
-	hooks     Hooks
-	heartbeat func()
-	began     time.Time
-	seed      devnet.Seed
-	rules     *rulebook
+	plan  Plan
+	hooks Hooks
+	began time.Time
+	seed  devnet.Seed
+	rules *rulebook
 
 	view     atomic.Pointer[view]
 	current  atomic.Int64 // a Stage
@@ -83,7 +82,7 @@ type trial struct {
 // Try carries out a plan. It does not return: see [Hooks].
 func Try(t *testing.T, p Plan, h Hooks) {
 	cryptotest.SetGlobalRandom(t, p.Seed)
-	tr := &trial{plan: p, hooks: h, heartbeat: h.Heartbeat, rules: newRulebook(p)}
+	tr := &trial{plan: p, hooks: h, rules: newRulebook(p)}
 	tr.view.Store(&view{StatusReply: &remote.StatusReply{Progress: new(remote.Progress)}, liars: make(map[sign.PublicKey]bool)})
 	sim.Run(t, sim.Options{
 		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Log: tr.log,
@@ -203,18 +202,13 @@ func (t *trial) decree(draft ledger.Decree) {
 	defer func() { <-t.decreeing }()
 	number := t.view.Load().Decrees + 1
 	var d *ledger.Decree
-	for !t.within(time.Second, func(v *view) bool {
-		if d == nil || d.Number != number {
-			d, _ = t.Endorsed(draft, v.witness) // the witness may be down, or have gone back
-			if d != nil && d.Number == number {
-				go t.post(d)
-			}
-		}
-		return v.Decrees >= number
-	}) {
-		if d != nil && d.Number == number {
-			go t.post(d)
-		}
+	t.within(time.Hour, func(v *view) bool {
+		var err error
+		d, err = t.Endorsed(draft, v.witness) // the witness may be down, or have gone back
+		return err == nil && d.Number == number
+	})
+	for ordered := false; !ordered; ordered = t.within(time.Second, func(v *view) bool { return v.Decrees >= number }) {
+		go t.post(d)
 	}
 }
 

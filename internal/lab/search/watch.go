@@ -45,7 +45,7 @@ type watcher struct {
 func (w *watcher) run() {
 	for {
 		time.Sleep(glance)
-		w.heartbeat()
+		w.hooks.Heartbeat()
 		w.look()
 	}
 }
