@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-typescript test-console test-seeds test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -45,6 +45,19 @@ test-seeds:
 	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Heists$$' -heists $$((40 * $(CORES)))
 	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'Storms$$' -seeds 2000
 
+# Whole clusters in simulated time, under liars and faults that fixed seeds draw.
+test-search:
+	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -seeds 1-$$((3 * $(CORES))) -workers $(call each,2)
+
+# The same on new seeds, for as long as one likes: make search FOR=8h ARGS='-seats 22 -shrink'
+FOR = 10m
+search:
+	nice -n 19 go test -count 1 -timeout 0 -v ./internal/lab/search -run 'Search$$' -seeds new -for $(FOR) $(ARGS)
+
+# The search must find each of the bugs that this plants. Run it after changing the search.
+test-search-planted:
+	go test -count 1 -timeout 2h -v ./internal/lab/planted -run SearchFinds -planted
+
 # The five fault workloads on 128 nodes, for their safety checks. A small machine skips them, and says so.
 test-workloads:
 	go test -count 1 -timeout 40m -v ./cmd/sealed-lab -run 'Workloads$$' -workloads
@@ -59,7 +72,7 @@ test-typescript:
 
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:
-	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -skip Flaw -planted
+	go test -count 1 -parallel $(call each,5) -timeout 30m ./internal/lab/planted -skip 'Flaw|SearchFinds' -planted
 
 # The tests of node keys must catch each rule that this takes out. Run it after changing them or the ratchet.
 test-keys-planted:

@@ -123,6 +123,9 @@ func NewPlan(seed uint64, seats []int) Plan {
 	if names := generator(seed, "liars"); r.IntN(2) == 0 {
 		p.NodeLiar = oneOf(names, liar.Names(liar.Nothing, liar.Seat, liar.Handover)...)
 	}
+	if p.NodeLiar == "boaster" {
+		p.Pool = 1 // it locks its node out, so that node must never have to turn honest
+	}
 	if names := generator(seed, "gateway liars"); r.IntN(3) == 0 {
 		p.GatewayLiar = oneOf(names, liar.Names(liar.Gateway)...)
 	}
