@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"tidewater.example/sealed/internal/cli"
@@ -50,7 +52,7 @@ type workloadFlags struct {
 	Scale    float64 `default:"1" help:"Multiplies the workload's rates."`
 	Seed     *uint64 `placeholder:"N" help:"Replaces the workload's seed."`
 
-	SafetyOnly bool `help:"Waive the limit on waits, and let twins and spoilers find no occasion to lie."`
+	SafetyOnly bool `help:"Waive the limits on waits and on settlement's lag, and let twins and spoilers find no occasion to lie."`
 }
 
 // experiment returns one that lacks only its cluster.
@@ -72,7 +74,7 @@ func (f *workloadFlags) experiment() (*lab.Experiment, error) {
 type shapeFlags struct {
 	Nodes    int           `placeholder:"N" help:"Ledger nodes. The default is as many as dealers."`
 	Dealers  int           `default:"64" help:"Seats on the committee."`
-	Gateways int           `placeholder:"N" help:"Gateways. The default is 2, or one for each of their machines."`
+	Gateways int           `placeholder:"N" help:"Gateways. The default is 2, one for each of their machines, or as many as real clients need."`
 	Round    time.Duration `default:"15m" help:"How long a committee sits."`
 }
 
@@ -84,6 +86,10 @@ func (f *shapeFlags) Validate() error { return f.options(0).Check() }
 
 type profileFlag struct {
 	Profiles string `placeholder:"DIR" help:"Write a CPU profile of one process in each role here."`
+}
+
+type clientsFlag struct {
+	RealClients bool `help:"Give each controller its own SDK client, caches and connections, warm before the clock starts."`
 }
 
 type reportFlag struct {
@@ -108,10 +114,38 @@ type runCommand struct {
 	workloadFlags
 	shapeFlags
 	profileFlag
+	clientsFlag
 	reportFlag
-	Dir  string `placeholder:"DIR" help:"A new folder for the cluster. The default is among the system's temporary files."`
-	Keep bool   `help:"Leave the cluster's folder, with its logs and data."`
-	Taps bool   `default:"true" negatable:"" help:"Capture disks, keys and a sample of the traffic, to check durability and secrecy."`
+	Parts int    `placeholder:"N" help:"Processes that send trades. The default is this one alone, or as many as real clients need."`
+	Dir   string `placeholder:"DIR" help:"A new folder for the cluster. The default is among the system's temporary files."`
+	Keep  bool   `help:"Leave the cluster's folder, with its logs and data."`
+	Taps  bool   `default:"true" negatable:"" help:"Capture disks, keys and a sample of the traffic, to check durability and secrecy."`
+}
+
+func (c *runCommand) Validate() error {
+	if c.Parts < 0 {
+		return errors.New("--parts must be 1 or more")
+	}
+	return c.shapeFlags.Validate()
+}
+
+// partCommands returns a command for each part of the load, unless this process makes it all.
+func (c *runCommand) partCommands(cluster *devnet.Cluster) (commands []*exec.Cmd) {
+	if c.Parts == 1 {
+		return nil
+	}
+	for part := range c.Parts {
+		cmd := exec.Command(cluster.Command[0], "load", "--on-cue", "--no-settle", "--dir="+cluster.Dir, "--workload="+c.Workload, "--profiles="+c.Profiles,
+			fmt.Sprint("--scale=", c.Scale), fmt.Sprint("--real-clients=", c.RealClients), fmt.Sprint("--parts=", c.Parts), fmt.Sprint("--part=", part))
+		if c.Seed != nil {
+			cmd.Args = append(cmd.Args, fmt.Sprint("--seed=", *c.Seed))
+		}
+		// Each part gets twice its share of the cores, as the cluster's processes do.
+		threads := min(runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/c.Parts))
+		cmd.Env, cmd.Stderr = append([]string{fmt.Sprint("GOMAXPROCS=", threads)}, os.Environ()...), os.Stderr
+		commands = append(commands, cmd)
+	}
+	return commands
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -119,6 +153,13 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.RealClients = c.RealClients
+	least := lab.Plan{LoadParts: 1}
+	if c.RealClients {
+		least = lab.PlanFor(e.Workload)
+		c.Gateways = cmp.Or(c.Gateways, max(2, least.Gateways))
+	}
+	c.Parts = cmp.Or(c.Parts, least.LoadParts)
 	dir := cmp.Or(c.Dir, filepath.Join(os.TempDir(), "sealed-lab-"+rand.Text()[:8]))
 	if e.Cluster, err = devnet.Create(dir, c.options(e.Workload.Controllers)); err != nil {
 		return err
@@ -129,13 +170,17 @@ func (c *runCommand) Run(ctx context.Context) error {
 		defer os.RemoveAll(dir)
 	}
 	defer e.Cluster.Close()
+	if err := e.Fits(c.Parts); err != nil {
+		return err
+	}
+	parts := c.partCommands(e.Cluster)
 	e.Cluster.Command = append(e.Cluster.Command, fmt.Sprint("--parent=", os.Getpid()))
 	if e.Profiles = c.Profiles; c.Taps {
 		if err := lab.Tap(e.Cluster, e.Cluster.Processes, e.TapEvery()); err != nil {
 			return err
 		}
 	}
-	r, err := e.Run(ctx)
+	r, err := e.Run(ctx, parts...)
 	if err != nil {
 		return err
 	}

@@ -98,6 +98,8 @@ func (c *waitCommand) Run(ctx context.Context) error {
 type loadCommand struct {
 	experimentFlags
 	profileFlag
+	clientsFlag
+	OnCue  bool  `hidden:"" help:"Take the start from the run that began this process."`
 	Start  int64 `placeholder:"UNIX" help:"When all parts begin, in seconds since 1970. One part alone needs none."`
 	Parts  int   `default:"1" help:"How many parts send trades."`
 	Part   int   `help:"Which part this is, from 0. The number of parts itself names one that sends nothing."`
@@ -108,7 +110,7 @@ func (c *loadCommand) Validate() error {
 	switch {
 	case c.Parts < 1 || c.Part < 0 || c.Part > c.Parts:
 		return errors.New("--part must be from 0 to --parts, which must be 1 or more")
-	case c.Start == 0 && (c.Parts > 1 || c.Part > 0):
+	case c.Start == 0 && !c.OnCue && (c.Parts > 1 || c.Part > 0):
 		return errors.New("several parts need a common --start")
 	}
 	return nil
@@ -123,7 +125,10 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		part.Start = time.Unix(c.Start, 0)
 	}
 	return c.with(func(e *lab.Experiment) error {
-		e.Profiles = c.Profiles
+		e.Profiles, e.RealClients = c.Profiles, c.RealClients
+		if c.OnCue {
+			return e.LoadOnCue(ctx, part, os.Stdin, os.Stdout)
+		}
 		return printRecord(e.Load(ctx, part))
 	})
 }
@@ -173,13 +178,14 @@ type checkCommand struct {
 	experimentFlags
 	reportFlag
 	SettleOnce bool     `help:"Do not rebuild every trade a second time after the faults."`
+	Unmetered  bool     `help:"Pass a run although some machines have no meter's record. It then reports no costs of nodes or gateways."`
 	Outside    string   `placeholder:"FILE" help:"The IDs of trades that another tool saved beside the load, one a line. Each must be on the ledger."`
 	Records    []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
 	return c.with(func(e *lab.Experiment) (err error) {
-		e.SettleOnce = c.SettleOnce
+		e.SettleOnce, e.Unmetered = c.SettleOnce, c.Unmetered
 		if c.Outside != "" {
 			if e.Outside, err = lab.ReadIDs(c.Outside); err != nil {
 				return err

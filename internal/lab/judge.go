@@ -84,7 +84,7 @@ func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findin
 	if err != nil {
 		return err
 	}
-	readers := check.Readers{Members: seed.Members(max(3, e.Workload.Controllers)), Settlement: seed.Keys(devnet.Settlement)}
+	readers := check.Readers{Members: seed.Members(controllers(e.Workload)), Settlement: seed.Keys(devnet.Settlement)}
 	if err := e.readAgain(ctx, readers, h, order, f); err != nil {
 		return err
 	}

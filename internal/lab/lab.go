@@ -7,13 +7,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
+	"os/exec"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/follow"
@@ -41,6 +43,12 @@ type Experiment struct {
 	Cluster  *devnet.Cluster
 	Log      *slog.Logger
 
+	// RealClients gives each controller an SDK client, with its own caches and connections.
+	RealClients bool
+
+	// Unmetered lets Check pass a run in which some nodes or gateways were not measured.
+	Unmetered bool
+
 	// SettleOnce skips rebuilding every trade again after the faults, which at the
 	// grid's peak takes longer than the run. The report then counts none.
 	SettleOnce bool
@@ -51,8 +59,9 @@ type Experiment struct {
 }
 
 // Run starts the cluster, which must be new and all on this machine, and stops
-// it when the experiment is over.
-func (e *Experiment) Run(ctx context.Context) (_ *report.Report, err error) {
+// it when the experiment is over. If there are commands, each makes a part of the
+// load with LoadOnCue. Otherwise this process makes all of it.
+func (e *Experiment) Run(ctx context.Context, parts ...*exec.Cmd) (_ *report.Report, err error) {
 	c, began := e.Cluster, time.Now()
 	if err := errors.Join(fault.Check(e.Workload, c), fault.Prepare(c, c.Processes, e.Workload.Has(workload.PowerLoss))); err != nil {
 		return nil, err
@@ -65,15 +74,15 @@ func (e *Experiment) Run(ctx context.Context) (_ *report.Report, err error) {
 	defer func() { err = errors.Join(err, c.Down()) }()
 	e.Log.Info("the cluster is ready", "nodes", len(c.Nodes()), "after", time.Since(began).Round(time.Millisecond))
 
-	record, err := e.Load(ctx, Part{Of: 1, Settles: true, Watches: c.Processes, Strikes: c.Processes})
+	records, err := e.loadWith(ctx, parts)
 	if err != nil {
 		return nil, err
 	}
-	r, err := e.Check(ctx, record)
+	r, err := e.Check(ctx, records...)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Exited(c.Where(func(p devnet.Process) bool { return record.History.Alive(p.Name) })...); err != nil {
+	if err := c.Exited(c.Where(func(p devnet.Process) bool { return records[0].History.Alive(p.Name) })...); err != nil {
 		r.Violations = append(r.Violations, fmt.Sprint("a process ended by itself: ", err))
 	}
 	return r, nil
@@ -81,60 +90,63 @@ func (e *Experiment) Run(ctx context.Context) (_ *report.Report, err error) {
 
 // A Part is one process's share of an experiment.
 type Part struct {
-	Number, Of int              // it sends every Of-th trade, or none if Number is Of
+	Number, Of int              // it sends its share of the trades, or none if Number is Of
 	Settles    bool             // it follows settlement, if the workload has that
 	Watches    []devnet.Process // it measures these, which are on its machine
 	Strikes    []devnet.Process // it applies the faults to these, likewise
 	Start      time.Time        // common to all parts; zero for as soon as it is ready
+
+	cue    func() (time.Time, error) // if set, it is called once the part is warm, and gives Start
+	linger func()                    // if set, measuring and faults go on until it returns
 }
 
 // Load applies one part of the load.
 func (e *Experiment) Load(ctx context.Context, p Part) (*Record, error) {
-	relaxCollector()
+	relaxCollector(e.RealClients && p.Number < p.Of)
 	seed, err := e.Cluster.Seed()
 	if err != nil {
 		return nil, err
 	}
-	if e.Workload.Controllers > e.Cluster.Members {
-		return nil, code.BadConfig.Errorf("the workload has %d controllers, but the cluster only %d members; lay it out for this workload",
-			e.Workload.Controllers, e.Cluster.Members)
+	if err := e.Fits(p.Of); err != nil {
+		return nil, err
 	}
 	strike, err := e.direct(ctx, p.Strikes)
 	if err != nil {
 		return nil, err
 	}
-	badLedger, err := client.Connect(e.Cluster.Genesis, client.Options{})
-	if err != nil {
-		return nil, err
-	}
-	defer badLedger.Close()
-	ledger, err := client.Connect(e.Cluster.Genesis, client.Options{})
-	if err != nil {
-		return nil, err
-	}
-	defer ledger.Close()
-	c := load.Config{
-		Workload: e.Workload, Ledger: ledger, BadLedger: badLedger, Members: seed.Members(max(3, e.Workload.Controllers)),
-		Part: p.Number, Parts: p.Of, Log: e.Log,
-	}
-	if p.Settles && e.Workload.Reads.Settlement {
-		c.Settlement, c.SettleFrom = seed.Keys(devnet.Settlement), e.nextPosition(ctx)
-	}
-	// A controller that is running already knows the committee.
-	warming, cancel := context.WithTimeout(ctx, load.Drain)
-	defer cancel()
-	if _, err := ledger.Member(c.Members[0]).Splitter(warming); err != nil {
-		return nil, err
-	}
-	if c.Start, err = startAt(p.Start); err != nil {
-		return nil, err
-	}
-	c.Bodies = seed.Derive(fmt.Sprint("bodies ", c.Start.UnixNano()))
-
-	l, record := load.New(c), new(Record)
-	record.Faults = strike(c.Start, func() {
-		record.Usage = new(e.watch(ctx, c.Start, p.Watches, true, func() { record.History = l.Run(ctx) }))
+	l, err := load.Connect(ctx, load.Config{
+		Workload: e.Workload, Genesis: e.Cluster.Genesis, Members: seed.Members(controllers(e.Workload)),
+		RealClients: e.RealClients, Part: p.Number, Parts: p.Of, Log: e.Log,
 	})
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+
+	var s load.Session
+	if p.Settles && e.Workload.Reads.Settlement {
+		s.Settlement, s.SettleFrom = seed.Keys(devnet.Settlement), e.nextPosition(ctx)
+	}
+	if p.cue != nil {
+		p.Start, err = p.cue()
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.Start, err = startAt(p.Start)
+	if err != nil {
+		return nil, err
+	}
+	s.Bodies = seed.Derive(fmt.Sprint("bodies ", s.Start.UnixNano()))
+
+	record, self := &Record{Start: s.Start}, &meter.Load{Part: p.Number, RealClients: l.OwnClients()}
+	apply := func() {
+		record.History = l.Run(ctx, s)
+		if p.linger != nil {
+			p.linger()
+		}
+	}
+	record.Faults = strike(s.Start, func() { record.Usage = new(e.watch(ctx, s.Start, p.Watches, self, apply)) })
 	return record, ctx.Err()
 }
 
@@ -147,7 +159,7 @@ func (e *Experiment) Strike(ctx context.Context, start time.Time, processes []de
 	if start, err = startAt(start); err != nil {
 		return nil, err
 	}
-	return &Record{Faults: strike(start, func() { follow.Sleep(ctx, time.Until(start)+e.Workload.Duration()) })}, ctx.Err()
+	return &Record{Start: start, Faults: strike(start, func() { follow.Sleep(ctx, time.Until(start)+e.Workload.Duration()) })}, ctx.Err()
 }
 
 // direct gets ready to apply the faults to some processes, beneath a load.
@@ -165,7 +177,7 @@ func (e *Experiment) Meter(ctx context.Context, start time.Time, processes []dev
 	if err != nil {
 		return nil, err
 	}
-	usage := e.watch(ctx, start, processes, false, func() {
+	usage := e.watch(ctx, start, processes, nil, func() {
 		// The drain's work counts too, so go on while trades are still being saved.
 		end := start.Add(e.Workload.Duration())
 		follow.Sleep(ctx, time.Until(end))
@@ -177,17 +189,17 @@ func (e *Experiment) Meter(ctx context.Context, start time.Time, processes []dev
 			seen = next
 		}
 	})
-	return &Record{Usage: &usage}, ctx.Err()
+	return &Record{Start: start, Usage: &usage}, ctx.Err()
 }
 
 // watch measures from start until run returns.
-func (e *Experiment) watch(ctx context.Context, start time.Time, processes []devnet.Process, clients bool, run func()) (usage meter.Usage) {
+func (e *Experiment) watch(ctx context.Context, start time.Time, processes []devnet.Process, self *meter.Load, run func()) (usage meter.Usage) {
 	follow.Sleep(ctx, time.Until(start)-warmUp/2)
 	watching, stop := context.WithCancel(ctx)
 	var wg sync.WaitGroup
-	wg.Go(func() { usage = meter.Watch(watching, e.Cluster, processes, clients) })
+	wg.Go(func() { usage = meter.Watch(watching, e.Cluster, processes, self, start) })
 	if e.Profiles != "" {
-		wg.Go(func() { e.profile(watching, start, processes, clients) })
+		wg.Go(func() { e.profile(watching, start, processes, self) })
 	}
 	run()
 	stop()
@@ -218,10 +230,11 @@ func (e *Experiment) nextPosition(ctx context.Context) uint64 {
 	return trades + 1
 }
 
-// relaxCollector trades memory for CPU in a process that makes a load: nearly all
-// that it allocates is dead within a second.
-func relaxCollector() {
-	if os.Getenv("GOGC") == "" {
+// relaxCollector trades memory for CPU in a process that makes a load: nearly all that
+// it allocates is dead within a second. Real clients take gigabytes that stay alive,
+// so Go's default already leaves them room.
+func relaxCollector(realClients bool) {
+	if os.Getenv("GOGC") == "" && !realClients {
 		debug.SetGCPercent(400)
 	}
 	if memory := meter.Memory(); memory > 0 && os.Getenv("GOMEMLIMIT") == "" {
@@ -234,12 +247,16 @@ func relaxCollector() {
 func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Report, error) {
 	c := e.Cluster
 	run := report.Run{
-		Workload: e.Workload, Scale: e.Scale,
+		Workload: e.Workload, Scale: e.Scale, MayBeUnmeasured: e.Unmetered,
 		Nodes: len(c.Nodes()), Dealers: int(c.Genesis.Size()), Gateways: len(c.Genesis.Gateways),
 	}
 	var faults [][]history.Fault
 	for _, r := range records {
-		if faults = append(faults, r.Faults); r.Usage != nil {
+		if !r.Start.Equal(records[0].Start) {
+			return nil, code.BadConfig.Errorf("the records are of different runs; give every part the same start time")
+		}
+		faults = append(faults, r.Faults)
+		if r.Usage != nil {
 			run.Usage = append(run.Usage, *r.Usage)
 		}
 		if run.History == nil {
@@ -251,7 +268,12 @@ func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Rep
 		}
 	}
 	if !covers(run.History, e.Workload) {
-		return nil, code.BadConfig.Errorf("the records do not hold each trade of the workload once; give every part's, and the same workload, scale and seed")
+		return nil, code.BadConfig.Errorf("the records do not hold each trade and read of the workload once; give every part's, and the same workload, scale and seed")
+	}
+	var err error
+	run.Unmeasured, err = unmeasured(c, run.Usage)
+	if err != nil {
+		return nil, err
 	}
 
 	run.History.Faults, run.History.Outside = fault.Merge(e.Workload, faults), e.Outside
@@ -267,23 +289,51 @@ func (e *Experiment) Check(ctx context.Context, records ...*Record) (*report.Rep
 	return report.New(run), nil
 }
 
-// covers reports whether h holds exactly the trades that w schedules.
+// unmeasured returns the processes that no record has measured.
+func unmeasured(c *devnet.Cluster, usage []meter.Usage) (names []string, err error) {
+	measured := make(map[string]bool)
+	for _, u := range usage {
+		for _, name := range u.Processes {
+			if measured[name] {
+				return nil, code.BadConfig.Errorf("two records measured %s; give each meter's once", name)
+			}
+			measured[name] = true
+		}
+	}
+	for _, p := range c.Processes {
+		if !measured[p.Name] {
+			names = append(names, p.Name)
+		}
+	}
+	return names, nil
+}
+
+// covers reports whether h holds exactly the trades and the reads that w schedules.
 func covers(h *history.History, w *workload.Workload) bool {
-	if h == nil {
-		return false
-	}
-	due := make([]time.Duration, len(h.Trades))
-	for _, t := range h.Trades {
-		if t.Index >= uint64(len(due)) {
+	return h != nil &&
+		matches(h.Trades, w.Trades(),
+			func(t history.Trade) (uint64, time.Duration) { return t.Index, t.Due },
+			func(t workload.Trade) time.Duration { return t.Due }) &&
+		matches(h.Reads, w.ScheduledReads(),
+			func(r history.Read) (uint64, time.Duration) { return r.Index, r.Due },
+			func(r workload.Read) time.Duration { return r.With.Due })
+}
+
+// matches reports whether each entry of a schedule was recorded once, and nothing else was.
+func matches[R, S any](recorded []R, schedule iter.Seq[S], slot func(R) (index uint64, due time.Duration), dueOf func(S) time.Duration) bool {
+	dues := slices.Repeat([]time.Duration{-time.Second}, len(recorded))
+	for _, entry := range recorded {
+		index, due := slot(entry)
+		if index >= uint64(len(dues)) {
 			return false
 		}
-		due[t.Index] = t.Due
+		dues[index] = due
 	}
-	scheduled := 0
-	for t := range w.Trades() {
-		if scheduled++; scheduled > len(due) || (due[t.Index]-t.Due).Abs() > time.Microsecond {
+	for entry := range schedule {
+		if len(dues) == 0 || (dues[0]-dueOf(entry)).Abs() > time.Microsecond {
 			return false
 		}
+		dues = dues[1:]
 	}
-	return scheduled == len(due)
+	return len(dues) == 0
 }

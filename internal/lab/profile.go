@@ -21,15 +21,19 @@ const longestProfile = 20 * time.Second
 
 // profile takes a CPU profile of one process in each role, from the middle of
 // the load on.
-func (e *Experiment) profile(ctx context.Context, start time.Time, processes []devnet.Process, clients bool) {
+func (e *Experiment) profile(ctx context.Context, start time.Time, processes []devnet.Process, self *meter.Load) {
 	half := e.Workload.Duration() / 2
 	length := max(time.Second, min(longestProfile, half-time.Second)).Truncate(time.Second)
 	if !follow.Sleep(ctx, time.Until(start)+half) {
 		return
 	}
 	takers := make(map[string]func(io.Writer) error)
-	if clients {
-		takers[meter.Clients] = func(w io.Writer) error {
+	if self != nil {
+		name := meter.Clients
+		if self.Part > 0 {
+			name = fmt.Sprint(name, self.Part)
+		}
+		takers[name] = func(w io.Writer) error {
 			if err := pprof.StartCPUProfile(w); err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/lab/history"
@@ -14,10 +15,11 @@ import (
 	"tidewater.example/sealed/internal/share"
 )
 
-const recordFormat = "sealed-lab record 3"
+const recordFormat = "sealed-lab record 4"
 
 // A Record is what one part of an experiment saw.
 type Record struct {
+	Start   time.Time        // of the load
 	History *history.History // nil if it only measured
 	Usage   *meter.Usage     // nil if it only applied faults
 	Faults  []history.Fault  // as they befell its machine
@@ -36,11 +38,16 @@ func ReadRecord(path string) (*Record, error) {
 		return nil, code.BadConfig.Errorf("%v", err)
 	}
 	defer f.Close()
-	in, format, r := gob.NewDecoder(bufio.NewReader(f)), "", new(Record)
-	if in.Decode(&format) != nil || format != recordFormat || in.Decode(r) != nil {
+	r, whole := decodeRecord(bufio.NewReader(f))
+	if !whole {
 		return nil, code.BadConfig.Errorf("%s is not a whole record of this version; copy it again", path)
 	}
 	return r, nil
+}
+
+func decodeRecord(from io.Reader) (r *Record, whole bool) {
+	in, format, r := gob.NewDecoder(from), "", new(Record)
+	return r, in.Decode(&format) == nil && format == recordFormat && in.Decode(r) == nil
 }
 
 // ReadIDs reads a file of trades' IDs, as `sealed` prints them.

@@ -30,6 +30,7 @@ type Panel struct {
 
 	Blocked atomic.Uint64 // dials, reads and writes that met a cut
 	Delayed atomic.Uint64 // writes
+	Sent    atomic.Uint64 // bytes, with those of TLS but not those of TCP
 }
 
 // A period is the time for which one set of conditions holds.

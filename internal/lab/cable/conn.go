@@ -50,7 +50,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.err == nil && c.clear() || len(p) == 0 {
 		c.mu.Unlock()
-		return c.Conn.Write(p)
+		return c.send(p)
 	}
 	defer c.mu.Unlock()
 	for c.waiting >= window && c.err == nil {
@@ -61,6 +61,12 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	c.enqueue(bytes.Clone(p))
 	return len(p), nil
+}
+
+func (c *conn) send(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.panel.Sent.Add(uint64(n))
+	return n, err
 }
 
 // Close ends the connection here at once, and at the far end after all that was written.
@@ -104,7 +110,7 @@ func (c *conn) pump(next packet) {
 		if next.data == nil {
 			err = c.Conn.Close()
 		} else {
-			_, err = c.Conn.Write(next.data)
+			_, err = c.send(next.data)
 		}
 
 		c.mu.Lock()

@@ -18,6 +18,7 @@ const (
 	unsettled     = "P3: settlement missed a saved trade"
 	logUnreadable = "P4: a node does not serve its log"
 	logsDiffer    = "P4: the nodes' logs differ"
+	outOfTime     = "P4: the order contradicts real time"
 	savedTwice    = "P5: a trade has two positions"
 	denied        = "P6: unknown_id followed a receipt"
 	wrongRead     = "P7: a read gave the wrong trade"
@@ -53,6 +54,7 @@ func History(h *history.History, order *Order, settlement bool, f *Findings) {
 		r.cheats[h.Bad[i].ID] = append(r.cheats[h.Bad[i].ID], &h.Bad[i])
 	}
 	r.positions()
+	r.realTime()
 	r.cheated()
 	r.setbacks()
 	r.lookups()
@@ -175,6 +177,9 @@ func (r run) lookups() {
 
 func (r run) reads() {
 	for _, read := range r.Reads {
+		if read.Trade == history.NoTrade {
+			continue
+		}
 		t, failure := r.byIndex[read.Trade], r.Failure(read.Outcome)
 		switch authorized := read.Reader == t.From || read.Reader == t.To; {
 		case read.Outcome == history.OK && !authorized:

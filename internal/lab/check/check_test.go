@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/lab/history"
@@ -51,6 +52,13 @@ func setback(gateway string, c code.Code) func(*history.History, *Order) {
 	}
 }
 
+// begunLate has some part begin the second trade after all the others had their receipts.
+func begunLate(part int32, by time.Duration) func(*history.History, *Order) {
+	return func(h *history.History, _ *Order) {
+		h.Trades[1].Part, h.Trades[1].Began, h.Trades[1].Done, h.Resends[1].Done = part, by, by, by
+	}
+}
+
 func TestEachCheckCanFail(t *testing.T) {
 	for _, c := range []struct {
 		want  string
@@ -69,6 +77,16 @@ func TestEachCheckCanFail(t *testing.T) {
 		{outsideLost, func(h *history.History, _ *Order) { h.Outside = []history.ID{{9}} }},
 		{misplaced, func(_ *history.History, o *Order) { o.IDs = o.IDs[:3] }},
 		{misplaced, func(h *history.History, _ *Order) { h.Resends[1].Position = 3 }},
+		{outOfTime, begunLate(0, time.Nanosecond)},
+		{"", begunLate(1, clockSkew)},
+		{outOfTime, begunLate(1, clockSkew+time.Nanosecond)},
+		{outOfTime, func(h *history.History, o *Order) { // only the copies of the later trades got receipts
+			begunLate(0, time.Second)(h, o)
+			h.Trades[2].Outcome, h.Trades[3].Outcome = unanswered, unanswered
+		}},
+		{"", func(h *history.History, _ *Order) {
+			h.Reads = append(h.Reads, history.Read{Trade: history.NoTrade, Outcome: unanswered})
+		}},
 		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got = h.Reads[0].Got }},
 		{wrongRead, func(h *history.History, _ *Order) { h.Reads[1].Got.From = 7 }},
 		{leakedRead, func(h *history.History, _ *Order) { h.Reads[1].Reader = 3 }},

@@ -11,6 +11,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -44,6 +45,7 @@ type Trade struct {
 	Index            uint64 // in the schedule; it fixes the body
 	From, To         int32  // controllers
 	Bytes            int32
+	Part             int32 // of the load; its clock gave the times
 	Due, Began, Done time.Duration
 	ID               ID
 	Outcome          Outcome
@@ -71,12 +73,16 @@ type Lookup struct {
 
 // A Read is one attempt to rebuild a saved trade.
 type Read struct {
-	Trade            uint64 // its Index
+	Index            uint64 // in the schedule of reads
+	Trade            uint64 // the trade's Index, or NoTrade
 	Reader           int32  // a controller, who may be a stranger to the trade
 	Due, Began, Done time.Duration
 	Outcome          Outcome
 	Got              Content
 }
+
+// NoTrade is the Trade of a read that failed because nothing was ever saved.
+const NoTrade = math.MaxUint64
 
 // Settled is one line of the settlement stream.
 type Settled struct {

@@ -23,16 +23,20 @@ func TestBodies(t *testing.T) {
 func TestOnlySavedTradesAreOfferedForReading(t *testing.T) {
 	r := NewRecorder(time.Now(), Bodies{})
 	last := func(saved int) int { return saved - 1 }
+	anyTrade := func(Trade) bool { return true }
 	r.Trade(Trade{}, code.Overloaded)
-	if _, ok := r.Saved(last); ok {
+	if _, ok := r.Saved(last, anyTrade); ok {
 		t.Fatal("a refused trade was offered")
 	}
 	for i := range uint64(2 * chunk) {
 		r.Trade(Trade{Index: i}, nil)
 	}
 	r.Trade(Trade{}, code.Overloaded)
-	if got, _ := r.Saved(last); got.Index != 2*chunk-1 {
+	if got, _ := r.Saved(last, anyTrade); got.Index != 2*chunk-1 {
 		t.Errorf("got trade %d", got.Index)
+	}
+	if got, _ := r.Saved(last, func(t Trade) bool { return t.Index%100 == 0 }); got.Index != 2*chunk/100*100 {
+		t.Errorf("got trade %d as the nearest that suits", got.Index)
 	}
 	if got := len(r.History().Trades); got != 2*chunk+2 {
 		t.Errorf("recorded %d trades", got)

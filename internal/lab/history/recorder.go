@@ -22,11 +22,13 @@ type Recorder struct {
 	reads   list[Read]
 	settled list[Settled]
 	saved   list[int] // indexes into trades
+
+	firstSaved chan struct{}
 }
 
 // NewRecorder returns a Recorder for a load that begins at start.
 func NewRecorder(start time.Time, bodies Bodies) *Recorder {
-	return &Recorder{h: History{Start: start, Bodies: bodies}}
+	return &Recorder{h: History{Start: start, Bodies: bodies}, firstSaved: make(chan struct{})}
 }
 
 // Trade records the end of a first submission.
@@ -35,6 +37,9 @@ func (r *Recorder) Trade(t Trade, err error) {
 	defer r.mu.Unlock()
 	t.Done, t.Outcome = r.stamp(err)
 	if err == nil {
+		if r.saved.len == 0 {
+			close(r.firstSaved)
+		}
 		r.saved.add(r.trades.len)
 	}
 	r.trades.add(t)
@@ -95,16 +100,33 @@ func (r *Recorder) Receipt(receipt Receipt) {
 	r.h.Receipts = append(r.h.Receipts, receipt)
 }
 
-// Saved returns one of the trades saved so far, if there is any. Choose is
-// given their number, and returns a place among them, oldest first.
-func (r *Recorder) Saved(choose func(saved int) int) (Trade, bool) {
+// FirstSaved is closed once a trade has been saved.
+func (r *Recorder) FirstSaved() <-chan struct{} { return r.firstSaved }
+
+// neighbourhood is how far from the chosen trade Saved looks for one that suits.
+const neighbourhood = 256
+
+// Saved returns one of the trades saved so far, if there is any. Choose is given
+// their number, and returns a place among them, oldest first. The trade is the one
+// nearest that place that suits, or the chosen one if none in its neighbourhood does.
+func (r *Recorder) Saved(choose func(saved int) int, suits func(Trade) bool) (Trade, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.saved.len == 0 {
 		return Trade{}, false
 	}
-	return r.trades.at(r.saved.at(choose(r.saved.len))), true
+	chosen := choose(r.saved.len)
+	for distance := range neighbourhood {
+		for _, place := range [...]int{chosen - distance, chosen + distance} {
+			if place >= 0 && place < r.saved.len && suits(r.savedAt(place)) {
+				return r.savedAt(place), true
+			}
+		}
+	}
+	return r.savedAt(chosen), true
 }
+
+func (r *Recorder) savedAt(place int) Trade { return r.trades.at(r.saved.at(place)) }
 
 // Counts returns how many trades have been saved, given up and settled.
 func (r *Recorder) Counts() (saved, failed, settled int) {

@@ -23,8 +23,7 @@ import (
 // the gateways of their own, so that honest members share only the cluster with them.
 type cheaters struct {
 	*Load
-	ledger *client.Ledger
-	raw    []*api.Client // for what the SDK cannot send
+	raw []*api.Client // for what the SDK cannot send
 }
 
 // An overheard trade is an honest one that cheaters may replay.
@@ -34,9 +33,9 @@ type overheard struct {
 }
 
 func (l *Load) cheatAll(ctx context.Context) {
-	c := cheaters{Load: l, ledger: l.BadLedger}
+	c := cheaters{Load: l}
 	for _, g := range l.gateways {
-		raw := api.NewClient(api.Audience{Ledger: l.Ledger.Genesis().ID(), Gateway: g.Key}, g.Address)
+		raw := api.NewClient(api.Audience{Ledger: l.Genesis.ID(), Gateway: g.Key}, g.Address)
 		defer raw.Close()
 		c.raw = append(c.raw, raw)
 	}
@@ -53,17 +52,18 @@ type ploy struct {
 }
 
 func (c cheaters) cheat(ctx context.Context, t workload.BadTrade) {
-	p := ploy{member: c.ledger.Member(c.Members[t.From]), gateway: mathrand.IntN(len(c.gateways))}
+	p := ploy{member: c.cheater(t.From), gateway: mathrand.IntN(len(c.gateways))}
 	p.Trade = history.Trade{
-		Index: history.BadIndexes + 2*t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes), Due: t.Due, Began: time.Since(c.Start),
+		Index: history.BadIndexes + 2*t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes),
+		Part: int32(c.Part), Due: t.Due, Began: time.Since(c.Start),
 	}
 	p.Cheat, p.Cheater = t.Cheat, p.From
-	for _, seat := range mathrand.Perm(int(c.ledger.Genesis().Size()))[:t.Victims] {
+	for _, seat := range mathrand.Perm(int(c.Genesis.Size()))[:t.Victims] {
 		p.Seats.Add(seat)
 	}
 	var err error
 	if p.splitter, err = p.member.Splitter(ctx); err == nil {
-		p.draft, err = p.member.Prepare(c.members[t.To].Address(), c.Bodies.Body(p.Index, t.Bytes))
+		p.draft, err = p.member.Prepare(c.addresses[t.To], c.Bodies.Body(p.Index, t.Bytes))
 	}
 	if err != nil {
 		c.record.Bad(p.BadTrade, err)
@@ -131,7 +131,7 @@ func (c cheaters) withBody(p ploy, body []byte) (*client.Draft, error) {
 	}
 	other.Body = body
 	other.Sign(c.Members[p.Cheater], p.splitter.Scope().Ledger)
-	return c.ledger.UnmarshalDraft(wire.Marshal(&other))
+	return p.member.Ledger().UnmarshalDraft(wire.Marshal(&other))
 }
 
 // replay sends an honest member's split as the cheater's own, as it is or spoilt
@@ -149,7 +149,9 @@ func (c cheaters) replay(ctx context.Context, p ploy) {
 // overhear keeps the latest honest draft, and the last of every thousand.
 func (l *Load) overhear(draft *client.Draft, entry history.Trade) {
 	o := &overheard{draft, entry}
-	if l.overheard[0].Store(o); entry.Index/uint64(l.Parts)%1000 == 0 {
+	l.overheard[0].Store(o)
+	count := l.sent.Add(1)
+	if count%1000 == 1 {
 		l.overheard[1].Store(o)
 	}
 }

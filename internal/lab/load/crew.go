@@ -2,42 +2,61 @@ package load
 
 import "sync"
 
-// A crew does jobs on up to a limit of goroutines. It reuses them, because
-// growing a new stack for every trade would be a good part of the load's cost.
+// A crew does jobs on up to a limit of goroutines. It reuses them, because growing a
+// new stack for every trade would be a good part of the load's cost. The one that
+// finished last goes first: the collector has not yet shrunk its stack.
 type crew[T any] struct {
 	work   func(T)
-	jobs   chan T
 	unused int
 	wg     sync.WaitGroup
+
+	mu    sync.Mutex
+	freed sync.Cond
+	idle  []chan T // the inbox of each goroutine that has no job
+	all   []chan T
 }
 
 func newCrew[T any](limit int, work func(T)) *crew[T] {
-	return &crew[T]{work: work, jobs: make(chan T), unused: limit}
+	c := &crew[T]{work: work, unused: limit}
+	c.freed.L = &c.mu
+	return c
 }
 
 // assign starts a job, and waits only if the whole crew is busy. It is for one
 // goroutine to call.
 func (c *crew[T]) assign(job T) {
-	select {
-	case c.jobs <- job:
-		return
-	default:
+	c.mu.Lock()
+	if len(c.idle) == 0 && c.unused > 0 {
+		c.hire()
 	}
-	if c.unused == 0 {
-		c.jobs <- job
-		return
+	for len(c.idle) == 0 {
+		c.freed.Wait()
 	}
+	inbox := c.idle[len(c.idle)-1]
+	c.idle = c.idle[:len(c.idle)-1]
+	c.mu.Unlock()
+	inbox <- job
+}
+
+func (c *crew[T]) hire() {
+	inbox := make(chan T, 1)
 	c.unused--
+	c.idle, c.all = append(c.idle, inbox), append(c.all, inbox)
 	c.wg.Go(func() {
-		c.work(job)
-		for job := range c.jobs {
+		for job := range inbox {
 			c.work(job)
+			c.mu.Lock()
+			c.idle = append(c.idle, inbox)
+			c.mu.Unlock()
+			c.freed.Signal()
 		}
 	})
 }
 
 // finish waits for every job.
 func (c *crew[T]) finish() {
-	close(c.jobs)
+	for _, inbox := range c.all {
+		close(inbox)
+	}
 	c.wg.Wait()
 }

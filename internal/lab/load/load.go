@@ -38,47 +38,62 @@ const (
 
 // Config describes one part of a load.
 type Config struct {
-	Workload  *workload.Workload
-	Ledger    *client.Ledger
-	BadLedger *client.Ledger // for the bad clients
-	Members   []*client.Keys // the controllers; at least three, so that every trade has a stranger
-	Bodies    history.Bodies
-	Start     time.Time
+	Workload *workload.Workload
+	Genesis  *client.Genesis
+	Members  []*client.Keys // the controllers
 
-	// The part sends the trades whose index is Part modulo Parts, and reads
-	// those. A Part of Parts or more sends none, and may still follow settlement.
+	// RealClients gives each controller an SDK client, with its own caches and
+	// connections. Otherwise all those of a part share one.
+	RealClients bool
+
+	// The part sends the trades of its share of the controllers if they are real, and
+	// otherwise those whose index is Part modulo Parts. It reads what it has sent. A
+	// Part of Parts or more sends nothing, and may still follow settlement.
 	Part, Parts int
-
-	Settlement *client.Keys // follows every part's trades, unless nil,
-	SettleFrom uint64       // from this position
 
 	Log *slog.Logger
 }
 
-// A Load is ready to run.
+// LeastControllers is how many controllers a part needs, so that each trade has a stranger.
+const LeastControllers = 3
+
+// A Session is one run of a Load.
+type Session struct {
+	Start  time.Time
+	Bodies history.Bodies
+
+	Settlement *client.Keys // follows every part's trades, unless nil,
+	SettleFrom uint64       // from this position
+}
+
+// A Load is ready to run, once.
 type Load struct {
 	Config
-	members  []*client.Member
-	index    map[sign.PublicKey]int32
-	gateways []client.Gateway
-	record   *history.Recorder
-	highest  atomic.Uint64 // position on any receipt
+	Session
 
+	addresses []client.Address         // by controller
+	index     map[sign.PublicKey]int32 // the reverse
+	members   []*client.Member         // by controller; nil for a real client of another part
+	residents []int32                  // the controllers that have a member here
+	homes     []int                    // each real client's part
+	gateways  []client.Gateway
+
+	connecting sync.Mutex
+	ledgers    []*client.Ledger // all that must be closed
+
+	// shared serves settlement and the lab's own look-ups, and the honest controllers
+	// unless they are real clients.
+	shared, sharedByCheaters *client.Ledger
+
+	record    *history.Recorder
+	highest   atomic.Uint64 // position on any receipt
+	sent      atomic.Uint64 // honest trades that cheaters could overhear
 	overheard [2]atomic.Pointer[overheard]
 }
 
-// New does what would otherwise delay the first trades.
-func New(c Config) *Load {
-	l := &Load{Config: c, index: make(map[sign.PublicKey]int32), gateways: c.Ledger.Gateways(), record: history.NewRecorder(c.Start, c.Bodies)}
-	for i, keys := range c.Members {
-		l.members = append(l.members, c.Ledger.Member(keys).OnSetback(l.record.Setback))
-		l.index[keys.Address().Sign] = int32(i)
-	}
-	return l
-}
-
 // Run applies the load, and returns when it has drained.
-func (l *Load) Run(ctx context.Context) *history.History {
+func (l *Load) Run(ctx context.Context, s Session) *history.History {
+	l.Session, l.record = s, history.NewRecorder(s.Start, s.Bodies)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go l.reportProgress(ctx)
@@ -104,41 +119,49 @@ func (l *Load) Run(ctx context.Context) *history.History {
 
 // A job is an entry of a schedule.
 type job interface {
-	Slot() (index uint64, due time.Duration)
+	Occasion() workload.Trade
 }
 
 // play does this part's jobs as they fall due, so many at most at once, and waits for them.
 func play[J job](ctx context.Context, l *Load, schedule iter.Seq[J], most int, do func(context.Context, J)) {
+	if l.Part >= l.Parts {
+		return
+	}
 	crew := newCrew(most, func(j J) { do(ctx, j) })
 	defer crew.finish()
 	pace := newPacer(l.Start)
 	for j := range schedule {
-		if index, due := j.Slot(); index%uint64(l.Parts) == uint64(l.Part) {
-			pace.wait(ctx, due)
+		if t := j.Occasion(); l.sends(t) {
+			pace.wait(ctx, t.Due)
 			crew.assign(j)
 		}
 	}
 }
 
 func (l *Load) send(ctx context.Context, t workload.Trade) {
-	entry := history.Trade{Index: t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes), Due: t.Due, Began: time.Since(l.Start)}
+	entry := history.Trade{
+		Index: t.Index, From: int32(t.From), To: int32(t.To), Bytes: int32(t.Bytes),
+		Part: int32(l.Part), Due: t.Due, Began: time.Since(l.Start),
+	}
 	if ctx.Err() != nil {
 		l.record.Trade(entry, ctx.Err())
 		return
 	}
 	author := l.members[t.From]
-	draft, err := author.Prepare(l.members[t.To].Address(), l.Bodies.Body(t.Index, t.Bytes))
+	draft, err := author.Prepare(l.addresses[t.To], l.Bodies.Body(t.Index, t.Bytes))
 	if err != nil {
 		l.record.Trade(entry, err)
 		return
 	}
-	if entry.ID = draft.ID(); l.Workload.BadClients != nil {
+	entry.ID = draft.ID()
+	if l.Workload.BadClients != nil {
 		l.overhear(draft, entry)
 	}
 	if !t.Resend {
 		entry, err := l.save(ctx, author, draft, entry)
-		if l.record.Trade(entry, err); err == nil && t.Index%lookupEvery == 1 {
-			l.lookUp(ctx, author, entry)
+		l.record.Trade(entry, err)
+		if err == nil && t.Index%lookupEvery == 1 {
+			l.lookUp(ctx, entry)
 		}
 		return
 	}
@@ -179,7 +202,12 @@ func (l *Load) save(ctx context.Context, author *client.Member, draft *client.Dr
 }
 
 // lookUp races the news of a trade to a gateway, which may not be the one that saved it.
-func (l *Load) lookUp(ctx context.Context, author *client.Member, t history.Trade) {
+// It is a probe of the lab's and no part of the workload, so a real client makes no connection for it.
+func (l *Load) lookUp(ctx context.Context, t history.Trade) {
+	author := l.members[t.From]
+	if l.RealClients {
+		author = l.shared.Member(l.Members[t.From])
+	}
 	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
 	defer cancel()
 	entry := history.Lookup{Trade: t.Index, Gateway: l.gateways[rand.IntN(len(l.gateways))].Name}
@@ -196,21 +224,19 @@ func (l *Load) sawPosition(position uint64) {
 	}
 }
 
+// read makes a read. If nothing is saved yet it waits, with its clock running.
 func (l *Load) read(ctx context.Context, r workload.Read) {
-	t, ok := l.record.Saved(func(saved int) int { return l.Workload.Reads.Age.Choose(r.Pick, saved) })
-	if !ok {
-		return // nothing has been saved yet
+	select {
+	case <-l.record.FirstSaved():
+	case <-ctx.Done():
 	}
-	entry := history.Read{Trade: t.Index, Due: r.Due, Began: time.Since(l.Start)}
-	switch r.Reader {
-	case workload.Author:
-		entry.Reader = t.From
-	case workload.Counterparty:
-		entry.Reader = t.To
-	case workload.Stranger:
-		for entry.Reader = int32(r.Other); entry.Reader == t.From || entry.Reader == t.To; {
-			entry.Reader = (entry.Reader + 1) % int32(len(l.members))
-		}
+	entry := history.Read{Index: r.Index, Trade: history.NoTrade, Due: r.With.Due, Began: time.Since(l.Start)}
+	t, ok := l.record.Saved(
+		func(saved int) int { return l.Workload.Reads.Age.Choose(r.Pick, saved) },
+		func(t history.Trade) bool { return r.Reader != workload.Counterparty || l.hosts(t.To) },
+	)
+	if ok {
+		entry.Trade, entry.Reader = t.Index, l.reader(r, t)
 	}
 	if ctx.Err() != nil {
 		l.record.Read(entry, ctx.Err())
@@ -237,7 +263,7 @@ func (l *Load) reportProgress(ctx context.Context) {
 	follow.Sleep(ctx, time.Until(l.Start))
 	for before := 0; follow.Sleep(ctx, progressEvery); {
 		saved, failed, settled := l.record.Counts()
-		l.Log.Info("load", "at", time.Since(l.Start).Round(time.Second), "saved", saved,
+		l.Log.Info("load", "part", l.Part, "at", time.Since(l.Start).Round(time.Second), "saved", saved,
 			"per_s", (saved-before)/int(progressEvery/time.Second), "failed", failed, "settled", settled)
 		before = saved
 	}

@@ -5,14 +5,16 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
-
-	"tidewater.example/sealed/internal/follow"
 )
 
-// backlogPerCore is enough waiting goroutines to keep a core busy through a nap.
 const (
+	// backlogPerCore is enough waiting goroutines to keep a core busy through a nap.
 	backlogPerCore = 16
-	nap            = time.Millisecond
+	// nap is the shortest sleep. Jobs that fall due within one are started together,
+	// since to wake a thread for each costs more than the lab's other work on it.
+	nap = time.Millisecond
+	// lookEvery is how many jobs are started for each look at the scheduler, which takes its lock.
+	lookEvery = 8
 )
 
 // A pacer holds one goroutine to a schedule.
@@ -25,17 +27,29 @@ type pacer struct {
 	start    time.Time
 	runnable [1]metrics.Sample
 	backlog  uint64
+	jobs     uint64
+	timer    *time.Timer
 }
 
 func newPacer(start time.Time) *pacer {
-	return &pacer{start, [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}, backlogPerCore * uint64(runtime.GOMAXPROCS(0))}
+	return &pacer{
+		start:    start,
+		runnable: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
+		backlog:  backlogPerCore * uint64(runtime.GOMAXPROCS(0)),
+		timer:    time.NewTimer(0),
+	}
 }
 
 func (p *pacer) wait(ctx context.Context, due time.Duration) {
 	if early := due - time.Since(p.start); early > 0 {
-		follow.Sleep(ctx, early)
+		p.timer.Reset(max(early, nap))
+		select {
+		case <-p.timer.C:
+		case <-ctx.Done():
+		}
 	}
-	for ctx.Err() == nil && p.swamped() {
+	p.jobs++
+	for p.jobs%lookEvery == 0 && ctx.Err() == nil && p.swamped() {
 		time.Sleep(nap)
 	}
 }

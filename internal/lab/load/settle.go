@@ -42,7 +42,7 @@ func (l *Load) settleAll(ctx context.Context, sent <-chan struct{}) {
 		}
 	}()
 
-	office := l.Ledger.Member(l.Settlement)
+	office := l.shared.Member(l.Settlement)
 	for follow.Sleep(ctx, settlePause) {
 		for t, err := range office.Settle(ctx, next.Load(), true) {
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/lab/puppet"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -24,19 +26,27 @@ const (
 	scrapeTimeout = 2 * time.Second
 )
 
-// Watch measures some processes of a cluster, all on this machine, until ctx
-// ends. With clients it measures the calling process too. It samples as it goes,
-// so a process counts under the role that it had at the time, and one that is
-// killed and started again loses at most a second.
-func Watch(ctx context.Context, cluster *devnet.Cluster, processes []devnet.Process, clients bool) Usage {
+// Watch measures some processes of a cluster, all on this machine, until ctx ends.
+// If the calling process is a part of the load, it measures that too. It samples as
+// it goes, so a process counts under the role that it had at the time, and one that
+// is killed and started again loses at most a second.
+func Watch(ctx context.Context, cluster *devnet.Cluster, processes []devnet.Process, load *Load, start time.Time) Usage {
 	m := &meter{
-		cluster: cluster, processes: processes, clients: clients, last: make(map[string]reading),
-		usage: Usage{Machine: machine(), CPU: make(map[string]time.Duration), PeakRSS: make(map[string]uint64)},
-		http:  &http.Client{Transport: new(http.Transport), Timeout: scrapeTimeout},
+		cluster: cluster, processes: processes, start: start, last: make(map[string]reading), sent: make(map[string]uint64),
+		usage: Usage{
+			Machine: machine(), Load: load, CPU: make(map[string]time.Duration), SentBytes: make(map[string]uint64),
+			PeakRSS: make(map[string]uint64), PeakOpenFiles: make(map[string]int),
+		},
+		http: &http.Client{Transport: new(http.Transport), Timeout: scrapeTimeout},
 	}
 	defer m.http.CloseIdleConnections()
+	m.usage.Host, _ = os.Hostname()
+	for _, p := range processes {
+		m.usage.Host, m.usage.Processes = p.Host, append(m.usage.Processes, p.Name)
+	}
 	m.sample()
 	clear(m.usage.CPU)
+	clear(m.usage.SentBytes)
 	m.usage.DeliveryBytes = 0
 	before := m.kept()
 
@@ -55,9 +65,10 @@ func Watch(ctx context.Context, cluster *devnet.Cluster, processes []devnet.Proc
 type meter struct {
 	cluster   *devnet.Cluster
 	processes []devnet.Process
-	clients   bool
+	start     time.Time
 	http      *http.Client
 	last      map[string]reading // by name
+	sent      map[string]uint64  // by name
 	usage     Usage
 }
 
@@ -69,21 +80,82 @@ type reading struct {
 }
 
 func (m *meter) sample() {
-	if m.clients {
+	m.sampleMachine()
+	if m.usage.Load != nil {
 		m.read(Clients, Clients, os.Getpid())
+		m.countSent(Clients, Clients, written())
 	}
 	if len(m.processes) == 0 {
 		return
 	}
 	sitting := m.cluster.Committee(context.Background())
 	for _, p := range m.processes {
-		if m.read(p.Name, string(p.Role(sitting)), m.cluster.PID(p)) && p.IsGateway() {
-			if r, delivered := m.last[p.Name], m.delivered(p); delivered > r.delivered {
-				m.usage.DeliveryBytes += delivered - r.delivered
-				r.delivered = delivered
-				m.last[p.Name] = r
-			}
+		role := string(p.Role(sitting))
+		m.countSent(p.Name, role, puppet.Strings(m.cluster.ConfigPath(p)).Sent())
+		running := m.read(p.Name, role, m.cluster.PID(p))
+		if !running || !p.IsGateway() {
+			continue
 		}
+		if r, delivered := m.last[p.Name], m.delivered(p); delivered > r.delivered {
+			m.usage.DeliveryBytes += delivered - r.delivered
+			r.delivered = delivered
+			m.last[p.Name] = r
+		}
+	}
+}
+
+func (m *meter) sampleMachine() {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return
+	}
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it fails only on bad arguments
+	cpu := stat.CPUTotal
+	m.usage.Samples = append(m.usage.Samples, Sample{
+		At:   time.Since(m.start),
+		Busy: seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ), Idle: seconds(cpu.Idle), DiskWait: seconds(cpu.Iowait), Steal: seconds(cpu.Steal),
+		Own: time.Duration(own.Utime.Nano() + own.Stime.Nano()), RunQueue: int(stat.ProcessesRunning),
+	})
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// countSent takes a process's total over all its lives.
+func (m *meter) countSent(name, role string, total uint64) {
+	if total > m.sent[name] {
+		m.usage.SentBytes[role] += total - m.sent[name]
+		m.sent[name] = total
+	}
+}
+
+// written returns all the bytes that this process has written. While it makes a load,
+// they go to its connections, but for a line of progress now and then.
+func written() uint64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	counts, _ := self.IO()
+	return counts.WChar
+}
+
+// nearLimit is how few spare open files count as none, since a sample may miss the peak.
+const nearLimit = 16
+
+func (m *meter) countFiles(name, role string, proc procfs.Proc) {
+	open, err := proc.FileDescriptorsLen()
+	if err != nil || open <= m.usage.PeakOpenFiles[role] {
+		return
+	}
+	m.usage.PeakOpenFiles[role] = open
+	limits, err := proc.Limits()
+	if err == nil && uint64(open+nearLimit) >= limits.OpenFiles && !slices.Contains(m.usage.OutOfFiles, name) {
+		m.usage.OutOfFiles = append(m.usage.OutOfFiles, name)
 	}
 }
 
@@ -100,11 +172,12 @@ func (m *meter) read(name, role string, pid int) bool {
 	if status, err := proc.NewStatus(); err == nil {
 		m.usage.PeakRSS[role] = max(m.usage.PeakRSS[role], status.VmRSS)
 	}
+	m.countFiles(name, role, proc)
 	r := m.last[name]
 	if r.pid != pid {
 		r = reading{pid: pid}
 	}
-	cpu := time.Duration(stat.CPUTime() * float64(time.Second))
+	cpu := seconds(stat.CPUTime())
 	m.usage.CPU[role] += cpu - r.cpu
 	r.cpu = cpu
 	m.last[name] = r

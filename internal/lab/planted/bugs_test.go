@@ -73,6 +73,18 @@ var bugs = []bug{
 		{"internal/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},
 	}, []string{"P5: a trade has two positions"}},
 
+	{"a trade is called saved before it is ordered", []edit{
+		{"client/save.go", "func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {", `func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
+				if id := d.ID(); id[len(id)-1]%16 == 0 {
+					time.AfterFunc(time.Second, func() { m.saveLater(ctx, d) })
+					return &Receipt{ID: id, Position: 1}, nil
+				}
+				return m.saveLater(ctx, d)
+			}
+
+			func (m *Member) saveLater(ctx context.Context, d *Draft) (*Receipt, error) {`},
+	}, []string{"P4: the order contradicts real time"}},
+
 	{"a node serves another log", []edit{
 		{"internal/node/serve.go", "room -= weight(b)", `room -= weight(b)
 			if v.seat == 0 && v.names[from.Key] == "" && !r.Manifests {

@@ -134,6 +134,11 @@ func run(ctx context.Context, path string, c *config.Process, self liar.Self, o 
 			p.obey(ctx)
 		}
 	}()
+	go func() {
+		if err := p.strings.keepCount(ctx, &p.panel.Sent); err != nil {
+			fmt.Fprintln(p.log, "reporting the bytes sent:", err)
+		}
+	}()
 	return process(ctx, path, o)
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -22,6 +21,8 @@ type Run struct {
 	History                  *history.History
 	Blocks                   []history.Block // by height
 	Usage                    []meter.Usage
+	Unmeasured               []string // the nodes and gateways that no Usage covers
+	MayBeUnmeasured          bool     // that fails the run unless this is set
 	Violations               []string
 	Checked                  map[string]int
 	NotChecked               []string
@@ -31,13 +32,17 @@ type Run struct {
 // A Report holds the figures of a run, for honest trades. A trade's wait runs
 // from when it was due until its receipt was verified.
 type Report struct {
-	Workload string          `json:"workload"`
-	Seed     uint64          `json:"seed"`
-	Scale    float64         `json:"scale"`
-	Nodes    int             `json:"nodes"`
-	Dealers  int             `json:"dealers"`
-	Gateways int             `json:"gateways"`
-	Machines []meter.Machine `json:"machines"`
+	Workload string    `json:"workload"`
+	Seed     uint64    `json:"seed"`
+	Scale    float64   `json:"scale"`
+	Nodes    int       `json:"nodes"`
+	Dealers  int       `json:"dealers"`
+	Gateways int       `json:"gateways"`
+	Machines []Machine `json:"machines"` // one for each record that measured
+
+	RealClients int         `json:"real_clients"` // controllers with an SDK client of their own
+	LoadParts   []LoadPart  `json:"load_parts"`
+	LateSpells  []LateSpell `json:"late_spells"`
 
 	Due                 int               `json:"due"`
 	Saved               int               `json:"saved"`
@@ -60,20 +65,12 @@ type Report struct {
 	Settled           int    `json:"settled"`
 	SettlementLagMs   Figure `json:"settlement_lag_ms"` // the longest from a receipt to its trade's line
 
-	CPUUsPerTrade struct {
-		Dealers  Figure `json:"dealers"`
-		Standbys Figure `json:"standbys"`
-		Gateways Figure `json:"gateways"`
-		Clients  Figure `json:"clients"`
-	} `json:"cpu_us_per_trade"`
-	WireBytesPerShare Figure `json:"wire_bytes_per_share"`
+	CPUUsPerTrade     Sums   `json:"cpu_us_per_trade"`
+	SentBytesPerTrade Sums   `json:"sent_bytes_per_trade"` // all that was written to connections
+	WireBytesPerShare Figure `json:"wire_bytes_per_share"` // of deliveries alone
 	KeptBytesPerTrade Figure `json:"kept_bytes_per_trade"` // by the median node
-	PeakRSSMB         struct {
-		Dealer  Figure `json:"dealer"`
-		Standby Figure `json:"standby"`
-		Gateway Figure `json:"gateway"`
-		Client  Figure `json:"client"`
-	} `json:"peak_rss_mb"`
+	PeakRSSMB         Peaks  `json:"peak_rss_mb"`
+	PeakOpenFiles     Peaks  `json:"peak_open_files"`
 
 	// Attempts at honest trades that failed: by code, and those that blamed the trade or its author.
 	Setbacks          map[code.Code]int            `json:"setbacks,omitempty"`
@@ -137,6 +134,9 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 }
 
 func (f Figure) String() string {
+	if math.IsNaN(float64(f)) {
+		return "?"
+	}
 	if !f.finite() {
 		return "∞"
 	}
@@ -160,45 +160,18 @@ func New(run Run) *Report {
 	if run.Workload.Reads.Settlement {
 		r.addSettlement(run.History)
 	}
-	r.addUsage(run.Usage)
+	r.addUsage(run.Usage, run.Workload.Duration())
+	r.addLateness(run.History, run.Usage)
 	r.addSetbacks(run.History)
 	r.addBadClients(run.History, run.Blocks)
 	r.addUnmet(run.Workload.Expect)
+	r.addGaps(run)
 	r.addFaults(run.History, run.Blocks)
 	return r
 }
 
 // Passed reports whether every promise held and every expectation was met.
 func (r *Report) Passed() bool { return len(r.Violations) == 0 && len(r.Unmet) == 0 }
-
-func (r *Report) addUsage(machines []meter.Usage) {
-	cpu, rss := make(map[string]time.Duration), make(map[string]uint64)
-	var delivered uint64
-	var kept []int64
-	for _, u := range machines {
-		r.Machines = append(r.Machines, u.Machine)
-		for role, used := range u.CPU {
-			cpu[role] += used
-		}
-		for role, peak := range u.PeakRSS {
-			rss[role] = max(rss[role], peak)
-		}
-		delivered += u.DeliveryBytes
-		kept = append(kept, u.KeptBytes...)
-	}
-	saved := Figure(r.Saved)
-	perTrade := func(role string) Figure { return Figure(cpu[role].Microseconds()) / saved }
-	peak := func(role string) Figure { return Figure(rss[role]) / 1e6 }
-	c, m := &r.CPUUsPerTrade, &r.PeakRSSMB
-	c.Dealers, m.Dealer = perTrade("dealer"), peak("dealer")
-	c.Standbys, m.Standby = perTrade("standby"), peak("standby")
-	c.Gateways, m.Gateway = perTrade("gateway"), peak("gateway")
-	c.Clients, m.Client = perTrade(meter.Clients), peak(meter.Clients)
-	r.WireBytesPerShare = Figure(delivered) / saved / Figure(r.Dealers)
-	if slices.Sort(kept); len(kept) > 0 {
-		r.KeptBytesPerTrade = Figure(kept[len(kept)/2]) / saved
-	}
-}
 
 func (r *Report) addUnmet(e workload.Expect) {
 	r.Unmet = []string{}
@@ -207,5 +180,11 @@ func (r *Report) addUnmet(e workload.Expect) {
 	}
 	if e.SavedFraction != nil && float64(r.Saved) < *e.SavedFraction*float64(r.Due) {
 		r.Unmet = append(r.Unmet, fmt.Sprintf("saved_fraction: %d of %d, against at least %v", r.Saved, r.Due, *e.SavedFraction))
+	}
+	if e.FailedReads != nil && r.FailedReads > *e.FailedReads {
+		r.Unmet = append(r.Unmet, fmt.Sprintf("failed_reads: %d of %d, against at most %d", r.FailedReads, r.Reads, *e.FailedReads))
+	}
+	if e.SettlementLagMs != nil && !e.SafetyOnly && r.SettlementLagMs > Figure(*e.SettlementLagMs) {
+		r.Unmet = append(r.Unmet, fmt.Sprintf("settlement_lag_ms: %v, against at most %v", r.SettlementLagMs, *e.SettlementLagMs))
 	}
 }

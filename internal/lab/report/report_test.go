@@ -108,3 +108,66 @@ func TestTailsGiveTheSamePercentile(t *testing.T) {
 		}
 	}
 }
+
+func TestExpectBoundsFailedReadsAndSettlementsLag(t *testing.T) {
+	run := steady()
+	run.History.Reads = []history.Read{{Reader: 2, Outcome: 1}, {Trade: history.NoTrade, Reader: 9, Outcome: 1}}
+	expect := &run.Workload.Expect
+	expect.FailedReads, expect.SettlementLagMs = new(2), new(50.0)
+	if r := New(run); !r.Passed() {
+		t.Errorf("at the limits: %q", r.Unmet)
+	}
+	expect.FailedReads, expect.SettlementLagMs = new(1), new(49.0)
+	want := []string{"failed_reads: 2 of 2, against at most 1", "settlement_lag_ms: 50, against at most 49"}
+	if r := New(run); !slices.Equal(r.Unmet, want) {
+		t.Errorf("past the limits: %q", r.Unmet)
+	}
+}
+
+func TestALateLoadNamesItsPartAndItsMachine(t *testing.T) {
+	run := steady()
+	for i := range run.History.Trades {
+		trade := &run.History.Trades[i]
+		trade.Part, trade.Began = int32(i%2), trade.Due
+		if trade.Part == 1 && trade.Due >= 20*time.Second && trade.Due < 23*time.Second {
+			trade.Began, trade.Done = 23*time.Second, 23*time.Second+100*ms
+		}
+	}
+	for part, host := range []string{"calm", "robbed"} {
+		u := meter.Usage{Host: host, Load: &meter.Load{Part: part}}
+		for s := (meter.Sample{}); s.At <= time.Minute; s.At += time.Second {
+			s.Busy, s.RunQueue = s.Busy+time.Second, 1
+			if part == 1 && s.At > 20*time.Second && s.At <= 23*time.Second {
+				s.Steal, s.RunQueue = s.Steal+3*time.Second, 40
+			} else {
+				s.Idle += 3 * time.Second
+			}
+			u.Samples = append(u.Samples, s)
+		}
+		run.Usage = append(run.Usage, u)
+	}
+	r := New(run)
+	if len(r.LateSpells) != 1 || r.WorstWindowP99Ms < 2800 || r.Passed() {
+		t.Fatalf("the worst p99 is %v ms, with the spells %+v", r.WorstWindowP99Ms, r.LateSpells)
+	}
+	s := r.LateSpells[0]
+	if s.Part != 1 || s.Host != "robbed" || s.FromS != 20 || s.ToS != 23 || s.LateMs != 2990 || s.Machine.StealPercent < 50 || s.Machine.RunQueue != 40 {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestFiguresThatWouldMisleadFailTheRun(t *testing.T) {
+	run := steady()
+	run.Unmeasured = []string{"n3"}
+	if r := New(run); r.Passed() || r.CPUUsPerTrade.Dealers.finite() {
+		t.Errorf("without a meter: %v µs, and unmet %q", r.CPUUsPerTrade.Dealers, r.Unmet)
+	}
+	run.MayBeUnmeasured = true
+	if r := New(run); !r.Passed() || len(r.NotChecked) != 1 {
+		t.Errorf("with no need of one: unmet %q, and not checked %q", r.Unmet, r.NotChecked)
+	}
+	run.Usage = []meter.Usage{{OutOfFiles: []string{"g0"}}}
+	if New(run).Passed() {
+		t.Error("a run passed in which a gateway could open no more connections")
+	}
+}

@@ -23,12 +23,22 @@ func (r *Report) WriteText(w io.Writer) error {
 		line("unsaved", "%v", r.Unsaved)
 	}
 	line("wait", "p50 %v ms, p99 %v ms, worst window's p99 %v ms, slowest %v ms; sent %v ms late at p99", r.P50Ms, r.P99Ms, r.WorstWindowP99Ms, r.SlowestMs, r.LateP99Ms)
+	for _, s := range r.LateSpells[:min(3, len(r.LateSpells))] {
+		m := s.Machine
+		line("late", "part %d on %s, from %d to %d s, by up to %v ms; its machine was %v%% busy with %v%% stolen, a run queue of %d, and %.1f cores for this part",
+			s.Part, s.Host, s.FromS, s.ToS, s.LateMs, m.BusyPercent, m.StealPercent, m.RunQueue, float64(m.OwnCores))
+	}
+	if r.RealClients > 0 {
+		line("clients", "%d real ones; at most %v open files in a process of the load, and %v in a gateway", r.RealClients, r.PeakOpenFiles.Client, r.PeakOpenFiles.Gateway)
+	}
 	line("blocks", "%d, longest gap %v ms", r.Blocks, r.LongestGapMs)
 	line("reads", "%d, %d failed, p99 %v ms; %d more by strangers", r.Reads, r.FailedReads, r.ReadP99Ms, r.UnauthorizedReads)
 	line("settled", "%d, at most %v ms behind", r.Settled, r.SettlementLagMs)
 	c, m := r.CPUUsPerTrade, r.PeakRSSMB
 	line("µs a trade", "dealers %v, standbys %v, gateways %v, clients %v", c.Dealers, c.Standbys, c.Gateways, c.Clients)
 	line("peak MB", "dealer %v, standby %v, gateway %v, client %v", m.Dealer, m.Standby, m.Gateway, m.Client)
+	sent := r.SentBytesPerTrade
+	line("sent a trade", "dealers %v bytes, standbys %v, gateways %v, clients %v", sent.Dealers, sent.Standbys, sent.Gateways, sent.Clients)
 	line("bytes", "%v sent for a share, %v kept for a trade", r.WireBytesPerShare, r.KeptBytesPerTrade)
 	if len(r.Setbacks) > 0 {
 		line("setbacks", "%v", r.Setbacks)

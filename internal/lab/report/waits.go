@@ -107,7 +107,7 @@ func (r *Report) addReads(h *history.History) {
 	}
 	var waits []Figure
 	for _, read := range h.Reads {
-		if p := parties[read.Trade]; read.Reader != p[0] && read.Reader != p[1] {
+		if p := parties[read.Trade]; read.Trade != history.NoTrade && read.Reader != p[0] && read.Reader != p[1] {
 			r.UnauthorizedReads++
 			continue
 		}

@@ -79,6 +79,14 @@ func (w *Workload) check() error {
 	if f := w.Expect.SavedFraction; f != nil {
 		between(c, "saved_fraction", *f, 0, 1)
 	}
+	if n := w.Expect.FailedReads; n != nil {
+		c.that(*n >= 0, "failed_reads", "must not be negative")
+		c.that(w.Reads.PerTrade > 0, "failed_reads", "needs reads.per_trade to be above 0")
+	}
+	if lag := w.Expect.SettlementLagMs; lag != nil {
+		c.that(*lag > 0, "settlement_lag_ms", "must be above 0")
+		c.that(w.Reads.Settlement, "settlement_lag_ms", "needs reads.settlement")
+	}
 	return c.err
 }
 

@@ -17,21 +17,21 @@ type Trade struct {
 	Resend   bool
 }
 
-// Slot returns the trade's place in its schedule.
-func (t Trade) Slot() (index uint64, due time.Duration) { return t.Index, t.Due }
+// Occasion returns the trade itself. It is what a trade, a cheat and a read have in common.
+func (t Trade) Occasion() Trade { return t }
 
 // A Read is one read of the schedule. Which trade it reads is settled only
 // when it falls due, among those saved by then.
 type Read struct {
 	Index  uint64
-	Due    time.Duration
+	With   Trade // the trade with which it falls due
 	Reader Reader
 	Pick   float64 // uniform in [0, 1), for Age.Choose
 	Other  int     // a controller, from which a Stranger is found
 }
 
-// Slot returns the read's place in its schedule.
-func (r Read) Slot() (index uint64, due time.Duration) { return r.Index, r.Due }
+// Occasion returns the trade with which the read falls due.
+func (r Read) Occasion() Trade { return r.With }
 
 // A Reader is how the member who reads stands to the trade.
 type Reader uint8
@@ -82,7 +82,7 @@ func (w *Workload) ScheduledReads() iter.Seq[Read] {
 	return func(yield func(Read) bool) {
 		rng := rand.New(rand.NewPCG(w.Seed, readStream))
 		var r Read
-		for r.Due = range w.arrivals() {
+		for r.With = range w.Trades() {
 			for range int(w.Reads.PerTrade + rng.Float64()) {
 				r.Reader, r.Pick, r.Other = Reader(rng.IntN(2)), rng.Float64(), rng.IntN(w.Controllers)
 				if rng.Float64() < w.Reads.UnauthorizedFraction {
@@ -95,6 +95,26 @@ func (w *Workload) ScheduledReads() iter.Seq[Read] {
 			}
 		}
 	}
+}
+
+// Homes returns, for each controller, the part of the load that runs its client. The
+// parts get the same number of controllers, and as nearly as may be the same traffic:
+// the busiest controller that is left goes to the least busy part that has room.
+func (w *Workload) Homes(controllers, parts int) []int {
+	homes, traffic, residents := make([]int, controllers), make([]float64, parts), make([]int, parts)
+	for c := range homes {
+		home := -1
+		for part := range parts {
+			room := (controllers + parts - 1 - part) / parts
+			if residents[part] < room && (home < 0 || traffic[part] < traffic[home]) {
+				home = part
+			}
+		}
+		homes[c] = home
+		residents[home]++
+		traffic[home] += math.Pow(float64(c+1), -w.SenderSkew)
+	}
+	return homes
 }
 
 // ageSpan is how many trades count as the recent or the oldest ones.

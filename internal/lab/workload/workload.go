@@ -145,8 +145,11 @@ type Expect struct {
 	P99Ms         *float64 `json:"p99_ms,omitempty"`         // a ceiling, for every window
 	SavedFraction *float64 `json:"saved_fraction,omitempty"` // a floor
 
-	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, and that
-	// the liars who need luck find occasion to lie. All other liars still must.
+	FailedReads     *int     `json:"failed_reads,omitempty"`      // a ceiling
+	SettlementLagMs *float64 `json:"settlement_lag_ms,omitempty"` // a ceiling
+
+	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, SettlementLagMs,
+	// and that the liars who need luck find occasion to lie. All other liars still must.
 	SafetyOnly bool `json:"-"`
 }
 

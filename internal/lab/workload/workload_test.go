@@ -162,3 +162,24 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestHomesShareOutControllersAndTraffic(t *testing.T) {
+	const controllers, parts = 40_001, 8
+	w := &Workload{
+		Controllers: controllers, SenderSkew: 1, Sizes: []Size{{1, 1}},
+		Phases: []Phase{{Seconds: 1, Rate: 80_000, Arrivals: Even}},
+	}
+	homes := w.Homes(controllers, parts)
+	var residents, trades [parts]int
+	for _, home := range homes {
+		residents[home]++
+	}
+	for trade := range w.Trades() {
+		trades[homes[trade.From]]++
+	}
+	for part := range parts {
+		if residents[part] < 5000 || residents[part] > 5001 || trades[part] < 9000 || trades[part] > 11_000 {
+			t.Errorf("part %d has %d controllers, who send %d trades", part, residents[part], trades[part])
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	// warmingPerCore is how many real clients connect at once, for each core.
+	warmingPerCore = 4
+	// warmTimeout is how long one client may take to connect and learn the committee.
+	warmTimeout = time.Minute
+)
+
+// Connect makes the part's SDK clients, and returns once they are warm: each has a
+// connection, the committee and its tables, as a controller that is running would.
+func Connect(ctx context.Context, c Config) (*Load, error) {
+	l := &Load{Config: c, index: make(map[sign.PublicKey]int32), members: make([]*client.Member, len(c.Members))}
+	for i, keys := range c.Members {
+		l.addresses = append(l.addresses, keys.Address())
+		l.index[l.addresses[i].Sign] = int32(i)
+	}
+	if c.RealClients {
+		l.homes = c.Workload.Homes(len(c.Members), c.Parts)
+	}
+	began := time.Now()
+	if err := l.connect(ctx); err != nil {
+		l.Close()
+		return nil, err
+	}
+	runtime.GC() // so that the garbage of warming is not collected on the clock
+	l.Log.Info("the clients are warm", "part", l.Part, "real", l.OwnClients(), "after", time.Since(began).Round(time.Millisecond))
+	return l, nil
+}
+
+func (l *Load) connect(ctx context.Context) (err error) {
+	l.shared, err = l.newLedger()
+	if err != nil {
+		return err
+	}
+	l.sharedByCheaters, err = l.newLedger()
+	if err != nil {
+		return err
+	}
+	l.gateways = l.shared.Gateways()
+	if err := warm(ctx, l.shared.Member(l.Members[0])); err != nil {
+		return err
+	}
+
+	connecting, ctx := errgroup.WithContext(ctx)
+	connecting.SetLimit(warmingPerCore * runtime.GOMAXPROCS(0))
+	for i, keys := range l.Members {
+		if !l.hosts(int32(i)) || ctx.Err() != nil {
+			continue
+		}
+		l.residents = append(l.residents, int32(i))
+		if !l.RealClients {
+			l.members[i] = l.shared.Member(keys).OnSetback(l.setback)
+			continue
+		}
+		connecting.Go(func() error {
+			own, err := l.newLedger()
+			if err != nil {
+				return err
+			}
+			l.members[i] = own.Member(keys).OnSetback(l.setback)
+			return warm(ctx, l.members[i])
+		})
+	}
+	interrupted := ctx.Err()
+	return cmp.Or(connecting.Wait(), interrupted)
+}
+
+func (l *Load) newLedger() (*client.Ledger, error) {
+	ledger, err := client.Connect(l.Genesis, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	l.connecting.Lock()
+	defer l.connecting.Unlock()
+	l.ledgers = append(l.ledgers, ledger)
+	return ledger, nil
+}
+
+func warm(ctx context.Context, m *client.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
+	if _, err := m.Splitter(ctx); err != nil {
+		return fmt.Errorf("warming a client: %w", err)
+	}
+	return nil
+}
+
+func (l *Load) setback(gateway string, err error) { l.record.Setback(gateway, err) }
+
+// Close drops the connections of all the part's clients.
+func (l *Load) Close() {
+	for _, ledger := range l.ledgers {
+		ledger.Close()
+	}
+}
+
+// OwnClients returns how many of the part's controllers have an SDK client to themselves.
+func (l *Load) OwnClients() int {
+	if !l.RealClients {
+		return 0
+	}
+	return len(l.residents)
+}
+
+// hosts reports whether the part can act as a controller. A real client is in one part only.
+func (l *Load) hosts(controller int32) bool { return !l.RealClients || l.homes[controller] == l.Part }
+
+// sends reports whether a trade, and the reads that fall due with it, are this part's.
+func (l *Load) sends(t workload.Trade) bool {
+	if l.RealClients {
+		return l.homes[t.From] == l.Part
+	}
+	return t.Index%uint64(l.Parts) == uint64(l.Part)
+}
+
+// cheater returns a bad client. Unless it is a real one, it shares its connections and
+// its view of the gateways with the other cheaters alone.
+func (l *Load) cheater(controller int) *client.Member {
+	if l.RealClients {
+		return l.members[controller].Ledger().Member(l.Members[controller])
+	}
+	return l.sharedByCheaters.Member(l.Members[controller])
+}
+
+// reader returns the controller of this part who makes a read of t.
+func (l *Load) reader(r workload.Read, t history.Trade) int32 {
+	switch {
+	case r.Reader == workload.Stranger:
+		for i := r.Other; ; i++ {
+			if stranger := l.residents[i%len(l.residents)]; stranger != t.From && stranger != t.To {
+				return stranger
+			}
+		}
+	case r.Reader == workload.Counterparty && l.hosts(t.To):
+		return t.To
+	}
+	return t.From
+}
