@@ -189,3 +189,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node with an empty disk asked only the founders, and never caught up while they were down | `TestAnOldCopyOfAKeyFileGetsNothing`, whenever the draw had unseated every other founder | It also pulls from random nodes until a quorum answers | `TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes` |
 | One block dated far ahead stopped all handovers and decrees until that date | an independent review | [late-and-early](late-and-early.md) | `TestHandoversGoOnAfterABlockDatedFarAhead` |
 | Liars could veto a draw by making one honest winner 7 s late | an independent review | [late-and-early](late-and-early.md) | `TestOneLateWinnerGivesLiarsNoVeto` |
+| The lab's vigil read headers at their old offsets once they had a turn, and took every block for a closing one | `TestTranscripts/erasure` | The offset, and a test that ties it to the header | `TestTheOffsetsAreThoseOfAHeader` |

@@ -25,7 +25,8 @@ const (
 	// height, and then the version of the block's header.
 	epochAt = 8 + 1 + 1 + 4 + 4 + 8 + 1
 	// The header's hash of the next committee is zero unless the block closes its epoch.
-	nextAt     = epochAt + 3*8 + 32 + 8 + 2*4 + 2*32
+	nextAt     = epochAt + 3*8 + 32 + turnSize + 8 + 2*4 + 2*32
+	turnSize   = 18
 	recordHead = nextAt + 32
 
 	window = 64 << 10

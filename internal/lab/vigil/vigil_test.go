@@ -116,3 +116,11 @@ func TestAPauseCountsForLittle(t *testing.T) {
 		t.Errorf("it ran for %v, and with a pause for %v", busy, paused)
 	}
 }
+
+func TestTheOffsetsAreThoseOfAHeader(t *testing.T) {
+	next := digest.Hash(bytes.Repeat([]byte{0xff}, len(digest.Hash{})))
+	afterVersion := wire.Marshal(&ledger.Header{Next: next})[1:]
+	if got := bytes.Index(afterVersion, next[:]); got != nextAt-epochAt {
+		t.Errorf("the hash of the next committee is %d bytes after the epoch, and the vigil reads it at %d", got, nextAt-epochAt)
+	}
+}
