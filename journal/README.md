@@ -36,6 +36,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [cost-of-cures](cost-of-cures.md) | What checking every byte, proving every answer and replacing keys cost the main number. |
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, and the search for the ceiling. |
+| [real-clients](real-clients.md) | A client for each controller, pools across machines, and what the lab no longer lets pass. |
 | [spells](spells.md) | Why a few trades waited for seconds, and how the SDK gets round a gateway that stalls. |
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |

@@ -190,3 +190,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One block dated far ahead stopped all handovers and decrees until that date | an independent review | [late-and-early](late-and-early.md) | `TestHandoversGoOnAfterABlockDatedFarAhead` |
 | Liars could veto a draw by making one honest winner 7 s late | an independent review | [late-and-early](late-and-early.md) | `TestOneLateWinnerGivesLiarsNoVeto` |
 | The lab's vigil read headers at their old offsets once they had a turn, and took every block for a closing one | `TestTranscripts/erasure` | The offset, and a test that ties it to the header | `TestTheOffsetsAreThoseOfAHeader` |
+| The lab's check passed with meters' records missing, and reported costs of zero | an independent review | [real-clients](real-clients.md) | `TestFiguresThatWouldMisleadFailTheRun`, `TestTranscripts/parts` |
+| The lab dropped a read that fell due before anything was saved | an independent review | [real-clients](real-clients.md) | `TestARecordMustHoldEveryTradeAndEveryRead`, `TestTranscripts/real` |
+| An SDK client kept up to 1,024 checked placements, over 20 MB, however old | planning for 40,000 clients | [real-clients](real-clients.md) | `TestAMemoKeepsOnlyWhatIsRecent` |
