@@ -125,8 +125,7 @@ const (
 
 // Ordering.
 const (
-	ChainID  Label = "sealed/1/chain"
-	Proposal Label = "sealed/1/proposal"
+	ChainID Label = "sealed/1/chain"
 )
 
 // Members and reading.

@@ -42,8 +42,7 @@ type Statement struct {
 // signed returns the bytes that s has a signature of.
 func (p Position) signed(chain seal.Chain, s Statement) []byte {
 	if p.Kind == Proposal {
-		digest := chain.ProposalDigest(p.Height, p.Round, s.Cited-1, s.Block)
-		return digest[:]
+		return chain.ProposalBytes(p.Height, p.Round, s.Cited-1, s.Block)
 	}
 	return chain.VoteBytes(p.Kind, p.Height, p.Round, s.Block)
 }

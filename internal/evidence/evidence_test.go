@@ -19,7 +19,7 @@ var (
 
 func statement(p Position, block seal.BlockID) Statement {
 	if p.Kind == Proposal {
-		return Statement{Block: block, Signature: key.Sign(chain.ProposalDigest(p.Height, p.Round, -1, block))}
+		return Statement{Block: block, Signature: chain.SignProposal(key, p.Height, p.Round, -1, block)}
 	}
 	return Statement{Block: block, Signature: chain.SignVote(key, p.Kind, p.Height, p.Round, block)}
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/turn"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -150,12 +151,21 @@ func (t *term) HasWork() bool {
 }
 
 // Propose implements order.App.
-func (t *term) Propose(_ context.Context, height uint64) (header, body []byte, err error) {
+func (t *term) Propose(_ context.Context, height uint64, at turn.Turn) (header, body []byte, err error) {
 	return t.compose(height, func(s *ledger.State) ledger.Proposal {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		return t.agenda.Proposal(s, time.Now())
+		p := t.agenda.Proposal(s, time.Now())
+		p.Turn = at
+		return p
 	})
+}
+
+// Turn implements order.App.
+func (t *term) Turn(header []byte) turn.Turn {
+	var h ledger.Header
+	_ = wire.Unmarshal(header, &h) // Check refuses a header that is malformed
+	return h.Turn
 }
 
 // Check implements order.App.

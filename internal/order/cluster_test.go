@@ -19,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/turn"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -338,13 +339,24 @@ func (d *dealer) called() (done func()) {
 	return func() { d.calls.Add(-1) }
 }
 
-func (d *dealer) Propose(ctx context.Context, height uint64) (header, body []byte, err error) {
+func (d *dealer) Propose(ctx context.Context, height uint64, t turn.Turn) (header, body []byte, err error) {
 	defer d.called()()
 	if d.propose != nil {
 		err = d.propose(ctx)
 	}
 	// No two proposals are alike, so that a forgetful dealer forks.
-	return fmt.Appendf(nil, "%d by %d: %x", height, d.seat, rand.Uint64()), make([]byte, d.c.bodySize), err
+	return headerOf(height, d.seat, t, rand.Uint64()), make([]byte, d.c.bodySize), err
+}
+
+func headerOf(height uint64, seat int, t turn.Turn, salt uint64) []byte {
+	return fmt.Appendf(nil, "%d by %d in %x: %x", height, seat, wire.Marshal(&t), salt)
+}
+
+func (*dealer) Turn(header []byte) (t turn.Turn) {
+	var coded []byte
+	fmt.Sscanf(string(header), "%d by %d in %x:", new(uint64), new(int), &coded)
+	_ = wire.Unmarshal(coded, &t)
+	return t
 }
 
 func (d *dealer) Check(ctx context.Context, height uint64, _ int, header, _ []byte) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/seal"
@@ -28,8 +29,6 @@ type driver struct {
 	round  *round // nil until the machine enters one
 	waited int    // earlier rounds whose proposers were given time
 	valid  map[digest.Hash]bool
-	spare  *machine.Block // the block that an earlier process was locked on, if any
-	lock   mark           // that lock
 }
 
 func newDriver(e *Engine, h *height) *driver {
@@ -41,7 +40,7 @@ func (d *driver) run() error {
 	decided, err := d.decide()
 	committed := make(chan error, 1)
 	if d.hangUp() && decided != nil {
-		go func() { committed <- d.cfg.App.Commit(*decided, d.proposer(decided.Height, decided.Seal.Round)) }()
+		go func() { committed <- d.cfg.App.Commit(*decided, d.h.proposer(decided.Seal.Round)) }()
 	} else {
 		committed <- err
 	}
@@ -81,6 +80,7 @@ func (d *driver) decide() (*Decided, error) {
 			d.mu.Unlock()
 			return decided, nil
 		}
+		d.receiveEarly(d.h, &out)
 		d.h.active = d.h.active || work
 		begin := d.h.active && d.machine == nil
 		wake := d.step(now, &out)
@@ -117,12 +117,12 @@ func (d *driver) start() error {
 		d.files.synced(h.number)
 	}
 	record := d.signer.remembered()
-	var spare *machine.Block
+	var locked *machine.Block
+	var polka *votes
 	if record.lock.height == h.number {
-		spare = d.files.lockedBlock(d.rules, h.number, record.lock.block)
+		locked, polka = d.files.lockedBlock(d.rules, record.lock)
 	}
 	d.update(func(now time.Time) {
-		d.spare, d.lock = spare, record.lock
 		if record.last.height == h.number {
 			h.crowd = max(h.crowd, record.last.round) // we are honest, and were there
 		}
@@ -135,13 +135,19 @@ func (d *driver) start() error {
 		for _, b := range history.Blocks {
 			h.blocks[b.ID] = b
 		}
+		if locked != nil {
+			h.addVotes(d.cfg.Seat, polka)
+			h.addBlock(locked)
+		}
 	})
 	for _, m := range record.votes {
 		if m.height == h.number {
 			d.cast(seal.Kind(m.step), m.round, m.block, d.signer.repeat(m))
 		}
 	}
-	d.machine, err = machine.Start(d.rules, h.number, d.cfg.Seat, path, d)
+	d.machine, err = machine.Start(d.rules, machine.Setup{
+		Height: h.number, Seat: d.cfg.Seat, Proposers: h.proposers, Verified: &h.verified, Log: path,
+	}, d)
 	return err
 }
 
@@ -174,7 +180,7 @@ func (d *driver) hangUp() bool {
 
 // draft asks the App for a block to propose in r.
 func (d *driver) draft(ctx context.Context, r *round) {
-	header, body, err := d.cfg.App.Propose(ctx, d.h.number)
+	header, body, err := d.cfg.App.Propose(ctx, d.h.number, r.turn)
 	if err == nil && (len(header) > MaxHeader || len(body) > MaxBody) {
 		err = fmt.Errorf("a header of %d bytes and a body of %d are too large", len(header), len(body))
 	}
@@ -198,6 +204,7 @@ func (d *driver) propose(round int, block *machine.Block, polka *votes) {
 	if p.Signature, err = d.signer.propose(d.h.number, round, p.Polka, block.ID); !d.signed(err) {
 		return
 	}
+	d.h.verified.Add(d.cfg.Seat, d.cfg.Chain.ProposalBytes(d.h.number, round, p.Polka, block.ID), p.Signature)
 	d.update(func(now time.Time) { d.h.addProposal(p, now) })
 	if polka != nil {
 		d.send(d.others(), d.h.number, polka)
@@ -205,9 +212,16 @@ func (d *driver) propose(round int, block *machine.Block, polka *votes) {
 	d.send(d.others(), d.h.number, proposalOf(p))
 }
 
+// errWrongTurn refuses a new block that miscounts the turns. Otherwise its proposer could
+// choose the next one, or hide the missed turns that make the timeouts grow.
+var errWrongTurn = code.BadBlock.Errorf("its header does not hold the turn of its round")
+
 // check asks the App about r's proposal.
 func (d *driver) check(ctx context.Context, r *round, block *machine.Block) {
-	err := d.cfg.App.Check(ctx, d.h.number, r.proposer, block.Header, block.Body)
+	err := errWrongTurn
+	if d.cfg.App.Turn(block.Header) == r.turn {
+		err = d.cfg.App.Check(ctx, d.h.number, r.proposer, block.Header, block.Body)
+	}
 	if err != nil && ctx.Err() != nil {
 		return
 	}
@@ -235,6 +249,7 @@ func (d *driver) signed(err error) bool {
 func (d *driver) cast(kind seal.Kind, round int, id seal.BlockID, signature sign.Signature) {
 	m := &votes{kind, round, id, only(d.cfg.Seat), []sign.Signature{signature}}
 	d.send(d.others(), d.h.number, m)
+	d.h.verified.Add(d.cfg.Seat, d.cfg.Chain.VoteBytes(kind, d.h.number, round, id), signature)
 	d.update(func(now time.Time) {
 		d.pace.hear(d.cfg.Seat)
 		d.h.count(m.pick(m.seats)[0])
@@ -260,22 +275,25 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	if kind == seal.Prevote && lock.height == d.h.number && !d.h.releases(lock, round) {
 		id = lock.block
 	}
-	block := d.h.blocks[id]
+	var spare *spare
+	if kind == seal.Precommit {
+		spare = d.h.spare(round, id)
+	}
 	d.mu.Unlock()
 
-	if !pointless {
-		if signature, err := d.signer.vote(kind, d.h.number, round, id); d.signed(err) {
-			d.cast(kind, round, id, signature)
-			if kind == seal.Precommit && block != nil {
-				d.keepLocked(block)
-			}
-		}
+	defer d.Wake()
+	if pointless {
+		return
 	}
-	d.Wake()
-}
-
-func (d *driver) keepLocked(block *machine.Block) {
-	if err := d.files.keepLocked(block); err != nil {
+	signature, err := d.signer.vote(kind, d.h.number, round, id)
+	if !d.signed(err) {
+		return
+	}
+	d.cast(kind, round, id, signature)
+	if spare == nil {
+		return
+	}
+	if err := d.files.keepLocked(spare); err != nil {
 		d.Fail(err)
 	}
 }

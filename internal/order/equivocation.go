@@ -50,7 +50,7 @@ func (e *Engine) compareVotes(from int, h *height, m *votes, now time.Time, out 
 // it is forged or it convicts the proposer. The caller holds e.mu.
 func (e *Engine) rivals(h *height, p *proposal) bool {
 	held := h.proposals[p.round]
-	if held == nil || e.accused.Has(e.proposer(h.number, p.round)) {
+	if held == nil || e.accused.Has(h.proposer(p.round)) {
 		return false
 	}
 	return held.Polka != p.polka || !bytes.Equal(held.Block.Header, p.header) || !bytes.Equal(held.Block.Body, p.body)
@@ -62,7 +62,7 @@ func (e *Engine) compareProposal(h *height, round int, second evidence.Statement
 	if held == nil || held.Block.ID == second.Block && held.Polka+1 == second.Cited {
 		return
 	}
-	at := evidence.Position{Epoch: e.cfg.Chain.Epoch, Height: h.number, Round: round, Kind: evidence.Proposal, Seat: e.proposer(h.number, round)}
+	at := evidence.Position{Epoch: e.cfg.Chain.Epoch, Height: h.number, Round: round, Kind: evidence.Proposal, Seat: h.proposer(round)}
 	first := evidence.Statement{Block: held.Block.ID, Cited: held.Polka + 1, Signature: held.Signature}
 	e.accuse(&evidence.DoubleVote{Position: at, Statements: [2]evidence.Statement{first, second}}, out)
 }

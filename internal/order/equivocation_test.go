@@ -28,7 +28,7 @@ func TestDoubleVotesAreProvenAndNobodyIsFramed(t *testing.T) {
 	check(t, err)
 	propose := func(seat int, header string) *proposal {
 		id := rules.Block(firstHeight, []byte(header), nil).ID
-		return &proposal{0, -1, keys.keys[seat].Sign(keys.chain.ProposalDigest(firstHeight, 0, -1, id)), content{header: []byte(header)}}
+		return &proposal{0, -1, keys.chain.SignProposal(keys.keys[seat], firstHeight, 0, -1, id), content{header: []byte(header)}}
 	}
 	a, b := vote(0, seal.Prevote, 0, blockA), vote(0, seal.Prevote, 0, blockB)
 	for name, test := range map[string]struct {

@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/seal"
 )
 
@@ -33,13 +32,13 @@ func (e *Engine) ask(now time.Time, out *effects) {
 		}
 	}
 	// Blocks are large, so only one seat is asked for them: one that should have it.
-	source, full := pick(s.have[0].seats&up, up), s
+	source, full := e.pick(s.have[0].seats&up, up), s
 	offer := h.proposals[h.round]
 	full.wantProposal = h.active && (offer == nil || !h.justified(offer.Proposal))
 	if t := h.missing(); t != nil {
-		source, full.wantBlock = pick(t.agreed.seats&up, up), t.agreed.block
+		source, full.wantBlock = e.pick(t.agreed.seats&up, up), t.agreed.block
 	}
-	ahead := pick(h.ahead & up)
+	ahead := e.pick(h.ahead & up)
 	if ahead != 0 && h.asked > 0 {
 		for seat := range ahead.Each() {
 			e.behind(seat, now, out)
@@ -54,11 +53,11 @@ func (e *Engine) ask(now time.Time, out *effects) {
 		if s.have[0].agreed || s.have[1].seats.Has(e.cfg.Seat) {
 			unheard = up &^ s.have[1].seats
 		}
-		rest |= pick(unheard, up) | pick(e.others())
+		rest |= e.pick(unheard, up) | e.pick(e.others())
 	}
 	if full.wantProposal {
 		// The proposer may not know that there is work.
-		rest |= only(e.proposer(h.number, h.round)) & e.others()
+		rest |= only(h.proposer(h.round)) & e.others()
 	}
 	out.add(func() {
 		e.send(source, h.number, &full)
@@ -67,10 +66,10 @@ func (e *Engine) ask(now time.Time, out *effects) {
 }
 
 // pick draws one seat from the first set that has any.
-func pick(sets ...quorum.Seats) quorum.Seats {
+func (e *Engine) pick(sets ...quorum.Seats) quorum.Seats {
 	for _, set := range sets {
 		if seats := slices.Collect(set.Each()); len(seats) > 0 {
-			return only(seats[random.Shared.IntN(len(seats))])
+			return only(seats[e.random.IntN(len(seats))])
 		}
 	}
 	return 0

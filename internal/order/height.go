@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/turn"
 )
 
 // roundsAhead is how far past the committee's round we keep messages.
@@ -20,11 +21,18 @@ type height struct {
 	size   quorum.Size
 	number uint64
 
+	// These follow from the block before, and are unset until the height is the current one.
+	firstTurn turn.Turn
+	proposers []int // every seat once, from the proposer of round 0 on
+	// early holds, by sender, the last proposal that came while the proposers were unknown.
+	early map[int]*proposal
+
 	active  bool  // someone wants a block
 	round   int   // the machine's
 	reached []int // by seat, the last round that it is known to have entered
 	crowd   int   // the last round that some honest seat must have entered
 
+	verified  machine.Verified
 	tallies   map[ballot]*tally
 	polkas    []*tally // the prevotes in which a quorum agrees, by rising round
 	decisive  *tally   // precommits in which a quorum agrees on a block
@@ -58,11 +66,24 @@ func newHeight(chain seal.Chain, number uint64) *height {
 		size:      chain.Size(),
 		number:    number,
 		reached:   make([]int, len(chain.Keys)),
+		early:     make(map[int]*proposal),
 		tallies:   make(map[ballot]*tally),
 		proposals: make(map[int]*offer),
 		sightings: make(map[evidence.Position]sighting),
 		blocks:    make(map[seal.BlockID]*machine.Block),
 	}
+}
+
+// proposer returns the seat whose turn a round is.
+func (h *height) proposer(round int) int { return h.proposers[round%len(h.proposers)] }
+
+// turn returns what the header of a block must hold, if it is first proposed in this round.
+func (h *height) turn(round int) turn.Turn {
+	t := h.firstTurn
+	for range round {
+		t = t.AfterMiss(h.size)
+	}
+	return t
 }
 
 // keeps reports whether a round is near enough to spend memory on.
@@ -106,7 +127,7 @@ func (h *height) count(v machine.Vote) {
 // settle checks the votes that a tally holds back, and returns who sent forgeries.
 func (h *height) settle(t *tally) (forgers quorum.Seats) {
 	if t.agreed == nil {
-		forgers = forgeries(h.chain, h.number, t.unchecked)
+		forgers = h.forgeries(t.unchecked)
 		for _, v := range t.unchecked {
 			if !forgers.Has(v.Seat) {
 				h.count(v)
@@ -143,7 +164,7 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 		wanted = h.tally(m.kind, m.round).news(m, h.size)
 	}
 	list := m.pick(wanted)
-	if forgeries(h.chain, h.number, list) != 0 {
+	if h.forgeries(list) != 0 {
 		return false, only(from)
 	}
 	for _, v := range list {

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/seal/sealtest"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/turn"
 	"tidewater.example/sealed/internal/wire/wiretest"
 )
 
@@ -29,7 +29,7 @@ func TestLiars(t *testing.T) {
 	junk := content{[]byte("junk"), []byte("junk")}
 	propose := func(c *cluster, e *Engine, seat int, height uint64, round int, b content) *proposal {
 		id := e.rules.Block(height, b.header, b.body).ID
-		return &proposal{round, -1, c.keys[seat].Sign(c.chain.ProposalDigest(height, round, -1, id)), b}
+		return &proposal{round, -1, c.chain.SignProposal(c.keys[seat], height, round, -1, id), b}
 	}
 	for name, lie := range map[string]func(c *cluster, e *Engine, seat int, height uint64) []payload{
 		"forger": func(c *cluster, e *Engine, seat int, height uint64) []payload {
@@ -45,8 +45,9 @@ func TestLiars(t *testing.T) {
 		},
 		"equivocator": func(c *cluster, e *Engine, seat int, height uint64) (lies []payload) {
 			round := rand.IntN(3)
-			b := content{fmt.Appendf(nil, "%d by %d: %d", height, seat, rand.IntN(2)), nil}
-			if e.proposer(height, round) == seat {
+			at := e.likelyTurn(height, round)
+			b := content{headerOf(height, seat, at, rand.Uint64N(2)), nil}
+			if c.turns[at.Place(e.size)] == seat {
 				lies = append(lies, propose(c, e, seat, height, round, b))
 			}
 			id := e.rules.Block(height, b.header, b.body).ID
@@ -82,6 +83,17 @@ func TestLiars(t *testing.T) {
 			}
 		})
 	}
+}
+
+// likelyTurn returns the turn of a round, if each height before it is decided in round 0.
+func (e *Engine) likelyTurn(at uint64, round int) turn.Turn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	h := &height{size: e.size, firstTurn: e.current.firstTurn}
+	for number := e.current.number; number < at; number++ {
+		h.firstTurn = h.firstTurn.AfterBlock(e.size)
+	}
+	return h.turn(round)
 }
 
 type allUp struct{ Network }
@@ -164,7 +176,9 @@ func TestAnEmptyCitationHoldsUpNoRound(t *testing.T) {
 	patience := func(bodySize int) time.Duration {
 		e := &Engine{cfg: c.dealers[0].config(), size: 4}
 		e.cfg.Network = allUp{}
-		d, now := newDriver(e, newHeight(c.chain, firstHeight)), time.Now()
+		e.current = newHeight(c.chain, firstHeight)
+		e.schedule()
+		d, now := newDriver(e, e.current), time.Now()
 		d.enter(1, now)
 		d.h.addProposal(machine.Proposal{Round: 1, Polka: 0, Block: &machine.Block{ID: blockA, Body: make([]byte, bodySize)}}, now)
 		clock := &alarm{now, now.Add(time.Hour)}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"reflect"
 
+	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
@@ -128,7 +129,7 @@ func codeBlockID(c *wire.Codec, id *seal.BlockID) {
 	}
 }
 
-const maxParts = MaxMessage/(64<<10) + 1
+const maxParts = MaxMessage/machine.PartSize + 1
 
 // codeRoundOrNone codes a round, or -1.
 func codeRoundOrNone(c *wire.Codec, round *int) {

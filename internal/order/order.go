@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,17 +26,22 @@ import (
 	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/turn"
 )
 
 // An App is the ledger that blocks are ordered for. Propose, Check and Commit
-// are called one at a time. HasWork and Behind are called at any time and must
-// not block. No method may call Stop.
+// are called one at a time. Turn, HasWork and Behind are called at any time and
+// must not block. No method may call Stop.
 type App interface {
 	// Propose returns the block to follow height-1, which may be empty if the
-	// work is at other dealers. An error gives up the turn.
-	Propose(ctx context.Context, height uint64) (header, body []byte, err error)
+	// work is at other dealers. Its header must hold t. An error gives up the turn.
+	Propose(ctx context.Context, height uint64, t turn.Turn) (header, body []byte, err error)
+	// Turn returns the turn that a header holds. It may return anything for a malformed
+	// header, which Check must then refuse.
+	Turn(header []byte) turn.Turn
 	// Check judges the block that a seat has proposed. It may block until ctx ends,
 	// which is when the height is decided or a later round needs the App.
 	Check(ctx context.Context, height uint64, proposer int, header, body []byte) error
@@ -89,6 +95,7 @@ type Config struct {
 	App      App
 	Network  Network
 	Log      *slog.Logger
+	Random   rand.Source // chooses which peers to ask; nil for a fresh one
 
 	// DoubleVote, if not nil, is given the first proof against each seat that signs
 	// twice at one position. It must not block.
@@ -131,9 +138,11 @@ type Engine struct {
 	mu      sync.Mutex
 	tip     *Decided
 	current *height
+	driver  *driver // of the current height, unless that has only just begun
 	next    *height // collects what arrives early
 	pace    pace
 	peers   []limits
+	random  *rand.Rand
 	accused quorum.Seats // proven to have signed twice
 }
 
@@ -158,6 +167,10 @@ func Start(cfg Config) (*Engine, error) {
 		tip:    cfg.Tip,
 		peers:  make([]limits, len(cfg.Chain.Keys)),
 	}
+	e.random = random.New()
+	if cfg.Random != nil {
+		e.random = rand.New(cfg.Random)
+	}
 	number := cfg.First
 	if cfg.Tip != nil {
 		number = cfg.Tip.Height + 1
@@ -179,6 +192,7 @@ func Start(cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	e.current, e.next = newHeight(cfg.Chain, number), newHeight(cfg.Chain, number+1)
+	e.schedule()
 	e.current.askAt = time.Now() // we may have missed blocks while we were down
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	go e.run()
@@ -217,6 +231,7 @@ func (e *Engine) moveOn(d *Decided, now time.Time) {
 		e.next = newHeight(e.cfg.Chain, d.Height+1)
 	}
 	e.tip, e.current, e.next = d, e.next, newHeight(e.cfg.Chain, d.Height+2)
+	e.schedule()
 	e.current.askAt = now.Add(idleAsk)
 }
 
@@ -235,10 +250,11 @@ func (e *Engine) run() {
 	defer close(e.done)
 	for e.ctx.Err() == nil {
 		e.mu.Lock()
-		h := e.current
+		d := newDriver(e, e.current)
+		e.driver = d
 		e.mu.Unlock()
-		if err := newDriver(e, h).run(); err != nil {
-			e.cancel(fmt.Errorf("ordering block %d: %w", h.number, err))
+		if err := d.run(); err != nil {
+			d.Fail(err)
 		}
 	}
 	e.signer.close()
@@ -247,9 +263,14 @@ func (e *Engine) run() {
 	}
 }
 
-// proposer returns the seat whose turn it is.
-func (e *Engine) proposer(height uint64, round int) int {
-	return e.cfg.Turns[(height-e.cfg.First+uint64(round))%uint64(e.size)]
+// schedule derives the current height's turns from the tip.
+func (e *Engine) schedule() {
+	h := e.current
+	if e.tip != nil {
+		h.firstTurn = e.cfg.App.Turn(e.tip.Header).AfterBlock(e.size)
+	}
+	place := h.firstTurn.Place(e.size)
+	h.proposers = slices.Concat(e.cfg.Turns[place:], e.cfg.Turns[:place])
 }
 
 // others returns every seat but ours.

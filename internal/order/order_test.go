@@ -21,15 +21,15 @@ func TestProposersFollowTheTurns(t *testing.T) {
 	c := newCluster(t, 7)
 	c.start()
 	c.grow(20)
+	next := uint64(0)
 	for h := uint64(firstHeight); h <= c.height(); h++ {
-		// A block first proposed in an earlier round keeps its author.
-		b, fits := c.block(h), false
-		for round := range b.Seal.Round + 1 {
-			fits = fits || author(b) == c.turns[(int(h-firstHeight)+round)%7]
+		// A block first proposed in an earlier round keeps its author and its turn.
+		b := c.block(h)
+		number := c.dealers[0].Turn(b.Header).Number
+		if number < next || number > next+uint64(b.Seal.Round) || author(b) != c.turns[number%7] {
+			t.Errorf("block %d of round %d is by seat %d in turn %d, and round 0 was turn %d", h, b.Seal.Round, author(b), number, next)
 		}
-		if !fits {
-			t.Errorf("block %d of round %d is by seat %d", h, b.Seal.Round, author(b))
-		}
+		next = number + 1
 	}
 }
 

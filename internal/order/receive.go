@@ -1,11 +1,14 @@
 package order
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -115,7 +118,9 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 		}
 	// Blocks are hashed outside the lock.
 	case *proposal:
-		if h.proposals[p.round] == nil && h.keeps(p.round) || h.missing() != nil || e.rivals(h, p) {
+		if h.proposers == nil {
+			h.early[from] = p
+		} else if h.proposals[p.round] == nil && h.keeps(p.round) || h.missing() != nil || e.rivals(h, p) {
 			out.add(func() { e.receiveProposal(from, h, p) })
 		}
 	case *content:
@@ -139,8 +144,10 @@ func (e *Engine) update(change func(now time.Time)) {
 
 func (e *Engine) receiveProposal(from int, h *height, p *proposal) {
 	block := e.rules.Block(h.number, p.header, p.body)
-	key := e.cfg.Chain.Keys[e.proposer(h.number, p.round)]
-	genuine := key.Verify(e.cfg.Chain.ProposalDigest(h.number, p.round, p.polka, block.ID), p.signature)
+	proposer, signed := h.proposer(p.round), e.cfg.Chain.ProposalBytes(h.number, p.round, p.polka, block.ID)
+	batch := sign.NewBatch(1)
+	batch.Add(e.cfg.Chain.Keys[proposer], signed, p.signature)
+	genuine, _ := batch.Verify()
 	var out effects
 	e.update(func(now time.Time) {
 		if !genuine {
@@ -148,10 +155,21 @@ func (e *Engine) receiveProposal(from int, h *height, p *proposal) {
 			return
 		}
 		h.active = true
+		if h.proposals[p.round] == nil && h.keeps(p.round) {
+			h.verified.Add(proposer, signed, p.signature)
+		}
 		e.compareProposal(h, p.round, evidence.Statement{Block: block.ID, Cited: p.polka + 1, Signature: p.signature}, &out)
 		h.addProposal(machine.Proposal{Round: p.round, Polka: p.polka, Block: block, Signature: p.signature}, now)
 	})
 	out.run()
+}
+
+// receiveEarly takes the proposals that came before their height was the current one.
+func (e *Engine) receiveEarly(h *height, out *effects) {
+	for _, from := range slices.Sorted(maps.Keys(h.early)) {
+		e.dispatch(from, &message{e.cfg.Chain.Epoch, h.number, h.early[from]}, time.Now(), out)
+	}
+	clear(h.early)
 }
 
 func (e *Engine) receiveContent(h *height, c *content) {

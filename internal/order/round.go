@@ -9,12 +9,14 @@ import (
 
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/turn"
 )
 
 // A round is the driver's view of the round that the machine is in.
 type round struct {
 	number   int
 	proposer int
+	turn     turn.Turn
 	due      time.Time // when the proposal may be sent
 
 	// Our turn.
@@ -34,13 +36,16 @@ type round struct {
 	voted   bool
 	split   [2]time.Time // by kind, since when a quorum has voted without agreeing
 	leaving bool
+
+	deadline time.Time    // of the wait for the proposal
+	until    [2]time.Time // by kind, when the wait for more votes ends
 }
 
 func (d *driver) enter(number int, now time.Time) {
 	if last := d.round; last != nil && !last.skipped {
 		d.waited++
 	}
-	r := &round{number: number, proposer: d.proposer(d.h.number, number), due: now}
+	r := &round{number: number, proposer: d.h.proposer(number), turn: d.h.turn(number), due: now}
 	if now.Before(d.pace.notBefore) {
 		r.due = d.pace.notBefore
 	}
@@ -71,7 +76,7 @@ func (d *driver) finish(decided *Decided, now time.Time) {
 	}
 	if offer := d.h.proposals[decided.Seal.Round]; offer != nil {
 		d.pace.notBefore = offer.received.Add(d.pace.interval(d.cfg.Interval))
-		d.pace.wasted.Remove(d.proposer(d.h.number, offer.Round))
+		d.pace.wasted.Remove(d.h.proposer(offer.Round))
 	}
 	d.moveOn(decided, now)
 }
@@ -93,10 +98,6 @@ func (d *driver) step(now time.Time, out *effects) time.Time {
 	if clock.passed(d.h.askAt) {
 		d.ask(now, out)
 		d.Wake() // asking checks the votes that were held back
-	}
-	if t := d.h.missing(); t != nil && d.spare != nil && t.agreed.block == d.spare.ID {
-		d.h.addBlock(d.spare)
-		d.Wake()
 	}
 	switch r := d.round; {
 	case r == nil || r.leaving:
@@ -174,10 +175,6 @@ func (d *driver) takeTurn(r *round, clock *alarm, out *effects) {
 		agreed := d.h.tally(seal.Prevote, polka).agreed
 		proof := agreed.message(agreed.seats)
 		out.add(func() { d.propose(r.number, block, proof) })
-	// The polka behind the lock may have gone with every log. Then the block must win a new one.
-	case d.spare != nil && !d.h.releases(d.lock, r.number):
-		r.proposed = true
-		out.add(func() { d.propose(r.number, d.spare, nil) })
 	case r.draft != nil:
 		r.proposed = true
 		out.add(func() { d.propose(r.number, r.draft, nil) })
@@ -217,6 +214,7 @@ func (d *driver) awaitProposal(r *round, clock *alarm, out *effects) {
 	}
 	offer := d.h.proposals[r.number]
 	deadline := r.due.Add(d.pace.forProposal(how, d.failures()))
+	r.deadline = deadline
 	switch {
 	case r.refused && !r.offered:
 	case offer != nil:
@@ -224,7 +222,8 @@ func (d *driver) awaitProposal(r *round, clock *alarm, out *effects) {
 		if r.checking || r.offered {
 			size = len(offer.Block.Body)
 		}
-		if !clock.passed(deadline.Add(d.pace.forCheck(how, d.failures(), size))) {
+		r.deadline = deadline.Add(d.pace.forCheck(how, d.failures(), size))
+		if !clock.passed(r.deadline) {
 			return
 		}
 	// If every seat has had a turn in vain, our idea of who is silent is no good.
@@ -247,7 +246,8 @@ func (d *driver) awaitVotes(r *round, clock *alarm, out *effects) {
 		t := d.h.tally(kinds[i], r.number)
 		// Waiting is cut short only while things go well, for the same reason.
 		hopeless := t.hopeless(d.size.All(), d.size) || d.failures() == 0 && t.hopeless(d.pace.expected(d.size), d.size)
-		if hopeless || clock.passed(r.split[i].Add(d.pace.forVotes(d.failures()))) {
+		r.until[i] = r.split[i].Add(d.pace.forVotes(d.failures()))
+		if hopeless || clock.passed(r.until[i]) {
 			r.split[i] = time.Time{}
 			out.add(func() { d.machine.Expire(r.number, wait) })
 		}

@@ -136,5 +136,5 @@ func (s *signer) propose(height uint64, round, polka int, id seal.BlockID) (sign
 	if err := s.claim(mark{position{height, round, proposing}, id}); err != nil {
 		return sign.Signature{}, err
 	}
-	return s.key.Sign(s.chain.ProposalDigest(height, round, polka, id)), nil
+	return s.chain.SignProposal(s.key, height, round, polka, id), nil
 }

@@ -138,19 +138,23 @@ func (v *votes) pick(seats quorum.Seats) []machine.Vote {
 
 // forgeries checks votes of one kind and round, and returns the seats whose
 // signatures fail.
-func forgeries(chain seal.Chain, height uint64, list []machine.Vote) (forged quorum.Seats) {
-	batch := sign.NewBatch(len(list))
-	var signed []byte
+func (h *height) forgeries(list []machine.Vote) (forged quorum.Seats) {
+	batch, signed := sign.NewBatch(len(list)), make([][]byte, len(list))
 	for i, v := range list {
-		if i == 0 || v.Block != list[i-1].Block {
-			signed = chain.VoteBytes(v.Kind, height, v.Round, v.Block)
+		if i > 0 && v.Block == list[i-1].Block {
+			signed[i] = signed[i-1]
+		} else {
+			signed[i] = h.chain.VoteBytes(v.Kind, h.number, v.Round, v.Block)
 		}
-		batch.Add(chain.Keys[v.Seat], signed, v.Signature)
+		batch.Add(h.chain.Keys[v.Seat], signed[i], v.Signature)
 	}
 	_, each := batch.Verify()
-	for i, ok := range each {
-		if !ok {
-			forged.Add(list[i].Seat)
+	for i, v := range list {
+		switch {
+		case !each[i]:
+			forged.Add(v.Seat)
+		case h.keeps(v.Round):
+			h.verified.Add(v.Seat, signed[i], v.Signature)
 		}
 	}
 	return forged

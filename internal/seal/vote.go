@@ -67,11 +67,7 @@ func (c Chain) VoteBytes(kind Kind, height uint64, round int, id BlockID) []byte
 	vote := append(make([]byte, 0, 160), 1<<3, byte(kind))
 	vote = fixed64(vote, 2, height)
 	vote = fixed64(vote, 3, uint64(round))
-	if !id.IsZero() {
-		parts := binary.AppendUvarint([]byte{1 << 3}, uint64(id.Parts.Count))
-		parts = field(parts, 2, id.Parts.Root[:])
-		vote = field(vote, 4, field(field(nil, 1, id.Hash[:]), 2, parts))
-	}
+	vote = blockField(vote, 4, id)
 	vote = field(vote, 5, nil)
 	vote = field(vote, 6, []byte(c.ID()))
 	return append(binary.AppendUvarint(nil, uint64(len(vote))), vote...)
@@ -82,10 +78,35 @@ func (c Chain) SignVote(key *sign.PrivateKey, kind Kind, height uint64, round in
 	return sign.Signature(ed25519.Sign(key.Std(), c.VoteBytes(kind, height, round, id)))
 }
 
-// ProposalDigest returns what a proposer signs. polka is the earlier round that it cites, or -1.
-func (c Chain) ProposalDigest(height uint64, round, polka int, id BlockID) digest.Hash {
-	return digest.Sum(digest.Proposal, c.Ledger[:], digest.U64(c.Epoch), digest.U64(height),
-		digest.U64(uint64(round)), digest.U64(uint64(polka+1)), wire.Marshal(&id))
+// ProposalBytes returns what a proposer signs: the engine's CanonicalProposal in protobuf,
+// after its length. polka is the earlier round that it cites, or -1.
+func (c Chain) ProposalBytes(height uint64, round, polka int, id BlockID) []byte {
+	const proposalType = 32
+	proposal := append(make([]byte, 0, 176), 1<<3, proposalType)
+	proposal = fixed64(proposal, 2, height)
+	proposal = fixed64(proposal, 3, uint64(round))
+	if polka != 0 {
+		proposal = binary.AppendUvarint(append(proposal, 4<<3), uint64(polka))
+	}
+	proposal = blockField(proposal, 5, id)
+	proposal = field(proposal, 6, nil)
+	proposal = field(proposal, 7, []byte(c.ID()))
+	return append(binary.AppendUvarint(nil, uint64(len(proposal))), proposal...)
+}
+
+// SignProposal signs a proposal. Like SignVote, it remembers nothing.
+func (c Chain) SignProposal(key *sign.PrivateKey, height uint64, round, polka int, id BlockID) sign.Signature {
+	return sign.Signature(ed25519.Sign(key.Std(), c.ProposalBytes(height, round, polka, id)))
+}
+
+// blockField appends a block's ID as a protobuf field, which is left out for no block.
+func blockField(buf []byte, number byte, id BlockID) []byte {
+	if id.IsZero() {
+		return buf
+	}
+	parts := binary.AppendUvarint([]byte{1 << 3}, uint64(id.Parts.Count))
+	parts = field(parts, 2, id.Parts.Root[:])
+	return field(buf, number, field(field(nil, 1, id.Hash[:]), 2, parts))
 }
 
 // field appends a length-delimited protobuf field.

@@ -87,7 +87,11 @@ func (s *sight) add(b *ledger.Block) error {
 	if winners := after.Handover.Incoming(); len(winners) > 0 && len(s.Handover.Incoming()) == 0 && !after.Handover.Status().Refresh {
 		s.draws = append(slices.Clip(s.draws), drawing{at, dealers(sitting), winners})
 	}
-	s.recent = append(slices.Clip(s.recent[max(0, len(s.recent)-maxRecent):]), turn{at, sitting, int(b.Header.Height + 1 - sitting.First)})
+	next := 0
+	if !b.Header.Closes() {
+		next = int(b.Header.Turn.Number + 1)
+	}
+	s.recent = append(slices.Clip(s.recent[max(0, len(s.recent)-maxRecent):]), turn{at, sitting, next})
 	s.State = after
 	return nil
 }

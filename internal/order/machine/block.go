@@ -7,6 +7,8 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/crypto/merkle"
+	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
+	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	gogo "github.com/cosmos/gogoproto/types"
@@ -18,34 +20,36 @@ import (
 // never is the time of every block, proposal and vote.
 var never = time.Unix(0, 0).UTC()
 
+// The version and the limits on a block are hashed into every block's ID. They are written
+// out so that a new release of CometBFT, with other defaults, cannot change an ID.
+var (
+	version = cmtstate.Version{Consensus: cmtversion.Consensus{Block: 11}}
+	params  = types.ConsensusParams{
+		Block:     types.BlockParams{MaxBytes: 4 << 20, MaxGas: -1},
+		Validator: types.ValidatorParams{PubKeyTypes: []string{ed25519.KeyType}},
+	}
+)
+
+// PartSize is the length of the pieces whose root is in a block's ID.
+const PartSize = 64 << 10
+
 // Rules is what the machines of one epoch share. It is safe for concurrent use.
 type Rules struct {
 	chainID    string
-	params     types.ConsensusParams
 	validators *types.ValidatorSet // by seat, of equal power
-	vouched    *types.ValidatorSet // the same, with keys that check nothing
 	hash       []byte              // of validators
 	events     *types.EventBus
 }
 
 // NewRules prepares for chain's committee.
 func NewRules(chain seal.Chain) (*Rules, error) {
-	r := &Rules{
-		chainID:    chain.ID(),
-		params:     *types.DefaultConsensusParams(),
-		validators: new(types.ValidatorSet),
-		vouched:    new(types.ValidatorSet),
-		events:     types.NewEventBus(),
-	}
+	r := &Rules{chainID: chain.ID(), validators: new(types.ValidatorSet), events: types.NewEventBus()}
 	for seat, key := range chain.Keys {
 		v := types.NewValidator(ed25519.PubKey(key[:]), 1)
-		// The host decides whose turn it is. Distinct priorities only keep CometBFT
-		// from breaking ties by address, which panics if two seats share a key.
+		// Distinct priorities keep CometBFT from breaking ties by address, which panics
+		// if two seats share a key. Each height sets its own order of proposers.
 		v.ProposerPriority = int64(seat)
-		twin := v.Copy()
-		twin.PubKey = vouchedKey{v.PubKey, v.Address}
 		r.validators.Validators = append(r.validators.Validators, v)
-		r.vouched.Validators = append(r.vouched.Validators, twin)
 	}
 	r.hash = r.validators.Hash()
 	// Publishing blocks on a bus that has not started, and is free on one that has stopped.
@@ -59,14 +63,14 @@ func NewRules(chain seal.Chain) (*Rules, error) {
 func (r *Rules) genesis(height uint64) sm.State {
 	validators := r.validators.Copy()
 	return sm.State{
-		Version:         sm.InitStateVersion,
+		Version:         version,
 		ChainID:         r.chainID,
 		InitialHeight:   int64(height),
 		LastBlockTime:   never,
 		Validators:      validators,
 		NextValidators:  validators,
 		LastValidators:  new(types.ValidatorSet),
-		ConsensusParams: r.params,
+		ConsensusParams: params,
 	}
 }
 
@@ -84,9 +88,9 @@ type Block struct {
 // Block wraps a header and a body.
 func (r *Rules) Block(height uint64, header, body []byte) *Block {
 	block := types.MakeBlock(int64(height), []types.Tx{header, body}, new(types.Commit), nil)
-	block.Populate(sm.InitStateVersion.Consensus, r.chainID, never, types.BlockID{},
-		r.hash, r.hash, r.params.Hash(), nil, nil, r.validators.Validators[0].Address)
-	parts := must(block.MakePartSet(types.BlockPartSizeBytes))
+	block.Populate(version.Consensus, r.chainID, never, types.BlockID{},
+		r.hash, r.hash, params.Hash(), nil, nil, r.validators.Validators[0].Address)
+	parts := must(block.MakePartSet(PartSize))
 	id := seal.BlockID{
 		Hash:  digest.Hash(block.Hash()),
 		Parts: seal.Parts{Count: parts.Total(), Root: digest.Hash(parts.Hash())},

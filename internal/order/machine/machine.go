@@ -3,13 +3,15 @@
 // and for what, when to lock and unlock, when a round is over. It logs each
 // input before it acts on it, and replays that log after a crash.
 //
-// Everything else is its host's: it has no network, store, clock or key, and it
-// trusts that whatever it is given has been verified. To CometBFT each height is
-// the first of a chain, so blocks carry no last commit and no time, and there
+// Everything else is its host's: it has no network, store, clock or key. It checks
+// each signature and whose turn it is to propose, and takes the host's word only for
+// signatures in [Verified]. To CometBFT each height is the first of a chain,
+// so blocks carry no last commit and no time, and there
 // is no state to rebuild when the ledger jumps ahead.
 package machine
 
 import (
+	"errors"
 	"fmt"
 	"os/signal"
 	"syscall"
@@ -78,26 +80,38 @@ type Machine struct {
 	votes   *cstypes.HeightVoteSet
 	reactor *consensus.Reactor
 	watch   *watcher
+	ended   chan struct{}
 	expire  func(round int, step cstypes.RoundStepType)
 }
+
+// ErrDied is given to Host.Fail if the state machine ends before it is stopped.
+var ErrDied = errors.New("CometBFT's state machine has died")
 
 // from names the sender of all input. CometBFT syncs its log after each message
 // that has no sender.
 const from p2p.ID = "host"
 
-// Start replays the log at path, which Recover has prepared, and enters round 0
-// if the log does not lead further.
-func Start(rules *Rules, height uint64, seat int, path string, host Host) (*Machine, error) {
-	m := &Machine{rules: rules, height: int64(height), watch: &watcher{host: host}}
+// A Setup says which machine to start.
+type Setup struct {
+	Height    uint64
+	Seat      int
+	Proposers []int // every seat once, from the proposer of round 0 on
+	Verified  *Verified
+	Log       string // the path of the log, which Recover has prepared
+}
+
+// Start replays the log, and enters round 0 if the log does not lead further.
+func Start(rules *Rules, s Setup, host Host) (*Machine, error) {
+	m := &Machine{rules: rules, height: int64(s.Height), watch: &watcher{host: host}, ended: make(chan struct{})}
 	cfg := config.DefaultConsensusConfig()
-	cfg.SetWalFile(path)
+	cfg.SetWalFile(s.Log)
 	// The stores are nil: they are touched only by a commit, and the host keeps a
 	// deciding quorum to itself.
 	exec := sm.NewBlockExecutor(nil, m.watch, app{host: host}, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, nil)
-	m.state = consensus.NewState(cfg, rules.genesis(height), exec, nil, noTxs{}, sm.EmptyEvidencePool{})
+	m.state = consensus.NewState(cfg, rules.genesis(s.Height), exec, nil, noTxs{}, sm.EmptyEvidencePool{})
 
-	m.state.Validators = rules.vouched.Copy()
-	m.votes = cstypes.NewHeightVoteSet(rules.chainID, m.height, rules.vouched.Copy())
+	m.state.Validators = rules.voters(s.Proposers, s.Verified)
+	m.votes = cstypes.NewHeightVoteSet(rules.chainID, m.height, m.state.Validators)
 	m.state.Votes = m.votes
 
 	clock := newTicker(consensus.NewTimeoutTicker(), m.height, host, m.state.Quit())
@@ -105,7 +119,7 @@ func Start(rules *Rules, height uint64, seat int, path string, host Host) (*Mach
 	m.state.SetTimeoutTicker(clock)
 	m.state.SetLogger(m.watch)
 	m.state.SetEventBus(rules.events)
-	m.state.SetPrivValidator(voter{host, rules.vouched.Validators[seat].PubKey})
+	m.state.SetPrivValidator(voter{host, m.state.Validators.Validators[s.Seat].PubKey})
 
 	// The state machine blocks once 1,000 votes are in a queue that only a reactor
 	// can drain. OnStop, ahead of time, leaves this one nothing else to do.
@@ -119,6 +133,14 @@ func Start(rules *Rules, height uint64, seat int, path string, host Host) (*Mach
 		_ = m.reactor.Stop() // fails only if it is not running
 		return nil, fmt.Errorf("starting the state machine: %w", err)
 	}
+	// CometBFT recovers from a panic by ending its goroutine, and tells only its logger.
+	go func() {
+		defer close(m.ended)
+		m.state.Wait()
+		if m.state.IsRunning() {
+			host.Fail(errors.Join(ErrDied, m.watch.lastError()))
+		}
+	}()
 	m.expire(0, cstypes.RoundStepNewHeight)
 	return m, nil
 }
@@ -126,7 +148,7 @@ func Start(rules *Rules, height uint64, seat int, path string, host Host) (*Mach
 // Stop ends the machine and closes its log. The host is not called afterwards.
 func (m *Machine) Stop() {
 	_ = m.reactor.Stop() // stops the state machine too; fails only if it is not running
-	m.state.Wait()
+	<-m.ended
 	// CometBFT leaves two goroutines behind for each log that it opens, and a
 	// subscription to SIGHUP that would panic once they are gone. It swallows that
 	// signal in any case.
@@ -151,7 +173,7 @@ func (m *Machine) AddVote(v Vote) {
 		Round:            int32(v.Round),
 		BlockID:          cometID(v.Block),
 		Timestamp:        never,
-		ValidatorAddress: m.rules.vouched.Validators[v.Seat].Address,
+		ValidatorAddress: m.rules.validators.Validators[v.Seat].Address,
 		ValidatorIndex:   int32(v.Seat),
 		Signature:        v.Signature[:],
 	}, from)

@@ -2,8 +2,11 @@ package machine
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,9 +69,13 @@ func TestSealIsCometsCommit(t *testing.T) {
 type script struct {
 	*Machine
 	t      testing.TB
+	chain  seal.Chain
+	keys   []*sign.PrivateKey
 	rules  *Rules
 	path   string
 	events chan event
+
+	verified Verified
 }
 
 type event struct {
@@ -79,18 +86,24 @@ type event struct {
 }
 
 func newScript(t testing.TB) *script {
-	_, _, rules := committee(t, 4)
-	s := &script{t: t, rules: rules, path: filepath.Join(t.TempDir(), "wal")}
+	chain, keys, rules := committee(t, 4)
+	s := &script{t: t, chain: chain, keys: keys, rules: rules, path: filepath.Join(t.TempDir(), "wal")}
 	s.start()
 	s.await(event{wait: ForProposal})
 	return s
+}
+
+var proposers = []int{2, 0, 3, 1}
+
+func (s *script) setup() Setup {
+	return Setup{Height: testHeight, Proposers: proposers, Verified: &s.verified, Log: s.path}
 }
 
 func (s *script) start() History {
 	history, err := Recover(s.rules, testHeight, s.path)
 	if err == nil {
 		s.events = make(chan event, 4096)
-		s.Machine, err = Start(s.rules, testHeight, 0, s.path, s)
+		s.Machine, err = Start(s.rules, s.setup(), s)
 	}
 	if err != nil {
 		s.t.Fatal(err)
@@ -126,13 +139,17 @@ func (s *script) await(want event) {
 
 func (s *script) cast(kind seal.Kind, round int, id seal.BlockID, seats ...int) {
 	for _, seat := range seats {
-		s.AddVote(Vote{Kind: kind, Round: round, Block: id, Seat: seat, Signature: sign.Signature{1, id.Hash[0]}})
+		s.AddVote(Vote{Kind: kind, Round: round, Block: id, Seat: seat, Signature: s.chain.SignVote(s.keys[seat], kind, testHeight, round, id)})
 	}
 }
 
 func (s *script) propose(round int, name string) seal.BlockID {
+	return s.proposeAs(proposers[round%4], round, name)
+}
+
+func (s *script) proposeAs(seat, round int, name string) seal.BlockID {
 	block := s.rules.Block(testHeight, []byte(name), make([]byte, 100))
-	s.AddProposal(Proposal{Round: round, Polka: -1, Block: block})
+	s.AddProposal(Proposal{Round: round, Polka: -1, Block: block, Signature: s.chain.SignProposal(s.keys[seat], testHeight, round, -1, block.ID)})
 	return block.ID
 }
 
@@ -228,7 +245,7 @@ func (f failing) Fail(err error) { f.failed <- err }
 func TestFailedLogWriteSurfaces(t *testing.T) {
 	s, _ := lockedLog(t)
 	host := failing{s, make(chan error, 1024)}
-	m, err := Start(s.rules, testHeight, 0, s.path, host)
+	m, err := Start(s.rules, s.setup(), host)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -243,6 +260,81 @@ func TestFailedLogWriteSurfaces(t *testing.T) {
 		}
 		m.Expire(round, ForPrecommits)
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// A signature that the host has checked for one seat and message vouches for no other.
+func TestCometRefusesForgedVotes(t *testing.T) {
+	s := newScript(t)
+	defer s.Stop()
+	a := s.propose(0, "a")
+	s.await(event{kind: seal.Prevote, block: a})
+	forged := sign.Signature{1}
+	s.verified.Add(0, s.chain.VoteBytes(seal.Prevote, testHeight, 0, a), forged)
+	s.verified.Add(1, s.chain.VoteBytes(seal.Precommit, testHeight, 0, a), forged)
+	s.AddVote(Vote{Kind: seal.Prevote, Block: a, Seat: 1, Signature: forged})
+	s.cast(seal.Prevote, 0, a, 2, 3)
+	s.cast(seal.Prevote, 0, seal.BlockID{}, 0)
+	s.await(event{wait: ForPrevotes})
+	s.Expire(0, ForPrevotes)
+	s.await(event{kind: seal.Precommit}) // for no block
+}
+
+func TestCometChecksWhoseTurnItIs(t *testing.T) {
+	s := newScript(t)
+	defer s.Stop()
+	for round := range 9 {
+		for seat := range 4 {
+			if seat != proposers[round%4] {
+				s.proposeAs(seat, round, "out of turn")
+			}
+		}
+		s.await(event{round: round, kind: seal.Prevote, block: s.propose(round, "in turn")})
+		s.Expire(round, ForPrecommits)
+		s.await(event{round: round + 1, wait: ForProposal})
+	}
+}
+
+func TestProposalBytesAreComets(t *testing.T) {
+	chain, _, rules := committee(t, 4)
+	id := rules.Block(testHeight, []byte("header"), nil).ID
+	block := cometID(id)
+	for _, c := range [][2]int{{0, -1}, {1, 0}, {300, 200}} {
+		want := types.ProposalSignBytes(rules.chainID, &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: testHeight,
+			Round: int32(c[0]), PolRound: int32(c[1]), BlockID: block.ToProto(), Timestamp: never})
+		if got := chain.ProposalBytes(testHeight, c[0], c[1], id); !bytes.Equal(got, want) {
+			t.Errorf("round %d citing %d is %x, want %x", c[0], c[1], got, want)
+		}
+	}
+}
+
+// Dealers whose builds disagree on a block's ID take each other's proposals for forgeries.
+// If this fails after an upgrade of CometBFT, that upgrade would split a running committee.
+func TestBlockIDIsPinned(t *testing.T) {
+	_, _, rules := committee(t, 4)
+	id := rules.Block(testHeight, []byte("header"), make([]byte, 100<<10)).ID
+	const want = "880e4b5f5b2103aba7664264e8f05180622c523190ad34d2345530f7d00ed83d 2 bf5973ce360e7bce0fe9bf9ba7d411007f9b1e13e6e89c0f1729b2d2ad89546c"
+	if got := fmt.Sprintf("%x %d %x", id.Hash[:], id.Parts.Count, id.Parts.Root[:]); got != want {
+		t.Errorf("the ID is %s", got)
+	}
+}
+
+type panicking struct{ failing }
+
+func (panicking) Valid(digest.Hash) bool { panic("planted") }
+
+func TestADeadMachineSurfaces(t *testing.T) {
+	s := newScript(t)
+	s.Stop()
+	host := panicking{failing{s, make(chan error, 1)}}
+	var err error
+	if s.Machine, err = Start(s.rules, s.setup(), host); err != nil {
+		t.Fatal(err)
+	}
+	defer s.Stop()
+	s.propose(0, "a")
+	if err := <-host.failed; !errors.Is(err, ErrDied) || !strings.Contains(err.Error(), "planted") {
+		t.Errorf("failed with %v", err)
 	}
 }
 

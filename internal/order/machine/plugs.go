@@ -6,7 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,15 +85,6 @@ func protoID(id cmtproto.BlockID) seal.BlockID {
 	return sealID(id.Hash, id.PartSetHeader.Total, id.PartSetHeader.Hash)
 }
 
-// A vouchedKey accepts every signature, since the host has checked them in batches.
-type vouchedKey struct {
-	crypto.PubKey
-	address crypto.Address
-}
-
-func (k vouchedKey) Address() crypto.Address          { return k.address }
-func (k vouchedKey) VerifySignature(_, _ []byte) bool { return true }
-
 // app answers the two calls that CometBFT makes before a commit.
 type app struct {
 	proxy.AppConnConsensus
@@ -121,11 +113,13 @@ type noPeers struct {
 
 func (n noPeers) Peers() p2p.IPeerSet { return n.set }
 
-// A watcher is CometBFT's logger. Log lines are the only way in which CometBFT
-// tells of a failed write or a panic, or lets go of its log's file group.
+// A watcher is CometBFT's logger. The values that CometBFT logs are the only way in
+// which it tells of a failed write, or lets go of its log's file group. The watcher goes
+// by their types, and never by the text of a line.
 type watcher struct {
 	host  Host
 	group atomic.Pointer[autofile.Group]
+	last  atomic.Pointer[error]
 }
 
 func (w *watcher) With(...any) log.Logger { return w }
@@ -140,21 +134,25 @@ func (w *watcher) Info(_ string, fields ...any) {
 	}
 }
 
+// Error fails the host if a cause is an error of the file system.
 func (w *watcher) Error(line string, fields ...any) {
-	var cause any
-	for i := 0; i+1 < len(fields); i += 2 {
-		if fields[i] == "err" || fields[i] == "error" {
-			cause = fields[i+1]
-		}
-	}
-	if cause == any(errHostSigns) {
+	if slices.Contains(fields, any(errHostSigns)) {
 		return
 	}
-	lower := strings.ToLower(line)
-	for _, fatal := range []string{"wal", "flush", "replay", "failed signing", "consensus failure"} {
-		if strings.Contains(lower, fatal) {
-			w.host.Fail(fmt.Errorf("CometBFT: %s: %v", line, cause))
-			return
+	for _, field := range fields {
+		err, _ := field.(error)
+		if _, ofDisk := errors.AsType[*fs.PathError](err); ofDisk {
+			w.host.Fail(fmt.Errorf("CometBFT: %s: %w", line, err))
 		}
 	}
+	logged := fmt.Errorf("%s %v", line, fields)
+	w.last.Store(&logged)
+}
+
+// lastError returns the last error that CometBFT logged, or nil. It explains a death.
+func (w *watcher) lastError() error {
+	if err := w.last.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
