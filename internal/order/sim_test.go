@@ -1,0 +1,505 @@
+package order
+
+// The simulator runs the real engines in simulated time, a millisecond at a time, beside
+// f faulty seats. It fails on a fork, a double vote or a vote against a lock, and measures
+// how long a batch waits for its block. It charges nothing for CPU or bandwidth.
+//
+// A seed fixes the network's delays and all that the faulty seats do. The goroutines of
+// one engine may still race within a millisecond, so a run need not repeat exactly.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/turn"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const (
+	ms = time.Millisecond
+
+	// The App's times, before scenario.Heavy multiplies them.
+	composing  = 5 * ms
+	checking   = 5 * ms
+	committing = 7 * ms
+
+	simInterval = 100 * ms
+	warmUp      = time.Second // all seats behave for this long
+)
+
+// A scenario says what goes wrong after the warm-up.
+type scenario struct {
+	Seats  int
+	Seed   uint64
+	Attack attack
+	Row    int // the longest row of faulty turns; with 0, the faulty seats are drawn from the seed
+
+	LinkMs int  // the delay one way, beside the 1 to 5 ms that each message takes
+	SlowMs int  // added to all that one honest dealer sends
+	Heavy  int  // multiplies the App's times
+	Jitter bool // each call to the App takes a random part of that
+
+	Seconds int // for how long batches arrive
+	Chaos   int // seconds of loss, delay and crashes before that
+}
+
+// An outcome is what a run measured once any chaos had ended.
+type outcome struct {
+	Longest time.Duration // that a batch waited until f+1 honest dealers had its block
+	Stalled bool          // some batch was never ordered
+	Lost    int           // rounds of honest proposers that the height went on past
+	Level   uint8         // the highest in any header
+	Blocks  int
+	Crashes int
+	KBps    int // sent by one honest dealer
+}
+
+// A stamp is the header of a simulated block.
+type stamp struct {
+	turn turn.Turn
+	cut  uint64 // the block orders every batch that came before this many nanoseconds
+	kind blockKind
+}
+
+type blockKind uint8
+
+const (
+	goodBlock  blockKind = iota
+	otherBlock           // as good, but different
+	junkBlock            // refused at once
+	hungBlock            // its check never ends
+)
+
+func (s *stamp) Code(c *wire.Codec) {
+	s.turn.Code(c)
+	c.U64(&s.cut)
+	c.U8((*uint8)(&s.kind))
+}
+
+func stampOf(header []byte) (s stamp) {
+	_ = wire.Unmarshal(header, &s)
+	return s
+}
+
+type packet struct {
+	from, to int
+	data     []byte
+}
+
+type sim struct {
+	scenario
+	t      *testing.T
+	dir    string
+	size   quorum.Size
+	random *rand.Rand
+	chain  seal.Chain
+	keys   []*sign.PrivateKey
+	turns  []int
+	seats  []*simSeat
+	zero   time.Time
+
+	honest, liars, dead, slow quorum.Seats
+	laggard                   int // the honest dealer that SlowMs delays
+
+	inFlight map[time.Duration][]packet
+	lastDue  [quorum.MaxSeats][quorum.MaxSeats]time.Duration
+	votes    voteLog
+	plots    map[position]*plot
+	sent     int
+	crashes  int
+
+	mu      sync.Mutex
+	began   time.Duration // when the faults did, or 0
+	blocks  []Decided
+	commits [][]time.Duration // by block, when each honest dealer had it
+}
+
+// A simSeat is one engine's App and Network.
+type simSeat struct {
+	*sim
+	seat   int
+	engine *Engine
+	mem    *disktest.Mem
+
+	// Under sim.mu.
+	outbox []packet
+	height int
+	behind int // a seat to fetch blocks from, or -1
+	jitter *rand.Rand
+}
+
+func simulate(t *testing.T, sc scenario) (got outcome) {
+	// CometBFT subscribes to SIGHUP, and the goroutine behind that must start outside the bubble.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	// Its log is synced for real, which is much cheaper in memory.
+	dir, err := os.MkdirTemp("/dev/shm", "order")
+	if err != nil {
+		dir = t.TempDir()
+	}
+	defer os.RemoveAll(dir)
+	synctest.Test(t, func(t *testing.T) {
+		s := &sim{scenario: sc, t: t, dir: dir, size: quorum.Size(sc.Seats), zero: time.Now(),
+			random: rand.New(rand.NewPCG(sc.Seed, 1)), chain: seal.Chain{Ledger: digest.Hash{1}, Epoch: 1},
+			inFlight: make(map[time.Duration][]packet), plots: make(map[position]*plot), votes: newVoteLog()}
+		got = s.run()
+	})
+	t.Logf("%+v: %+v", sc, got)
+	return got
+}
+
+func (s *sim) now() time.Duration { return time.Since(s.zero) }
+
+func (s *sim) run() outcome {
+	s.turns, s.honest = s.random.Perm(s.Seats), s.size.All()
+	for seat := range s.Seats {
+		s.keys = append(s.keys, sign.KeyFromSeed([32]byte{byte(seat)}))
+		s.chain.Keys = append(s.chain.Keys, s.keys[seat].Public())
+		s.seats = append(s.seats, &simSeat{sim: s, seat: seat, mem: disktest.NewMem(), behind: -1, jitter: rand.New(rand.NewPCG(s.Seed, uint64(seat)))})
+	}
+	defer s.stop()
+	for _, p := range s.seats {
+		check(s.t, CreateRecord(p.mem, p.folder(), s.chain.Epoch, s.chain.Keys[p.seat]))
+		p.start()
+	}
+	for s.now() < warmUp || !s.betweenHeights() {
+		s.tick(false)
+	}
+	s.beginFaults()
+	for s.now() < s.began+time.Duration(s.Chaos)*time.Second && !s.t.Failed() {
+		s.tick(true)
+	}
+	from, firstBlock := s.now(), len(s.blocks)
+	to := from + time.Duration(s.Seconds)*time.Second
+	// Rounds cost real time, and liars may drive hundreds in a simulated second.
+	mostRounds := len(s.plots) + 30*s.Seconds + 3*s.Seats
+	for s.orderedUntil() < to && s.now() < to+time.Minute && len(s.plots) < mostRounds && !s.t.Failed() {
+		s.tick(false)
+	}
+	return s.report(firstBlock, from, to)
+}
+
+func (s *sim) stop() {
+	for _, p := range s.seats {
+		p.stop()
+	}
+	time.Sleep(10 * time.Second) // lets the App's calls end
+}
+
+// tick lets one millisecond pass. The engines are at rest whenever the simulator looks at them.
+func (s *sim) tick(chaos bool) {
+	time.Sleep(ms)
+	synctest.Wait()
+	for _, m := range s.inFlight[s.now()] {
+		s.seats[m.to].engine.Receive(m.from, m.data)
+	}
+	delete(s.inFlight, s.now())
+	synctest.Wait()
+	if s.began > 0 {
+		s.lie()
+		synctest.Wait()
+	}
+	for _, p := range s.seats {
+		outbox, from := p.takeOutput()
+		locked := s.watch(p.seat, outbox)
+		for _, m := range outbox {
+			s.route(m, chaos)
+		}
+		if from >= 0 {
+			p.catchUp(s.seats[from])
+		}
+		// A crash is likeliest just when a dealer has locked.
+		if chaos && s.honest.Has(p.seat) && (locked && s.random.IntN(4) == 0 || s.random.IntN(4000) == 0) {
+			p.crash(s.random.IntN(2) == 0)
+		}
+	}
+}
+
+func (s *sim) betweenHeights() bool {
+	return !slices.ContainsFunc(s.seats, func(p *simSeat) bool {
+		h := p.engine.current
+		return h.number != s.seats[0].engine.current.number || len(h.proposals) > 0
+	})
+}
+
+// beginFaults chooses the faulty seats. A row begins at the fourth turn from now, and the
+// other faulty seats follow it alone or in pairs.
+func (s *sim) beginFaults() {
+	s.mu.Lock()
+	s.began = s.now()
+	s.mu.Unlock()
+	faulty := s.random.Perm(s.Seats)[:s.size.Faulty()]
+	for i, round := 0, 3; s.Row > 0 && i < len(faulty); i, round = i+1, round+1 {
+		if i >= s.Row && (i-s.Row)%3 != 1 {
+			round += 2
+		}
+		faulty[i] = s.seats[0].engine.current.proposer(round)
+	}
+	for i, seat := range faulty {
+		switch {
+		case s.Attack == calm:
+			continue
+		case s.Attack == dead || s.Attack == siege && i%3 == 0:
+			s.dead.Add(seat)
+		case s.Attack == siege && i%3 == 1:
+			s.slow.Add(seat)
+		default:
+			s.liars.Add(seat)
+		}
+		s.honest.Remove(seat)
+		if !s.slow.Has(seat) {
+			s.seats[seat].stop()
+		}
+	}
+	s.laggard = slices.Collect(s.honest.Each())[0]
+}
+
+func (s *sim) route(m packet, chaos bool) {
+	if s.began > 0 && s.honest.Has(m.from) && !s.dead.Has(m.to) {
+		s.sent += len(m.data)
+	}
+	if (s.liars | s.dead).Has(m.to) || chaos && s.random.IntN(5) == 0 {
+		return
+	}
+	delay := max(s.LinkMs, 1) + 1 + s.random.IntN(5)
+	switch {
+	case chaos:
+		delay += s.random.IntN(1 + s.random.IntN(100))
+	case s.slow.Has(m.from):
+		delay += 1000
+	case s.began > 0 && m.from == s.laggard:
+		delay += s.SlowMs
+	}
+	due := max(s.now()+time.Duration(delay)*ms, s.lastDue[m.from][m.to]) // links keep order
+	s.lastDue[m.from][m.to] = due
+	s.inFlight[due] = append(s.inFlight[due], m)
+}
+
+// orderedUntil returns the time before which every batch is in a block that f+1 honest dealers have.
+func (s *sim) orderedUntil() time.Duration {
+	for i := len(s.blocks) - 1; i >= max(0, len(s.blocks)-2); i-- {
+		if len(s.commits[i]) >= s.size.Threshold() {
+			return time.Duration(stampOf(s.blocks[i].Header).cut)
+		}
+	}
+	return 0
+}
+
+func (s *sim) report(firstBlock int, from, to time.Duration) outcome {
+	got := outcome{Crashes: s.crashes, KBps: s.sent / s.honest.Len() / int((s.now() - s.began).Milliseconds())}
+	oldest := from // of the batches that are still waiting
+	for i := firstBlock; i < len(s.blocks) && len(s.commits[i]) >= s.size.Threshold() && oldest < to; i++ {
+		b := stampOf(s.blocks[i].Header)
+		got.Blocks, got.Level = got.Blocks+1, max(got.Level, b.turn.Level)
+		if cut := time.Duration(b.cut); cut > oldest {
+			got.Longest, oldest = max(got.Longest, s.commits[i][s.size.Faulty()]-oldest), cut
+		}
+	}
+	if oldest < to {
+		got.Longest, got.Stalled = max(got.Longest, s.now()-oldest), true
+	}
+	for at, p := range s.plots {
+		wentOn := s.plots[position{at.height, at.round + 1, 0}] != nil
+		if wentOn && s.honest.Has(p.proposer) && int(at.height) > firstBlock && (int(at.height) > len(s.blocks) || at.round < s.blocks[at.height-1].Seal.Round) {
+			got.Lost++
+		}
+	}
+	return got
+}
+
+func (p *simSeat) folder() string { return filepath.Join(p.dir, fmt.Sprint(p.seat)) }
+
+func (p *simSeat) start() {
+	cfg := Config{Chain: p.chain, First: 1, Seat: p.seat, Key: p.keys[p.seat], Turns: p.turns, Dir: p.folder(), FS: p.mem,
+		Interval: simInterval, App: p, Network: p, Random: rand.NewPCG(p.random.Uint64(), 0)}
+	if p.height > 0 {
+		cfg.Tip = &p.blocks[p.height-1]
+	}
+	var err error
+	p.engine, err = Start(cfg)
+	check(p.t, err)
+	synctest.Wait()
+}
+
+func (p *simSeat) stop() {
+	p.engine.Stop()
+	synctest.Wait()
+	if len(p.engine.Failed()) > 0 {
+		p.t.Errorf("seat %d failed: %v", p.seat, <-p.engine.Failed())
+	}
+}
+
+// crash cuts the power and restarts the dealer at once.
+func (p *simSeat) crash(loseLog bool) {
+	p.stop()
+	p.mem = p.mem.Crash()
+	if loseLog {
+		check(p.t, os.RemoveAll(p.folder()))
+	}
+	p.crashes++
+	p.start()
+}
+
+func (p *simSeat) takeOutput() (outbox []packet, behind int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	outbox, behind = p.outbox, p.behind
+	p.outbox, p.behind = nil, -1
+	return outbox, behind
+}
+
+// catchUp fetches another seat's tip, which takes a round trip and a commit.
+func (p *simSeat) catchUp(from *simSeat) {
+	if from.height <= p.height {
+		return
+	}
+	tip := p.blocks[from.height-1]
+	time.AfterFunc(2*time.Duration(p.LinkMs)*ms+committing, func() {
+		p.store(tip)
+		p.engine.Advance(tip)
+	})
+}
+
+func (p *simSeat) work(ctx context.Context, d time.Duration) error {
+	p.mu.Lock()
+	if p.began > 0 && p.Heavy > 0 {
+		d *= time.Duration(p.Heavy)
+	}
+	if p.began > 0 && p.Jitter {
+		d = time.Duration(1+p.jitter.Int64N(d.Milliseconds())) * ms
+	}
+	p.mu.Unlock()
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (p *simSeat) Propose(ctx context.Context, _ uint64, t turn.Turn) (header, body []byte, err error) {
+	return wire.Marshal(&stamp{t, uint64(p.now()), goodBlock}), nil, p.work(ctx, composing)
+}
+
+func (*simSeat) Turn(header []byte) turn.Turn { return stampOf(header).turn }
+
+func (p *simSeat) Check(ctx context.Context, _ uint64, _ int, header, _ []byte) error {
+	switch stampOf(header).kind {
+	case junkBlock:
+		return errors.New("junk")
+	case hungBlock:
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return p.work(ctx, checking)
+}
+
+func (p *simSeat) Commit(d Decided, _ int) error {
+	_ = p.work(context.Background(), committing)
+	p.store(d)
+	return nil
+}
+
+func (p *simSeat) store(d Decided) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := int(d.Height) - 1
+	if i == len(p.blocks) {
+		p.blocks, p.commits = append(p.blocks, d), append(p.commits, nil)
+	} else if !bytes.Equal(p.blocks[i].Header, d.Header) {
+		p.t.Errorf("fork at height %d", d.Height)
+	}
+	for ; p.height <= i; p.height++ {
+		if p.honest.Has(p.seat) {
+			p.commits[p.height] = append(p.commits[p.height], p.now())
+		}
+	}
+}
+
+func (*simSeat) HasWork() bool      { return true }
+func (p *simSeat) Up(seat int) bool { return !p.dead.Has(seat) }
+
+func (p *simSeat) Behind(seat int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.behind = seat
+}
+
+func (p *simSeat) Send(to int, msg []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.outbox = append(p.outbox, packet{p.seat, to, msg})
+}
+
+// A voteLog holds every vote that has been signed, by the liars too.
+type voteLog struct {
+	cast  map[position]map[seal.BlockID]quorum.Seats
+	locks [quorum.MaxSeats]mark // each dealer's last precommit for a block
+}
+
+func newVoteLog() voteLog { return voteLog{cast: make(map[position]map[seal.BlockID]quorum.Seats)} }
+
+func (l *voteLog) add(at position, id seal.BlockID, seats quorum.Seats) {
+	if l.cast[at] == nil {
+		l.cast[at] = make(map[seal.BlockID]quorum.Seats)
+	}
+	l.cast[at][id] |= seats
+}
+
+// unlocked reports whether there is a polka that lets the holder of a lock prevote otherwise in a round.
+func (l *voteLog) unlocked(lock mark, round int, n quorum.Size) bool {
+	for r := lock.round + 1; r <= round; r++ {
+		for id, seats := range l.cast[position{lock.height, r, step(seal.Prevote)}] {
+			if id != lock.block && seats.Len() >= n.Quorum() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// watch holds a dealer's own votes against Tendermint's rules, and reports whether it has just locked.
+func (s *sim) watch(seat int, outbox []packet) (locked bool) {
+	for i, sent := range outbox {
+		var m message
+		if i > 0 && &sent.data[0] == &outbox[i-1].data[0] || wire.Unmarshal(sent.data, &m) != nil {
+			continue
+		}
+		v, ok := m.payload.(*votes)
+		if !ok || v.seats != only(seat) {
+			continue
+		}
+		at, lock := position{m.height, v.round, step(v.kind)}, s.votes.locks[seat]
+		if s.votes.cast[at][v.block].Has(seat) {
+			continue
+		}
+		for _, seats := range s.votes.cast[at] {
+			if seats.Has(seat) {
+				s.t.Errorf("seat %d voted twice at %+v", seat, at)
+			}
+		}
+		s.votes.add(at, v.block, only(seat))
+		switch {
+		case v.kind == seal.Precommit && !v.block.IsZero():
+			s.votes.locks[seat], locked = mark{at, v.block}, true
+		case v.kind == seal.Prevote && lock.height == at.height && v.block != lock.block && !s.votes.unlocked(lock, v.round, s.size):
+			s.t.Errorf("seat %d prevoted at %+v against its lock of round %d", seat, at, lock.round)
+		}
+	}
+	return locked
+}
