@@ -99,6 +99,12 @@ func (d *driver) step(now time.Time, out *effects) time.Time {
 		d.ask(now, out)
 		d.Wake() // asking checks the votes that were held back
 	}
+	// Once a round has failed, a polka may be known to us alone, and may hold a lock.
+	if t := d.h.lastPolka(); t != nil && d.h.round > 0 && !t.shown && !t.agreed.block.IsZero() {
+		t.shown = true
+		proof := t.agreed.message(t.agreed.seats)
+		out.add(func() { d.send(d.others(), d.h.number, proof) })
+	}
 	switch r := d.round; {
 	case r == nil || r.leaving:
 	case r.number < d.h.crowd:
@@ -245,7 +251,7 @@ func (d *driver) awaitVotes(r *round, clock *alarm, out *effects) {
 		}
 		t := d.h.tally(kinds[i], r.number)
 		// Waiting is cut short only while things go well, for the same reason.
-		hopeless := t.hopeless(d.size.All(), d.size) || d.failures() == 0 && t.hopeless(d.pace.expected(d.size), d.size)
+		hopeless := d.failures() == 0 && t.hopeless(d.pace.expected(d.size), d.size)
 		r.until[i] = r.split[i].Add(d.pace.forVotes(d.failures()))
 		if hopeless || clock.passed(r.until[i]) {
 			r.split[i] = time.Time{}

@@ -17,6 +17,7 @@ import (
 type tally struct {
 	kind  seal.Kind
 	round int
+	shown bool // its quorum has been relayed
 
 	seats  quorum.Seats // with a checked vote
 	camps  []*camp
