@@ -59,6 +59,10 @@ func newMetrics(n *node) *metrics {
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)
 	gauge("overdue_nodes", "Nodes that have not rekeyed since the draw before last.", func() uint64 { return uint64(len(n.now().Handover.Overdue())) })
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })
+	gauge("ordering_round", "The round of voting on the next block, from 0.", func() uint64 { return uint64(n.waiting().Round) })
+	gauge("ordering_timeout_level", "How many times the timeouts of voting have been doubled.", func() uint64 { return uint64(n.waiting().Level) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ordering_proposal_timeout_seconds", "How long this dealer waits for a proposal.")),
+		func() float64 { return n.waiting().Timeout.Seconds() })
 	flag("voting", "Whether the node votes.", n.voting)
 	flag("vault_share", "Whether the node holds a share of the vault key.", func() bool {
 		t := n.term(n.now().Committee.Epoch)

@@ -37,6 +37,14 @@ func (n *node) voting() bool {
 	return e != nil && !e.Abstaining()
 }
 
+// waiting returns what the engine waits for, or the zero value if the node has none.
+func (n *node) waiting() order.Wait {
+	if e := n.engine(); e != nil {
+		return e.Waiting()
+	}
+	return order.Wait{}
+}
+
 func (n *node) engineDir() string { return n.FS.PathJoin(n.Dir, EngineDir) }
 
 func (t *term) startVoting() error {

@@ -26,9 +26,9 @@ type driver struct {
 	callDone chan struct{}
 
 	// Under the engine's lock.
-	round  *round // nil until the machine enters one
-	waited int    // earlier rounds whose proposers were given time
-	valid  map[digest.Hash]bool
+	round *round    // nil until the machine enters one
+	began time.Time // when its first round was due
+	valid map[digest.Hash]bool
 }
 
 func newDriver(e *Engine, h *height) *driver {
@@ -76,8 +76,9 @@ func (d *driver) decide() (*Decided, error) {
 			return nil, nil
 		}
 		if decided := d.h.decided(); decided != nil {
-			d.finish(decided, now)
+			d.finish(decided, now, &out)
 			d.mu.Unlock()
+			out.run()
 			return decided, nil
 		}
 		d.receiveEarly(d.h, &out)
@@ -251,7 +252,6 @@ func (d *driver) cast(kind seal.Kind, round int, id seal.BlockID, signature sign
 	d.send(d.others(), d.h.number, m)
 	d.h.verified.Add(d.cfg.Seat, d.cfg.Chain.VoteBytes(kind, d.h.number, round, id), signature)
 	d.update(func(now time.Time) {
-		d.pace.hear(d.cfg.Seat)
 		d.h.count(m.pick(m.seats)[0])
 		if t := d.h.tally(kind, round); t.ripe(d.size) {
 			d.shun(d.h.settle(t), now)
@@ -268,7 +268,7 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	lock := d.signer.remembered().lock
 
 	d.mu.Lock()
-	d.round.voted = true
+	d.round.voted, d.round.precommitted = true, kind == seal.Precommit
 	pointless := d.current != d.h || round+1 < d.h.crowd
 	// The machine keeps the lock too, but forgets it if its log is lost. A vote for
 	// no block will not do instead, since a quorum of those unlocks everyone.

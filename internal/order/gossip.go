@@ -47,7 +47,7 @@ func (e *Engine) ask(now time.Time, out *effects) {
 	rest := ahead
 	if h.askAt = now.Add(idleAsk); h.active || ahead != 0 {
 		h.asked++
-		h.askAt = now.Add(e.pace.forProgress(h.asked))
+		h.askAt = now.Add(min(e.timeouts().status()*time.Duration(8+h.asked)/8, maxAsk))
 		// A seat whose vote we lack is the likeliest to have it.
 		unheard := up &^ s.have[0].seats
 		if s.have[0].agreed || s.have[1].seats.Has(e.cfg.Seat) {
@@ -90,7 +90,7 @@ func (e *Engine) answer(to int, s *status, now time.Time, out *effects) {
 		sent[t] = true
 		if e.shun(h.settle(t), now); t.agreed != nil {
 			// Whole, since the asker may hold other votes by some of these seats.
-			reply(t.agreed.message(t.agreed.seats))
+			reply(t.agreed.all())
 			return
 		}
 		for _, c := range t.camps {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
@@ -37,10 +38,15 @@ type height struct {
 	polkas    []*tally // the prevotes in which a quorum agrees, by rising round
 	decisive  *tally   // precommits in which a quorum agrees on a block
 	proposals map[int]*offer
-	offers    int // how many proposals have come, with those since dropped
 	blocks    map[seal.BlockID]*machine.Block
 	verdict   *Decided // from a peer that has finished
 	sightings map[evidence.Position]sighting
+
+	// What other seats have let on. None of it is proven.
+	present      quorum.Seats                 // have sent anything at this height
+	holds        [quorum.MaxSeats]digest.Hash // by seat, the last block that it prevoted
+	lockedUnseen quorum.Seats                 // have precommitted a block that we lacked
+	shownTip     quorum.Seats                 // were still at the last height, and have been sent its decision
 
 	ahead quorum.Seats // claim to have finished
 	askAt time.Time    // when to send our status
@@ -185,7 +191,6 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 func (h *height) addProposal(p machine.Proposal, now time.Time) {
 	if h.proposals[p.Round] == nil && h.keeps(p.Round) {
 		h.proposals[p.Round] = &offer{p, now}
-		h.offers++
 		h.blocks[p.Block.ID] = p.Block
 	}
 	h.addBlock(p.Block)
@@ -264,7 +269,7 @@ func (h *height) decided() *Decided {
 		return nil
 	}
 	s := block.Unsigned(h.decisive.round)
-	s.Seats, s.Signatures = agreed.seats, agreed.message(agreed.seats).signatures
+	s.Seats, s.Signatures = agreed.seats, agreed.all().signatures
 	return &Decided{Height: h.number, Header: block.Header, Body: block.Body, Seal: s}
 }
 

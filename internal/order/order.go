@@ -3,12 +3,13 @@
 // The protocol is Tendermint (Buchman, Kwon and Milosevic, 2018), and its voting
 // rules are CometBFT's own, run by package machine. This package supplies what
 // is around them. Each dealer sends its proposals and votes straight to all the
-// others, and asks a few of them for what it lacks only when it is stalled. It
-// checks signatures a quorum at a time, waits less for proposers that have gone
-// silent, and does nothing while there is no work.
+// others, and asks a few of them for what it lacks only when it is stalled. When
+// a round fails, the locks are relayed through the next proposer (relay.go). The
+// timeouts follow from the last block's header (timeouts.go and package turn). A
+// dealer checks signatures a quorum at a time, and does nothing while there is no work.
 //
 // Safety needs fewer than a third of the seats to be faulty, and nothing of
-// clocks or the network. docs/spec/ordering.md gives the argument.
+// clocks or the network. docs/spec/ordering.md argues for safety and for liveness.
 package order
 
 import (
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
@@ -140,10 +142,12 @@ type Engine struct {
 	current *height
 	driver  *driver // of the current height, unless that has only just begun
 	next    *height // collects what arrives early
-	pace    pace
+	pacer   pacer
 	peers   []limits
 	random  *rand.Rand
 	accused quorum.Seats // proven to have signed twice
+
+	heldAtTip [quorum.MaxSeats]digest.Hash // what height.holds was at the tip's height
 }
 
 var errStopped = errors.New("stopped")
@@ -227,6 +231,7 @@ func (e *Engine) Advance(d Decided) {
 
 // moveOn makes d the tip.
 func (e *Engine) moveOn(d *Decided, now time.Time) {
+	e.heldAtTip = e.current.holds
 	if e.next.number != d.Height+1 {
 		e.next = newHeight(e.cfg.Chain, d.Height+1)
 	}
@@ -273,6 +278,9 @@ func (e *Engine) schedule() {
 	h.proposers = slices.Concat(e.cfg.Turns[place:], e.cfg.Turns[:place])
 }
 
+// timeouts returns those of the current round.
+func (e *Engine) timeouts() timeouts { return e.pacer.timeouts(e.current.turn(e.current.round)) }
+
 // others returns every seat but ours.
 func (e *Engine) others() quorum.Seats {
 	seats := e.size.All()
@@ -281,6 +289,9 @@ func (e *Engine) others() quorum.Seats {
 }
 
 func (e *Engine) send(to quorum.Seats, height uint64, p payload) {
+	if to == 0 {
+		return
+	}
 	msg := encode(e.cfg.Chain.Epoch, height, p)
 	for seat := range to.Each() {
 		e.cfg.Network.Send(seat, msg)

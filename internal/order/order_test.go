@@ -290,6 +290,22 @@ func TestTwins(t *testing.T) {
 	c.grow(25)
 }
 
+func TestAStalledEngineSaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	c.turns = []int{6, 5, 4, 3, 2, 1, 0}
+	for _, d := range c.dealers[:4] {
+		d.start()
+	}
+	e := c.dealers[0].engine.Load()
+	eventually(t, "it names the seats that are down", func() bool {
+		w := e.Waiting()
+		return w.Height == firstHeight && w.Round == 0 && w.Proposer == 6 && w.Step == ForPrevotes && w.From == 0b1110000
+	})
+	c.dealers[4].start()
+	eventually(t, "it is idle", func() bool { w := e.Waiting(); return w.Height == firstHeight+1 && w.Step == ForWork })
+}
+
 func TestFailuresSurface(t *testing.T) {
 	t.Parallel()
 	broken := errors.New("broken")

@@ -73,12 +73,15 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 	h := e.current
 	_, isStatus := m.payload.(*status)
 	if !isStatus && m.epoch == e.cfg.Chain.Epoch && m.height >= h.number-1 {
-		e.pace.hear(from)
+		e.pacer.hear(from)
 	}
 	switch {
 	case m.epoch < e.cfg.Chain.Epoch || m.epoch == e.cfg.Chain.Epoch && m.height < h.number:
 		if isStatus {
 			e.answerLaggard(from, m, now, out)
+		}
+		if v, ok := m.payload.(*votes); ok && m.epoch == e.cfg.Chain.Epoch && m.height == h.number-1 {
+			e.noteLateVotes(from, v, out)
 		}
 		return
 	case m.epoch > e.cfg.Chain.Epoch || m.height > e.next.number:
@@ -87,15 +90,17 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 	case m.height == e.next.number:
 		// The last votes may be a moment away. If not, the sender has the block.
 		if h.ahead == 0 {
-			h.askBy(now.Add(e.pace.forStraggler()))
+			h.askBy(now.Add(e.timeouts().straggler()))
 			e.Wake()
 		}
 		h.ahead.Add(from)
 		h = e.next
 	}
 
+	h.present.Add(from)
 	switch p := m.payload.(type) {
 	case *votes:
+		e.noteVotes(from, h, p)
 		if p.seats != only(from) && !h.keeps(p.round) && !e.peers[from].farVotes.allow(now, farEvery) {
 			return
 		}

@@ -72,7 +72,7 @@ func (h *height) spare(round int, id seal.BlockID) *spare {
 	if block == nil || polka == nil {
 		return nil
 	}
-	return &spare{*polka.message(polka.seats), content{block.Header, block.Body}}
+	return &spare{*polka.all(), content{block.Header, block.Body}}
 }
 
 // keepLocked writes the spare, and waits for no sync.

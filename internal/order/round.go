@@ -17,7 +17,11 @@ type round struct {
 	number   int
 	proposer int
 	turn     turn.Turn
-	due      time.Time // when the proposal may be sent
+	timeouts timeouts
+	due      time.Time // from when the proposal is waited for
+	// An earlier height may have waited for this turn already, in part or in full.
+	waitedBefore time.Duration
+	spent        bool
 
 	// Our turn.
 	drafting bool
@@ -30,53 +34,70 @@ type round struct {
 	offered  bool         // to the machine
 	given    seal.BlockID // the last block that the machine was given
 	missed   bool         // we have noticed that a quorum has a block that we lack
+	deadline time.Time
+	expired  bool // the wait for it is over
 
-	skipped bool // its proposer was not waited for
-	expired bool // the wait for the proposal is over
-	voted   bool
-	split   [2]time.Time // by kind, since when a quorum has voted without agreeing
-	leaving bool
+	// The votes.
+	voted        bool
+	precommitted bool
+	split        [2]time.Time // by kind, since when a quorum has voted without agreeing
+	until        [2]time.Time // by kind, when the wait that began then ends
+	closed       bool
+	leaving      bool
 
-	deadline time.Time    // of the wait for the proposal
-	until    [2]time.Time // by kind, when the wait for more votes ends
+	// What has been relayed.
+	relayedDecision   bool
+	relayedPrecommits bool
+	relayedPolka      int // one more than its round
 }
 
+// enter follows the machine into a round.
 func (d *driver) enter(number int, now time.Time) {
-	if last := d.round; last != nil && !last.skipped {
-		d.waited++
+	if last := d.round; last != nil && !last.spent && now.Sub(last.due) >= last.timeouts.proposal {
+		d.pacer.observe(now.Sub(last.due))
 	}
-	r := &round{number: number, proposer: d.h.proposer(number), turn: d.h.turn(number), due: now}
-	if now.Before(d.pace.notBefore) {
-		r.due = d.pace.notBefore
+	t := d.h.turn(number)
+	r := &round{number: number, proposer: d.h.proposer(number), turn: t, timeouts: d.pacer.timeouts(t), due: later(now, d.pacer.dueAt)}
+	// A block that is decided late sends the count of turns back to its own. Faulty seats could
+	// hold a seal back to have their later turns twice, so no turn is waited for in full again.
+	if d.mayShorten(r) && t.Number <= d.pacer.reached {
+		r.waitedBefore = d.pacer.waited
+		left := r.timeouts.proposal - r.waitedBefore
+		r.spent = t.Number < d.pacer.reached || left < r.timeouts.votes
+		r.timeouts.proposal = max(left, r.timeouts.votes)
 	}
-	if r.skipped = number < d.h.crowd; !r.skipped {
-		d.pace.rounds++
+	if d.round == nil {
+		d.began = r.due
+	}
+	if number >= d.h.crowd {
+		d.pacer.rounds++
 	}
 	d.round = r
 	d.h.enter(number)
-	d.h.askAt = r.due.Add(d.pace.forProgress(0))
+	d.h.askAt = r.due.Add(r.timeouts.status())
 }
 
-// failures counts the rounds that suggest that our waits are too short: those whose
-// proposal did come, if late. The first f without one may be the proposers' fault.
-func (d *driver) failures() int {
-	proposed := d.h.offers
-	for round := range d.h.proposals {
-		if round >= d.round.number {
-			proposed--
-		}
-	}
-	return max(0, min(d.waited, proposed), d.waited-d.size.Faulty())
-}
+// mayShorten reports whether a round is among a height's first f+1, which alone could all
+// have faulty proposers. Only in these is a wait ever left out, so doing that by mistake
+// cannot keep a height from ending.
+func (d *driver) mayShorten(r *round) bool { return r.number <= d.size.Faulty() }
 
 // finish learns from a decided height, and moves on.
-func (d *driver) finish(decided *Decided, now time.Time) {
-	if r := d.round; r != nil && r.number == decided.Seal.Round {
-		d.pace.observe(now.Sub(r.due))
-	}
-	if offer := d.h.proposals[decided.Seal.Round]; offer != nil {
-		d.pace.notBefore = offer.received.Add(d.pace.interval(d.cfg.Interval))
-		d.pace.wasted.Remove(d.h.proposer(offer.Round))
+func (d *driver) finish(decided *Decided, now time.Time, out *effects) {
+	if r := d.round; r != nil {
+		if r.number == decided.Seal.Round {
+			d.pacer.observe(now.Sub(r.due))
+		}
+		if d.mayShorten(r) && !r.spent {
+			d.pacer.reached, d.pacer.waited = r.turn.Number, r.waitedBefore+max(0, now.Sub(r.due))
+		}
+		d.announce(r, decided, now, out)
+		// A dealer that missed the proposal is late, and the others have had their pause.
+		var proposed time.Time
+		if offer := d.h.proposals[decided.Seal.Round]; offer != nil {
+			proposed = offer.received
+		}
+		d.pacer.pause(d.cfg.Interval, d.began, proposed, now)
 	}
 	d.moveOn(decided, now)
 }
@@ -95,34 +116,47 @@ func (a *alarm) passed(t time.Time) bool {
 // step does all that can be done now, and returns when to look again.
 func (d *driver) step(now time.Time, out *effects) time.Time {
 	clock := &alarm{now, now.Add(idleAsk)}
+	// With the faulty seats, so many could decide a block that has been kept from us.
+	if d.h.lockedUnseen.Len() >= d.size.Threshold() {
+		d.h.lockedUnseen = 0
+		d.h.askBy(now)
+	}
 	if clock.passed(d.h.askAt) {
 		d.ask(now, out)
 		d.Wake() // asking checks the votes that were held back
 	}
-	// Once a round has failed, a polka may be known to us alone, and may hold a lock.
-	if t := d.h.lastPolka(); t != nil && d.h.round > 0 && !t.shown && !t.agreed.block.IsZero() {
-		t.shown = true
-		proof := t.agreed.message(t.agreed.seats)
-		out.add(func() { d.send(d.others(), d.h.number, proof) })
+	r := d.round
+	if r == nil || r.leaving {
+		return clock.next
 	}
-	switch r := d.round; {
-	case r == nil || r.leaving:
-	case r.number < d.h.crowd:
+	if r.number < d.h.crowd {
 		r.leaving = true
-		out.add(func() { d.machine.Expire(r.number, machine.ForPrecommits) })
-	default:
-		d.giveVotes(r, out)
+		d.expire(r, machine.ForPrecommits, out)
+		return clock.next
+	}
+	if !r.relayedDecision {
+		r.relayedDecision = true
+		d.relayDecision(r, out)
+	}
+	d.giveVotes(r, out)
+	d.relayRound(r, out)
+	if !r.spent {
 		d.takeTurn(r, clock, out)
 		d.giveProposal(r, out)
-		d.awaitProposal(r, clock, out)
-		d.awaitVotes(r, clock, out)
-		if d.h.missing() != nil && !r.missed {
-			r.missed = true
-			d.h.askBy(now.Add(d.pace.forStraggler()))
-			d.Wake()
-		}
+	}
+	d.awaitProposal(r, clock, out)
+	d.closeRound(r, out)
+	d.awaitVotes(r, clock, out)
+	if d.h.missing() != nil && !r.missed {
+		r.missed = true
+		d.h.askBy(now.Add(r.timeouts.straggler()))
+		d.Wake()
 	}
 	return clock.next
+}
+
+func (d *driver) expire(r *round, w machine.Wait, out *effects) {
+	out.add(func() { d.machine.Expire(r.number, w) })
 }
 
 // giveVotes hands the machine the votes that it can act on.
@@ -172,14 +206,13 @@ func (d *driver) give(t *tally, out *effects) {
 
 // takeTurn proposes, if the round is ours.
 func (d *driver) takeTurn(r *round, clock *alarm, out *effects) {
-	if r.proposer != d.cfg.Seat || r.proposed || r.voted || d.h.proposals[r.number] != nil || !clock.passed(r.due) {
+	if r.proposer != d.cfg.Seat || r.proposed || r.voted || d.h.proposals[r.number] != nil || !clock.passed(d.pacer.proposeAt) {
 		return
 	}
 	switch block, polka := d.h.candidate(r.number); {
 	case block != nil:
 		r.proposed = true
-		agreed := d.h.tally(seal.Prevote, polka).agreed
-		proof := agreed.message(agreed.seats)
+		proof := d.h.tally(seal.Prevote, polka).agreed.all()
 		out.add(func() { d.propose(r.number, block, proof) })
 	case r.draft != nil:
 		r.proposed = true
@@ -210,52 +243,60 @@ func (d *driver) giveProposal(r *round, out *effects) {
 	}
 }
 
+// awaitProposal has the machine prevote without a proposal, once the wait for one is over.
 func (d *driver) awaitProposal(r *round, clock *alarm, out *effects) {
 	if r.expired || r.voted {
 		return
 	}
-	how := fullPatience
-	if r.proposer != d.cfg.Seat {
-		how = d.pace.patience(r.proposer, d.cfg.Network.Up(r.proposer))
-	}
-	offer := d.h.proposals[r.number]
-	deadline := r.due.Add(d.pace.forProposal(how, d.failures()))
-	r.deadline = deadline
+	absent := r.proposer != d.cfg.Seat && d.h.proposals[r.number] == nil
 	switch {
-	case r.refused && !r.offered:
-	case offer != nil:
-		size := 0 // earns time only while it is being checked, or padding would buy a liar seconds
-		if r.checking || r.offered {
-			size = len(offer.Block.Body)
-		}
-		r.deadline = deadline.Add(d.pace.forCheck(how, d.failures(), size))
-		if !clock.passed(r.deadline) {
-			return
-		}
-	// If every seat has had a turn in vain, our idea of who is silent is no good.
-	case how == noPatience && r.number < int(d.size):
-		r.skipped = true
-	case !clock.passed(deadline):
-		return
+	case r.spent, r.refused && !r.offered, absent && d.mayShorten(r) && !d.cfg.Network.Up(r.proposer):
+		r.deadline = clock.now
+	case absent && d.mayShorten(r) && d.pacer.silent(r.proposer):
+		r.deadline = r.due.Add(r.timeouts.votes)
+	default:
+		r.deadline = r.due.Add(r.timeouts.proposal)
 	}
-	if r.expired = true; !r.skipped {
-		d.pace.wasted.Add(r.proposer)
+	if clock.passed(r.deadline) {
+		r.expired = true
+		d.expire(r, machine.ForProposal, out)
 	}
-	out.add(func() { d.machine.Expire(r.number, machine.ForProposal) })
 }
 
+// closeRound makes the machine precommit at once when a quorum has precommitted, and f+1 of
+// them for no block. The next proposer may be about to choose its block, and would not hear
+// of a lock that was taken after this.
+func (d *driver) closeRound(r *round, out *effects) {
+	t := d.h.tally(seal.Precommit, r.number)
+	if r.closed || t.seats.Len() < d.size.Quorum() || t.supporters(seal.BlockID{}).Len() < d.size.Threshold() {
+		return
+	}
+	r.closed = true
+	d.expire(r, machine.ForProposal, out)
+	d.expire(r, machine.ForPrevotes, out)
+}
+
+// awaitVotes ends the waits that follow a quorum of votes which decides nothing. A wait is
+// never cut short because the votes still missing cannot make a quorum: faulty seats may have
+// shown other votes to other dealers, and the wait is what lets the news of a lock spread.
 func (d *driver) awaitVotes(r *round, clock *alarm, out *effects) {
+	prevotes := d.h.tally(seal.Prevote, r.number)
 	for i, wait := range [2]machine.Wait{machine.ForPrevotes, machine.ForPrecommits} {
 		if r.split[i].IsZero() {
 			continue
 		}
-		t := d.h.tally(kinds[i], r.number)
-		// Waiting is cut short only while things go well, for the same reason.
-		hopeless := d.failures() == 0 && t.hopeless(d.pace.expected(d.size), d.size)
-		r.until[i] = r.split[i].Add(d.pace.forVotes(d.failures()))
-		if hopeless || clock.passed(r.until[i]) {
+		r.until[i] = r.split[i].Add(r.timeouts.votes)
+		switch {
+		// Faulty votes can complete a quorum while honest dealers still have time to check the block.
+		case wait == machine.ForPrevotes && prevotes.mayAgreeOnBlock(d.size):
+			r.until[i] = later(r.until[i], r.due.Add(r.timeouts.proposal+r.timeouts.votes))
+		// A round has one polka at most. If that is for no block, there is no lock to hear of.
+		case wait == machine.ForPrecommits && prevotes.agreesOnNil() && d.mayShorten(r):
+			r.until[i] = clock.now
+		}
+		if clock.passed(r.until[i]) {
 			r.split[i] = time.Time{}
-			out.add(func() { d.machine.Expire(r.number, wait) })
+			d.expire(r, wait, out)
 		}
 	}
 }

@@ -39,10 +39,11 @@ const (
 	lag    attack = "lag"    // one dealer is held back, and locks once the next proposer has moved on
 	hoard  attack = "hoard"  // f+1 lock in the first turn of a row, the rest burn, and the seal is shown as the row ends
 	oust   attack = "oust"   // hoard, but only the next honest proposer is shown the seal
+	replay attack = "replay" // hoard in every turn, and show the seal as late in the next turn as will give that turn again
 	rewind attack = "rewind" // their blocks claim the turn of round 0, to hide the turns that were missed since
 )
 
-var tricks = []attack{idler, locker, late, burn, hide, rehide, commit, last, dark, early, hurry, strand, lag, hoard, oust, rewind}
+var tricks = []attack{idler, locker, late, burn, hide, rehide, commit, last, dark, early, hurry, strand, lag, hoard, oust, replay, rewind}
 
 // A plot is the liars' plan for one round.
 type plot struct {
@@ -131,7 +132,7 @@ func (s *sim) chooseTrick(someoneIsLocked, endsRow bool) attack {
 	switch {
 	case trick == rehide:
 		return hide
-	case someoneIsLocked && (trick == hide || trick == hoard || trick == oust), trick == last && !endsRow:
+	case someoneIsLocked && (trick == hide || trick == hoard || trick == oust || trick == replay), trick == last && !endsRow:
 		return burn
 	case trick == last:
 		return commit
@@ -211,7 +212,8 @@ func ending(deadline time.Time, margin time.Duration) bool {
 
 func (t target) showHoardedSeal() {
 	endsRow := t.honest.Has(t.engine.current.proposer(t.at.round + 1))
-	if t.trick == "" || !endsRow || !ending(t.round.until[1], 0) {
+	rowIsOver, turnIsOver := endsRow && ending(t.round.until[1], 0), !t.round.voted && ending(t.round.deadline, t.round.timeouts.votes+10*ms)
+	if t.trick == "" || !rowIsOver && !turnIsOver {
 		return
 	}
 	for round := range t.at.round + 1 {
@@ -219,7 +221,9 @@ func (t target) showHoardedSeal() {
 		if old == nil || (t.lockedIn(t.at.height, round)|t.liars).Len() < t.size.Quorum() {
 			continue
 		}
-		if (old.trick == hoard && old.group.Has(t.seat) || old.trick == oust && t.seat == t.next) && t.once(&t.prodded) {
+		due := rowIsOver && (old.trick == hoard && old.group.Has(t.seat) || old.trick == oust && t.seat == t.next) ||
+			turnIsOver && old.trick == replay && old != t.plot
+		if due && t.once(&t.prodded) {
 			t.send(mark{position{t.at.height, round, step(seal.Precommit)}, old.id})
 		}
 	}
@@ -251,7 +255,7 @@ func (t target) play() {
 			t.vote(seal.Prevote, t.id)
 			t.vote(seal.Precommit, t.id)
 		}
-	case burn, hide, commit, hoard, oust:
+	case burn, hide, commit, hoard, oust, replay:
 		t.split(hungBlock)
 		if lastPrevotes && (t.trick == hide && isVictim || t.trick != hide && t.trick != burn && inGroup) {
 			t.vote(seal.Prevote, t.id)

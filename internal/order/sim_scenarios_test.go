@@ -3,12 +3,103 @@ package order
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"testing"
+	"time"
 )
 
 var (
+	fullSize    = flag.Bool("full", false, "simulate 64 seats, and more seeds")
+	firstSeed   = flag.Uint64("seed", 1, "the first seed to simulate")
 	oneScenario = flag.String("scenario", "", `scenarios to simulate, such as [{"Seats":64,"Attack":"hoard","Row":4,"Seconds":10}]`)
 )
+
+// sized returns the value for the size of this run.
+func sized(small, full int) int {
+	if *fullSize {
+		return full
+	}
+	return small
+}
+
+// Thirteen seats are the fewest that have four faulty ones.
+func TestNoLiarHoldsABatchForTwoSeconds(t *testing.T) {
+	t.Parallel()
+	for _, a := range append([]attack{dead, mute, siege, mix}, tricks...) {
+		t.Run(string(a), func(t *testing.T) {
+			t.Parallel()
+			got := simulate(t, scenario{Seats: sized(13, 64), Seed: *firstSeed, Attack: a, Row: 4, Seconds: sized(3, 6)})
+			if got.Stalled || got.Longest > 2*time.Second || got.Level > 0 {
+				t.Errorf("a batch waited %v (for ever: %v), and the timeouts were doubled %d times", got.Longest, got.Stalled, got.Level)
+			}
+			if got.Lost > 0 {
+				t.Errorf("%d honest proposers lost their round on a timely network", got.Lost)
+			}
+		})
+	}
+}
+
+// The same timeouts serve distant sites, and machines on which a block takes 100 ms to check.
+func TestHonestRoundsDoNotFail(t *testing.T) {
+	t.Parallel()
+	for name, sc := range map[string]scenario{
+		"three sites":              {Attack: calm, LinkMs: 20},
+		"three sites with lockers": {Attack: locker, LinkMs: 20},
+		"busy":                     {Attack: calm, Heavy: 20},
+		"busy with lockers":        {Attack: locker, Heavy: 12, Jitter: true},
+		"one slow dealer":          {Attack: late, SlowMs: 150},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc.Seats, sc.Seed, sc.Row, sc.Seconds = sized(7, 64), *firstSeed, 2, 4
+			if got := simulate(t, sc); got.Stalled || got.Lost > 0 {
+				t.Errorf("%d honest proposers lost their round; stalled: %v", got.Lost, got.Stalled)
+			}
+		})
+	}
+}
+
+// Work suddenly takes longer than the timeouts allow. Only the first few rounds may fail,
+// and none again when the committee's level would have been halved.
+func TestABusyCommitteeAdaptsOnce(t *testing.T) {
+	t.Parallel()
+	got := simulate(t, scenario{Seats: sized(16, 64), Seed: *firstSeed, Attack: calm, Heavy: 60, Seconds: 40})
+	if got.Stalled || got.Lost > recentRounds {
+		t.Errorf("%d honest proposers lost their round; stalled: %v", got.Lost, got.Stalled)
+	}
+}
+
+// Every honest vote is needed, and one dealer is slower than any timeout of the first level.
+// The liars decide empty blocks in their turns, so no height lasts long. Batches must be ordered all the same.
+func TestTimeoutsGrowAcrossHeights(t *testing.T) {
+	t.Parallel()
+	for _, a := range []attack{late, rewind, locker} {
+		t.Run(string(a), func(t *testing.T) {
+			t.Parallel()
+			got := simulate(t, scenario{Seats: sized(7, 64), Seed: *firstSeed, Attack: a, Row: 1, SlowMs: 1000, Seconds: 2})
+			if got.Stalled || got.Level == 0 && a != locker { // lockers decide no block
+				t.Errorf("stalled: %v, at level %d", got.Stalled, got.Level)
+			}
+		})
+	}
+}
+
+// Messages are lost and delayed, and dealers lose power and their logs, most often just after
+// they lock. No dealer may vote against its lock, and ordering must resume afterwards.
+func TestLocksHoldThroughCrashesBesideLiars(t *testing.T) {
+	t.Parallel()
+	for i := range uint64(sized(6, 200)) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			a := []attack{mix, locker, hoard}[seed%3]
+			got := simulate(t, scenario{Seats: 4 + 3*int(seed%2), Seed: seed, Attack: a, Chaos: 15, Seconds: 1})
+			if got.Stalled || got.Crashes == 0 {
+				t.Errorf("stalled: %v, after %d crashes", got.Stalled, got.Crashes)
+			}
+		})
+	}
+}
 
 // TestScenario logs the figures of the scenarios that it is given.
 func TestScenario(t *testing.T) {

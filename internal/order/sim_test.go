@@ -189,7 +189,7 @@ func (s *sim) run() outcome {
 	to := from + time.Duration(s.Seconds)*time.Second
 	// Rounds cost real time, and liars may drive hundreds in a simulated second.
 	mostRounds := len(s.plots) + 30*s.Seconds + 3*s.Seats
-	for s.orderedUntil() < to && s.now() < to+time.Minute && len(s.plots) < mostRounds && !s.t.Failed() {
+	for s.orderedUntil() < to && s.now() < to+3*time.Minute && len(s.plots) < mostRounds && !s.t.Failed() {
 		s.tick(false)
 	}
 	return s.report(firstBlock, from, to)

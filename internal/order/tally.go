@@ -17,7 +17,6 @@ import (
 type tally struct {
 	kind  seal.Kind
 	round int
-	shown bool // its quorum has been relayed
 
 	seats  quorum.Seats // with a checked vote
 	camps  []*camp
@@ -97,17 +96,18 @@ func (t *tally) news(v *votes, n quorum.Size) quorum.Seats {
 	return v.seats &^ t.seats
 }
 
-// hopeless reports whether the seats still expected cannot bring a quorum that
-// is worth waiting for: among precommits, one for a block.
-func (t *tally) hopeless(expected quorum.Seats, n quorum.Size) bool {
-	largest := 0
-	for _, c := range t.camps {
-		if t.kind == seal.Prevote || !c.block.IsZero() {
-			largest = max(largest, c.seats.Len())
-		}
-	}
-	return largest+(expected&^t.seats).Len() < n.Quorum()
+// mayAgreeOnBlock reports whether the seats that have not voted could give some block a quorum.
+func (t *tally) mayAgreeOnBlock(n quorum.Size) bool {
+	return slices.ContainsFunc(t.camps, func(c *camp) bool {
+		return !c.block.IsZero() && (c.seats|n.All()&^t.seats).Len() >= n.Quorum()
+	})
 }
+
+// agreesOnNil reports whether a quorum has voted for no block.
+func (t *tally) agreesOnNil() bool { return t.agreed != nil && t.agreed.block.IsZero() }
+
+// all returns every vote in the camp.
+func (c *camp) all() *votes { return c.message(c.seats) }
 
 // message returns the votes of these seats in the camp, or nil if there are none.
 func (c *camp) message(seats quorum.Seats) *votes {
