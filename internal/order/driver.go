@@ -8,9 +8,11 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // A driver takes one height from idle to committed. It does the height's I/O on
@@ -123,6 +125,7 @@ func (d *driver) start() error {
 	if record.lock.height == h.number {
 		locked, polka = d.files.lockedBlock(d.rules, record.lock)
 	}
+	var spare *spare
 	d.update(func(now time.Time) {
 		if record.last.height == h.number {
 			h.crowd = max(h.crowd, record.last.round) // we are honest, and were there
@@ -140,7 +143,16 @@ func (d *driver) start() error {
 			h.addVotes(d.cfg.Seat, polka)
 			h.addBlock(locked)
 		}
+		if record.lock.height == h.number {
+			spare = h.spare(record.lock.round, record.lock.block)
+		}
 	})
+	// One of the two copies of the lock's block may be gone, and the log does not get its own back.
+	if spare != nil {
+		if err := disk.ReplaceRaw(d.cfg.FS, d.files.locked(), wire.Marshal(spare)); err != nil {
+			return err
+		}
+	}
 	for _, m := range record.votes {
 		if m.height == h.number {
 			d.cast(seal.Kind(m.step), m.round, m.block, d.signer.repeat(m))

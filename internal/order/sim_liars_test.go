@@ -72,8 +72,8 @@ func (s *sim) lockedIn(height uint64, round int) (seats quorum.Seats) {
 	return seats
 }
 
-func (s *sim) plot(e *Engine, round int) *plot {
-	h := e.current
+func (s *sim) plot(v view) *plot {
+	h, round := v.h, v.round.number
 	at := position{h.number, round, 0}
 	if p := s.plots[at]; p != nil {
 		return p
@@ -117,7 +117,7 @@ func (s *sim) plot(e *Engine, round int) *plot {
 	}
 	for _, kind := range []blockKind{hungBlock, junkBlock, otherBlock, goodBlock} {
 		header := wire.Marshal(&stamp{turn: claimed, kind: kind})
-		p.id = e.rules.Block(h.number, header, nil).ID
+		p.id = v.engine.rules.Block(h.number, header, nil).ID
 		signature := s.chain.SignProposal(s.keys[p.proposer], h.number, round, -1, p.id)
 		p.offers[kind] = encode(s.chain.Epoch, h.number, &proposal{round, -1, signature, content{header: header}})
 	}
@@ -140,16 +140,36 @@ func (s *sim) chooseTrick(someoneIsLocked, endsRow bool) attack {
 	return trick
 }
 
+// A view is what the liars read of an engine. Of the height they use only what never changes.
+type view struct {
+	engine *Engine
+	h      *height // nil if the engine is in no round
+	round  round
+}
+
+func viewOf(e *Engine) view {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if d := e.driver; d != nil && d.h == e.current && d.round != nil {
+		return view{e, d.h, *d.round}
+	}
+	return view{engine: e}
+}
+
 // lie looks at each honest dealer, and sends it what is due.
 func (s *sim) lie() {
+	views := make([]view, s.Seats)
 	for seat := range s.honest.Each() {
-		e := s.seats[seat].engine
-		if d := e.driver; d != nil && d.h == e.current && d.round != nil {
-			target := target{s, s.plot(e, d.round.number), seat, e, *d.round}
-			if s.Attack != mute {
-				target.showHoardedSeal()
-				target.play()
-			}
+		views[seat] = viewOf(s.seats[seat].engine.Load())
+	}
+	for seat, v := range views {
+		if v.h == nil {
+			continue
+		}
+		t := target{s, s.plot(v), v, seat, views}
+		if s.Attack != mute {
+			t.showHoardedSeal()
+			t.play()
 		}
 	}
 }
@@ -158,9 +178,9 @@ func (s *sim) lie() {
 type target struct {
 	*sim
 	*plot
-	seat   int
-	engine *Engine
-	round  round
+	view
+	seat  int
+	views []view // by seat
 }
 
 // once adds the target to a set, and reports whether it was missing.
@@ -211,7 +231,7 @@ func ending(deadline time.Time, margin time.Duration) bool {
 }
 
 func (t target) showHoardedSeal() {
-	endsRow := t.honest.Has(t.engine.current.proposer(t.at.round + 1))
+	endsRow := t.honest.Has(t.h.proposer(t.at.round + 1))
 	rowIsOver, turnIsOver := endsRow && ending(t.round.until[1], 0), !t.round.voted && ending(t.round.deadline, t.round.timeouts.votes+10*ms)
 	if t.trick == "" || !rowIsOver && !turnIsOver {
 		return
@@ -317,8 +337,8 @@ func (t target) spoilHonestTurn() {
 
 // lockLate holds the victim back until the next honest proposer is about to choose its block.
 func (t target) lockLate() {
-	d := t.seats[t.next].engine.driver
-	movedOn := d != nil && d.h.number == t.at.height && d.round != nil && (d.round.number > t.at.round || ending(d.round.until[1], checking))
+	next := t.views[t.next]
+	movedOn := next.h != nil && next.h.number == t.at.height && (next.round.number > t.at.round || ending(next.round.until[1], checking))
 	if movedOn || ending(t.round.deadline, checking) {
 		t.offer(goodBlock)
 	}

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -135,7 +136,7 @@ type sim struct {
 type simSeat struct {
 	*sim
 	seat   int
-	engine *Engine
+	engine atomic.Pointer[Engine]
 	mem    *disktest.Mem
 
 	// Under sim.mu.
@@ -185,14 +186,22 @@ func (s *sim) run() outcome {
 	for s.now() < s.began+time.Duration(s.Chaos)*time.Second && !s.t.Failed() {
 		s.tick(true)
 	}
+	s.mu.Lock()
 	from, firstBlock := s.now(), len(s.blocks)
+	s.mu.Unlock()
 	to := from + time.Duration(s.Seconds)*time.Second
 	// Rounds cost real time, and liars may drive hundreds in a simulated second.
 	mostRounds := len(s.plots) + 30*s.Seconds + 3*s.Seats
 	for s.orderedUntil() < to && s.now() < to+3*time.Minute && len(s.plots) < mostRounds && !s.t.Failed() {
 		s.tick(false)
 	}
-	return s.report(firstBlock, from, to)
+	got := s.report(firstBlock, from, to)
+	for seat := range s.honest.Each() {
+		if got.Stalled {
+			s.t.Logf("seat %d waits: %+v", seat, s.seats[seat].engine.Load().Waiting())
+		}
+	}
+	return got
 }
 
 func (s *sim) stop() {
@@ -207,7 +216,7 @@ func (s *sim) tick(chaos bool) {
 	time.Sleep(ms)
 	synctest.Wait()
 	for _, m := range s.inFlight[s.now()] {
-		s.seats[m.to].engine.Receive(m.from, m.data)
+		s.seats[m.to].engine.Load().Receive(m.from, m.data)
 	}
 	delete(s.inFlight, s.now())
 	synctest.Wait()
@@ -231,26 +240,28 @@ func (s *sim) tick(chaos bool) {
 	}
 }
 
+// betweenHeights reports whether all wait for one height's first proposal, which is not due yet.
 func (s *sim) betweenHeights() bool {
-	return !slices.ContainsFunc(s.seats, func(p *simSeat) bool {
-		h := p.engine.current
-		return h.number != s.seats[0].engine.current.number || len(h.proposals) > 0
+	first := viewOf(s.seats[0].engine.Load())
+	return first.h != nil && !slices.ContainsFunc(s.seats, func(p *simSeat) bool {
+		v := viewOf(p.engine.Load())
+		return v.h == nil || v.h.number != first.h.number || v.round.drafting || v.round.checking
 	})
 }
 
 // beginFaults chooses the faulty seats. A row begins at the fourth turn from now, and the
 // other faulty seats follow it alone or in pairs.
 func (s *sim) beginFaults() {
-	s.mu.Lock()
-	s.began = s.now()
-	s.mu.Unlock()
+	h := viewOf(s.seats[0].engine.Load()).h
 	faulty := s.random.Perm(s.Seats)[:s.size.Faulty()]
 	for i, round := 0, 3; s.Row > 0 && i < len(faulty); i, round = i+1, round+1 {
 		if i >= s.Row && (i-s.Row)%3 != 1 {
 			round += 2
 		}
-		faulty[i] = s.seats[0].engine.current.proposer(round)
+		faulty[i] = h.proposer(round)
 	}
+	s.mu.Lock()
+	s.began = s.now()
 	for i, seat := range faulty {
 		switch {
 		case s.Attack == calm:
@@ -263,9 +274,10 @@ func (s *sim) beginFaults() {
 			s.liars.Add(seat)
 		}
 		s.honest.Remove(seat)
-		if !s.slow.Has(seat) {
-			s.seats[seat].stop()
-		}
+	}
+	s.mu.Unlock()
+	for seat := range (s.liars | s.dead).Each() {
+		s.seats[seat].stop()
 	}
 	s.laggard = slices.Collect(s.honest.Each())[0]
 }
@@ -293,6 +305,8 @@ func (s *sim) route(m packet, chaos bool) {
 
 // orderedUntil returns the time before which every batch is in a block that f+1 honest dealers have.
 func (s *sim) orderedUntil() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for i := len(s.blocks) - 1; i >= max(0, len(s.blocks)-2); i-- {
 		if len(s.commits[i]) >= s.size.Threshold() {
 			return time.Duration(stampOf(s.blocks[i].Header).cut)
@@ -302,7 +316,9 @@ func (s *sim) orderedUntil() time.Duration {
 }
 
 func (s *sim) report(firstBlock int, from, to time.Duration) outcome {
-	got := outcome{Crashes: s.crashes, KBps: s.sent / s.honest.Len() / int((s.now() - s.began).Milliseconds())}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	got := outcome{Crashes: s.crashes, KBps: s.sent / s.honest.Len() / int(1+(s.now()-s.began).Milliseconds())}
 	oldest := from // of the batches that are still waiting
 	for i := firstBlock; i < len(s.blocks) && len(s.commits[i]) >= s.size.Threshold() && oldest < to; i++ {
 		b := stampOf(s.blocks[i].Header)
@@ -328,29 +344,39 @@ func (p *simSeat) folder() string { return filepath.Join(p.dir, fmt.Sprint(p.sea
 func (p *simSeat) start() {
 	cfg := Config{Chain: p.chain, First: 1, Seat: p.seat, Key: p.keys[p.seat], Turns: p.turns, Dir: p.folder(), FS: p.mem,
 		Interval: simInterval, App: p, Network: p, Random: rand.NewPCG(p.random.Uint64(), 0)}
-	if p.height > 0 {
-		cfg.Tip = &p.blocks[p.height-1]
-	}
-	var err error
-	p.engine, err = Start(cfg)
+	cfg.Tip = p.tip()
+	e, err := Start(cfg)
 	check(p.t, err)
+	p.engine.Store(e)
 	synctest.Wait()
+}
+
+func (p *simSeat) tip() *Decided {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.height == 0 {
+		return nil
+	}
+	return new(p.blocks[p.height-1])
 }
 
 func (p *simSeat) stop() {
-	p.engine.Stop()
+	e := p.engine.Load()
+	e.Stop()
 	synctest.Wait()
-	if len(p.engine.Failed()) > 0 {
-		p.t.Errorf("seat %d failed: %v", p.seat, <-p.engine.Failed())
+	if len(e.Failed()) > 0 {
+		p.t.Errorf("seat %d failed: %v", p.seat, <-e.Failed())
 	}
 }
 
-// crash cuts the power and restarts the dealer at once.
+// crash restarts the dealer at once, after the loss of its power or of its log. A dealer that
+// loses both as it locks has no copy of its block, and counts as faulty until the height ends.
 func (p *simSeat) crash(loseLog bool) {
 	p.stop()
-	p.mem = p.mem.Crash()
 	if loseLog {
 		check(p.t, os.RemoveAll(p.folder()))
+	} else {
+		p.mem = p.mem.Crash()
 	}
 	p.crashes++
 	p.start()
@@ -366,13 +392,13 @@ func (p *simSeat) takeOutput() (outbox []packet, behind int) {
 
 // catchUp fetches another seat's tip, which takes a round trip and a commit.
 func (p *simSeat) catchUp(from *simSeat) {
-	if from.height <= p.height {
+	tip := from.tip()
+	if tip == nil {
 		return
 	}
-	tip := p.blocks[from.height-1]
 	time.AfterFunc(2*time.Duration(p.LinkMs)*ms+committing, func() {
-		p.store(tip)
-		p.engine.Advance(tip)
+		p.store(*tip)
+		p.engine.Load().Advance(*tip)
 	})
 }
 
@@ -431,8 +457,13 @@ func (p *simSeat) store(d Decided) {
 	}
 }
 
-func (*simSeat) HasWork() bool      { return true }
-func (p *simSeat) Up(seat int) bool { return !p.dead.Has(seat) }
+func (*simSeat) HasWork() bool { return true }
+
+func (p *simSeat) Up(seat int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.dead.Has(seat)
+}
 
 func (p *simSeat) Behind(seat int) {
 	p.mu.Lock()
