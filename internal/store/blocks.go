@@ -15,6 +15,10 @@ import (
 // in trades.
 const recordWork = 16
 
+// epochsPerCheckpoint bounds the epochs between two checkpoints. On a quiet ledger, bytes and
+// trades alone would let thousands of epochs go by, and a start would read them all again.
+const epochsPerCheckpoint = 8
+
 // Tip returns the last block, or nil if there is none.
 func (s *Store) Tip() *ledger.Block { return s.tip.Load() }
 
@@ -117,6 +121,9 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	}
 	s.tip.Store(b)
 	s.checkpoints.work += work + recordWork*(1+len(b.Body.Entries))
+	if b.Header.Closes() {
+		s.checkpoints.work += s.limits.checkpointWork / epochsPerCheckpoint
+	}
 	s.checkpointIfDue()
 	return nil
 }

@@ -59,6 +59,8 @@ func openIndex(fsys disk.FS, dir string, log *segment.Log, fault *fault) (*index
 		CacheSize:          6 << 20, // the memtables are charged to it
 		MemTableSize:       1 << 20,
 		MaxOpenFiles:       64,
+		// Open reads the whole manifest, and each checkpoint adds to it.
+		MaxManifestFileSize: 32 << 10,
 		// A stalled write waits for a flush, which on a failed disk never comes.
 		// So stall late: the fault stops our writes long before.
 		MemTableStopWritesThreshold: 64,
