@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -77,6 +77,14 @@ test-planted:
 # The tests of node keys must catch each rule that this takes out. Run it after changing them or the ratchet.
 test-keys-planted:
 	go test -count 1 -parallel $(call each,4) -timeout 30m -v ./internal/lab/planted -run FlawIsCaught -planted
+
+# A real cluster starts and trades on a ledger of 3,000 epochs. `make test` uses 100.
+test-age:
+	go test -count 1 -v ./internal/lab/aging -run OldLedger -epochs 3000
+
+# Nothing grows through 1,000 real handovers. It takes about half an hour, and `make test` runs 8.
+test-flat:
+	go test -count 1 -v -timeout 2h ./internal/lab/aging -run NothingGrows -handovers 1000
 
 # Clusters of real processes whose files are damaged. Each has nine processes, and mostly waits.
 test-disks:
