@@ -57,6 +57,7 @@ type httpExchange struct {
 
 	mu       sync.Mutex
 	response *http.ResponseController // nil once the handler has returned
+	hangUp   *time.Timer              // nil unless it was aborted
 }
 
 type exchangeKey struct{}
@@ -90,22 +91,26 @@ func (e *httpExchange) end() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.response = nil
+	if e.hangUp != nil {
+		e.hangUp.Stop()
+	}
 }
 
 // ReadBody has nothing to do, because no other request waits behind the body.
 func (*httpExchange) ReadBody() error { return nil }
 
+// Abort resets the stream at the deadline. HTTP/2 frees the handler only when the reset has
+// been written, so a client that reads nothing at all loses its connection a little later.
 func (e *httpExchange) Abort(deadline time.Time) {
 	e.cancel()
-	// HTTP/2 takes a deadline through a queue that the client can keep busy, and the caller must not wait.
-	go func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		if e.response != nil {
-			e.response.SetReadDeadline(deadline.Add(-abortTimeout / 2)) // leaves time to say why
-			e.response.SetWriteDeadline(deadline)
-		}
-	}()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.response == nil || e.hangUp != nil {
+		return
+	}
+	e.response.SetReadDeadline(deadline.Add(-abortTimeout / 2)) // leaves time to say why
+	e.response.SetWriteDeadline(deadline)
+	e.hangUp = time.AfterFunc(time.Until(deadline)+abortTimeout, func() { connOf(e.request.Context()).Close() })
 }
 
 // intercept takes a call of Connect through the gate.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -12,16 +14,21 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tidewater.example/sealed/api/internal/frames"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
 )
 
+func raced() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func TestALyingGatewayCannotFillAMembersMemory(t *testing.T) {
 	const size = 8 << 20
 	// The race detector allocates twice for each growth of a buffer, and empties pools.
-	build, _ := debug.ReadBuildInfo()
-	measurable := !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	measurable := !raced()
 	for name, c := range map[string]struct {
 		status int
 		format string
@@ -38,6 +45,10 @@ func TestALyingGatewayCannotFillAMembersMemory(t *testing.T) {
 			w.Write(c.body)
 		}))
 		liar.TLS, liar.EnableHTTP2 = pin.Server(key), true
+		if !overHTTP && c.status == http.StatusOK {
+			liar.TLS.NextProtos = []string{frames.Protocol}
+			liar.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){frames.Protocol: answerInFrames(c.body)}
+		}
 		liar.StartTLS()
 		client := NewClient(Audience{Gateway: key.Public()}, liar.Listener.Addr().String())
 
@@ -52,6 +63,21 @@ func TestALyingGatewayCannotFillAMembersMemory(t *testing.T) {
 		}
 		client.Close()
 		liar.Close()
+	}
+}
+
+// answerInFrames serves a connection, and answers each call with the same bytes.
+func answerInFrames(answer []byte) func(*http.Server, *tls.Conn, http.Handler) {
+	server := frames.Server{MaxRequest: MaxRequest, ReadTimeout: readTimeout, AnswerTimeout: answerTimeout, IdleTimeout: idleTimeout}
+	server.Handle = func(ctx context.Context, r *frames.Request) *code.Error {
+		r.ReadBody()
+		r.Answer(ctx, func([]byte) ([]byte, error) { return answer, nil })
+		return nil
+	}
+	return func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		ended := make(chan struct{})
+		server.Serve(context.Background(), conn, func() { close(ended) })
+		<-ended
 	}
 }
 

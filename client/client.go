@@ -10,6 +10,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/read"
 )
 
@@ -91,7 +93,10 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 	for _, entry := range listed {
 		if !slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.Key == entry.Key }) {
 			audience := api.Audience{Ledger: l.verifier.Ledger(), Gateway: entry.Key}
-			l.gateways = append(l.gateways, &gateway{Gateway: entry, api: api.NewClientOver(options.Dial, audience, entry.Address), rereads: make(chan struct{}, maxRereads)})
+			l.gateways = append(l.gateways, &gateway{
+				Gateway: entry, rank: random.Shared.Uint64(),
+				api: api.NewClientOver(options.Dial, audience, entry.Address), rereads: make(chan struct{}, maxRereads),
+			})
 		}
 	}
 	if len(l.gateways) == 0 {
@@ -175,6 +180,12 @@ func (m *Member) Ledger() *Ledger { return m.ledger }
 
 // Address returns what others need to trade with the member.
 func (m *Member) Address() Address { return m.keys.Address() }
+
+// Gateway returns the name of the gateway that the member keeps to while that one serves it
+// well. A process with many calls in flight spreads them over all gateways.
+func (m *Member) Gateway() string {
+	return cmp.Or(m.first, slices.MinFunc(m.ledger.gateways, byRank)).Name
+}
 
 // Via returns a copy of m that tries the named gateway first, if there is one.
 // It still fails over.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,12 @@ const (
 	// favouritism is how many times the Patience a call waits at a gateway that is
 	// answering other calls. Hedging sooner would double the load of a busy ledger.
 	favouritism = 5
+
+	// spreadAbove is how many calls of one duty a Ledger has in flight before it uses all
+	// gateways. A controller that sends a hundred trades a second gets there.
+	spreadAbove = 16
+	// probeShare is the part of the Patience for which a probe of a Ledger's own gateway runs alone.
+	probeShare = 4
 )
 
 // errAgain ends an attempt that learned enough to be worth repeating at once.
@@ -81,6 +88,7 @@ type race struct {
 // A lane is one gateway's part in a race.
 type lane struct {
 	*gateway
+	probe    bool // the gateway is shunned, and this attempt is its chance
 	running  bool
 	began    time.Time
 	err      error // of its last attempt
@@ -165,25 +173,40 @@ func faulty(err error) bool {
 	return false
 }
 
-// newRace orders the gateways at random, with the shunned ones last. Of the first
-// two, the one with fewer calls in flight leads: calls pile up at a gateway that
-// stalls, so new ones turn away from it long before any is overdue.
+// newRace orders the gateways, with the shunned ones last.
+//
+// A Ledger with few calls in flight, as a controller's is, goes by their rank. So it needs one
+// connection, or two after a failure, and it comes back when its own gateway does.
+//
+// A busy one takes them at random. Of the first two, the one with fewer calls in flight leads: calls
+// pile up at a gateway that stalls, so new ones turn away from it long before any is overdue.
 func (m *Member) newRace(p policy, now time.Time) *race {
 	all := m.ledger.gateways
 	pace := m.ledger.paces[p.duty]
 	r := &race{policy: p, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all))}
+	calls := 0
 	for i, g := range all {
 		r.lanes[i].gateway = g
+		calls += g.health[p.duty].inFlight()
 	}
-	random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
+	busy := calls > spreadAbove
+	if busy {
+		random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
+	} else {
+		slices.SortFunc(r.lanes, func(a, b lane) int { return byRank(a.gateway, b.gateway) })
+	}
 	fit := 0
 	for i := range r.lanes {
-		if r.lanes[i].health[p.duty].fit(now, i == 0 && m.first == nil) {
+		h := &r.lanes[i].health[p.duty]
+		good := h.fit()
+		probe := !good && i == 0 && m.first == nil && h.probe(now)
+		if good || probe {
+			r.lanes[i].probe = probe && !busy
 			r.lanes[fit], r.lanes[i] = r.lanes[i], r.lanes[fit]
 			fit++
 		}
 	}
-	if fit > 1 && r.lanes[1].health[p.duty].inFlight() < r.lanes[0].health[p.duty].inFlight() {
+	if busy && fit > 1 && r.lanes[1].health[p.duty].inFlight() < r.lanes[0].health[p.duty].inFlight() {
 		r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
 	}
 	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == m.first }); i > 0 {
@@ -191,6 +214,8 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	}
 	return r
 }
+
+func byRank(a, b *gateway) int { return cmp.Compare(a.rank, b.rank) }
 
 // next returns the lane to start now, if any.
 func (r *race) next(now time.Time) *lane {
@@ -216,9 +241,13 @@ func (r *race) pick(now time.Time, worth func(*lane, time.Time) bool) (next *lan
 
 // worthHedging reports whether every running attempt is out of time. When the other
 // gateway is just as silent, it is the ledger that is slow, and hedging only adds load.
+// A probe has little time, because nearly every trade of a quiet controller is one.
 func (r *race) worthHedging(other *lane, now time.Time) bool {
 	for i := range r.lanes {
 		l := &r.lanes[i]
+		if l.probe && now.Sub(l.began) >= r.patience/probeShare {
+			continue
+		}
 		if waited := now.Sub(l.began); l.running && waited < r.favour() {
 			if waited < r.patience || l.health[r.duty].silence(now) < r.patience || other.health[r.duty].silence(now) > r.patience/2 {
 				return false
@@ -251,6 +280,9 @@ func (r *race) pause(now time.Time) time.Duration {
 			// Ever less often: in a busy process, tens of thousands of calls may be overdue.
 			waited := now.Sub(l.began)
 			pause = min(pause, max(min(r.patience, r.overdue)-waited, waited/4))
+			if alone := r.patience/probeShare - waited; l.probe && alone > 0 {
+				pause = min(pause, alone)
+			}
 		} else if l.resumeAt.After(now) {
 			pause = min(pause, l.resumeAt.Sub(now))
 		}
@@ -274,7 +306,7 @@ func (r *race) won(winner *lane, now time.Time) {
 }
 
 func (r *race) failed(l *lane, err error, now time.Time) {
-	l.running, l.err = false, err
+	l.running, l.probe, l.err = false, false, err
 	if err == errAgain {
 		return
 	}

@@ -19,6 +19,7 @@ const (
 // A gateway is one of the Ledger's gateways, and what has been seen of it.
 type gateway struct {
 	Gateway
+	rank      uint64 // random, and the lowest is preferred: so all Ledgers together spread evenly
 	api       *api.Client
 	following singleflight.Group
 	health    [duties]health
@@ -102,14 +103,20 @@ func (h *health) inFlight() int {
 	return h.calls
 }
 
-// fit reports whether a call should prefer the gateway. A call that offers to
-// probe a shunned one is taken up on it once in each probeInterval.
-func (h *health) fit(now time.Time, probe bool) bool {
+// fit reports whether the gateway is in good standing.
+func (h *health) fit() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if probe && !h.shunned.IsZero() && now.Sub(h.shunned) > probeInterval {
-		h.shunned = now
-		return true
-	}
 	return h.shunned.IsZero()
+}
+
+// probe takes up a call's offer to try a shunned gateway, once in each probeInterval.
+func (h *health) probe(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	due := !h.shunned.IsZero() && now.Sub(h.shunned) > probeInterval
+	if due {
+		h.shunned = now
+	}
+	return due
 }

@@ -129,6 +129,9 @@ func TestABadGatewayCostsOnlyTime(t *testing.T) {
 
 func TestAHungGatewayIsShunned(t *testing.T) {
 	s := newSite(t, 4)
+	for s.ledger.Member(readtest.Author).Gateway() != "bad" {
+		s.ledger = s.connect(t, client.Options{})
+	}
 	submit(t, s.as(readtest.Author))
 	s.bad.set(hung)
 	submit(t, s.as(readtest.Author))

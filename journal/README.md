@@ -26,6 +26,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [bit-flips](bit-flips.md) | Flipping a bit in each kind of file on real processes, and a check of that test that could not fail. |
 | [duplicate-index](duplicate-index.md) | Asking all history about every trade's ID within half a microsecond. |
 | **Gateways** | |
+| [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |

@@ -184,7 +184,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One very full block stopped every stream through a distant gateway | an independent review | [stalls](stalls.md#a-full-block) | `TestAStreamPassesTheFullestBlockThroughADistantGateway` |
 | `sealed log` and `sealed audit` gave up when other strangers displaced their link | the check on separate machines | [vm-check](vm-check.md) | `TestAWalkOutlastsADisplacedLink` |
 | A proposer could make every voter look up 177,000 trades by replaying certificates | an independent review | [stalls](stalls.md#replayed-certificates) | `TestReplayedCertificatesCostNoLookUps` |
-| Six members could keep the others from learning the next committee | an independent attack | [memory](memory.md#attacked-independently) | `TestAMemberIsNoWorseOffForSendingItsToken` |
+| Six members could keep the others from learning the next committee | an independent attack | [memory](memory.md#attacked-independently) | `TestMembersCannotKeepOutAnother` |
 | A node took its routine rekey from one dealer to another before either had its turn, and was overdue under load | the check on VMs | [node-keys](node-keys.md#a-routine-rekey-goes-to-one-dealer) | `TestARoutineRekeyIsProposedWithinOneRoundOfTurns` |
 | A node with an empty disk asked only the founders, and never caught up while they were down | `TestAnOldCopyOfAKeyFileGetsNothing`, whenever the draw had unseated every other founder | It also pulls from random nodes until a quorum answers | `TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes` |
 | One block dated far ahead stopped all handovers and decrees until that date | an independent review | [late-and-early](late-and-early.md) | `TestHandoversGoOnAfterABlockDatedFarAhead` |
@@ -193,3 +193,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | The lab's check passed with meters' records missing, and reported costs of zero | an independent review | [real-clients](real-clients.md) | `TestFiguresThatWouldMisleadFailTheRun`, `TestTranscripts/parts` |
 | The lab dropped a read that fell due before anything was saved | an independent review | [real-clients](real-clients.md) | `TestARecordMustHoldEveryTradeAndEveryRead`, `TestTranscripts/real` |
 | An SDK client kept up to 1,024 checked placements, over 20 MB, however old | planning for 40,000 clients | [real-clients](real-clients.md) | `TestAMemoKeepsOnlyWhatIsRecent` |
+| Six members could shut a gateway's reads, a few addresses its status and decrees, and a dozen members its trades | independent attacks; the last by reading | [frames](frames.md#one-rule-for-a-full-gateway) | `TestSixMembersCannotShutOutReads`, `TestStrangersCannotKeepOutStatusOrDecrees`, `TestMembersCannotKeepOutAnother` |
+| Eight members could starve settlement of old blocks | an independent attack | [frames](frames.md#one-rule-for-a-full-gateway) | `TestGreedyMembersCannotStarveSettlementOfPages` |
+| A stranger could keep 250 refused HTTP/2 streams open on each connection, and nothing counted them | reading `net/http` | [frames](frames.md#what-a-connection-keeps) | `TestRefusedStreamsCountAgainstTheirConnections` |
+| A gateway admitted 32,768 connections on each listener, whatever its limit on open files | an independent review of 55a26c1 | [frames](frames.md#what-a-connection-keeps) | `TestConnectionsLeaveFilesForTheRest` |

@@ -39,8 +39,9 @@ func TestAnswersCountAgainstTheirReader(t *testing.T) {
 	d := newDoor(nil)
 	var hog, other account
 	question := func(a *account) *visit {
-		v := &visit{room: &d.questions, share: &a.questions}
+		v := &visit{room: d.questions}
 		v.holders.Store(1)
+		v.held = d.questions.Admit(&a.questions, 1, v)
 		return v
 	}
 	v, held := question(&hog), 0

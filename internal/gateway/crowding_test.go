@@ -16,7 +16,7 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// Strangers make calls and never read the answers, until no address is let in.
+// Strangers make calls and never read the answers, until their room is full.
 func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 	r := newIdleRig(t, 4)
 	r.writeRoster(1, r.members[:rigMembers], r.authority)
@@ -40,7 +40,10 @@ func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 			}
 		}
 	}
-	r.want(code.Overloaded, enter(api.GatewayServiceSuccessionsProcedure, outsiders, 99))
+	r.must(enter(api.GatewayServiceSuccessionsProcedure, outsiders, 99))
+	if taken := d.anonymous.Taken(); d.questions.Taken() != 0 || taken > strangerPlaces || taken < strangerPlaces*9/10 {
+		t.Fatalf("strangers hold %d places of their own and %d of members'", taken, d.questions.Taken())
+	}
 	for procedure := range questionWeights {
 		if err := enter(procedure, token(0), 0); err != nil {
 			t.Errorf("a member's call of %s: %v", procedure, err)
@@ -130,34 +133,5 @@ func TestOneMemberHasFewFetchesWithTheDealers(t *testing.T) {
 			}
 			r.want(code.Overloaded, <-ended)
 		})
-	}
-}
-
-// Six members can fill the room for questions, with calls that wait for a block far ahead.
-// The others must still learn of a new committee, or they could not trade after a handover.
-func TestAMemberIsNoWorseOffForSendingItsToken(t *testing.T) {
-	r := newIdleRig(t, 4)
-	r.writeRoster(1, r.members[:rigMembers], r.authority)
-	m := &members{genesis: r.genesis, path: r.roster}
-	_, err := m.reload()
-	r.must(err)
-	d, now := newDoor(m), time.Now()
-	enter := func(procedure string, member int) (*visit, error) {
-		token := strings.TrimPrefix(r.as(member).Authorization(m.audience, now), "Bearer ")
-		return d.enter(api.Call{Procedure: procedure, Token: token, From: "192.0.2.1:1"}, now)
-	}
-	for liar := 1; liar <= 6; liar++ {
-		for err = nil; err == nil; {
-			_, err = enter(api.GatewayServiceBlocksProcedure, liar)
-		}
-	}
-	_, err = enter(api.GatewayServiceLookupProcedure, 0)
-	r.want(code.Overloaded, err)
-
-	v, err := enter(api.GatewayServiceSuccessionsProcedure, 0)
-	r.must(err)
-	v.leave()
-	if d.anonymous.Taken() != 0 || d.questions.Taken() != questionPlaces {
-		t.Errorf("after the call, %d places of strangers and %d of members are taken", d.anonymous.Taken(), d.questions.Taken())
 	}
 }

@@ -72,8 +72,8 @@ var deskSizes = [errands]int{
 // queue for one, and with them whatever follows blocks and frees their places.
 type door struct {
 	members           *members
-	trades, questions admission.Room
-	anonymous         admission.Room // for questions without a member's token
+	trades, questions *admission.PreemptiveRoom
+	anonymous         *admission.PreemptiveRoom // for questions without a member's token
 	desks             [errands]*admission.Desk
 	// Calls without a token are charged to where they come from. Addresses are
 	// without number, so they share these by a secret hash.
@@ -88,9 +88,9 @@ type door struct {
 
 func newDoor(m *members) *door {
 	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: random.New()}
-	d.trades.Resize(admission.MaxWindow)
-	d.questions.Resize(questionPlaces)
-	d.anonymous.Resize(strangerPlaces)
+	d.trades = admission.NewPreemptiveRoom(admission.MaxWindow)
+	d.questions = admission.NewPreemptiveRoom(questionPlaces)
+	d.anonymous = admission.NewPreemptiveRoom(strangerPlaces)
 	for i := range d.desks {
 		d.desks[i] = admission.NewDesk()
 		d.desks[i].Adjust(deskSizes[i])
@@ -101,13 +101,26 @@ func newDoor(m *members) *door {
 // A visit is a call that was let in. Its places are held until the call has
 // returned and its trade has ended: hanging up buys no larger share.
 type visit struct {
+	call    api.Call
 	member  *account
-	room    *admission.Room
-	share   *admission.Share
-	places  int
+	room    *admission.PreemptiveRoom
+	held    *admission.Hold
+	places  int // that it came in with
 	arrived time.Time
 	holders atomic.Int32
 	queued  bool // its trade got as far as the pipeline, which does the blaming from there on
+
+	awaiting  atomic.Bool // it waits for the outcome of its trade
+	preempted atomic.Bool
+}
+
+// Preemptible implements admission.Call. A trade in the pipeline keeps its memory whatever becomes of the call.
+func (v *visit) Preemptible() bool { return v.holders.Load() == 1 && !v.awaiting.Load() }
+
+// Preempt implements admission.Call.
+func (v *visit) Preempt() {
+	v.preempted.Store(true)
+	v.call.Abort()
 }
 
 type visitKey struct{}
@@ -122,6 +135,9 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 	}
 	defer v.leave()
 	err = serve(context.WithValue(ctx, visitKey{}, v))
+	if err != nil && v.preempted.Load() && !v.queued {
+		return overloaded(v.room.Book(time.Now()))
+	}
 	if err != nil && ctx.Err() != nil {
 		return code.Unavailable.Errorf("the caller stopped waiting")
 	}
@@ -132,46 +148,37 @@ func (g *gateway) gate(ctx context.Context, call api.Call, serve func(context.Co
 }
 
 func (d *door) enter(call api.Call, now time.Time) (*visit, error) {
-	// When there is no place for anyone, it is not worth finding out who asks.
-	if call.Procedure == api.GatewayServiceSubmitProcedure && d.trades.Taken() >= d.trades.Places() {
-		return nil, overloaded(d.trades.Book(now))
-	}
 	member, room, err := d.caller(call, now)
 	if err != nil {
 		return nil, err
 	}
-	v := &visit{member: member, room: room, share: &member.questions, places: questionWeights[call.Procedure], arrived: now}
+	v := &visit{call: call, member: member, room: room, places: questionWeights[call.Procedure], arrived: now}
+	share := &member.questions
 	if call.Procedure == api.GatewayServiceSubmitProcedure {
 		if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
 			return nil, &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
 		}
-		v.room, v.share, v.places = &d.trades, &member.trades, 1
+		v.room, share, v.places = d.trades, &member.trades, 1
 	}
 	v.places += call.Size / placeBytes
-	entered := v.room.Enter(v.share, v.places)
-	// A member could have left its token out, so it may have whatever a stranger may.
-	if !entered && v.room == &d.questions && needsNoToken(call.Procedure) {
-		v.member = d.stranger(call.From)
-		v.room, v.share = &d.anonymous, &v.member.questions
-		entered = v.room.Enter(v.share, v.places)
-	}
-	if !entered {
+	v.holders.Store(1)
+	v.held = v.room.Admit(share, v.places, v)
+	if v.held == nil {
 		return nil, overloaded(v.room.Book(now))
 	}
-	v.holders.Store(1)
 	return v, nil
 }
 
 // caller returns the account that pays for a call, and the room for its questions. A call
 // that needs no token is a stranger's unless it has a good one.
-func (d *door) caller(call api.Call, now time.Time) (*account, *admission.Room, error) {
+func (d *door) caller(call api.Call, now time.Time) (*account, *admission.PreemptiveRoom, error) {
 	member, err := d.members.authenticate(call.Token, now)
 	if err == nil {
 		call.Identify(&member.key)
-		return member, &d.questions, nil
+		return member, d.questions, nil
 	}
 	if needsNoToken(call.Procedure) {
-		return d.stranger(call.From), &d.anonymous, nil
+		return d.stranger(call.From), d.anonymous, nil
 	}
 	return nil, nil, err
 }
@@ -187,16 +194,17 @@ func (d *door) stranger(address string) *account {
 
 func (v *visit) leave() {
 	if v.holders.Add(-1) == 0 {
-		v.room.Leave(v.share, v.places)
+		v.held.Release()
 	}
 }
 
 // send takes places for an errand of the visit in ctx, until done is called.
 func (d *door) send(ctx context.Context, e errand, places int) (done func(error), err error) {
-	desk, share, began := d.desks[e], &ctx.Value(visitKey{}).(*visit).member.errands[e], time.Now()
-	if !desk.Enter(share, places) {
-		return nil, overloaded(desk.Book(began))
+	desk, share := d.desks[e], &ctx.Value(visitKey{}).(*visit).member.errands[e]
+	if !desk.Enter(share, places) && !awaitTurn(ctx, desk, share, places) {
+		return nil, overloaded(desk.Book(time.Now()))
 	}
+	began := time.Now()
 	return func(err error) {
 		delay := time.Since(began)
 		if code.Of(err) == code.Overloaded {
@@ -205,6 +213,22 @@ func (d *door) send(ctx context.Context, e errand, places int) (done func(error)
 		desk.Leave(share, places)
 		desk.Answered(places, delay)
 	}, nil
+}
+
+// awaitTurn waits a while for places at a full desk, if the member may, and reports whether it has them.
+func awaitTurn(ctx context.Context, desk *admission.Desk, share *admission.Share, places int) bool {
+	turn := desk.Wait(share, places)
+	if turn == nil {
+		return false
+	}
+	select {
+	case <-turn.Come:
+		return true
+	case <-time.After(admission.Target):
+	case <-ctx.Done():
+	}
+	desk.GiveUp(turn)
+	return false
 }
 
 // dealersBusy turns away an errand that was let in.
@@ -231,7 +255,7 @@ func (d *door) adjust(quorate bool, now time.Time) (crowded bool) {
 	d.trades.Resize(d.window.Adjust(d.trades.Taken()))
 	ceiling := admission.MaxDesk
 	if quorate {
-		ceiling = admission.Ceiling(&d.trades, d.window, now)
+		ceiling = admission.Ceiling(&d.trades.Room, d.window, now)
 	}
 	for i, desk := range d.desks {
 		desk.Adjust(min(ceiling, deskSizes[i]))
@@ -282,11 +306,7 @@ func (d *door) sweep(now time.Time) (throttled int) {
 // have them.
 func (v *visit) hold(bytes int) bool {
 	more := bytes / answerBytes
-	if more > 0 && !v.room.Enter(v.share, more) {
-		return false
-	}
-	v.places += more
-	return true
+	return more == 0 || v.held.Grow(more)
 }
 
 // holdAnswer is hold for the visit in ctx. It returns the refusal of a caller who may not.

@@ -41,6 +41,7 @@ func TestReadersAreToldToReturnWhileTradesWait(t *testing.T) {
 }
 
 func TestReadsDoNotYieldToALedgerWithoutAQuorum(t *testing.T) {
+	t.Parallel() // the read that finds no place waits for its turn
 	for quorate, want := range map[bool]int{true: admission.MinDesk, false: admission.MaxDesk} {
 		d, member := newDoor(nil), new(account)
 		d.trades.Enter(&member.trades, 1)

@@ -1,5 +1,10 @@
 // Package admission decides how much work a gateway takes on, and whose. It
 // does no I/O and reads no clock.
+//
+// One rule holds throughout: when there is not enough for all, whoever holds least goes first.
+// Where callers choose how long they keep a place, the largest holder must give one up
+// (PreemptiveRoom). Where the dealers' work decides that, the next free place goes to a member
+// who has none (Desk).
 package admission
 
 import (
@@ -23,7 +28,10 @@ type Room struct {
 }
 
 // A Share counts the places that one member holds in one Room.
-type Share struct{ held atomic.Int64 }
+type Share struct {
+	held    atomic.Int64
+	waiting atomic.Bool // it has a Turn at a Desk
+}
 
 // Bounds on the time after which to try again. Those who find every moment up to
 // the horizon booked are spread over the time beyond it.

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,16 +18,90 @@ const (
 
 	// turnover is how many questions a place serves in a second, when all is well.
 	turnover = 10
+
+	// maxTurns bounds the members that wait at a Desk.
+	maxTurns = 256
 )
 
 // A Desk is a Room for questions that cost the dealers work. Like the room for
 // trades it follows its own delay. It also yields to that room: a read passes
 // through no queue, so left alone, reads would take all of a busy dealer's time
 // and still look prompt.
+//
+// A member who has no place at a full Desk may wait for its Turn, and while any does, nobody
+// else enters. Otherwise a few members who ask all the time would get every place that comes free.
 type Desk struct {
 	Room
 	window           *Window
 	answered, waited atomic.Int64 // since the last tick
+
+	queued atomic.Int32 // the length of turns, which keeps all but a full Desk free of the lock
+	mu     sync.Mutex
+	turns  []*Turn
+}
+
+// A Turn is one member's wait at a Desk.
+type Turn struct {
+	// Come is closed when the places have been taken for the member.
+	Come   chan struct{}
+	share  *Share
+	places int
+}
+
+// Enter is that of a Room, but passes nobody who waits.
+func (d *Desk) Enter(s *Share, places int) bool {
+	return d.queued.Load() == 0 && d.Room.Enter(s, places)
+}
+
+// Leave is that of a Room, and passes the places on.
+func (d *Desk) Leave(s *Share, places int) {
+	d.Room.Leave(s, places)
+	d.callNext()
+}
+
+// Wait returns a Turn, or nil if the member has a place or a Turn already, or too many wait.
+func (d *Desk) Wait(s *Share, places int) *Turn {
+	if s.held.Load() > 0 || places > MinDesk || d.queued.Load() >= maxTurns || s.waiting.Swap(true) {
+		return nil
+	}
+	t := &Turn{Come: make(chan struct{}), share: s, places: places}
+	d.mu.Lock()
+	d.turns = append(d.turns, t)
+	d.queued.Add(1)
+	d.mu.Unlock()
+	d.callNext()
+	return t
+}
+
+// GiveUp ends a Turn, and gives back its places if it has come meanwhile.
+func (d *Desk) GiveUp(t *Turn) {
+	d.mu.Lock()
+	i := slices.Index(d.turns, t)
+	if i >= 0 {
+		d.remove(i)
+	} else {
+		d.Room.Leave(t.share, t.places)
+	}
+	d.mu.Unlock()
+	d.callNext()
+}
+
+func (d *Desk) callNext() {
+	if d.queued.Load() == 0 {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for len(d.turns) > 0 && d.Room.Enter(d.turns[0].share, d.turns[0].places) {
+		close(d.turns[0].Come)
+		d.remove(0)
+	}
+}
+
+func (d *Desk) remove(i int) {
+	d.turns[i].share.waiting.Store(false)
+	d.turns = slices.Delete(d.turns, i, i+1)
+	d.queued.Add(-1)
 }
 
 // NewDesk returns an open desk.
@@ -52,6 +128,7 @@ func (d *Desk) Adjust(ceiling int) {
 	}
 	d.window.most = float64(min(max(ceiling, MinDesk), MaxDesk))
 	d.Resize(d.window.Adjust(d.Taken()))
+	d.callNext()
 }
 
 // Ceiling returns the most places that a Desk may have beside this room for

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+
+	"tidewater.example/sealed/internal/random"
+)
+
+const (
+	// sampleSize is how many calls are compared to find one that must give way.
+	sampleSize = 16
+	// maxPreemptions bounds the calls that one caller can end at a time. It is the
+	// places of the largest piece of an answer, if each has to come from another call.
+	maxPreemptions = 128
+)
+
+// A PreemptiveRoom is a Room for places whose holders choose how long to keep them: by
+// sending slowly, reading slowly, or waiting for a block far ahead. In a plain Room six such
+// holders could take every place, each two thirds of what the last had left.
+//
+// Here a caller that finds no room ends calls of those who hold more than twice what it
+// does, the largest holder's first, as routers push out packets of the longest queue. So
+// one who holds nothing always gets in, however many others there are.
+//
+// It takes no lock. The calls are kept in a table in random order, and a few neighbours
+// there are a fair sample, in which a holder appears as often as it has calls.
+type PreemptiveRoom struct {
+	Room
+	table   []atomic.Pointer[Hold] // at most half full
+	entered atomic.Uint64
+	draws   atomic.Uint64
+	seed    uint64
+}
+
+// A Call is what has a Hold.
+type Call interface {
+	// Preemptible reports whether ending the call would free what it holds.
+	Preemptible() bool
+	// Preempt ends the call, whose places have been taken back. It must not block.
+	Preempt()
+}
+
+// A Hold is the places that one call has in a PreemptiveRoom.
+type Hold struct {
+	room   *PreemptiveRoom
+	share  *Share
+	call   Call
+	number uint64       // in the order of entry
+	slot   int          // in the table
+	places atomic.Int64 // zero once they have been given back
+}
+
+// NewPreemptiveRoom returns a room of so many places, which must not be resized to more.
+func NewPreemptiveRoom(places int) *PreemptiveRoom {
+	r := &PreemptiveRoom{table: make([]atomic.Pointer[Hold], 2*places), seed: random.Shared.Uint64()}
+	r.Resize(places)
+	return r
+}
+
+// Admit takes at least one place for a call, or returns nil.
+func (r *PreemptiveRoom) Admit(s *Share, places int, call Call) *Hold {
+	places = max(places, 1)
+	if !r.take(s, places) {
+		return nil
+	}
+	h := &Hold{room: r, share: s, call: call, number: r.entered.Add(1)}
+	h.places.Store(int64(places))
+	for {
+		h.slot = r.scatter()
+		if r.table[h.slot].CompareAndSwap(nil, h) {
+			return h
+		}
+	}
+}
+
+func (r *PreemptiveRoom) take(s *Share, places int) bool {
+	for preempted := 0; !r.Enter(s, places); preempted++ {
+		victim := r.victim(2 * s.held.Load())
+		if victim == nil || preempted == maxPreemptions {
+			return false
+		}
+		if victim.Release() {
+			victim.call.Preempt()
+		}
+	}
+	return true
+}
+
+// victim returns the oldest call of the largest holder in a sample, if that holds more than least.
+func (r *PreemptiveRoom) victim(least int64) (victim *Hold) {
+	slot, seen := r.scatter(), 0
+	for range r.table {
+		slot++
+		if slot == len(r.table) {
+			slot = 0
+		}
+		h := r.table[slot].Load()
+		if h == nil {
+			continue
+		}
+		held := h.share.held.Load()
+		if (held > least || held == least && victim != nil && h.number < victim.number) && h.call.Preemptible() {
+			victim, least = h, held
+		}
+		seen++
+		if seen == sampleSize {
+			break
+		}
+	}
+	return victim
+}
+
+// scatter returns a slot at random, without the lock of a shared generator.
+func (r *PreemptiveRoom) scatter() int {
+	return int(rand.NewPCG(r.seed, r.draws.Add(1)).Uint64() % uint64(len(r.table)))
+}
+
+// Grow takes more places, if the holder may have them.
+func (h *Hold) Grow(places int) bool {
+	if !h.room.take(h.share, places) {
+		return false
+	}
+	for {
+		have := h.places.Load()
+		if have == 0 {
+			h.room.Leave(h.share, places)
+			return false
+		}
+		if h.places.CompareAndSwap(have, have+int64(places)) {
+			return true
+		}
+	}
+}
+
+// Release gives back the places, and reports whether that was yet to be done.
+func (h *Hold) Release() bool {
+	places := h.places.Swap(0)
+	if places > 0 {
+		h.room.table[h.slot].Store(nil)
+		h.room.Leave(h.share, int(places))
+	}
+	return places > 0
+}

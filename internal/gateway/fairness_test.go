@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/share"
+)
+
+// idleDoor returns a door with no gateway behind it, and a way to make each member's token.
+func idleDoor(t *testing.T) (r *rig, d *door, token func(member int) string) {
+	r = newIdleRig(t, 4)
+	r.writeRoster(1, r.members[:rigMembers], r.authority)
+	m := &members{genesis: r.genesis, path: r.roster}
+	_, err := m.reload()
+	r.must(err)
+	return r, newDoor(m), func(member int) string {
+		return strings.TrimPrefix(r.as(member).Authorization(m.audience, time.Now()), "Bearer ")
+	}
+}
+
+// squat starts calls that never end, each as large as is still let in, until the door refuses them all.
+func squat(d *door, call api.Call, procedures ...string) {
+	for _, call.Procedure = range procedures {
+		for _, call.Size = range []int{api.MaxRequest, 0} {
+			for err := error(nil); err == nil; {
+				_, err = d.enter(call, time.Now())
+			}
+		}
+	}
+}
+
+func TestStrangersCannotKeepOutStatusOrDecrees(t *testing.T) {
+	for _, addresses := range []int{8, 200} {
+		d := newDoor(nil)
+		// An address shares its account with others by a hash, and then waits for them. These do not.
+		honest := "192.0.2.1:1"
+		for i := range addresses {
+			if from := fmt.Sprintf("10.0.%d.%d:1", i/256, i%256); d.stranger(from) != d.stranger(honest) {
+				squat(d, api.Call{From: from}, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure)
+			}
+		}
+		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure, api.GatewayServiceSuccessionsProcedure} {
+			v, err := d.enter(api.Call{Procedure: procedure, From: honest}, time.Now())
+			if err != nil || d.anonymous.Taken() > strangerPlaces {
+				t.Fatalf("beside %d addresses, %s: %v, with %d places taken", addresses, procedure, err, d.anonymous.Taken())
+			}
+			v.leave()
+		}
+	}
+}
+
+// The members start trades and questions, and never send their bodies.
+func TestMembersCannotKeepOutAnother(t *testing.T) {
+	r, d, token := idleDoor(t)
+	for liar := 1; liar <= 12; liar++ {
+		squat(d, api.Call{Token: token(liar)}, api.GatewayServiceSubmitProcedure, api.GatewayServiceBlocksProcedure, api.GatewayServiceLookupProcedure)
+		call := api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(0), Size: api.MaxRequest}
+		v, err := d.enter(call, time.Now())
+		r.must(err)
+		v.leave()
+		for call.Procedure = range questionWeights {
+			v, err := d.enter(call, time.Now())
+			r.must(err)
+			v.leave()
+		}
+	}
+	if d.anonymous.Taken() != 0 || d.questions.Taken() > questionPlaces {
+		t.Errorf("%d places of strangers and %d of members are taken", d.anonymous.Taken(), d.questions.Taken())
+	}
+}
+
+// Six members ask for a block far ahead, on a real gateway. A call that gives way must really end.
+func TestSixMembersCannotShutOutReads(t *testing.T) {
+	r := newRig(t, 4)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	flood, stop := context.WithCancel(r.ctx)
+	defer stop()
+	const room = questionPlaces / 32
+	ended := make(chan error, 7*room)
+	request := &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: 1 << 40}, WaitMs: 10_000}
+	for liar, open := 1, 0; liar <= 6; liar++ {
+		as := r.as(liar)
+		for range room {
+			calls.Go(func() {
+				_, err := r.client.Blocks(flood, as, request)
+				ended <- err
+			})
+		}
+		for open += room; open > room; open-- {
+			if err := <-ended; err != nil { // on a stalled machine, the wait may be over
+				r.want(code.Overloaded, err)
+			}
+		}
+	}
+	_, err := r.lookup(r.client, share.ID{1})
+	r.want(code.UnknownID, err)
+	_, err = r.client.Successions(r.ctx, r.as(0), 0)
+	r.must(err)
+}
+
+func TestATradeInThePipelineKeepsItsPlace(t *testing.T) {
+	r, d, token := idleDoor(t)
+	d.trades.Resize(1)
+	v, err := d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(1)}, time.Now())
+	r.must(err)
+	v.holders.Add(1) // as enqueue does
+	_, err = d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(0)}, time.Now())
+	r.want(code.Overloaded, err)
+}
+
+// Greedy members keep four calls each for pages of old blocks, and soon repeat a refused one.
+func TestGreedyMembersCannotStarveSettlementOfPages(t *testing.T) {
+	const pageTime, pages = 100 * time.Millisecond, 10
+	for _, greedy := range []int{8, 12, 50} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDoor(nil)
+			attack, stop := context.WithCancel(t.Context())
+			defer time.Sleep(time.Minute)
+			defer stop()
+			fetch := func(member *account) error {
+				done, err := d.send(context.WithValue(attack, visitKey{}, &visit{member: member}), fetchingPage, 1)
+				if err == nil {
+					time.Sleep(pageTime)
+					done(nil)
+				}
+				return err
+			}
+			for range greedy {
+				member := new(account)
+				for range 4 {
+					go func() {
+						for attack.Err() == nil {
+							if fetch(member) != nil {
+								time.Sleep(pageTime / 4)
+							}
+						}
+					}()
+				}
+			}
+			office, began := new(account), time.Now()
+			for page := range pages {
+				time.Sleep(time.Millisecond)
+				if err := fetch(office); err != nil {
+					t.Fatalf("beside %d greedy members, page %d: %v", greedy, page, err)
+				}
+			}
+			each := time.Since(began) / pages
+			t.Logf("beside %d greedy members, a page took %v", greedy, each)
+			if fair := pageTime * time.Duration(2+greedy/deskSizes[fetchingPage]); each > fair+pageTime/4 {
+				t.Errorf("beside %d greedy members, a page took %v", greedy, each)
+			}
+		})
+	}
+}

@@ -1,0 +1,67 @@
+# The way from a controller to a gateway
+
+**The problem.** An independent review of 55a26c1 found that HTTP/2 and Connect cost 417 µs a trade at both ends together, which was more than unsealing. Another found that a connection cost a gateway 60 to 80 KB,
+and that every controller would keep one to every gateway: 39,000 each, where 32,768 were admitted. And a few members or addresses could still shut parts of a gateway ([memory](memory.md#attacked-independently)).
+
+All figures here are from a 32-core EPYC shared with other work, at load averages of 100 to 400. They count CPU and bytes. Waits measured there are upper bounds.
+
+## Frames
+
+`GOGC=300 go test ./api -bench Submit -cpu 4`, at d9dfcbd: 7 KB each way, 800 calls at once, CPU of both ends. `SEALED_TEST_WAY=connect` gives the first column.
+
+| | Connect | Frames |
+|---|---|---|
+| Calls share connections | 193 µs, 181 allocations, 49 KB | 60 µs, 35 allocations, 20 KB |
+| One call at a time on each of 800 connections, their handshakes included | 578 to 622 µs | 99 µs |
+| A new connection for each call | 1,712 to 1,823 µs | 1,537 µs |
+
+The middle row flatters frames, since the slower run had fewer calls over which to spread its handshakes. The review's prototype had 24 to 31 µs and 49 µs on an idle machine, with no limits and no protobuf.
+
+| Option | Verdict |
+|---|---|
+| HTTP/1.1, or fasthttp | One call at a time on a connection, so a burst is a burst of handshakes. HTTP/1.1 had gained only [a tenth](admission.md#the-cost-of-a-call) |
+| DRPC | Also one call at a time on a connection. Not built |
+| yamux or smux under our own calls | They give streams and windows, and keep goroutines and a keep-alive for each idle connection. Calls, refusals and limits would still be ours. Not built |
+| The frames between nodes (`internal/peer`) | Made for a few known keys that ping every second, with a connection for each lane |
+| Our own frames, as a transport of Connect | Chosen. Connect 2 lets a transport be replaced, so the generated client and handlers serve both ways, and a new procedure needs no code |
+
+- **The goroutine that reads a header runs the gate.** If the call is refused, it skips the body and reads on. If not, it reads the body, starts a new reader and becomes the handler. So a refusal costs no goroutine,
+  and a connection cannot start calls faster than the gateway gets round to them. The price is that a gate must not wait before the body is read.
+- **The turnstile now stands only before HTTP.** It exists because HTTP makes a goroutine of every call on arrival. Before frames it would have let controllers back into a restarted gateway at ten a second.
+- **Answers travel in parts of 32 KiB,** so a receipt does not wait behind 16 MiB of settlement, and an answer can be dropped half way without losing the connection.
+- **A writer goroutine lives only while there is something to write.** Writing from the caller's goroutine would save starting it, but a call stuck in a write cannot be cancelled.
+- **No TLS resumption.** It would not harm privacy, since the token names the member anyway. But a gateway keeps nothing on disk, so tickets would die with it, and its restart is the one time when many dial at once.
+  Go also repeats the key exchange when it resumes. Not measured.
+
+## What a connection keeps
+
+`go test ./api -run Idle -v -idle 2000`, after one trade on each: both ends together keep 39 KB with frames and 109 KB with HTTP/2. What is left is mostly TLS's read buffer and one stack at each end.
+
+Reading `net/http` showed three things that nothing counted. A refused HTTP/2 stream lives until its client takes the refusal, with a goroutine and up to 256 KiB of buffered body, 250 to a connection.
+TLS buffers a handshake message of up to 256 KiB at any time. And a connection with such a stream counted as busy, so strangers could have every newcomer turned away.
+Charging each HTTP connection its worst case would have left room for a few hundred. So a connection has a weight that follows what it keeps, and the bound on their number follows the limit on open files.
+
+## One gateway for each controller
+
+A Ledger ranks the gateways at random. Hashing the member's key would survive a restart, but a gateway could then choose its key so as to attract a victim.
+A process with over 16 calls in flight spreads them as before, because the busiest controller of the peak sends 9% of all trades.
+
+A gateway that has failed is given one call every 3 s. For a busy process that is one call in thousands, but for a controller that trades every 2 s it is most of them, and at a gateway that had lost power each would have waited a second.
+So such a call goes to the next gateway too after 250 ms. A controller's first trade at a gateway that has fallen silent still waits a second, unless it has earned a hedge. Under a lasting overload, controllers still try every gateway.
+
+## One rule for a full gateway
+
+A member could hold twice what is free. That is fair when places drain, because the holdings converge. It is not when the holder decides how long to stay: six members in turn each take two thirds of the rest.
+By reading, the same worked on the room for trades, with bodies that never come.
+
+| Option | Verdict |
+|---|---|
+| A smaller factor, or a reserve for those who hold nothing | Raises the price to some hundreds of members, or some dozens of addresses |
+| Short deadlines | The place is taken again at once |
+| End calls of the largest holder (longest queue drop) | Chosen wherever the caller controls the time. One who holds nothing always gets in. The victim comes from a sample, since a shared lock [once stopped a gateway](admission.md#when-the-gateway-is-the-limit-two-mistakes) |
+| The same for questions that are with the dealers | With more members than places, every fetch would be ended before it finished. There a member with no place waits for the next, and nobody passes it |
+
+With dealers that take 100 ms for a page, in simulated time, settlement got every page beside 8, 12 and 100 greedy members, in 124, 200 and 700 ms each. Before, it got 2 of 30 beside eight.
+The detour of a member's calls through the strangers' room is gone, and so is refusing a trade before its token is looked at.
+
+A wrong guess: we took a write deadline to free an HTTP/2 handler. It only queues a reset, which a client that reads nothing never lets out. Such a client now loses its connection.
