@@ -24,6 +24,7 @@ var events = map[string]func(t *trial, r *rand.Rand, lasts time.Duration){
 	"loss":      (*trial).lose,
 	"round":     (*trial).callRound,
 	"replace":   (*trial).replace,
+	"retire":    (*trial).retire,
 }
 
 func (t *trial) strike(e Event) {
@@ -78,7 +79,7 @@ func (t *trial) wipe(r *rand.Rand, lasts time.Duration) {
 	p := t.victim(r)
 	p.Crash()
 	v := t.view.Load()
-	free := v.idle() && v.TipEpoch == v.Epoch && !slices.Contains(v.dealers, p)
+	free := v.settled() && !slices.Contains(v.dealers, p)
 	if free || t.plan.Liars < quorum.Size(t.plan.Seats).Faulty() && t.wiped.CompareAndSwap(false, true) {
 		t.say("%s loses its disk, and is down for %v", p.Name, lasts)
 		p.Wipe()
@@ -109,6 +110,7 @@ type loss struct {
 	methods uint64 // a bit for each method's ID, modulo 64
 	peers   uint64 // a bit for the first byte of each process's ID, modulo 64
 	percent int
+	repairs bool // it takes the calls in the lane for repairs too, and all of them
 }
 
 func (t *trial) lose(r *rand.Rand, lasts time.Duration) {
@@ -121,12 +123,40 @@ func (t *trial) lose(r *rand.Rand, lasts time.Duration) {
 
 func (t *trial) lost(other sign.PublicKey, m peer.Method) bool {
 	l := t.loss.Load()
-	return l != nil && l.methods>>(m.ID%64)&1 == 1 && l.peers>>(other[0]%64)&1 == 1 && random.Shared.IntN(100) < l.percent
+	if l == nil {
+		return false
+	}
+	return l.repairs && m.Lane == peer.Repair || l.methods>>(m.ID%64)&1 == 1 && l.peers>>(other[0]%64)&1 == 1 && random.Shared.IntN(100) < l.percent
 }
 
 func (t *trial) callRound(*rand.Rand, time.Duration) {
 	t.say("the authority calls a round")
 	t.decree(ledger.Decree{Act: ledger.CallRound})
+}
+
+// retire tries the claim that the last committee may vanish once the next has signed. Repairs fail
+// throughout a handover, and if the new committee signs meanwhile, every other node loses its disk.
+func (t *trial) retire(r *rand.Rand, lasts time.Duration) {
+	round, l := t.view.Load().Round, &loss{repairs: true}
+	t.say("repairs fail for up to %v", lasts)
+	t.loss.Store(l)
+	defer t.loss.CompareAndSwap(l, nil)
+	t.callRound(r, 0)
+	if !t.within(lasts, func(v *view) bool { return v.Round > round && v.settled() }) {
+		return
+	}
+	dealers := t.view.Load().dealers
+	t.say("every node but the dealers loses its disk")
+	var all sync.WaitGroup
+	for _, p := range t.Nodes() {
+		if !slices.Contains(dealers, p) {
+			all.Go(func() {
+				p.Wipe()
+				p.Start()
+			})
+		}
+	}
+	all.Wait()
 }
 
 // replace follows the operators' guide: the old node stays up.

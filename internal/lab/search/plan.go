@@ -158,6 +158,10 @@ func NewPlan(seed uint64, seats []int) Plan {
 			})
 		}
 	}
+	if r.IntN(6) == 0 {
+		p.Events = append(p.Events, Event{What: "retire", AtMs: r.IntN(2000), ForMs: 12000})
+		p.Feeds = append(p.Feeds, Feed{From: Faults, EveryMs: 100, Count: 40})
+	}
 	return p
 }
 

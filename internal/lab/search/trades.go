@@ -70,7 +70,7 @@ func (t *trial) checkTrades() {
 	var kept []*sim.Process
 	t.require("vault shares", Bound, func(v *view) bool {
 		kept = slices.DeleteFunc(v.honestDealers(), func(p *sim.Process) bool { return !p.Status().Vault })
-		return len(kept) >= threshold && v.idle() && v.TipEpoch == v.Epoch
+		return len(kept) >= threshold && v.settled()
 	})
 	r := generator(t.plan.Seed, "survivors")
 	r.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })

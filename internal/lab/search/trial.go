@@ -135,9 +135,9 @@ func (t *trial) endure() {
 		}()
 	}
 	m := t.member(0, t.Client())
-	for first := true; first || striking.Load() > t.decrees.Load(); first = false {
+	for first := true; first || striking.Load() > 0; first = false {
 		t.save(m, 3*time.Second)
-		time.Sleep(500 * time.Millisecond)
+		time.Sleep(time.Second)
 	}
 }
 
@@ -148,9 +148,9 @@ func (t *trial) progress() {
 	t.trade(m)
 
 	t.enter(Decree)
-	t.require("decree", Bound, func(*view) bool { return t.decrees.Load() == 0 })
 	_, key := t.seed.Keys("auditor").GrantKey()
-	t.requireDecree(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1}})
+	t.decree(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1}})
+	t.awaitDecrees()
 
 	// An attempt that began amid the faults may lapse, after two of the ledger's own
 	// waits, and another may have been called. One that is called now may not lapse.
@@ -158,7 +158,8 @@ func (t *trial) progress() {
 	t.await("handover", 2*longestAttempt, (*view).idle)
 	round := t.view.Load().Progress.Round + 1
 	t.enter(Drawing)
-	t.requireDecree(ledger.Decree{Act: ledger.CallRound})
+	t.decree(ledger.Decree{Act: ledger.CallRound})
+	t.awaitDecrees()
 	t.require("handover", longestAttempt, func(v *view) bool {
 		return v.Round >= round || v.Progress.Round >= round && (v.idle() || v.Progress.Refresh)
 	})
@@ -185,19 +186,20 @@ func (t *trial) trade(m *client.Member) {
 	}
 }
 
-func (t *trial) requireDecree(d ledger.Decree) {
-	var ordered atomic.Bool
-	go func() {
-		t.decree(d)
-		ordered.Store(true)
-	}()
-	t.require("decree", Bound, func(*view) bool { return ordered.Load() })
+func (t *trial) awaitDecrees() {
+	t.require("decree", Bound, func(*view) bool { return t.decrees.Load() == 0 })
 }
 
-// decree has the authority repeat a decree through the honest gateway until it is ordered.
+// decree has the authority repeat a decree through the honest gateway until it is ordered. It returns at once.
 func (t *trial) decree(draft ledger.Decree) {
 	t.decrees.Add(1)
-	defer t.decrees.Add(-1)
+	go func() {
+		defer t.decrees.Add(-1)
+		t.insist(draft)
+	}()
+}
+
+func (t *trial) insist(draft ledger.Decree) {
 	t.decreeing <- struct{}{}
 	defer func() { <-t.decreeing }()
 	number := t.view.Load().Decrees + 1

@@ -29,6 +29,9 @@ type view struct {
 
 func (v *view) idle() bool { return v.Progress.Phase == handover.Idle && !v.Progress.Called }
 
+// settled reports whether the sitting committee has signed, and no other is on its way.
+func (v *view) settled() bool { return v.idle() && v.TipEpoch == v.Epoch }
+
 func (v *view) honestDealers() []*sim.Process {
 	return slices.DeleteFunc(slices.Clone(v.dealers), func(p *sim.Process) bool { return v.liars[p.Key] })
 }
