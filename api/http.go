@@ -57,7 +57,9 @@ type httpExchange struct {
 
 	mu       sync.Mutex
 	response *http.ResponseController // nil once the handler has returned
-	hangUp   *time.Timer              // nil unless it was aborted
+	sending  bool                     // an answer, and not a refusal
+	aborted  bool
+	hangUp   *time.Timer // nil unless it was aborted while sending
 }
 
 type exchangeKey struct{}
@@ -99,18 +101,40 @@ func (e *httpExchange) end() {
 // ReadBody has nothing to do, because no other request waits behind the body.
 func (*httpExchange) ReadBody() error { return nil }
 
-// Abort resets the stream at the deadline. HTTP/2 frees the handler only when the reset has
-// been written, so a client that reads nothing at all loses its connection a little later.
-func (e *httpExchange) Abort(deadline time.Time) {
+// Abort ends any wait for the body at once. If an answer is being sent, its stream is reset after
+// the abortTimeout. HTTP/2 frees the handler only when the reset has been written, so a client
+// that reads nothing at all loses its connection a little later.
+func (e *httpExchange) Abort() {
 	e.cancel()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.response == nil || e.hangUp != nil {
+	if e.response == nil || e.aborted {
 		return
 	}
-	e.response.SetReadDeadline(deadline.Add(-abortTimeout / 2)) // leaves time to say why
-	e.response.SetWriteDeadline(deadline)
-	e.hangUp = time.AfterFunc(time.Until(deadline)+abortTimeout, func() { connOf(e.request.Context()).Close() })
+	e.aborted = true
+	e.response.SetReadDeadline(time.Now())
+	if e.sending {
+		e.response.SetWriteDeadline(time.Now().Add(abortTimeout))
+		e.hangUp = time.AfterFunc(2*abortTimeout, func() { connOf(e.request.Context()).Close() })
+	}
+}
+
+// An abortableStream tells its exchange when the answer begins.
+type abortableStream struct {
+	connect.ServerStream
+	exchange *httpExchange
+}
+
+func (s abortableStream) Send(response any) error {
+	e := s.exchange
+	e.mu.Lock()
+	e.sending = !e.aborted
+	sending := e.sending
+	e.mu.Unlock()
+	if !sending {
+		return context.Canceled
+	}
+	return s.ServerStream.Send(response)
 }
 
 // intercept takes a call of Connect through the gate.
@@ -128,7 +152,7 @@ func (s *Server) intercept(next connect.ServerFunc) connect.ServerFunc {
 		refusal := s.pass(ctx, call, func(ctx context.Context) error {
 			call.conn.charge(-requestWeight) // the gate answers for it meanwhile
 			defer call.conn.charge(requestWeight)
-			return next(ctx, spec, stream)
+			return next(ctx, spec, abortableStream{stream, e})
 		})
 		e.dropBody()
 		if refusal != nil {

@@ -31,7 +31,7 @@ const (
 	readTimeout   = 15 * time.Second
 	answerTimeout = 90 * time.Second
 	idleTimeout   = 10 * time.Minute
-	// abortTimeout is what an aborted call has left to finish a read or a write.
+	// abortTimeout is what an aborted call has left to finish writing an answer by HTTP.
 	abortTimeout = 500 * time.Millisecond
 	// acceptPause is the wait after the system has refused a connection, as for want of files.
 	acceptPause = 10 * time.Millisecond
@@ -51,7 +51,7 @@ type Call struct {
 // An exchange is a call's request and response, in frames or in HTTP.
 type exchange interface {
 	ReadBody() error
-	Abort(deadline time.Time)
+	Abort()
 }
 
 // ReadBody is for a gate that means to wait before it serves the call. Later calls on the
@@ -62,7 +62,7 @@ func (c Call) ReadBody() error { return c.exchange.ReadBody() }
 // It may be called from any goroutine, even after the call has ended.
 func (c Call) Abort() {
 	if c.exchange != nil {
-		c.exchange.Abort(time.Now().Add(abortTimeout))
+		c.exchange.Abort()
 	}
 }
 

@@ -65,3 +65,5 @@ With dealers that take 100 ms for a page, in simulated time, settlement got ever
 The detour of a member's calls through the strangers' room is gone, and so is refusing a trade before its token is looked at.
 
 A wrong guess: we took a write deadline to free an HTTP/2 handler. It only queues a reset, which a client that reads nothing never lets out. Such a client now loses its connection.
+The first version also gave every call that had to give way half a second for all reading and writing. On a starved machine honest callers then lost their refusal, and `TestSixMembersCannotShutOutReads` failed in four runs of ten.
+Now a wait for the body is interrupted without harm to the connection, and only an answer that has begun has a deadline.

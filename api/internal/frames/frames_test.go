@@ -281,3 +281,32 @@ func FuzzClient(f *testing.F) {
 		})
 	})
 }
+
+func TestAbortingACallInItsBodySparesTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, far := net.Pipe()
+		defer conn.Close()
+		server, requests := testServer(new(atomic.Int32)), make(chan *Request, 2)
+		handle := server.Handle
+		server.Handle = func(ctx context.Context, r *Request) *code.Error {
+			requests <- r
+			return handle(ctx, r)
+		}
+		server.Serve(t.Context(), far, func() { far.Close() })
+		next := func() kind {
+			var b [headerSize]byte
+			io.ReadFull(conn, b[:])
+			io.CopyN(io.Discard, conn, int64(parseHeader(&b).size))
+			return parseHeader(&b).kind
+		}
+		conn.Write(append(request(1, "echo", 3), 0))
+		synctest.Wait()
+		(<-requests).Abort()
+		first := next()
+		time.Sleep(10 * time.Second)
+		conn.Write(append([]byte{0, 0}, request(2, "echo", 0)...))
+		if second := next(); first != kindRefusal || second != kindAnswer {
+			t.Errorf("the frames were of kinds %d and %d", first, second)
+		}
+	})
+}

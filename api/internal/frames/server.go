@@ -52,10 +52,13 @@ type Request struct {
 	session  *session
 	id       uint32
 	cancel   context.CancelFunc
-	unread   bool // the body is next on the connection; written under the session's lock
+	unread   bool  // the body, or the rest of it, is next on the connection
+	left     int64 // how much of it
 	body     []byte
 	scratch  *scratch // that body lies in, if it does
 	answered bool
+
+	reading, aborted bool // under the session's lock
 }
 
 // read takes frames until a handler has read a request's body. This goroutine then belongs
@@ -100,7 +103,8 @@ func (c *session) take(h header) (reading bool, err error) {
 }
 
 func (c *session) serve(h header) (reading bool, err error) {
-	c.conn.SetReadDeadline(time.Now().Add(c.ReadTimeout))
+	deadline := time.Now().Add(c.ReadTimeout)
+	c.conn.SetReadDeadline(deadline)
 	buffer := make([]byte, int(h.procedure)+int(h.token))
 	if _, err := io.ReadFull(c.conn, buffer); err != nil {
 		return false, err
@@ -110,7 +114,7 @@ func (c *session) serve(h header) (reading bool, err error) {
 	names := string(buffer)
 	r := &Request{
 		Procedure: names[:h.procedure], Token: names[h.procedure:], Size: int(min(h.size, 1<<30)),
-		session: c, id: h.call, cancel: cancel, unread: true,
+		session: c, id: h.call, cancel: cancel, unread: true, left: int64(h.size),
 	}
 	if !c.begin(r) {
 		return false, errProtocol
@@ -121,7 +125,8 @@ func (c *session) serve(h header) (reading bool, err error) {
 		err = c.refuse(ctx, r, refusal)
 	}
 	if err == nil && r.unread {
-		_, err = io.CopyN(io.Discard, c.conn, int64(h.size))
+		c.conn.SetReadDeadline(deadline) // an abort may have moved it
+		_, err = io.CopyN(io.Discard, c.conn, r.left)
 	}
 	return r.unread, err
 }
@@ -178,22 +183,35 @@ func (r *Request) ReadBody() error {
 	if !r.unread {
 		return nil
 	}
+	if aborted := r.setReading(true); aborted {
+		return context.Canceled
+	}
 	if r.Size <= len(scratch{}) {
 		r.scratch = scratches.Get().(*scratch)
 		r.body = r.scratch[:r.Size]
 	} else {
 		r.body = make([]byte, r.Size)
 	}
-	_, err := io.ReadFull(c.conn, r.body)
-	c.mu.Lock()
-	r.unread = false
-	c.mu.Unlock()
+	n, err := io.ReadFull(c.conn, r.body)
+	r.left -= int64(n)
+	aborted := r.setReading(false)
 	if err != nil {
-		c.end(err)
+		r.body, r.scratch = nil, nil
+		if !aborted {
+			c.end(err)
+		}
 		return code.Unavailable.Errorf("the request was cut short")
 	}
+	r.unread = false
 	go c.read()
 	return nil
+}
+
+func (r *Request) setReading(reading bool) (aborted bool) {
+	r.session.mu.Lock()
+	defer r.session.mu.Unlock()
+	r.reading = reading && !r.aborted
+	return r.aborted
 }
 
 // Decode reads the body. It may be called once.
@@ -233,14 +251,14 @@ func (r *Request) Answer(ctx context.Context, encode Encoder) error {
 	return err
 }
 
-// Abort ends the call's context. If the body has yet to arrive, the client gets until the
-// deadline to send it, and otherwise loses its connection.
-func (r *Request) Abort(deadline time.Time) {
+// Abort ends the call's context, and any wait for its body. The connection and its other calls go on.
+func (r *Request) Abort() {
 	r.cancel()
 	c := r.session
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if r.unread && c.calls[r.id] == r {
-		c.conn.SetReadDeadline(deadline)
+	r.aborted = true
+	if r.reading {
+		c.conn.SetReadDeadline(time.Now())
 	}
 }
