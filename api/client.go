@@ -52,10 +52,11 @@ func (c *Client) Tip(ctx context.Context, as *Credential, challenge []byte) ([]b
 	return r.GetProof(), err
 }
 
-// Successions returns the proofs of the committees that followed an epoch's. The credential
-// may be nil, but then the call competes with strangers.
-func (c *Client) Successions(ctx context.Context, as *Credential, fromEpoch uint64) (*SuccessionsResponse, error) {
-	return call(ctx, c, as, c.service.Successions, &SuccessionsRequest{FromEpoch: fromEpoch})
+// Committee returns a committee with its proof. The credential may be nil for the latest,
+// but then the call competes with strangers.
+func (c *Client) Committee(ctx context.Context, as *Credential, request *CommitteeRequest) ([]byte, error) {
+	r, err := call(ctx, c, as, c.service.Committee, request)
+	return r.GetCommittee(), err
 }
 
 // Blocks returns consecutive blocks and their manifests.

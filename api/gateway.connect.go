@@ -5,9 +5,10 @@
 package api
 
 import (
-	connect "connectrpc.com/connect/v2"
 	context "context"
 	sync "sync"
+
+	connect "connectrpc.com/connect/v2"
 )
 
 const (
@@ -29,8 +30,8 @@ const (
 	GatewayServiceLookupProcedure = "/sealed.v1.GatewayService/Lookup"
 	// GatewayServiceTipProcedure is the procedure name of the GatewayService's Tip RPC.
 	GatewayServiceTipProcedure = "/sealed.v1.GatewayService/Tip"
-	// GatewayServiceSuccessionsProcedure is the procedure name of the GatewayService's Successions RPC.
-	GatewayServiceSuccessionsProcedure = "/sealed.v1.GatewayService/Successions"
+	// GatewayServiceCommitteeProcedure is the procedure name of the GatewayService's Committee RPC.
+	GatewayServiceCommitteeProcedure = "/sealed.v1.GatewayService/Committee"
 	// GatewayServiceBlocksProcedure is the procedure name of the GatewayService's Blocks RPC.
 	GatewayServiceBlocksProcedure = "/sealed.v1.GatewayService/Blocks"
 	// GatewayServiceReadProcedure is the procedure name of the GatewayService's Read RPC.
@@ -67,11 +68,11 @@ var (
 			Procedure:  GatewayServiceTipProcedure,
 		}
 	})
-	gatewayServiceSuccessionsSpec = sync.OnceValue(func() connect.Spec {
+	gatewayServiceCommitteeSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
-			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Successions"),
-			Procedure:  GatewayServiceSuccessionsProcedure,
+			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Committee"),
+			Procedure:  GatewayServiceCommitteeProcedure,
 		}
 	})
 	gatewayServiceBlocksSpec = sync.OnceValue(func() connect.Spec {
@@ -126,8 +127,8 @@ type GatewayServiceClient interface {
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Tip returns a proof of where the ledger ends, or fails with "unconfirmed".
 	Tip(context.Context, *TipRequest) (*TipResponse, error)
-	// Successions returns the proofs that lead from one committee to the next.
-	Successions(context.Context, *SuccessionsRequest) (*SuccessionsResponse, error)
+	// Committee returns a committee, with its proof from genesis. One that has left may need the token.
+	Committee(context.Context, *CommitteeRequest) (*CommitteeResponse, error)
 	// Blocks returns consecutive blocks, with the commitments that they order.
 	Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error)
 	// Read relays a query to dealers, and returns their sealed answers.
@@ -156,8 +157,8 @@ type GatewayServiceHandler interface {
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Tip returns a proof of where the ledger ends, or fails with "unconfirmed".
 	Tip(context.Context, *TipRequest) (*TipResponse, error)
-	// Successions returns the proofs that lead from one committee to the next.
-	Successions(context.Context, *SuccessionsRequest) (*SuccessionsResponse, error)
+	// Committee returns a committee, with its proof from genesis. One that has left may need the token.
+	Committee(context.Context, *CommitteeRequest) (*CommitteeResponse, error)
 	// Blocks returns consecutive blocks, with the commitments that they order.
 	Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error)
 	// Read relays a query to dealers, and returns their sealed answers.
@@ -180,7 +181,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceSubmitSpec(), Handler: adapter.submit},
 		connect.Method{Spec: gatewayServiceLookupSpec(), Handler: adapter.lookup},
 		connect.Method{Spec: gatewayServiceTipSpec(), Handler: adapter.tip},
-		connect.Method{Spec: gatewayServiceSuccessionsSpec(), Handler: adapter.successions},
+		connect.Method{Spec: gatewayServiceCommitteeSpec(), Handler: adapter.committee},
 		connect.Method{Spec: gatewayServiceBlocksSpec(), Handler: adapter.blocks},
 		connect.Method{Spec: gatewayServiceReadSpec(), Handler: adapter.read},
 		connect.Method{Spec: gatewayServiceRegistrySpec(), Handler: adapter.registry},
@@ -205,8 +206,8 @@ func (UnimplementedGatewayServiceHandler) Tip(context.Context, *TipRequest) (*Ti
 	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Tip is not implemented")
 }
 
-func (UnimplementedGatewayServiceHandler) Successions(context.Context, *SuccessionsRequest) (*SuccessionsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Successions is not implemented")
+func (UnimplementedGatewayServiceHandler) Committee(context.Context, *CommitteeRequest) (*CommitteeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Committee is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error) {
@@ -261,9 +262,9 @@ func (c *gatewayServiceClient) Tip(ctx context.Context, req *TipRequest) (*TipRe
 	return &res, nil
 }
 
-func (c *gatewayServiceClient) Successions(ctx context.Context, req *SuccessionsRequest) (*SuccessionsResponse, error) {
-	var res SuccessionsResponse
-	if err := c.client.CallUnary(ctx, gatewayServiceSuccessionsSpec(), req, &res); err != nil {
+func (c *gatewayServiceClient) Committee(ctx context.Context, req *CommitteeRequest) (*CommitteeResponse, error) {
+	var res CommitteeResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceCommitteeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -355,12 +356,12 @@ func (h gatewayServiceHandler) tip(ctx context.Context, _ connect.Spec, stream c
 	return stream.Send(res)
 }
 
-func (h gatewayServiceHandler) successions(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req SuccessionsRequest
+func (h gatewayServiceHandler) committee(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req CommitteeRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
-	res, err := h.svc.Successions(ctx, &req)
+	res, err := h.svc.Committee(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -7,11 +7,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -361,28 +362,30 @@ func (x *TipResponse) GetProof() []byte {
 	return nil
 }
 
-type SuccessionsRequest struct {
+type CommitteeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest epoch whose committee the caller knows.
-	FromEpoch     uint64 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	// 0 asks for the latest committee.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With epoch 0: the latest epoch whose committee the caller has.
+	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SuccessionsRequest) Reset() {
-	*x = SuccessionsRequest{}
+func (x *CommitteeRequest) Reset() {
+	*x = CommitteeRequest{}
 	mi := &file_sealed_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SuccessionsRequest) String() string {
+func (x *CommitteeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SuccessionsRequest) ProtoMessage() {}
+func (*CommitteeRequest) ProtoMessage() {}
 
-func (x *SuccessionsRequest) ProtoReflect() protoreflect.Message {
+func (x *CommitteeRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_sealed_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -394,70 +397,68 @@ func (x *SuccessionsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SuccessionsRequest.ProtoReflect.Descriptor instead.
-func (*SuccessionsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CommitteeRequest.ProtoReflect.Descriptor instead.
+func (*CommitteeRequest) Descriptor() ([]byte, []int) {
 	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *SuccessionsRequest) GetFromEpoch() uint64 {
-	if x != nil {
-		return x.FromEpoch
-	}
-	return 0
-}
-
-type SuccessionsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first closes from_epoch. There may be fewer than lead up to epoch.
-	Successions [][]byte `protobuf:"bytes,1,rep,name=successions,proto3" json:"successions,omitempty"`
-	// The latest epoch that the gateway knows.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SuccessionsResponse) Reset() {
-	*x = SuccessionsResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SuccessionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SuccessionsResponse) ProtoMessage() {}
-
-func (x *SuccessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SuccessionsResponse.ProtoReflect.Descriptor instead.
-func (*SuccessionsResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *SuccessionsResponse) GetSuccessions() [][]byte {
-	if x != nil {
-		return x.Successions
-	}
-	return nil
-}
-
-func (x *SuccessionsResponse) GetEpoch() uint64 {
+func (x *CommitteeRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *CommitteeRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+type CommitteeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the latest was asked for, and the gateway knows none after known_epoch.
+	Committee     []byte `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitteeResponse) Reset() {
+	*x = CommitteeResponse{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitteeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitteeResponse) ProtoMessage() {}
+
+func (x *CommitteeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitteeResponse.ProtoReflect.Descriptor instead.
+func (*CommitteeResponse) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommitteeResponse) GetCommittee() []byte {
+	if x != nil {
+		return x.Committee
+	}
+	return nil
 }
 
 type BlocksRequest struct {
@@ -1525,13 +1526,13 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"TipRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"#\n" +
 	"\vTipResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"3\n" +
-	"\x12SuccessionsRequest\x12\x1d\n" +
-	"\n" +
-	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\"M\n" +
-	"\x13SuccessionsResponse\x12 \n" +
-	"\vsuccessions\x18\x01 \x03(\fR\vsuccessions\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"~\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"I\n" +
+	"\x10CommitteeRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\"1\n" +
+	"\x11CommitteeResponse\x12\x1c\n" +
+	"\tcommittee\x18\x01 \x01(\fR\tcommittee\"~\n" +
 	"\rBlocksRequest\x12\x18\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x12\x1c\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x12\x14\n" +
@@ -1602,12 +1603,12 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\rR\x04shed\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\rR\arefused\x12\x15\n" +
 	"\x06p50_ms\x18\x06 \x01(\rR\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x86\x05\n" +
+	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x80\x05\n" +
 	"\x0eGatewayService\x12=\n" +
 	"\x06Submit\x12\x18.sealed.v1.SubmitRequest\x1a\x19.sealed.v1.SubmitResponse\x12=\n" +
 	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x124\n" +
-	"\x03Tip\x12\x15.sealed.v1.TipRequest\x1a\x16.sealed.v1.TipResponse\x12L\n" +
-	"\vSuccessions\x12\x1d.sealed.v1.SuccessionsRequest\x1a\x1e.sealed.v1.SuccessionsResponse\x12=\n" +
+	"\x03Tip\x12\x15.sealed.v1.TipRequest\x1a\x16.sealed.v1.TipResponse\x12F\n" +
+	"\tCommittee\x12\x1b.sealed.v1.CommitteeRequest\x1a\x1c.sealed.v1.CommitteeResponse\x12=\n" +
 	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x127\n" +
 	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x12C\n" +
 	"\bRegistry\x12\x1a.sealed.v1.RegistryRequest\x1a\x1b.sealed.v1.RegistryResponse\x12=\n" +
@@ -1629,31 +1630,31 @@ func file_sealed_v1_gateway_proto_rawDescGZIP() []byte {
 
 var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_sealed_v1_gateway_proto_goTypes = []any{
-	(*Refusal)(nil),             // 0: sealed.v1.Refusal
-	(*SubmitRequest)(nil),       // 1: sealed.v1.SubmitRequest
-	(*SubmitResponse)(nil),      // 2: sealed.v1.SubmitResponse
-	(*LookupRequest)(nil),       // 3: sealed.v1.LookupRequest
-	(*LookupResponse)(nil),      // 4: sealed.v1.LookupResponse
-	(*TipRequest)(nil),          // 5: sealed.v1.TipRequest
-	(*TipResponse)(nil),         // 6: sealed.v1.TipResponse
-	(*SuccessionsRequest)(nil),  // 7: sealed.v1.SuccessionsRequest
-	(*SuccessionsResponse)(nil), // 8: sealed.v1.SuccessionsResponse
-	(*BlocksRequest)(nil),       // 9: sealed.v1.BlocksRequest
-	(*BlocksResponse)(nil),      // 10: sealed.v1.BlocksResponse
-	(*Block)(nil),               // 11: sealed.v1.Block
-	(*ReadRequest)(nil),         // 12: sealed.v1.ReadRequest
-	(*ReadResponse)(nil),        // 13: sealed.v1.ReadResponse
-	(*Answer)(nil),              // 14: sealed.v1.Answer
-	(*RegistryRequest)(nil),     // 15: sealed.v1.RegistryRequest
-	(*RegistryResponse)(nil),    // 16: sealed.v1.RegistryResponse
-	(*RosterRequest)(nil),       // 17: sealed.v1.RosterRequest
-	(*RosterResponse)(nil),      // 18: sealed.v1.RosterResponse
-	(*PostRequest)(nil),         // 19: sealed.v1.PostRequest
-	(*PostResponse)(nil),        // 20: sealed.v1.PostResponse
-	(*StatusRequest)(nil),       // 21: sealed.v1.StatusRequest
-	(*StatusResponse)(nil),      // 22: sealed.v1.StatusResponse
-	(*Seat)(nil),                // 23: sealed.v1.Seat
-	(*Second)(nil),              // 24: sealed.v1.Second
+	(*Refusal)(nil),           // 0: sealed.v1.Refusal
+	(*SubmitRequest)(nil),     // 1: sealed.v1.SubmitRequest
+	(*SubmitResponse)(nil),    // 2: sealed.v1.SubmitResponse
+	(*LookupRequest)(nil),     // 3: sealed.v1.LookupRequest
+	(*LookupResponse)(nil),    // 4: sealed.v1.LookupResponse
+	(*TipRequest)(nil),        // 5: sealed.v1.TipRequest
+	(*TipResponse)(nil),       // 6: sealed.v1.TipResponse
+	(*CommitteeRequest)(nil),  // 7: sealed.v1.CommitteeRequest
+	(*CommitteeResponse)(nil), // 8: sealed.v1.CommitteeResponse
+	(*BlocksRequest)(nil),     // 9: sealed.v1.BlocksRequest
+	(*BlocksResponse)(nil),    // 10: sealed.v1.BlocksResponse
+	(*Block)(nil),             // 11: sealed.v1.Block
+	(*ReadRequest)(nil),       // 12: sealed.v1.ReadRequest
+	(*ReadResponse)(nil),      // 13: sealed.v1.ReadResponse
+	(*Answer)(nil),            // 14: sealed.v1.Answer
+	(*RegistryRequest)(nil),   // 15: sealed.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 16: sealed.v1.RegistryResponse
+	(*RosterRequest)(nil),     // 17: sealed.v1.RosterRequest
+	(*RosterResponse)(nil),    // 18: sealed.v1.RosterResponse
+	(*PostRequest)(nil),       // 19: sealed.v1.PostRequest
+	(*PostResponse)(nil),      // 20: sealed.v1.PostResponse
+	(*StatusRequest)(nil),     // 21: sealed.v1.StatusRequest
+	(*StatusResponse)(nil),    // 22: sealed.v1.StatusResponse
+	(*Seat)(nil),              // 23: sealed.v1.Seat
+	(*Second)(nil),            // 24: sealed.v1.Second
 }
 var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	11, // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
@@ -1663,7 +1664,7 @@ var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	1,  // 4: sealed.v1.GatewayService.Submit:input_type -> sealed.v1.SubmitRequest
 	3,  // 5: sealed.v1.GatewayService.Lookup:input_type -> sealed.v1.LookupRequest
 	5,  // 6: sealed.v1.GatewayService.Tip:input_type -> sealed.v1.TipRequest
-	7,  // 7: sealed.v1.GatewayService.Successions:input_type -> sealed.v1.SuccessionsRequest
+	7,  // 7: sealed.v1.GatewayService.Committee:input_type -> sealed.v1.CommitteeRequest
 	9,  // 8: sealed.v1.GatewayService.Blocks:input_type -> sealed.v1.BlocksRequest
 	12, // 9: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
 	15, // 10: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
@@ -1673,7 +1674,7 @@ var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	2,  // 14: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
 	4,  // 15: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
 	6,  // 16: sealed.v1.GatewayService.Tip:output_type -> sealed.v1.TipResponse
-	8,  // 17: sealed.v1.GatewayService.Successions:output_type -> sealed.v1.SuccessionsResponse
+	8,  // 17: sealed.v1.GatewayService.Committee:output_type -> sealed.v1.CommitteeResponse
 	10, // 18: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
 	13, // 19: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
 	16, // 20: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse

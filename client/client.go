@@ -14,7 +14,6 @@ import (
 	"context"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +33,9 @@ type Options struct {
 	// Gateways, if set, are the only ones used.
 	Gateways []Gateway
 
-	// Checkpoint is a file in which to keep the verified committees between runs.
-	// It is trusted, so keep it as safe from tampering as the member's key.
+	// Checkpoint is a file in which to keep the latest committee between runs. A Ledger sends
+	// trades to no committee older than that one, or than the one that the Roster pins. A
+	// file that is lost or damaged is made again, and until then only the Roster's pin holds.
 	Checkpoint string
 
 	// Patience is how long a gateway may stay silent before a call is also sent
@@ -53,21 +53,19 @@ type Options struct {
 // learned of who lies. It is
 // safe for concurrent use.
 type Ledger struct {
-	genesis  *Genesis
-	options  Options
-	gateways []*gateway
-	paces    [duties]*pace
-	verifier *ledger.Verifier
-	reader   *read.Reader
+	genesis    *Genesis
+	options    Options
+	gateways   []*gateway
+	paces      [duties]*pace
+	verifier   *ledger.Verifier
+	reader     *read.Reader
+	checkpoint *checkpoint
 
 	followed  atomic.Bool            // some gateway has been asked who sits now
 	roster    atomic.Pointer[Roster] // the newest, by which trades are judged
 	enacted   atomic.Pointer[Roster] // the newest that the Options gave or a block named
 	highest   atomic.Uint64          // the height of the latest block verified
 	splitting atomic.Pointer[splitting]
-
-	saving       sync.Mutex
-	checkpointed int // successions in the checkpoint
 }
 
 // Connect returns a Ledger. Connections are made when they are first needed.
@@ -102,15 +100,19 @@ func Connect(g *Genesis, options Options) (*Ledger, error) {
 	if len(l.gateways) == 0 {
 		return nil, code.BadConfig.Errorf("neither genesis nor the roster lists a gateway; get a newer roster")
 	}
-	l.restore()
+	if options.Roster != nil {
+		l.verifier.PinTo(options.Roster.Pin)
+	}
+	l.checkpoint = openCheckpoint(options.Checkpoint, l.verifier)
 	return l, nil
 }
 
-// Close releases the Ledger's connections. Its calls should have returned.
+// Close releases the Ledger's connections, and waits for its checkpoint to be written. Its calls should have returned.
 func (l *Ledger) Close() {
 	for _, g := range l.gateways {
 		g.api.Close()
 	}
+	l.checkpoint.flush()
 }
 
 // Genesis returns the document that the ledger was founded with.

@@ -3,60 +3,62 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
-	"os"
+	"strconv"
 	"sync"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
 )
 
-// follow learns every committee that g knows. Calls that need it at the same
-// time, as all do at a handover, share one fetch.
+// follow learns the latest committee that g knows, which must not be older than the pin.
 func (l *Ledger) follow(ctx context.Context, g *gateway, as *api.Credential) error {
-	done := g.following.DoChan("", func() (any, error) {
-		defer l.checkpoint()
-		for {
-			more, err := l.followOnce(context.WithoutCancel(ctx), g, as)
-			if err != nil || !more {
-				return nil, err
-			}
+	err := l.fetchCommittee(ctx, g, as, 0)
+	if err == nil {
+		l.followed.Store(true)
+	}
+	return err
+}
+
+// fetchCommittee learns the committee of an epoch from g, or its latest if the epoch is 0.
+// Calls that need one at the same time, as all do at a handover, share one fetch.
+func (l *Ledger) fetchCommittee(ctx context.Context, g *gateway, as *api.Credential, epoch uint64) error {
+	done := g.following.DoChan(strconv.FormatUint(epoch, 10), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+		defer cancel()
+		defer l.checkpoint.update()
+		if _, err := l.verifier.Committee(epoch); err == nil && epoch > 0 {
+			return nil, nil // a fetch ended just before this one began
 		}
+		data, err := g.api.Committee(ctx, as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: l.verifier.Latest().Epoch})
+		if err != nil {
+			return nil, code.Unavailable.Errorf("asking for a committee: %v", err)
+		}
+		return nil, l.learn(epoch, data)
 	})
 	select {
 	case result := <-done:
-		if result.Err == nil {
-			l.followed.Store(true)
-		}
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (l *Ledger) followOnce(ctx context.Context, g *gateway, as *api.Credential) (more bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	from := l.verifier.Latest().Epoch
-	response, err := g.api.Successions(ctx, as, from)
-	if err != nil {
-		return false, code.Unavailable.Errorf("asking who sits: %v", err)
-	}
-	for i, data := range response.Successions {
-		s := new(ledger.Succession)
-		if wire.Unmarshal(data, s) != nil || s.Header.Epoch != from+uint64(i) || l.verifier.Extend(s) != nil {
-			return false, code.BadBlock.Errorf("a forged successor to epoch %d", from+uint64(i))
+// learn checks a gateway's answer to fetchCommittee.
+func (l *Ledger) learn(epoch uint64, data []byte) error {
+	if epoch > 0 {
+		c, err := l.verifier.Learn(data)
+		if err == nil && c.Epoch != epoch {
+			return code.BadCommittee.Errorf("the committee of epoch %d came in place of that of epoch %d", c.Epoch, epoch)
 		}
-		if err := l.verifier.Supported(); err != nil {
-			return false, err
-		}
+		return err
 	}
-	return len(response.Successions) > 0 && l.verifier.Latest().Epoch < response.Epoch, nil
+	if len(data) == 0 {
+		return nil
+	}
+	_, err := l.verifier.Advance(data)
+	return err
 }
 
 // met reports whether some gateway has named a committee that takes trades.
@@ -69,10 +71,14 @@ func (l *Ledger) meet(ctx context.Context, g *gateway, as *api.Credential) error
 			return err
 		}
 	}
-	if l.verifier.Latest().Epoch == 0 {
-		return code.Unavailable.Errorf("the founders are still making the vault key")
+	pinned := l.verifier.Pin().Epoch
+	switch {
+	case l.verifier.Latest().Epoch > 0:
+		return l.verifier.Supported()
+	case pinned > 0:
+		return code.StaleCommittee.Errorf("the gateway knows no committee as late as the pinned one, of epoch %d", pinned)
 	}
-	return l.verifier.Supported()
+	return code.Unavailable.Errorf("the founders are still making the vault key")
 }
 
 // moveOn returns errAgain if a committee after that of epoch sits by now, and
@@ -87,16 +93,18 @@ func (l *Ledger) moveOn(ctx context.Context, g *gateway, as *api.Credential, epo
 	return err
 }
 
-// knowing runs a check, and once more if it needed a committee that g can supply.
+// knowing runs a check, and again whenever it needed a committee that g could supply.
 func (l *Ledger) knowing(ctx context.Context, g *gateway, as *api.Credential, check func() error) error {
-	err := check()
-	if _, ok := errors.AsType[*ledger.UnknownEpochError](err); !ok {
-		return err
+	for {
+		err := check()
+		unknown, ok := errors.AsType[*ledger.UnknownEpochError](err)
+		if !ok {
+			return err
+		}
+		if err := l.fetchCommittee(ctx, g, as, unknown.Epoch); err != nil {
+			return err
+		}
 	}
-	if err := l.follow(ctx, g, as); err != nil {
-		return err
-	}
-	return check()
 }
 
 // splitting builds an epoch's tables once, for whoever needs them first.
@@ -128,57 +136,5 @@ func (l *Ledger) splitter() (*Splitter, error) {
 			}
 			return &Splitter{splitter}, nil
 		})})
-	}
-}
-
-// A checkpoint is the successions from genesis on. Its file ends in its digest.
-type checkpoint struct {
-	ledger      digest.Hash
-	successions []*ledger.Succession
-}
-
-func (p *checkpoint) Code(c *wire.Codec) {
-	c.Version(1)
-	p.ledger.Code(c)
-	wire.Each(c, &p.successions, math.MaxInt32, func(s **ledger.Succession) {
-		if c.Decoding() {
-			*s = new(ledger.Succession)
-		}
-		(*s).Code(c)
-	})
-}
-
-// restore loads the checkpoint. One that is missing, damaged or of another ledger
-// only costs the time to verify the committees again.
-func (l *Ledger) restore() {
-	data, err := os.ReadFile(l.options.Checkpoint)
-	end := len(data) - len(digest.Hash{})
-	if err != nil || end < 0 || digest.Sum(digest.Checkpoint, data[:end]) != digest.Hash(data[end:]) {
-		return
-	}
-	var p checkpoint
-	if wire.Unmarshal(data[:end], &p) != nil || p.ledger != l.verifier.Ledger() {
-		return
-	}
-	for _, s := range p.successions {
-		l.verifier.Restore(s)
-	}
-	l.checkpointed = len(p.successions)
-}
-
-// checkpoint saves any new committees. Failing to is no reason to fail a trade.
-func (l *Ledger) checkpoint() {
-	if l.options.Checkpoint == "" {
-		return
-	}
-	l.saving.Lock()
-	defer l.saving.Unlock()
-	p := checkpoint{l.verifier.Ledger(), l.verifier.Successions(0)}
-	if len(p.successions) > l.checkpointed {
-		data := wire.Marshal(&p)
-		sum := digest.Sum(digest.Checkpoint, data)
-		if disk.ReplacePlain(l.options.Checkpoint, append(data, sum[:]...)) == nil {
-			l.checkpointed = len(p.successions)
-		}
 	}
 }

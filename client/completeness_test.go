@@ -123,7 +123,7 @@ func TestAGatewayCannotOutrunTheClientsOwnWork(t *testing.T) {
 		s.Handover()
 	}
 	drafts, _ := s.Trade(5, 300)
-	s.good.set(vice{sequence: func(*api.SuccessionsResponse) { time.Sleep(2 * patience) }})
+	s.good.set(vice{committee: func(*api.CommitteeResponse) { time.Sleep(2 * patience) }})
 	for _, excuse := range []error{code.Unconfirmed, code.UnknownID} {
 		s.bad.set(vice{
 			blocks:  func(r *api.BlocksResponse) { r.Blocks = nil },

@@ -167,7 +167,7 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 // faulty reports whether err suggests that another gateway would do better.
 func faulty(err error) bool {
 	switch code.Of(err) {
-	case code.Unavailable, code.Internal, code.BadReceipt, code.BadBlock, code.BadBatch:
+	case code.Unavailable, code.Internal, code.BadReceipt, code.BadBlock, code.BadBatch, code.BadCommittee, code.StaleCommittee:
 		return true
 	}
 	return false
@@ -370,6 +370,11 @@ func (r *race) excuse() error {
 	c := code.Unavailable
 	if r.duty == saving && !slices.ContainsFunc(r.lanes, func(l lane) bool { return !errors.Is(l.err, code.Throttled) }) {
 		c = code.Throttled
+	}
+	for _, refusal := range []code.Code{code.BadCommittee, code.StaleCommittee} {
+		if !slices.ContainsFunc(r.lanes, func(l lane) bool { return !errors.Is(l.err, refusal) }) {
+			c = refusal
+		}
 	}
 	var words []string
 	for i := range r.lanes {

@@ -48,17 +48,17 @@ type fake struct {
 
 // A vice is how a fake misbehaves. Each field may be nil.
 type vice struct {
-	gate     func(ctx context.Context, procedure string) error // runs before the call
-	receipt  func(honest []byte) ([]byte, error)               // runs once the trade is saved
-	blocks   func(*api.BlocksResponse)
-	answers  func(*api.ReadResponse)
-	read     func(*read.Query) *api.ReadResponse // answers in place of the dealers, unless it returns nil
-	sequence func(*api.SuccessionsResponse)
-	tip      func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
-	absence  func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
-	relays   func(*read.Query) quorum.Seats                                // the only dealers that it asks
-	registry uint64                                                        // the height that it passes off as the last
-	record   func(*ledger.RegistryRecord)
+	gate      func(ctx context.Context, procedure string) error // runs before the call
+	receipt   func(honest []byte) ([]byte, error)               // runs once the trade is saved
+	blocks    func(*api.BlocksResponse)
+	answers   func(*api.ReadResponse)
+	read      func(*read.Query) *api.ReadResponse // answers in place of the dealers, unless it returns nil
+	committee func(*api.CommitteeResponse)
+	tip       func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
+	absence   func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
+	relays    func(*read.Query) quorum.Seats                                // the only dealers that it asks
+	registry  uint64                                                        // the height that it passes off as the last
+	record    func(*ledger.RegistryRecord)
 }
 
 func newFake(t testing.TB, w *readtest.World, name string) *fake {
@@ -233,18 +233,23 @@ func (f *fake) Registry(context.Context, *api.RegistryRequest) (*api.RegistryRes
 	return &api.RegistryResponse{Proof: wire.Marshal(&proof)}, nil
 }
 
-// Successions gives two at a time.
-func (f *fake) Successions(_ context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
-	response := &api.SuccessionsResponse{Epoch: f.world.Verifier.Latest().Epoch}
-	all := f.world.Verifier.Successions(r.FromEpoch)
-	for _, s := range all[:min(len(all), 2)] {
-		response.Successions = append(response.Successions, wire.Marshal(s))
+func (f *fake) Committee(_ context.Context, r *api.CommitteeRequest) (_ *api.CommitteeResponse, err error) {
+	response := new(api.CommitteeResponse)
+	if latest := f.world.Epoch(); r.Epoch > 0 || latest > r.KnownEpoch {
+		response.Committee, err = f.world.Committee(cmp.Or(r.Epoch, latest))
 	}
-	if spoil := f.get().sequence; spoil != nil {
+	if spoil := f.get().committee; spoil != nil {
 		spoil(response)
 	}
-	return response, nil
+	return response, err
 }
+
+// forgesCommittees spoils every committee that it sends.
+var forgesCommittees = vice{committee: func(r *api.CommitteeResponse) {
+	if len(r.Committee) > 0 {
+		r.Committee[len(r.Committee)-40] ^= 1
+	}
+}}
 
 // Blocks gives three at a time, and never waits.
 func (f *fake) Blocks(_ context.Context, r *api.BlocksRequest) (*api.BlocksResponse, error) {

@@ -68,11 +68,8 @@ const confirmation = 5
 
 // ReadReceipt is Read for a caller that has the trade's receipt.
 func (m *Member) ReadReceipt(ctx context.Context, r *Receipt) (*Trade, error) {
-	if r.verified == nil || r.verifier.Ledger() != m.ledger.verifier.Ledger() {
+	if r.verified == nil || r.ledger != m.ledger.verifier.Ledger() {
 		return nil, errUnverified
-	}
-	for _, s := range r.verifier.Successions(m.ledger.verifier.Latest().Epoch) {
-		m.ledger.verifier.Restore(s) // a receipt from VerifyReceipt may know more committees
 	}
 	key, ok := m.keys.ReaderKey(&r.verified.Commitment)
 	if !ok {
@@ -105,8 +102,18 @@ func (m *Member) readThrough(ctx context.Context, g *gateway, job *read.Job, key
 	if err := l.meet(ctx, g, m.credential); err != nil {
 		return nil, err
 	}
+	// A receipt from a file may be of a later committee than any that l has met.
+	if l.verifier.Latest().Epoch < job.Epoch() {
+		if err := l.fetchCommittee(ctx, g, m.credential, job.Epoch()); err != nil {
+			return nil, err
+		}
+	}
 	epoch := l.verifier.Latest().Epoch
-	results, err := l.reader.Read(ctx, relay{m, g}, job, key, m.road)
+	var results []read.Result
+	err := l.knowing(ctx, g, m.credential, func() (err error) {
+		results, err = l.reader.Read(ctx, relay{m, g}, job, key, m.road)
+		return err
+	})
 	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
 		return nil, l.moveOn(ctx, g, m.credential, epoch, err)
 	}

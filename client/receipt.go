@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -27,20 +27,22 @@ type Receipt struct {
 	Height   uint64
 	Time     time.Time // of its block
 
+	ledger   digest.Hash
 	proof    []byte
 	verified *ledger.Receipt
-	verifier *ledger.Verifier
+	voters   interface{ Voters() *ledger.VotersProof } // shared by the receipts of an epoch
 }
 
-func newReceipt(v *ledger.Verifier, proof []byte) (*Receipt, error) {
-	r, err := v.Receipt(proof)
-	if err != nil {
-		return nil, err
-	}
+// carriedVoters is the proof of a committee that came with a receipt.
+type carriedVoters struct{ proof *ledger.VotersProof }
+
+func (c carriedVoters) Voters() *ledger.VotersProof { return c.proof }
+
+func newReceipt(v *ledger.Verifier, proof []byte, r *ledger.Receipt) *Receipt {
 	return &Receipt{
 		ID: r.ID(), Position: r.Position(), Epoch: r.Header.Epoch, Height: r.Header.Height, Time: blockTime(&r.Header),
-		proof: proof, verified: r, verifier: v,
-	}, nil
+		ledger: v.Ledger(), proof: proof, verified: r,
+	}
 }
 
 func blockTime(h *ledger.Header) time.Time { return time.UnixMilli(int64(h.TimeMs)).UTC() }
@@ -48,16 +50,22 @@ func blockTime(h *ledger.Header) time.Time { return time.UnixMilli(int64(h.TimeM
 // receiptFrom verifies what a gateway gave as the receipt of a trade.
 func (l *Ledger) receiptFrom(ctx context.Context, g *gateway, as *api.Credential, id ID, proof []byte) (r *Receipt, err error) {
 	err = l.knowing(ctx, g, as, func() error {
-		r, err = newReceipt(l.verifier, proof)
+		verified, err := l.verifier.Receipt(proof)
+		if err != nil {
+			return err
+		}
+		r = newReceipt(l.verifier, proof, verified)
+		r.voters, err = l.verifier.Committee(r.Epoch)
 		return err
 	})
-	if err == nil && r.ID != id {
+	if err != nil {
+		return nil, err
+	}
+	if r.ID != id || r.Epoch == 0 { // the founders save no trades
 		return nil, code.BadReceipt.Errorf("the receipt is for another trade")
 	}
-	if err == nil {
-		l.noteSealed(r.Height)
-	}
-	return r, err
+	l.noteSealed(r.Height)
+	return r, nil
 }
 
 // noteSealed records that a block of this height exists.
@@ -67,64 +75,96 @@ func (l *Ledger) noteSealed(height uint64) {
 	}
 }
 
-// Proof returns the receipt in the ledger's own encoding, without the committees.
+// Proof returns the receipt in the ledger's own encoding, without the proof of its committee.
 // The caller must not change it.
 func (r *Receipt) Proof() []byte { return r.proof }
 
 // receiptFile is a Receipt as JSON. All but its last two fields are for people,
 // and must agree with the proof.
 type receiptFile struct {
-	Version     int         `json:"version"`
-	Ledger      digest.Hash `json:"ledger"`
-	ID          ID          `json:"id"`
-	Position    uint64      `json:"position"`
-	Epoch       uint64      `json:"epoch"`
-	Height      uint64      `json:"height"`
-	Time        string      `json:"time"`
-	Proof       []byte      `json:"proof"`
-	Successions [][]byte    `json:"successions"` // the last names the committee of Epoch
+	Version   int         `json:"version"`
+	Ledger    digest.Hash `json:"ledger"`
+	ID        ID          `json:"id"`
+	Position  uint64      `json:"position"`
+	Epoch     uint64      `json:"epoch"`
+	Height    uint64      `json:"height"`
+	Time      string      `json:"time"`
+	Proof     []byte      `json:"proof"`
+	Committee []byte      `json:"committee"` // a ledger.VotersProof
 }
 
-func (r *Receipt) file(successions [][]byte) *receiptFile {
-	return &receiptFile{
-		Version: 1, Ledger: r.verifier.Ledger(), ID: r.ID, Position: r.Position, Epoch: r.Epoch, Height: r.Height,
-		Time: r.Time.Format(time.RFC3339Nano), Proof: r.proof, Successions: append([][]byte{}, successions...),
-	}
-}
+// receiptFileVersion is the format of a receipt in JSON, and the first byte of one in binary.
+const receiptFileVersion = 2
 
-// MarshalJSON includes every succession of committees since genesis, so that
-// VerifyReceipt needs nothing else. That grows with the ledger's age: see JSONSince.
-func (r Receipt) MarshalJSON() ([]byte, error) { return r.JSONSince(0) }
-
-// JSONSince returns a shorter JSON, for a verifier that knows the committee of
-// the given epoch: see Ledger.VerifyReceipt.
-func (r *Receipt) JSONSince(epoch uint64) ([]byte, error) {
+// MarshalJSON includes the proof of the receipt's committee, so that VerifyReceipt needs
+// nothing but genesis. At 64 dealers it takes about 30 KB, whatever the ledger's age.
+func (r Receipt) MarshalJSON() ([]byte, error) {
 	if r.verified == nil {
 		return nil, errUnverified
 	}
-	var successions [][]byte
-	end := r.verified.Header.Epoch
-	for _, s := range r.verifier.Successions(0)[min(epoch, end):end] {
-		successions = append(successions, wire.Marshal(s))
+	return json.Marshal(&receiptFile{
+		Version: receiptFileVersion, Ledger: r.ledger, ID: r.ID, Position: r.Position, Epoch: r.Epoch, Height: r.Height,
+		Time: r.Time.Format(time.RFC3339Nano), Proof: r.proof, Committee: wire.Marshal(r.voters.Voters()),
+	})
+}
+
+// MarshalBinary is MarshalJSON in three quarters of the bytes. VerifyReceipt takes either.
+func (r Receipt) MarshalBinary() ([]byte, error) {
+	if r.verified == nil {
+		return nil, errUnverified
 	}
-	return json.Marshal(r.file(successions))
+	return wire.Marshal(&binaryReceipt{wire.Marshal(r.voters.Voters()), r.proof}), nil
+}
+
+// A binaryReceipt is the two fields of a receiptFile that prove the rest.
+type binaryReceipt struct{ committee, proof []byte }
+
+func (b *binaryReceipt) Code(c *wire.Codec) {
+	c.Version(receiptFileVersion)
+	c.Bytes(&b.committee, ledger.MaxProvenCommittee)
+	c.Bytes(&b.proof, 2*ledger.MaxReceiptBytes)
 }
 
 var errUnverified = code.BadReceipt.Errorf("the receipt is unverified; get it from VerifyReceipt")
 
-// VerifyReceipt checks a receipt in JSON against genesis alone, with no network.
+// VerifyReceipt checks a receipt, in JSON or binary, against genesis alone and with no network.
+// It fails with ErrBadReceipt, or with ErrTooOld if the receipt is of a later version of the protocol.
 func VerifyReceipt(g *Genesis, data []byte) (*Receipt, error) {
 	return verifyReceipt(ledger.NewVerifier(g), data)
 }
 
-// VerifyReceipt checks a receipt in JSON with no network. It starts from the
-// committees that l knows, and is the faster way to check many.
-func (l *Ledger) VerifyReceipt(data []byte) (*Receipt, error) {
-	defer l.checkpoint()
-	return verifyReceipt(l.verifier, data)
-}
+// VerifyReceipt is the function of that name, but also refuses a receipt that contradicts
+// the committees which l knows. It is the faster way to check many.
+func (l *Ledger) VerifyReceipt(data []byte) (*Receipt, error) { return verifyReceipt(l.verifier, data) }
 
 func verifyReceipt(v *ledger.Verifier, data []byte) (*Receipt, error) {
+	if len(data) == 0 || data[0] != receiptFileVersion {
+		return verifyJSON(v, data)
+	}
+	var b binaryReceipt
+	if err := wire.Unmarshal(bytes.Clone(data), &b); err != nil {
+		return nil, code.BadReceipt.Errorf("not in the form of a receipt: %v", err)
+	}
+	return b.verify(v)
+}
+
+func (b *binaryReceipt) verify(v *ledger.Verifier) (*Receipt, error) {
+	voters := new(ledger.VotersProof)
+	if err := wire.Unmarshal(b.committee, voters); err != nil {
+		return nil, code.BadReceipt.Errorf("the proof of its committee: %v", err)
+	}
+	verified, err := v.ReceiptWith(voters, b.proof)
+	if errors.Is(err, code.BadCommittee) {
+		return nil, code.BadReceipt.Errorf("%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	r := newReceipt(v, b.proof, verified)
+	r.voters = carriedVoters{voters}
+	return r, nil
+}
+
+func verifyJSON(v *ledger.Verifier, data []byte) (*Receipt, error) {
 	var f receiptFile
 	if err := json.Unmarshal(data, &f); err != nil {
 		return nil, code.BadReceipt.Errorf("not in the form of a receipt: %v", err)
@@ -132,22 +172,11 @@ func verifyReceipt(v *ledger.Verifier, data []byte) (*Receipt, error) {
 	if f.Ledger != v.Ledger() {
 		return nil, code.BadReceipt.Errorf("the receipt is not of the ledger that this genesis founded")
 	}
-	if uint64(len(f.Successions)) > f.Epoch {
-		return nil, code.BadReceipt.Errorf("more successions than epochs")
-	}
-	for i, encoded := range f.Successions {
-		epoch := f.Epoch - uint64(len(f.Successions)-i)
-		if err := learn(v, epoch, encoded); code.Of(err) == code.TooOld {
-			return nil, err
-		} else if err != nil {
-			return nil, code.BadReceipt.Errorf("the succession to epoch %d: %v", epoch, err)
-		}
-	}
-	r, err := newReceipt(v, f.Proof)
+	r, err := (&binaryReceipt{f.Committee, f.Proof}).verify(v)
 	if err != nil {
 		return nil, err
 	}
-	proven, err := json.Marshal(r.file(f.Successions))
+	proven, err := r.MarshalJSON()
 	if err != nil {
 		return nil, err
 	}
@@ -161,24 +190,6 @@ func verifyReceipt(v *ledger.Verifier, data []byte) (*Receipt, error) {
 		}
 	}
 	return r, nil
-}
-
-// learn verifies the succession that closes an epoch, unless v has these very bytes.
-func learn(v *ledger.Verifier, epoch uint64, encoded []byte) error {
-	if known := v.Successions(epoch); len(known) > 0 && bytes.Equal(wire.Marshal(known[0]), encoded) {
-		return nil
-	}
-	if _, err := v.Committee(epoch); err != nil {
-		return err
-	}
-	s := new(ledger.Succession)
-	if err := wire.Unmarshal(encoded, s); err != nil {
-		return err
-	}
-	if s.Header.Epoch != epoch {
-		return fmt.Errorf("it closes epoch %d", s.Header.Epoch)
-	}
-	return v.Extend(s)
 }
 
 // fieldsOf takes a valid JSON object. It keeps every value of a repeated name,

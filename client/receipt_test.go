@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"tidewater.example/sealed/client"
@@ -15,7 +13,7 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// savedInEpoch3 returns a receipt that carries three successions.
+// savedInEpoch3 returns a receipt whose proof has a certificate and two steps.
 func savedInEpoch3(t testing.TB) (*site, *client.Receipt, []byte) {
 	s := newSite(t, 4)
 	s.Handover()
@@ -80,42 +78,21 @@ func TestAnyTamperingFails(t *testing.T) {
 		proof[i] ^= 0x80
 		refused("a changed byte of the proof", with("proof", base64.StdEncoding.EncodeToString(proof)))
 	}
-	chain := fields["successions"].([]any)
 	refused("an extra field", with("amount", 1e6))
-	refused("a gap in the chain", with("successions", []any{chain[0], chain[2]}))
-	refused("a chain that stops short", with("successions", chain[:2]))
+	previous, _ := s.Verifier.Committee(2)
+	refused("the committee before", with("committee", wire.Marshal(previous.Voters())))
+	binary, _ := r.MarshalBinary()
+	if got, err := s.ledger.VerifyReceipt(binary); err != nil || got.ID != r.ID {
+		t.Fatalf("in binary: %v", err)
+	}
+	for i := range binary {
+		refused("a receipt that is cut short", binary[:i])
+		changed := bytes.Clone(binary)
+		changed[i] ^= 0x10
+		refused("a changed byte in binary", changed)
+	}
 	refused("a second spelling", append(bytes.TrimSuffix(with("position", 99), []byte("}")), `,"Position":1}`...))
 	refused("a field twice", append([]byte(`{"position":99,`), data[1:]...))
-}
-
-func TestCheckpoint(t *testing.T) {
-	s, r, _ := savedInEpoch3(t)
-	short, err := r.JSONSince(3)
-	if err != nil {
-		t.Fatal(err)
-	}
-	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
-	if _, err := s.connect(t, o).VerifyReceipt(short); !errors.Is(err, client.ErrBadReceipt) {
-		t.Fatalf("with no checkpoint: %v", err)
-	}
-	submit(t, s.connect(t, o).Member(readtest.Author))
-	if _, err := s.connect(t, o).VerifyReceipt(short); err != nil {
-		t.Fatalf("with a checkpoint: %v", err)
-	}
-	submit(t, newSite(t, 4).connect(t, client.Options{Checkpoint: o.Checkpoint}).Member(readtest.Author))
-
-	// A damaged one is passed over, and replaced.
-	submit(t, s.connect(t, o).Member(readtest.Author))
-	data, _ := os.ReadFile(o.Checkpoint)
-	data[len(data)-50] ^= 1
-	os.WriteFile(o.Checkpoint, data, 0o600)
-	if _, err := s.connect(t, o).VerifyReceipt(short); !errors.Is(err, client.ErrBadReceipt) {
-		t.Fatalf("with a damaged checkpoint: %v", err)
-	}
-	submit(t, s.connect(t, o).Member(readtest.Author))
-	if _, err := s.connect(t, o).VerifyReceipt(short); err != nil {
-		t.Fatalf("with a mended checkpoint: %v", err)
-	}
 }
 
 func FuzzReceipt(f *testing.F) {

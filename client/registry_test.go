@@ -39,7 +39,7 @@ func TestAGatewayCannotForgeOrRollBackTheGrants(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	l.verifier.Restore(chain.Blocks[len(chain.Blocks)-1].Succession())
+	l.verifier = chain.Verifier()
 
 	_, key := chain.Member.GrantKey()
 	enact := func(act ledger.Act) ledger.RegistryProof {

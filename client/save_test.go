@@ -25,8 +25,8 @@ const (
 	ample = time.Minute
 	brief = 20 * patience
 
-	submits     = api.GatewayServiceSubmitProcedure
-	successions = api.GatewayServiceSuccessionsProcedure
+	submits    = api.GatewayServiceSubmitProcedure
+	committees = api.GatewayServiceCommitteeProcedure
 )
 
 var (
@@ -90,22 +90,18 @@ func TestABadGatewayCostsOnlyTime(t *testing.T) {
 	s := newSite(t, 4)
 	other := submit(t, s.as(readtest.Author)).Proof()
 	vices := map[string]vice{
-		"hangs":           hung,
-		"loses receipts":  {receipt: func([]byte) ([]byte, error) { return nil, code.Unavailable.Errorf("lost") }},
-		"another receipt": {receipt: func([]byte) ([]byte, error) { return other, nil }},
-		"forges receipts": {receipt: func(r []byte) ([]byte, error) { r[len(r)/2] ^= 1; return r, nil }},
-		"forges committees": {sequence: func(r *api.SuccessionsResponse) {
-			for _, s := range r.Successions {
-				s[len(s)-40] ^= 1
-			}
-		}},
-		"promises committees": {sequence: func(r *api.SuccessionsResponse) { r.Successions, r.Epoch = nil, 99 }},
-		"asks for an hour":    refusing(code.Overloaded.After(time.Hour, "later")),
+		"hangs":                hung,
+		"loses receipts":       {receipt: func([]byte) ([]byte, error) { return nil, code.Unavailable.Errorf("lost") }},
+		"another receipt":      {receipt: func([]byte) ([]byte, error) { return other, nil }},
+		"forges receipts":      {receipt: func(r []byte) ([]byte, error) { r[len(r)/2] ^= 1; return r, nil }},
+		"forges committees":    forgesCommittees,
+		"withholds committees": {committee: func(r *api.CommitteeResponse) { r.Committee = nil }},
+		"asks for an hour":     refusing(code.Overloaded.After(time.Hour, "later")),
 	}
 	for _, c := range []code.Code{code.BadShare, code.Malformed, code.UnknownMember, code.UnknownID, code.Throttled,
 		code.StaleEpoch, code.NotAuthorized, code.Unconfirmed, code.MalformedTrade, "unheard_of"} {
 		vices["says "+string(c)] = vice{gate: func(_ context.Context, procedure string) error {
-			if procedure == successions {
+			if procedure == committees {
 				return nil
 			}
 			return c.Errorf("no")
@@ -285,10 +281,10 @@ func TestHandoversGoUnnoticed(t *testing.T) {
 
 	// The fetch is held until every trade has been sent, so that all need it.
 	const trades = 40
-	sent, fetched := s.bad.count(submits), s.bad.count(successions)
+	sent, fetched := s.bad.count(submits), s.bad.count(committees)
 	s.good.set(hung)
 	s.bad.set(vice{gate: func(_ context.Context, procedure string) error {
-		for procedure == successions && s.bad.count(submits) < sent+trades {
+		for procedure == committees && s.bad.count(submits) < sent+trades {
 			time.Sleep(time.Millisecond)
 		}
 		return nil
@@ -302,7 +298,7 @@ func TestHandoversGoUnnoticed(t *testing.T) {
 		})
 	}
 	all.Wait()
-	if got := s.bad.count(successions) - fetched; got > trades/4 {
+	if got := s.bad.count(committees) - fetched; got > trades/4 {
 		t.Errorf("%d fetches of committees for %d trades", got, trades)
 	}
 

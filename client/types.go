@@ -70,6 +70,8 @@ const (
 	ErrUnknownMember   = code.UnknownMember   // not on the roster
 	ErrBadShare        = code.BadShare        // a share fails its commitment
 	ErrBadReceipt      = code.BadReceipt      // a receipt does not prove what it says
+	ErrBadCommittee    = code.BadCommittee    // the proof of a committee is forged, or contradicts the pin
+	ErrStaleCommittee  = code.StaleCommittee  // the gateways know only committees older than the pin
 	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
 	ErrMalformedTrade  = code.MalformedTrade  // saved, but junk, or hidden from its counterparty
 	ErrGrantExtended   = code.GrantExtended   // a new grant covers a position that Settle has gone past

@@ -410,26 +410,23 @@ func TestTypeScriptFailsOver(t *testing.T) {
 			other, _ := s.Trade(1, 10)
 			return vice{receipt: func([]byte) ([]byte, error) { return s.Receipt(other[0].ID()) }}
 		},
-		"forges committees": func(*site) vice {
-			return vice{sequence: func(r *api.SuccessionsResponse) {
-				for _, s := range r.Successions {
-					s[len(s)-10] ^= 1
-				}
-			}}
-		},
+		"forges committees": func(*site) vice { return forgesCommittees },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, ts := scripted(t, 4)
 			s.bad.set(v(s))
 			alone := code.Unavailable
-			if name == "denies all" {
+			switch name {
+			case "denies all":
 				alone = code.UnknownMember
+			case "forges committees":
+				alone = code.BadCommittee
 			}
 			ts.expect(alone, request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body, TimeoutMs: brief.Milliseconds()})
 
-			before := s.bad.count(successions)
+			before := s.bad.count(committees)
 			s.good.set(vice{gate: func(context.Context, string) error { // so that the bad one has its turn
-				if s.bad.count(successions) == before {
+				if s.bad.count(committees) == before {
 					return code.Unavailable.Errorf("after you")
 				}
 				return nil
@@ -480,7 +477,7 @@ func TestTypeScriptPinsTheGatewaysKey(t *testing.T) {
 	s, ts := scripted(t, 4)
 	s.bad.Key = sign.NewKey().Public()
 	got := ts.expect(code.Unavailable, request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", TimeoutMs: brief.Milliseconds()})
-	if s.bad.count(successions) > 0 || !bytes.Contains([]byte(got.Message), []byte("does not hold the gateway's key")) {
+	if s.bad.count(committees) > 0 || !bytes.Contains([]byte(got.Message), []byte("does not hold the gateway's key")) {
 		t.Errorf("spoke to an impostor: %s", got.Message)
 	}
 }

@@ -151,7 +151,7 @@ func withQuorum[T any](ctx context.Context, m *Member, attempt func(context.Cont
 // proveTip returns a header after which no block was sealed when it was called.
 func (m *Member) proveTip(ctx context.Context, g *gateway) (*ledger.Header, error) {
 	l, challenge := m.ledger, attest.NewChallenge()
-	known := max(l.highest.Load(), l.verifier.Latest().First-1)
+	known := max(l.highest.Load(), l.verifier.Pin().First-1)
 	call, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	data, err := g.api.Tip(call, m.credential, challenge[:])
@@ -197,7 +197,7 @@ func (m *Member) blocksFrom(ctx context.Context, g *gateway, request *api.Blocks
 		return nil, err
 	}
 	l := m.ledger
-	defer l.checkpoint()
+	defer l.checkpoint.update()
 	var blocks []*block
 	for _, sent := range response.Blocks {
 		b := &block{Block: new(ledger.Block)}

@@ -177,9 +177,9 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A console kept the unknown fields in a gateway's status for five minutes | an independent review of 55a26c1 | [memory](memory.md) | `TestAClientKeepsNoUnknownFields` |
 | A decoy with a batch's header made the batch free of its gateway's quota | an independent review of 55a26c1 | [memory](memory.md) | `TestADecoyDoesNotMakeItsBatchFree` |
 | One gateway and stalling liars kept voters from a manifest, which halted ordering or let only the liars' blocks pass | an independent review | [stalls](stalls.md#a-withheld-manifest) | `TestWithheldManifestsDoNotHaltOrdering`, `TestALiarsBlockDoesNotStallItsCommit` |
-| A block or a succession kept alive the whole reply that it came in, which one liar could pad until gateways died | an independent review of 55a26c1 | [memory](memory.md) | `TestABlockKeepsNoPaddingAlive`, `TestASuccessionKeepsNoPaddingAlive` |
+| A block or a succession kept alive the whole reply that it came in, which one liar could pad until gateways died | an independent review of 55a26c1 | [memory](memory.md) | `TestABlockKeepsNoPaddingAlive`, `TestACommitteeKeepsNoPaddingAlive` |
 | Liars in a row stalled every attempt at a repair, so that the next committee never voted | an independent review | [stalls](stalls.md#a-stalled-repair) | `TestStalledRepairsDoNotKeepADealerFromVoting` |
-| Eight addresses with no token shut a gateway's look-ups, reads and successions | an independent review of 55a26c1 | [memory](memory.md) | `TestStrangersTakeNoPlacesFromMembers`, `TestSuccessionsAreChargedTheirSize` |
+| Eight addresses with no token shut a gateway's look-ups, reads and successions | an independent review of 55a26c1 | [memory](memory.md) | `TestStrangersTakeNoPlacesFromMembers`, `TestACommitteeIsChargedItsSize` |
 | One member slowed everyone's trades by asking for old blocks | an independent review of 55a26c1 | [memory](memory.md) | `TestOneMemberHasFewFetchesWithTheDealers` |
 | One very full block stopped every stream through a distant gateway | an independent review | [stalls](stalls.md#a-full-block) | `TestAStreamPassesTheFullestBlockThroughADistantGateway` |
 | `sealed log` and `sealed audit` gave up when other strangers displaced their link | the check on separate machines | [vm-check](vm-check.md) | `TestAWalkOutlastsADisplacedLink` |

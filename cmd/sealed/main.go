@@ -18,14 +18,16 @@ type commands struct {
 	Settle settleCommand  `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
 	Member memberCommands `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
 
-	Verify   verifyCommand   `cmd:"" group:"Anyone" help:"Check a receipt, with no network."`
-	Log      logCommand      `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
-	Audit    auditCommand    `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
-	Evidence evidenceCommand `cmd:"" group:"Anyone" help:"Check and print the proof that a dealer signed twice."`
-	Status   statusCommand   `cmd:"" group:"Anyone" help:"Say how the ledger, a node or a gateway stands."`
-	Console  consoleCommand  `cmd:"" group:"Anyone" help:"Show the ledger's health in a browser."`
-	Share    shareCommands   `cmd:"" group:"Anyone" help:"Split a trade, or check a share."`
-	Risk     riskCommand     `cmd:"" group:"Anyone" help:"Print the chance of drawing a bad committee."`
+	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt, with no network."`
+	Log       logCommand       `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
+	Audit     auditCommand     `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
+	Handovers handoversCommand `cmd:"" group:"Anyone" help:"Check and print every committee from genesis on, each by the seal of the one before."`
+	Committee committeeCommand `cmd:"" group:"Anyone" help:"Fetch one committee with its proof from genesis."`
+	Evidence  evidenceCommand  `cmd:"" group:"Anyone" help:"Check and print the proof that a dealer signed twice."`
+	Status    statusCommand    `cmd:"" group:"Anyone" help:"Say how the ledger, a node or a gateway stands."`
+	Console   consoleCommand   `cmd:"" group:"Anyone" help:"Show the ledger's health in a browser."`
+	Share     shareCommands    `cmd:"" group:"Anyone" help:"Split a trade, or check a share."`
+	Risk      riskCommand      `cmd:"" group:"Anyone" help:"Print the chance of drawing a bad committee."`
 
 	Node     nodeCommand      `cmd:"" group:"Operators" help:"Run a ledger node."`
 	Gateway  gatewayCommand   `cmd:"" group:"Operators" help:"Run a gateway."`

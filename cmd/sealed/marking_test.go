@@ -34,8 +34,9 @@ type marker struct {
 	first   atomic.Pointer[api.ReadRequest] // the first query after the bait
 }
 
-func (m *marker) Successions(ctx context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
-	return m.gateway.Successions(ctx, m.member, r.FromEpoch)
+func (m *marker) Committee(ctx context.Context, r *api.CommitteeRequest) (*api.CommitteeResponse, error) {
+	committee, err := m.gateway.Committee(ctx, m.member, r)
+	return &api.CommitteeResponse{Committee: committee}, err
 }
 
 func (m *marker) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {

@@ -67,6 +67,9 @@ func (f proposeFlags) propose(ctx context.Context, act authority.Act, fill func(
 			if inForce := s.Header.Roster; act.NeedsRoster() && inForce.Number != 0 && (roster == nil || roster.Ref() != inForce) {
 				return code.StaleRoster.Errorf("--roster: %s is not roster %d, which is in force; get that one, or apply the proposal that made it again", f.Roster, inForce.Number)
 			}
+			if act.NeedsRoster() && s.Committee.Epoch > 0 {
+				p.Pin = s.Committee.Encode()
+			}
 			p.Decree, registry = s.Registry.Decrees+1, &s.Registry.Registry
 			if dated := time.UnixMilli(int64(s.Header.TimeMs)); dated.After(now.Add(time.Minute)) {
 				now = dated

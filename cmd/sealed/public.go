@@ -2,30 +2,36 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/audit"
 	"tidewater.example/sealed/internal/cli"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/status"
 )
 
-// maxReceipt is generous: a receipt proves every committee since genesis.
-const maxReceipt = 1 << 30
+// maxReceipt is generous: a receipt in JSON takes about 30 KB.
+const maxReceipt = 1 << 20
 
 type genesisFlag struct {
-	Genesis string `required:"" placeholder:"FILE" help:"The ledger's genesis file."`
+	Genesis string   `required:"" placeholder:"FILE" help:"The ledger's genesis file."`
+	Seed    []string `placeholder:"ADDRESS" env:"SEALED_SEEDS" help:"A running node to start from, if those of genesis have been replaced. It is not trusted."`
 }
 
 func (f genesisFlag) observe(do func(*status.Observer) error) error {
-	o, err := status.Observe(f.Genesis)
+	o, err := status.Observe(f.Genesis, f.Seed...)
 	if err != nil {
 		return err
 	}
@@ -34,7 +40,7 @@ func (f genesisFlag) observe(do func(*status.Observer) error) error {
 }
 
 type verifyCommand struct {
-	genesisFlag
+	Genesis string `required:"" placeholder:"FILE" help:"The ledger's genesis file."`
 	Receipt string `arg:"" help:"The receipt's file, or - for standard input."`
 }
 
@@ -118,6 +124,50 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+type committeeCommand struct {
+	genesisFlag
+	Epoch uint64 `help:"The committee's epoch. The default is the one that sits."`
+	Out   string `placeholder:"FILE" help:"Save it with its proof: for sealed evidence, or as a profile's checkpoint, to pin that member."`
+}
+
+func (c *committeeCommand) Run(ctx context.Context) error {
+	return c.observe(func(o *status.Observer) error {
+		s, err := o.SettledSurvey(ctx)
+		if err == nil && c.Epoch == 0 {
+			err = s.Unconfirmed()
+		}
+		if err != nil {
+			return err
+		}
+		epoch := cmp.Or(c.Epoch, s.Committee.Epoch)
+		if epoch == 0 || epoch > s.Committee.Epoch {
+			return code.Unavailable.Errorf("no such committee is proven yet: the latest is of epoch %d", s.Committee.Epoch)
+		}
+		found, err := o.Committee(ctx, epoch)
+		if err != nil {
+			return err
+		}
+		if c.Out != "" {
+			if err := disk.ReplacePlain(c.Out, found.Encode()); err != nil {
+				return err
+			}
+		}
+		return printCommittee(found)
+	})
+}
+
+func printCommittee(c *ledger.ProvenCommittee) error {
+	seated := time.UnixMilli(int64(c.Proof.Last().Header.TimeMs)).UTC()
+	_, err := fmt.Printf("epoch %d, round %d, from block %d, seated %s, hash %v\n", c.Epoch, c.Round, c.First, seated.Format(time.RFC3339), c.Hash())
+	return err
+}
+
+type handoversCommand struct{ nodeFlags }
+
+func (c *handoversCommand) Run(ctx context.Context) error {
+	return c.observe(func(o *status.Observer) error { return audit.Handovers(ctx, o.At(c.Node), o.Genesis, printCommittee) })
 }
 
 type statusCommand struct {

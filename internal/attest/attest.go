@@ -18,7 +18,6 @@ import (
 	"crypto/rand"
 
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/merkle"
@@ -78,8 +77,8 @@ func (c *TipClaim) Valid(ledger digest.Hash, epoch uint64, key sign.PublicKey, c
 
 // sitting returns the committee of an epoch, unless v knows that it has left. Its honest
 // dealers sign nothing more by then, but a verifier need not count on their keys being gone.
-func sitting(v *ledger.Verifier, epoch uint64) (*committee.Committee, error) {
-	if epoch < v.Latest().Epoch {
+func sitting(v *ledger.Verifier, epoch uint64) (*ledger.ProvenCommittee, error) {
+	if epoch < v.Pin().Epoch {
 		return nil, code.Unavailable.Errorf("the proof is by the dealers of epoch %d, who have left", epoch)
 	}
 	return v.Committee(epoch)
@@ -94,7 +93,7 @@ type TipProof struct {
 }
 
 // Verify checks the proof against the caller's own challenge. It returns a
-// ledger.UnknownEpochError if v must first learn of more committees.
+// ledger.UnknownEpochError if v must first learn a committee.
 func (p *TipProof) Verify(v *ledger.Verifier, challenge digest.Hash) error {
 	dealers, err := sitting(v, p.Epoch)
 	if err != nil {
@@ -140,7 +139,7 @@ type AbsenceProof struct {
 }
 
 // Verify checks the proof against the caller's own question. It returns a
-// ledger.UnknownEpochError if v must first learn of more committees.
+// ledger.UnknownEpochError if v must first learn a committee.
 func (p *AbsenceProof) Verify(v *ledger.Verifier, id share.ID, challenge digest.Hash) error {
 	dealers, err := sitting(v, p.Epoch)
 	if err != nil {

@@ -118,7 +118,7 @@ func confirm(ctx context.Context, o *status.Observer, d *ledger.Decree, s *statu
 	}
 	outcome := &Outcome{Height: height, Survey: s}
 	for began := time.Now(); ; {
-		answered, have := o.DealersAt(ctx, s.Committee, height)
+		answered, have := o.DealersAt(ctx, s.Committee.Committee, height)
 		outcome.Informed = max(outcome.Informed, have)
 		if have == answered || time.Since(began) > stragglerGrace || !follow.Sleep(ctx, pollInterval) {
 			return outcome, nil

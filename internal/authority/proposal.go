@@ -53,6 +53,10 @@ type Proposal struct {
 	Expires time.Time         `json:"expires,omitzero"` // when the decree lapses, unless it is ordered
 	Roster  uint64            `json:"roster,omitzero"`  // the number of the roster that it makes, if any
 
+	// Pin is the committee, with its proof, to which that roster pins the members. Without
+	// it the roster keeps the pin of the one before.
+	Pin []byte `json:"pin,omitempty"`
+
 	// Each act uses a few of these.
 	Cards    []member.SignedCard `json:"cards,omitempty"`
 	Names    []string            `json:"names,omitempty"`
@@ -129,6 +133,7 @@ type Plan struct {
 	proposal *Proposal
 	genesis  *genesis.Genesis
 	before   *member.Roster
+	pinned   *ledger.ProvenCommittee // or nil
 }
 
 // Plan checks p as far as can be done with no network. The roster is the one in
@@ -172,6 +177,9 @@ func (plan *Plan) workOut() (err error) {
 	}
 	if p.Act.NeedsRoster() {
 		plan.Roster, err = p.amend(plan.genesis, plan.before)
+	}
+	if err == nil && len(p.Pin) > 0 {
+		err = plan.movePin()
 	}
 	if err == nil && plan.Decree != nil && plan.Roster != nil {
 		plan.Decree.Roster = plan.Roster.Ref()

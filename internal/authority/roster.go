@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 )
 
@@ -20,7 +21,7 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	}
 	r := &member.Roster{
 		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways,
-		Endorsements: p.RosterEndorsements,
+		Pin: before.Pin, Endorsements: p.RosterEndorsements,
 	}
 	if before.Number > 0 {
 		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())
@@ -46,6 +47,22 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 		}
 	}
 	return r, nil
+}
+
+// movePin pins the new roster to the proposal's committee. Each holder checks its proof, as
+// a member with the old roster would, because a false pin would stop every member from trading.
+func (plan *Plan) movePin() (err error) {
+	if plan.Roster == nil {
+		return errors.New("pin: this act makes no roster; propose again")
+	}
+	v := ledger.NewVerifier(plan.genesis)
+	v.PinTo(plan.Roster.Pin)
+	plan.pinned, err = v.Advance(plan.proposal.Pin)
+	if err != nil {
+		return fmt.Errorf("pin: %w; propose again", err)
+	}
+	plan.Roster.Pin = new(v.Pin())
+	return nil
 }
 
 // admit adds cards to r. This is the one place where their proofs are checked.

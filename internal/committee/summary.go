@@ -1,6 +1,8 @@
 package committee
 
 import (
+	"encoding/hex"
+
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/sign"
@@ -45,6 +47,18 @@ func digestVotingKeys(keys []sign.PublicKey) digest.Hash {
 
 // Hash is how a closing block names the committee.
 func (s *Summary) Hash() digest.Hash { return digest.Of(digest.Committee, s) }
+
+// MarshalText returns the summary's encoding in hexadecimal.
+func (s Summary) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, wire.Marshal(&s)), nil }
+
+// UnmarshalText reverses MarshalText.
+func (s *Summary) UnmarshalText(text []byte) error {
+	data, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	return wire.Unmarshal(data, s)
+}
 
 func (s *Summary) Code(c *wire.Codec) {
 	c.U32(&s.Version)

@@ -27,6 +27,8 @@ type Process struct {
 	Listen   string `toml:"listen" comment:"The host:port to listen on. Others dial the address that the ledger lists for this key."`
 	Monitor  string `toml:"monitor,omitempty" comment:"The host:port of /metrics, /healthz and /readyz, and of /debug/pprof for callers on this machine. Optional."`
 	LogLevel string `toml:"log_level,omitempty" comment:"debug, info, warn or error. Logs go to standard error, as JSON lines. Optional."`
+
+	Seeds []string `toml:"seeds,omitempty" comment:"The host:port of a few running nodes, to start from if the nodes of genesis have been replaced. They are not trusted. Optional."`
 }
 
 // Node is the file of a ledger node.

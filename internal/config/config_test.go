@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -27,7 +28,7 @@ func TestPathsCountFromTheFile(t *testing.T) {
 	}
 	got, err := LoadNode(path)
 	want := Node{Process{Genesis: filepath.Join(dir, "../genesis.json"), Key: filepath.Join(dir, "key"), Listen: ":1"}, sign.PublicKey{1}, "/data", filepath.Join(dir, "founding.key"), 0, 0, 0}
-	if err != nil || *got != want {
+	if err != nil || !reflect.DeepEqual(*got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -208,8 +208,8 @@ func (s *sight) seat(dealer node) seat {
 // changes leaves out the founding, which hands nothing over.
 func (s *sight) changes() []change {
 	changes := []change{}
-	for i := len(s.successions) - 1; i > 0 && len(changes) < keptChanges; i-- {
-		before, after := &s.successions[i-1].Next, &s.successions[i].Next
+	for i := 1; i < len(s.committees); i++ {
+		before, after := s.committees[i], s.committees[i-1]
 		var changed, without quorum.Seats
 		for seat := range after.Seats {
 			if after.Seats[seat].Key != before.Seats[seat].Key {
@@ -219,7 +219,7 @@ func (s *sight) changes() []change {
 				without.Add(seat)
 			}
 		}
-		changes = append(changes, change{s.successions[i].Header.TimeMs, after.Round, after.Round == before.Round, list(changed), list(without)})
+		changes = append(changes, change{after.Proof.Last().Header.TimeMs, after.Round, after.Round == before.Round, list(changed), list(without)})
 	}
 	return changes
 }

@@ -30,7 +30,7 @@ type sight struct {
 	ledger  digest.Hash
 
 	// Proven.
-	successions    []*ledger.Succession
+	committees     []*ledger.ProvenCommittee // the latest few, newest first and with no gap; never the founders
 	sitting        *committee.Committee
 	registry       *genesis.Registry
 	decrees        uint64
@@ -84,12 +84,24 @@ func (s *sight) nodes() (nodes []placedNode) {
 	return nodes
 }
 
-// learn takes every succession since genesis, and reports whether any is new.
-func (s *sight) learn(successions []*ledger.Succession) bool {
-	if len(successions) <= len(s.successions) {
+// lacking returns the next epoch, going back, whose committee the list of changes needs, or 0.
+func (s *sight) lacking() uint64 {
+	if len(s.committees) == 0 || len(s.committees) > keptChanges {
+		return 0
+	}
+	return s.committees[len(s.committees)-1].Epoch - 1
+}
+
+// learn takes the latest committee, and reports whether it is new.
+func (s *sight) learn(latest *ledger.ProvenCommittee) bool {
+	if latest.Epoch <= s.sitting.Epoch {
 		return false
 	}
-	s.successions, s.sitting = successions, &successions[len(successions)-1].Next
+	kept := s.committees[:min(len(s.committees), keptChanges)]
+	if latest.Epoch != s.sitting.Epoch+1 {
+		kept = nil
+	}
+	s.committees, s.sitting = slices.Insert(slices.Clone(kept), 0, latest), latest.Committee
 	s.progress.Phase, s.progress.Winners = handover.Idle, nil
 	return true
 }

@@ -83,7 +83,7 @@ func (w *watch) survey(ctx context.Context) (changed bool) {
 	began, pause := time.Now(), searchPause
 	survey, err := w.observer.Survey(ctx)
 	w.with(func(s *sight) {
-		changed = s.learn(w.observer.Successions()) // even a survey that fails may prove a committee
+		changed = s.learn(w.observer.Latest()) // even a survey that fails may prove a committee
 		if err == nil && s.hearSurvey(survey, began) {
 			changed = true
 		}
@@ -92,9 +92,30 @@ func (w *watch) survey(ctx context.Context) (changed bool) {
 		}
 	})
 	if !changed {
+		if err == nil {
+			w.fillCommittees(ctx)
+		}
 		follow.Sleep(ctx, pause)
 	}
 	return changed
+}
+
+// fillCommittees fetches the earlier committees that the list of changes lacks.
+func (w *watch) fillCommittees(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, searchPause)
+	defer cancel()
+	for {
+		var epoch uint64
+		w.with(func(s *sight) { epoch = s.lacking() })
+		if epoch == 0 {
+			return
+		}
+		c, err := w.observer.Committee(ctx, epoch)
+		if err != nil {
+			return
+		}
+		w.with(func(s *sight) { s.committees = append(s.committees, c) })
+	}
 }
 
 func (w *watch) askNode(ctx context.Context, node committee.Node, dealer bool) {

@@ -63,7 +63,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
-			Dir: c.Dir, FS: o.FS,
+			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
@@ -104,7 +104,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
 			Genesis: p.genesis, Key: key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
-			Sockets: o.Sockets, Service: o.Service, Browsers: browsers,
+			Sockets: o.Sockets, Service: o.Service, Browsers: browsers, Seeds: c.Seeds,
 		})
 	})
 }

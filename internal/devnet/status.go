@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // A Role is what a process does in the present round.
@@ -93,33 +95,20 @@ func (c *Cluster) Committee(ctx context.Context) *committee.Committee {
 }
 
 func (c *Cluster) committeeFrom(ctx context.Context, nodes []Process) *committee.Committee {
-	known := new(committee.Committee)
-	if data, err := os.ReadFile(c.path("committee")); err != nil || wire.Unmarshal(data, known) != nil {
-		known = c.Genesis.Founders()
+	v := ledger.NewVerifier(c.Genesis)
+	if data, err := os.ReadFile(c.path("committee")); err == nil {
+		_, _ = v.Advance(data) // only a cache
 	}
-	ledger, latest := c.Genesis.ID(), known
-	for _, proven := range ask(ctx, nodes, func(ctx context.Context, p Process) *committee.Committee {
-		for last := known; ; {
-			successions, _ := c.Remote(p).Successions(ctx, last.Epoch)
-			for i := range successions {
-				if successions[i].Verify(ledger, last) != nil {
-					return last
-				}
-				last = &successions[i].Next
-			}
-			if len(successions) == 0 {
-				return last
-			}
-		}
-	}) {
-		if proven.Epoch > latest.Epoch {
-			latest = proven
-		}
+	known := v.Latest()
+	ask(ctx, nodes, func(ctx context.Context, p Process) error {
+		_, err := follow.Latest(ctx, c.Remote(p), v)
+		return err
+	})
+	latest := v.LatestProven()
+	if latest.Committee != known {
+		_ = disk.ReplacePlain(c.path("committee"), latest.Encode())
 	}
-	if latest != known {
-		_ = os.WriteFile(c.path("committee"), wire.Marshal(latest), 0o644) // only a cache
-	}
-	return latest
+	return latest.Committee
 }
 
 // Statuses returns each node's own account, or nil for one that gives none.

@@ -212,8 +212,11 @@ func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *led
 	v := ledger.NewVerifier(c.Genesis)
 	err = follow.Ask(ctx, follow.Search{Sources: follow.Shuffled(sources), Width: 2, Hedge: pollInterval / 4},
 		func(ctx context.Context, from remote.Node) (*ledger.RegistryRecord, error) {
-			record, _, err := follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
-			return record, err
+			proof, err := follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
+			if err != nil {
+				return nil, err
+			}
+			return &proof.Record, nil
 		},
 		func(_ remote.Node, record *ledger.RegistryRecord, err error) (useful, enough bool) {
 			if err != nil || record.Decrees < decrees {

@@ -133,7 +133,6 @@ const (
 	Roster      Label = "sealed/1/roster"
 	Query       Label = "sealed/1/query"
 	AnswerKey   Label = "sealed/1/answer-key"
-	Checkpoint  Label = "sealed/1/checkpoint"
 	OutboxName  Label = "sealed/1/outbox-name"
 	OutboxTrade Label = "sealed/1/outbox-trade"
 	OutboxSlip  Label = "sealed/1/outbox-slip"
@@ -148,6 +147,7 @@ const (
 
 // Keys of caches, which never leave memory.
 const (
+	CheckedProof       Label = "sealed/1/checked-proof"
 	CheckedSeal        Label = "sealed/1/checked-seal"
 	CheckedCertificate Label = "sealed/1/checked-certificate"
 )

@@ -10,7 +10,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
@@ -53,8 +55,7 @@ const paddedBlocks = 16
 func followPadders(t *testing.T, pad func(ledger.Block) []ledger.Block) (kept []*ledger.Block, log string) {
 	n := &padders{Ledger: ledgertest.New(t, 4), pad: pad}
 	n.signers = n.Signers()
-	v := ledger.NewVerifier(n.Genesis)
-	v.Restore(n.Blocks[len(n.Blocks)-1].Succession())
+	v := n.Verifier()
 	n.tip = len(n.Blocks) + 1
 	for range paddedBlocks {
 		n.Add(ledger.Proposal{})
@@ -64,7 +65,7 @@ func followPadders(t *testing.T, pad func(ledger.Block) []ledger.Block) (kept []
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.NewTextHandler(&logged, nil)), follow.Follower{
-			Block:    func(b *ledger.Block) { kept = append(kept, b) },
+			Block:    func(b *ledger.Block, _ *committee.Committee) { kept = append(kept, b) },
 			CaughtUp: func() {},
 		})
 	})
@@ -103,15 +104,18 @@ func TestBlocksThatWereNotAskedForAreRefusedAndTheirSenderNamed(t *testing.T) {
 	}
 }
 
-// A verifier keeps each succession for ever.
-func TestASuccessionKeepsNoPaddingAlive(t *testing.T) {
+// A committee outlives the message that it came in.
+func TestACommitteeKeepsNoPaddingAlive(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	page := []ledger.Succession{*l.Blocks[len(l.Blocks)-1].Succession(), {}}
+	message := append(l.Proven(1).Encode(), make([]byte, 1<<20)...)
+	padding := weak.Make(&message[len(message)-1])
 	v := ledger.NewVerifier(l.Genesis)
-	if err := v.Extend(&page[0]); err != nil {
+	if _, err := v.Learn(message[:len(message)-1<<20]); err != nil {
 		t.Fatal(err)
 	}
-	if v.Successions(0)[0] == &page[0] {
-		t.Error("the verifier points into the page that the succession came in")
+	runtime.GC()
+	if padding.Value() != nil {
+		t.Error("the verifier points into the message that the committee came in")
 	}
+	runtime.KeepAlive(v)
 }

@@ -8,26 +8,23 @@ import (
 	"tidewater.example/sealed/internal/remote"
 )
 
-// Registry gets the registry from one node, which it does not trust, and proves
-// it against the verified header h. Nodes keep only their latest registry, so if
-// a decree has changed it since h, Registry verifies the node's later header and
-// proves it against that. It returns the header that it used, never one below h.
-func Registry(ctx context.Context, from remote.Node, v *ledger.Verifier, h *ledger.Header, r remote.RegistryRequest) (*ledger.RegistryRecord, *ledger.Header, error) {
+// Registry gets the registry as of the block of h or a later one, from one node which it does not
+// trust. Nodes keep only their latest registry, so it comes with a sealed header of its own. That
+// header is below h only if both name the same registry.
+func Registry(ctx context.Context, from remote.Node, v *ledger.Verifier, h *ledger.Header, r remote.RegistryRequest) (*ledger.RegistryProof, error) {
 	wait, cancel := context.WithTimeout(ctx, askTimeout)
-	reply, err := from.Registry(wait, r)
-	cancel()
-	if err != nil {
-		return nil, nil, err
+	defer cancel()
+	proof, err := from.Registry(wait, r)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.Pools && len(proof.Record.Pools) == 0:
+		return nil, code.Malformed.Errorf("%s left the pools out of the registry", from.Name)
+	case proof.Header.Height < h.Height && proof.Header.Registry != h.Registry:
+		return nil, code.Unavailable.Errorf("%s has not reached block %d", from.Name, h.Height)
 	}
-	if r.Pools && len(reply.Record.Pools) == 0 {
-		return nil, nil, code.Malformed.Errorf("%s left the pools out of the registry", from.Name)
+	if err := Checking(ctx, from, v, func() error { return v.Header(&proof.Header, &proof.Seal) }); err != nil {
+		return nil, err
 	}
-	if err := Learn(ctx, from, v, reply.Header.Epoch); err != nil {
-		return nil, nil, err
-	}
-	at, err := v.Registry(reply, h)
-	if err != nil {
-		return nil, nil, err
-	}
-	return &reply.Record, at, nil
+	return proof, proof.Record.Verify(&proof.Header)
 }

@@ -29,19 +29,19 @@ const (
 
 // A Follower is told of the order by Tail, one call at a time.
 type Follower struct {
-	// Block gets verified blocks in rising order. By then the verifier knows the
-	// committee that the block may name. Each block is the successor of the last,
-	// unless Tail had fallen far behind and has jumped to the tip.
-	Block func(*ledger.Block)
+	// Block gets verified blocks in rising order, each with the committee that sealed it.
+	// By then the verifier has learned the committee that the block may name. Each block is
+	// the successor of the last, unless Tail had fallen far behind and has jumped to the tip.
+	Block func(b *ledger.Block, sealedBy *committee.Committee)
 	// CaughtUp is called once, when Block has had a tip that was shown to be recent.
 	CaughtUp func()
 }
 
 // Tail follows the order from its tip until ctx ends. It is for those who keep no
 // history. While too few dealers answer to show that a tip is recent, it follows
-// from the highest block that any node proves, and keeps asking.
-func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, f Follower) {
-	t := &tail{network: network, genesis: g, verifier: v, log: log, Follower: f}
+// from the highest block that any node proves, and keeps asking. Seeds are as for FindTip.
+func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, f Follower, seeds ...string) {
+	t := &tail{network: network, genesis: g, seeds: seeds, verifier: v, log: log, Follower: f}
 	pause := retryPause
 	for !t.locate(ctx) {
 		if !Sleep(ctx, 2*retryPause) {
@@ -71,6 +71,7 @@ type tail struct {
 	Follower
 	network  peer.Network
 	genesis  *genesis.Genesis
+	seeds    []string
 	verifier *ledger.Verifier
 	log      *slog.Logger
 
@@ -83,7 +84,7 @@ type tail struct {
 
 // locate finds the tip, and jumps to it unless it is near.
 func (t *tail) locate(ctx context.Context) (found bool) {
-	tip, err := FindTip(ctx, t.network, t.genesis, t.verifier)
+	tip, err := FindTip(ctx, t.network, t.genesis, t.verifier, t.seeds...)
 	if err != nil {
 		return false
 	}
@@ -124,7 +125,7 @@ func (t *tail) poll(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		// The dealers that we know of may all have gone while we were cut off.
 		sitting := t.verifier.Latest()
-		from := remote.At(t.network, pick(sitting, t.genesis, failures%8 == 7))
+		from := t.pick(sitting, failures%8 == 7)
 		for losses := 0; losses < tailLosses; losses++ {
 			wait, cancel := context.WithTimeout(ctx, 2*tailWait)
 			asked := t.next()
@@ -136,7 +137,7 @@ func (t *tail) poll(ctx context.Context) {
 				}
 				break
 			}
-			fresh, err := t.take(asked, reply)
+			fresh, err := t.take(ctx, from, asked, reply)
 			if err != nil {
 				t.log.Warn("refused a block", "sender", from.Name, "error", err)
 				Sleep(ctx, retryPause/4)
@@ -155,22 +156,31 @@ func (t *tail) poll(ctx context.Context) {
 func (t *tail) scout(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*tailWait)
 	defer cancel()
-	from := remote.At(t.network, pick(t.verifier.Latest(), t.genesis, false))
+	from := t.pick(t.verifier.Latest(), false)
 	asked := t.next()
 	reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: asked})
 	if err != nil {
 		return
 	}
-	if _, err := t.take(asked, reply); err != nil {
+	if _, err := t.take(ctx, from, asked, reply); err != nil {
 		t.log.Warn("refused a block", "sender", from.Name, "error", err)
 	}
 }
 
 // take passes on the new blocks of a reply to a request for the height asked.
-func (t *tail) take(asked uint64, reply *remote.BlocksReply) (fresh bool, err error) {
+func (t *tail) take(ctx context.Context, from remote.Node, asked uint64, reply *remote.BlocksReply) (fresh bool, err error) {
 	if err := reply.CheckHeights(asked); err != nil {
 		return false, err
 	}
+	err = Checking(ctx, from, t.verifier, func() error {
+		some, err := t.pass(reply)
+		fresh = fresh || some
+		return err
+	})
+	return fresh, err
+}
+
+func (t *tail) pass(reply *remote.BlocksReply) (fresh bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.farAhead = t.farAhead || reply.Tip > t.height+jumpDistance
@@ -182,20 +192,29 @@ func (t *tail) take(asked uint64, reply *remote.BlocksReply) (fresh bool, err er
 		if t.verifier.Supported() != nil {
 			break // the block cannot be judged, and the follower is about to stop
 		}
+		sealedBy, err := t.verifier.Committee(b.Header.Epoch)
+		if err != nil {
+			return fresh, err
+		}
 		if err := t.verifier.Block(b); err != nil {
 			return fresh, err
 		}
 		t.height, fresh = b.Header.Height, true
-		t.Block(wire.Clone(b))
+		t.Block(wire.Clone(b), sealedBy.Committee)
 		t.noteCaughtUp()
 	}
 	return fresh, nil
 }
 
-func pick(c *committee.Committee, g *genesis.Genesis, anyNode bool) committee.Node {
+// pick returns a dealer of c at random, or else any seed or node of genesis.
+func (t *tail) pick(c *committee.Committee, anyNode bool) remote.Node {
 	seat := random.Shared.IntN(len(c.Seats))
-	if pool := g.Pools[seat]; anyNode {
-		return pool[random.Shared.IntN(len(pool))]
+	pool := t.genesis.Pools[seat]
+	switch {
+	case !anyNode:
+		return remote.At(t.network, c.Seats[seat].Node)
+	case len(t.seeds) > 0 && random.Shared.IntN(2) == 0:
+		return Shuffled(remote.Seeds(t.network, t.seeds))[0]
 	}
-	return c.Seats[seat].Node
+	return remote.At(t.network, pool[random.Shared.IntN(len(pool))])
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
@@ -102,8 +103,7 @@ func (n *trap) drip(from uint64) []byte {
 func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
 	n := &trap{Ledger: ledgertest.New(t, 4)}
 	n.signers = n.Signers()
-	v := ledger.NewVerifier(n.Genesis)
-	v.Restore(n.Blocks[len(n.Blocks)-1].Succession())
+	v := n.Verifier()
 	n.first = n.Add(ledger.Proposal{}).Header.Height
 	const blocks = 1500
 	for range blocks {
@@ -118,7 +118,7 @@ func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
 		n.began = time.Now()
 		following.Go(func() {
 			follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.DiscardHandler), follow.Follower{
-				Block:    func(b *ledger.Block) { seen.Store(b.Header.Height) },
+				Block:    func(b *ledger.Block, _ *committee.Committee) { seen.Store(b.Header.Height) },
 				CaughtUp: func() {},
 			})
 		})

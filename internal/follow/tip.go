@@ -19,11 +19,12 @@ const (
 	// standbyDelay is how long the known dealers have to answer before every other
 	// node is asked whether they still sit.
 	standbyDelay = time.Second
-	learnHedge   = 300 * time.Millisecond
-	pageTimeout  = 2 * askTimeout
-	// shortPages is how many nodes must have sent less than a full page of successions
-	// before it is worth asking the latest committee whether there are more.
-	shortPages = 3
+
+	// A search challenges each later committee that it learns of. One honest answer brings the
+	// sitting one, but quicker liars can serve the true proofs of old ones, an epoch at a time.
+	// So each challenge waits repollPause longer than the last, and there are at most maxRepolls.
+	repollPause = 100 * time.Millisecond
+	maxRepolls  = 8
 )
 
 // A Tip is the highest block header that any node has proven.
@@ -38,39 +39,74 @@ type Tip struct {
 	Attested int
 }
 
-// FindTip finds the ledger's tip, and teaches v the committees up to it. It fails
-// only if no block at all can be proven, or with code.TooOld.
-func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier) (*Tip, error) {
-	for {
-		if err := v.Supported(); err != nil {
-			return nil, err
+// FindTip finds the ledger's tip, and teaches v the committee that sits after it. It asks the
+// latest dealers that v knows and the seeds, which are addresses, and then the other nodes of
+// genesis. It fails only if no block at all can be proven, or with code.TooOld.
+func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, seeds ...string) (*Tip, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := newTipPoll(v, attest.NewChallenge())
+	p.ask(ctx, append(remote.Dealers(network, p.sitting), remote.Seeds(network, seeds)...))
+	others, widen := standbys(network, g, p.sitting), time.After(standbyDelay)
+	var repoll <-chan time.Time // set while a later committee is yet to be asked
+	for repolls := 0; !p.proven() && ctx.Err() == nil && v.Supported() == nil; {
+		if p.waiting == 0 && repoll == nil {
+			if others == nil {
+				break
+			}
+			p.ask(ctx, others)
+			others = nil
 		}
-		sitting := v.Latest()
-		p := newTipPoll(v, sitting, attest.NewChallenge())
-		p.run(ctx, remote.Dealers(network, sitting), standbys(network, g, sitting))
-		if !p.proven() && v.Latest() != sitting && ctx.Err() == nil {
-			learnAll(ctx, network, v, p.ahead)
+		select {
+		case reply := <-p.replies:
+			p.take(reply)
+		case <-repoll:
+			repoll = nil
+			p.ask(ctx, remote.Dealers(network, p.sitting))
+		case <-widen:
+			p.ask(ctx, others)
+			others = nil
+		case <-ctx.Done():
+		}
+		if v.Latest() == p.sitting {
 			continue
 		}
-		if p.highest == nil {
-			return nil, code.Unavailable.Errorf("no node has proven any block")
+		p.seat(v.LatestProven())
+		if repoll == nil && repolls < maxRepolls {
+			repoll = time.After(time.Duration(repolls) * repollPause)
+			repolls++
 		}
-		return &Tip{Header: p.highest.Header, Recent: p.proven(), Attested: len(p.claims)}, nil
 	}
+	if err := v.Supported(); err != nil {
+		return nil, err
+	}
+	if p.highest == nil {
+		return nil, code.Unavailable.Errorf("no node has proven any block")
+	}
+	return &Tip{Header: p.highest.Header, Recent: p.proven(), Attested: len(p.claims)}, nil
 }
 
-// ProveTip asks the dealers of a committee for a proof of the tip that a third
+// ProveTip asks the latest dealers that v knows for a proof of the tip that a third
 // party can check. The caller fills in its Inclusion.
-func ProveTip(ctx context.Context, network peer.Network, v *ledger.Verifier, sitting *committee.Committee, challenge digest.Hash) (*attest.TipProof, error) {
-	p := newTipPoll(v, sitting, challenge)
-	p.run(ctx, remote.Dealers(network, sitting), nil)
-	if !p.proven() {
-		return nil, code.Unconfirmed.Errorf("%d dealers say where the ledger ends, and it takes %d to rule out a later block", len(p.claims), sitting.Size().Quorum())
+func ProveTip(ctx context.Context, network peer.Network, v *ledger.Verifier, challenge digest.Hash) (*attest.TipProof, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := newTipPoll(v, challenge)
+	p.ask(ctx, remote.Dealers(network, p.sitting))
+	for p.waiting > 0 && !p.proven() && v.Latest() == p.sitting && ctx.Err() == nil {
+		select {
+		case reply := <-p.replies:
+			p.take(reply)
+		case <-ctx.Done():
+		}
 	}
-	return &attest.TipProof{Tip: *p.highest, Epoch: sitting.Epoch, Claims: p.claims}, nil
+	if !p.proven() {
+		return nil, code.Unconfirmed.Errorf("%d dealers say where the ledger ends, and it takes %d to rule out a later block", len(p.claims), p.sitting.Size().Quorum())
+	}
+	return &attest.TipProof{Tip: *p.highest, Epoch: p.sitting.Epoch, Claims: p.claims}, nil
 }
 
-// standbys returns the nodes of genesis that are not dealers of c.
+// standbys returns the nodes of genesis that are not dealers of c, or nil if there are none.
 func standbys(network peer.Network, g *genesis.Genesis, c *committee.Committee) (nodes []remote.Node) {
 	for _, pool := range g.Pools {
 		for _, node := range pool {
@@ -82,78 +118,63 @@ func standbys(network peer.Network, g *genesis.Genesis, c *committee.Committee) 
 	return nodes
 }
 
-// A tipPoll puts one challenge to one committee.
+// A tipPoll puts one challenge to nodes, and gathers the claims of the latest committee.
 type tipPoll struct {
 	verifier  *ledger.Verifier
-	sitting   *committee.Committee
 	challenge digest.Hash
+	replies   chan *remote.TipReply // nil for a node that gave none
+	waiting   int                   // replies that are yet to be taken
 
+	sitting *committee.Committee
 	highest *ledger.SealedHeader
 	claims  []attest.TipClaim // valid, of distinct seats, and none above highest
-	ahead   []remote.Node     // the node, if any, that proved the epoch closed
 }
 
-func newTipPoll(v *ledger.Verifier, sitting *committee.Committee, challenge digest.Hash) *tipPoll {
-	p := &tipPoll{verifier: v, sitting: sitting, challenge: challenge}
-	if sitting.Epoch > 0 {
-		closing := v.Successions(sitting.Epoch - 1)[0]
+func newTipPoll(v *ledger.Verifier, challenge digest.Hash) *tipPoll {
+	p := &tipPoll{verifier: v, challenge: challenge, replies: make(chan *remote.TipReply)}
+	p.seat(v.LatestProven())
+	return p
+}
+
+// seat starts the count again for a later committee. Questions that were put earlier stay
+// open, because a slow and honest node may yet prove a committee that is later still.
+func (p *tipPoll) seat(c *ledger.ProvenCommittee) {
+	p.sitting, p.claims = c.Committee, nil
+	if c.Proof != nil {
+		closing := c.Proof.Last()
 		p.highest = &ledger.SealedHeader{Header: closing.Header, Seal: closing.Seal}
 	}
-	return p
 }
 
 func (p *tipPoll) proven() bool {
 	return p.highest != nil && len(p.claims) >= p.sitting.Size().Quorum()
 }
 
-// run asks the dealers, and if they give no proof, the others. It ends when the tip
-// is proven, the epoch is proven closed, or every node has answered or timed out.
-func (p *tipPoll) run(ctx context.Context, dealers, others []remote.Node) {
-	type answer struct {
-		from  remote.Node
-		reply *remote.TipReply // nil if it gave none
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers, waiting := make(chan answer, len(dealers)+len(others)), 0
-	ask := func(nodes []remote.Node) {
-		waiting += len(nodes)
-		for _, from := range nodes {
-			go func() {
-				ctx, cancel := context.WithTimeout(ctx, askTimeout)
-				defer cancel()
-				reply, _ := from.Tip(ctx, remote.TipRequest{Epoch: p.sitting.Epoch, Challenge: p.challenge})
-				answers <- answer{from, reply}
-			}()
-		}
-	}
-	ask(dealers)
-	widen := time.After(standbyDelay)
-	for waiting > 0 && !p.proven() && p.ahead == nil {
-		late := false
-		select {
-		case a := <-answers:
-			waiting--
-			if a.reply != nil {
-				p.take(a.from, a.reply)
+// ask sends the challenge to nodes, and teaches the verifier any later committee that they prove.
+func (p *tipPoll) ask(ctx context.Context, nodes []remote.Node) {
+	request := remote.TipRequest{Epoch: p.sitting.Epoch, Challenge: p.challenge}
+	p.waiting += len(nodes)
+	for _, from := range nodes {
+		go func() {
+			call, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			reply, err := from.Tip(call, request)
+			if err == nil && len(reply.Later) > 0 && ctx.Err() == nil {
+				_, _ = p.verifier.Advance(reply.Later) // a false or stale proof changes nothing
 			}
-		case <-widen:
-			late = true
-		}
-		if (late || waiting == 0) && !p.proven() && p.ahead == nil {
-			ask(others)
-			others = nil
-		}
+			select {
+			case p.replies <- reply:
+			case <-ctx.Done():
+			}
+		}()
 	}
 }
 
 // take keeps what a reply proves. A claim counts by its signature alone, and only
 // beside a sealed header of its height, so that a liar cannot set the tip out of reach.
-func (p *tipPoll) take(from remote.Node, reply *remote.TipReply) {
-	if s := reply.Closed; s != nil {
-		if s.Header.Epoch == p.sitting.Epoch && p.verifier.Extend(s) == nil {
-			p.highest, p.claims, p.ahead = &ledger.SealedHeader{Header: s.Header, Seal: s.Seal}, nil, []remote.Node{from}
-		}
+func (p *tipPoll) take(reply *remote.TipReply) {
+	p.waiting--
+	if reply == nil {
 		return
 	}
 	if tip := reply.Tip; tip != nil && tip.Header.Height > p.height() && p.verifier.Header(&tip.Header, &tip.Seal) == nil {
@@ -174,62 +195,4 @@ func (p *tipPoll) height() uint64 {
 		return 0
 	}
 	return p.highest.Header.Height
-}
-
-// learnAll teaches v committees for as long as they come in full pages, fetching
-// each page once. It stays with the node that sent the last one, and otherwise
-// turns to the dealers of the latest committee at random.
-func learnAll(ctx context.Context, network peer.Network, v *ledger.Verifier, preferred []remote.Node) {
-	for full := true; full; {
-		full = false
-		known, short := v.Latest(), 0
-		search := Search{Sources: append(preferred, Shuffled(remote.Dealers(network, known))...), Width: 1, Hedge: learnHedge, BackOff: true}
-		// A failure leaves the rest to the caller's next poll.
-		page, cancel := context.WithTimeout(ctx, pageTimeout)
-		_ = Ask(page, search, func(ctx context.Context, from remote.Node) ([]ledger.Succession, error) {
-			return from.Successions(ctx, v.Latest().Epoch)
-		}, func(from remote.Node, page []ledger.Succession, err error) (useful, enough bool) {
-			if err != nil || extend(v, page) != nil {
-				return false, false
-			}
-			if v.Latest().Epoch >= known.Epoch+remote.MaxSuccessions {
-				full, preferred = true, []remote.Node{from}
-			}
-			short++
-			return false, full || short == shortPages
-		})
-		cancel()
-	}
-}
-
-// extend teaches v the successions of a page that it does not know yet.
-func extend(v *ledger.Verifier, page []ledger.Succession) error {
-	for i := range page {
-		if page[i].Header.Epoch < v.Latest().Epoch {
-			continue
-		}
-		if err := v.Extend(&page[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Learn teaches v the committees up to an epoch's, from one node.
-func Learn(ctx context.Context, from remote.Node, v *ledger.Verifier, epoch uint64) error {
-	for known := v.Latest().Epoch; known < epoch; known = v.Latest().Epoch {
-		wait, cancel := context.WithTimeout(ctx, askTimeout)
-		page, err := from.Successions(wait, known)
-		cancel()
-		if err != nil {
-			return err
-		}
-		if err := extend(v, page); err != nil {
-			return err
-		}
-		if v.Latest().Epoch == known {
-			return code.Unavailable.Errorf("%s cannot prove who followed epoch %d", from.Name, known)
-		}
-	}
-	return nil
 }

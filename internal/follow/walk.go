@@ -39,7 +39,7 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 			return err
 		}
 		var reply *remote.BlocksReply
-		err := persist(ctx, func() (err error) {
+		err := Persist(ctx, func() (err error) {
 			wait, cancel := context.WithTimeout(ctx, 10*askTimeout)
 			defer cancel()
 			reply, err = from.Blocks(wait, remote.BlocksRequest{Height: chain.Tip.Height + 1, Manifests: true})
@@ -57,7 +57,7 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 				return err
 			}
 			var manifests []*batch.Manifest
-			err := persist(ctx, func() (err error) {
+			err := Persist(ctx, func() (err error) {
 				// A walker is a stranger to the node, which allows it few calls at once.
 				manifests, err = Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply, 1)
 				return err
@@ -79,9 +79,9 @@ func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height 
 	return nil
 }
 
-// persist repeats a request for a short while if the node is unavailable. A node keeps few
+// Persist repeats a request for a short while if the node is unavailable. A node keeps few
 // links with strangers, so other callers can displace this one in the middle of a long walk.
-func persist(ctx context.Context, ask func() error) error {
+func Persist(ctx context.Context, ask func() error) error {
 	deadline := time.Now().Add(linkPatience)
 	for {
 		err := ask()

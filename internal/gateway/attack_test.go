@@ -90,6 +90,6 @@ func TestAStrangerCannotKeepMembersFromNewCommittees(t *testing.T) {
 	if <-full.Done(); context.Cause(full) != context.Canceled {
 		t.Fatal(context.Cause(full))
 	}
-	_, err := r.client.Successions(r.ctx, nil, 0)
+	_, err := r.client.Committee(r.ctx, nil, new(api.CommitteeRequest))
 	r.must(err)
 }

@@ -26,24 +26,6 @@ const (
 	manifestsAtOnce = 8
 )
 
-// Successions implements api.GatewayServiceHandler.
-func (g *gateway) Successions(ctx context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
-	if _, err := g.epochFor(ctx, 0); err != nil {
-		return nil, err
-	}
-	known := g.verifier.Successions(r.FromEpoch)
-	response := &api.SuccessionsResponse{Epoch: g.verifier.Latest().Epoch}
-	size := 0
-	for _, s := range known[:min(len(known), remote.MaxSuccessions)] {
-		encoded := wire.Marshal(s)
-		response.Successions, size = append(response.Successions, encoded), size+len(encoded)
-	}
-	if err := holdAnswer(ctx, size); err != nil {
-		return nil, err
-	}
-	return response, nil
-}
-
 // Blocks implements api.GatewayServiceHandler.
 func (g *gateway) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.BlocksResponse, error) {
 	height, position := r.GetHeight(), r.GetPosition()
@@ -187,7 +169,7 @@ func (g *gateway) fetchPage(ctx context.Context, height, position uint64, limit 
 			if h := &b.Header; next != h.Height && (next != 0 || position < h.First || position >= h.End()) {
 				return p, code.BadBlock.Errorf("block %d was not asked for", h.Height)
 			}
-			if err := g.verifier.Block(b); err != nil {
+			if err := follow.Checking(ctx, from, g.verifier, func() error { return g.verifier.Block(b) }); err != nil {
 				return p, err
 			}
 			manifests, err := follow.Manifests(ctx, from, g.verifier.Scope(b.Header.Epoch), b, reply, manifestsAtOnce)

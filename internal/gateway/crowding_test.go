@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -33,14 +34,14 @@ func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 	}
 	// A token that proves nothing does no harm, and earns nothing.
 	outsiders := token(rigMembers)
-	r.must(enter(api.GatewayServiceSuccessionsProcedure, outsiders, 0))
+	r.must(enter(api.GatewayServiceCommitteeProcedure, outsiders, 0))
 	for address := range 32 {
-		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceSuccessionsProcedure, api.GatewayServiceStatusProcedure} {
+		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceCommitteeProcedure, api.GatewayServiceStatusProcedure} {
 			for enter(procedure, "", address) == nil {
 			}
 		}
 	}
-	r.must(enter(api.GatewayServiceSuccessionsProcedure, outsiders, 99))
+	r.must(enter(api.GatewayServiceCommitteeProcedure, outsiders, 99))
 	if taken := d.anonymous.Taken(); d.questions.Taken() != 0 || taken > strangerPlaces || taken < strangerPlaces*9/10 {
 		t.Fatalf("strangers hold %d places of their own and %d of members'", taken, d.questions.Taken())
 	}
@@ -51,24 +52,27 @@ func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 	}
 }
 
-func TestSuccessionsAreChargedTheirSize(t *testing.T) {
+// A committee is over 64 KiB only if its names and addresses are as long as they may be.
+func TestACommitteeIsChargedItsSize(t *testing.T) {
 	f := newFakeDealers(t, 64)
+	f.with(func() {
+		long, next := strings.Repeat("x", committee.MaxText), f.successor()
+		for seat := range next.Seats {
+			next.Seats[seat].Name, next.Seats[seat].Operator, next.Seats[seat].Address = long, long, long
+		}
+		f.close(next)
+	})
 	g := &gateway{verifier: ledger.NewVerifier(f.genesis), door: newDoor(nil)}
 	g.sitting.Store(new(epoch))
-	for epoch := range uint64(remote.MaxSuccessions) {
-		s := f.blocks[0].Succession()
-		s.Header.Epoch = epoch
-		g.verifier.Restore(s)
+	v, err := g.door.enter(api.Call{Procedure: api.GatewayServiceCommitteeProcedure}, time.Now())
+	if err = errors.Join(err, g.verifier.Block(&f.blocks[0]), g.verifier.Block(&f.blocks[1])); err != nil {
+		t.Fatal(err)
 	}
-	v, err := g.door.enter(api.Call{Procedure: api.GatewayServiceSuccessionsProcedure}, time.Now())
+	response, err := g.Committee(context.WithValue(t.Context(), visitKey{}, v), new(api.CommitteeRequest))
 	if err != nil {
 		t.Fatal(err)
 	}
-	response, err := g.Successions(context.WithValue(t.Context(), visitKey{}, v), &api.SuccessionsRequest{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if size := len(slices.Concat(response.Successions...)); v.room.Taken()*answerBytes < size {
+	if size := len(response.Committee); size <= answerBytes || v.room.Taken()*answerBytes < size {
 		t.Errorf("an answer of %d KiB is charged as %d KiB", size>>10, v.room.Taken()*answerBytes>>10)
 	}
 }

@@ -28,17 +28,17 @@ const (
 )
 
 // questionWeights is the places that a question takes, by what its answer may hold.
-// Reads, successions and the registry take more once the size of the answer is known.
+// Reads, committees and the registry take more once the size of the answer is known.
 var questionWeights = map[string]int{
-	api.GatewayServiceLookupProcedure:      1,
-	api.GatewayServiceTipProcedure:         1,
-	api.GatewayServiceReadProcedure:        4,
-	api.GatewayServiceBlocksProcedure:      32,
-	api.GatewayServiceSuccessionsProcedure: 1,
-	api.GatewayServiceRegistryProcedure:    1,
-	api.GatewayServiceRosterProcedure:      16,
-	api.GatewayServicePostProcedure:        16,
-	api.GatewayServiceStatusProcedure:      1,
+	api.GatewayServiceLookupProcedure:    1,
+	api.GatewayServiceTipProcedure:       1,
+	api.GatewayServiceReadProcedure:      4,
+	api.GatewayServiceBlocksProcedure:    32,
+	api.GatewayServiceCommitteeProcedure: 1,
+	api.GatewayServiceRegistryProcedure:  1,
+	api.GatewayServiceRosterProcedure:    16,
+	api.GatewayServicePostProcedure:      16,
+	api.GatewayServiceStatusProcedure:    1,
 }
 
 // An errand is a question that only dealers can answer. Each kind has a desk of
@@ -184,7 +184,7 @@ func (d *door) caller(call api.Call, now time.Time) (*account, *admission.Preemp
 }
 
 func needsNoToken(procedure string) bool {
-	return procedure == api.GatewayServiceSuccessionsProcedure || procedure == api.GatewayServicePostProcedure || procedure == api.GatewayServiceStatusProcedure
+	return procedure == api.GatewayServiceCommitteeProcedure || procedure == api.GatewayServicePostProcedure || procedure == api.GatewayServiceStatusProcedure
 }
 
 // stranger returns the account of an IPv4 address, or of an IPv6 network.
@@ -229,6 +229,11 @@ func awaitTurn(ctx context.Context, desk *admission.Desk, share *admission.Share
 	}
 	desk.GiveUp(turn)
 	return false
+}
+
+// byMember reports whether the visit in ctx is charged to a member, and not to a stranger.
+func (d *door) byMember(ctx context.Context) bool {
+	return ctx.Value(visitKey{}).(*visit).room != d.anonymous
 }
 
 // dealersBusy turns away an errand that was let in.

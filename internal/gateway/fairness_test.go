@@ -47,7 +47,7 @@ func TestStrangersCannotKeepOutStatusOrDecrees(t *testing.T) {
 				squat(d, api.Call{From: from}, api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure)
 			}
 		}
-		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure, api.GatewayServiceSuccessionsProcedure} {
+		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceStatusProcedure, api.GatewayServiceCommitteeProcedure} {
 			v, err := d.enter(api.Call{Procedure: procedure, From: honest}, time.Now())
 			if err != nil || d.anonymous.Taken() > strangerPlaces {
 				t.Fatalf("beside %d addresses, %s: %v, with %d places taken", addresses, procedure, err, d.anonymous.Taken())
@@ -103,7 +103,7 @@ func TestSixMembersCannotShutOutReads(t *testing.T) {
 	}
 	_, err := r.lookup(r.client, share.ID{1})
 	r.want(code.UnknownID, err)
-	_, err = r.client.Successions(r.ctx, r.as(0), 0)
+	_, err = r.client.Committee(r.ctx, r.as(0), new(api.CommitteeRequest))
 	r.must(err)
 }
 

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/committee/committeetest"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
@@ -50,18 +51,19 @@ type fakeDealers struct {
 	genesis   *genesis.Genesis
 	authority *sign.PrivateKey
 
-	mu        sync.Mutex
-	changed   chan struct{}
-	moods     []mood
-	chain     ledger.Chain
-	blocks    []ledger.Block
-	manifests map[batch.ID]*batch.Manifest
-	ordered   map[string]bool
-	receipts  map[share.ID][]byte
-	delivered []map[batch.ID]bool // by seat
-	posts     int
-	shed      int
-	heard     []byte // every request, end to end
+	mu         sync.Mutex
+	changed    chan struct{}
+	moods      []mood
+	chain      ledger.Chain
+	blocks     []ledger.Block
+	manifests  map[batch.ID]*batch.Manifest
+	ordered    map[string]bool
+	receipts   map[share.ID][]byte
+	delivered  []map[batch.ID]bool // by seat
+	posts      int
+	shed       int
+	committees int    // requests for one
+	heard      []byte // every request, end to end
 }
 
 func newFakeDealers(t testing.TB, n quorum.Size) *fakeDealers {
@@ -115,18 +117,32 @@ func (f *fakeDealers) set(m mood, seats ...int) {
 	})
 }
 
-func (f *fakeDealers) handOver() {
-	f.with(func() {
-		next := *f.chain.Committee
-		next.Epoch, next.Round, next.First = next.Epoch+1, next.Round+1, f.chain.Tip.Height+2
-		next.Seats = slices.Clone(next.Seats)
-		for seat := range next.Seats {
-			next.Seats[seat].Delivery = f.Delivery[seat]
-		}
-		next.Vault = slices.Repeat([]group.Encoded{f.Vault}, f.Scope.Size.Threshold())
-		next.Draw = next.Vault
-		f.seal(ledger.Body{Next: &next})
-	})
+func (f *fakeDealers) handOver() { f.with(func() { f.close(f.successor()) }) }
+
+// successor returns a committee of the same dealers. Their vault key is their chain key too.
+func (f *fakeDealers) successor() *committee.Committee {
+	next := *f.chain.Committee
+	next.Epoch, next.Round, next.First = next.Epoch+1, next.Round+1, f.chain.Tip.Height+2
+	next.Seats = slices.Clone(next.Seats)
+	for seat := range next.Seats {
+		next.Seats[seat].Delivery = f.Delivery[seat]
+	}
+	next.Vault = slices.Repeat([]group.Encoded{f.Vault}, f.Scope.Size.Threshold())
+	next.Draw = next.Vault
+	return &next
+}
+
+func (f *fakeDealers) close(next *committee.Committee) {
+	f.seal(ledger.Body{Next: next, Certificate: committeetest.Certify(f.chain.Ledger, f.chain.Committee, group.Poly{f.VaultSecret})})
+}
+
+// dealer returns one that holds every block.
+func (f *fakeDealers) dealer(seat int) remotetest.Dealer {
+	d := remotetest.Dealer{Ledger: f.chain.Ledger, Seat: seat, Key: f.Signers[seat]}
+	for i := range f.blocks {
+		d.Blocks = append(d.Blocks, &f.blocks[i])
+	}
+	return d
 }
 
 func (f *fakeDealers) seal(body ledger.Body) *ledger.Block {
@@ -225,10 +241,7 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 		}
 		return nil, code.UnknownID
 	case remote.Tip:
-		d := remotetest.Dealer{Ledger: f.chain.Ledger, Seat: seat, Key: f.Signers[seat]}
-		for i := range f.blocks {
-			d.Blocks = append(d.Blocks, &f.blocks[i])
-		}
+		d := f.dealer(seat)
 		if feels == forging {
 			d.Key = f.authority
 		}
@@ -259,14 +272,9 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 			return make([]byte, m.MaxReply), nil
 		}
 		return []byte{byte(seat)}, nil
-	case remote.Successions:
-		var list remote.SuccessionList
-		for i := range f.blocks {
-			if s := f.blocks[i].Succession(); s != nil {
-				list = append(list, *s)
-			}
-		}
-		return wire.Marshal(&list), nil
+	case remote.Committee:
+		f.committees++
+		return f.dealer(seat).Committee(request)
 	}
 	return nil, code.Unavailable
 }

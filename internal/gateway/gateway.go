@@ -23,6 +23,7 @@ import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/attest/challenges"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/genesis"
@@ -40,6 +41,7 @@ type Config struct {
 	Network peer.Network
 
 	// Optional.
+	Seeds    []string // addresses of nodes to start from, besides those of genesis
 	Browsers *Browsers
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
@@ -57,6 +59,7 @@ type gateway struct {
 	metrics     *metrics
 	posts       posts
 	nodes       listedNodes
+	committees  committees
 	challenges  *challenges.Batcher[*attest.TipProof]
 
 	sitting  atomic.Pointer[epoch] // nil until the first block has been seen
@@ -105,9 +108,9 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	g.running.Go(func() { g.challenges.Run(ctx, challengeInterval, g.proveTip) })
 	g.running.Go(func() {
 		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, follow.Follower{
-			Block:    func(b *ledger.Block) { g.onBlock(ctx, b) },
+			Block:    func(b *ledger.Block, sealedBy *committee.Committee) { g.onBlock(ctx, b, sealedBy) },
 			CaughtUp: func() { g.caughtUp.Store(true) },
-		})
+		}, c.Seeds...)
 	})
 	var service api.GatewayServiceHandler = g
 	if c.Service != nil {
@@ -117,7 +120,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 }
 
 // onBlock takes verified blocks in rising order.
-func (g *gateway) onBlock(ctx context.Context, b *ledger.Block) {
+func (g *gateway) onBlock(ctx context.Context, b *ledger.Block, sealedBy *committee.Committee) {
 	e := g.sitting.Load()
 	if e == nil {
 		defer close(g.started)
@@ -126,7 +129,6 @@ func (g *gateway) onBlock(ctx context.Context, b *ledger.Block) {
 		// The blocks that were jumped over may hold trades that are waiting here.
 		// Their members send them again, and get their receipts by a look-up.
 		skipped := e
-		sealedBy, _ := g.verifier.Committee(b.Header.Epoch) // known, since b was verified
 		e = g.open(ctx, sealedBy)
 		if skipped != nil {
 			g.Log.Warn("fell far behind, and jumped to the tip", "from", last.Header.Height, "to", b.Header.Height)

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
@@ -29,15 +29,7 @@ func (g *gateway) Registry(ctx context.Context, r *api.RegistryRequest) (*api.Re
 		least = max(least, tip.Header.Height)
 	}
 	proof, err := first(ctx, e, func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
-		proof, err := from.Registry(ctx, remote.RegistryRequest{})
-		if err != nil {
-			return nil, err
-		}
-		if proof.Header.Height < least {
-			return nil, code.Unavailable
-		}
-		_, err = g.verifier.Registry(proof, new(ledger.Header))
-		return proof, err
+		return follow.Registry(ctx, from, g.verifier, &ledger.Header{Height: least}, remote.RegistryRequest{})
 	})
 	if err != nil {
 		return nil, err

@@ -167,13 +167,11 @@ func (g *gateway) receiptFrom(ctx context.Context, from remote.Node, id share.ID
 	if err != nil {
 		return nil, err
 	}
-	r, err := g.verifier.Receipt(encoded)
-	if unknown, ok := errors.AsType[*ledger.UnknownEpochError](err); ok {
-		if follow.Learn(ctx, from, g.verifier, unknown.Epoch) != nil {
-			return nil, err
-		}
+	var r *ledger.Receipt
+	err = follow.Checking(ctx, from, g.verifier, func() (err error) {
 		r, err = g.verifier.Receipt(encoded)
-	}
+		return err
+	})
 	if err == nil && r.ID() != id {
 		err = code.BadReceipt.Errorf("the receipt is of another trade")
 	}
@@ -205,7 +203,11 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (_ *api.ReadResp
 	if q.Epoch+1 < asked.Epoch {
 		return nil, gone()
 	} else if q.Epoch < asked.Epoch {
-		asked, _ = g.verifier.Committee(q.Epoch) // known, like all before the sitting one
+		previous, err := g.pastCommittee(ctx, q.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		asked = previous.Committee
 		sources = sources[:0]
 		for seat := range (e.scope.Size.All() &^ quorum.Seats(r.Avoid)).Each() {
 			sources = append(sources, remote.At(g.Network, asked.Seats[seat].Node))

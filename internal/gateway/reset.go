@@ -23,10 +23,9 @@ func (g *gateway) postReset(ctx context.Context, reset *handover.Rekey, encoded 
 		return err
 	}
 	tip := g.recent.tip().Header // there is one, since a committee sits
-	registry, err := g.nodes.asOf(ctx, &tip, func(ctx context.Context) (provenRegistry, error) {
-		return first(ctx, e, func(ctx context.Context, from remote.Node) (p provenRegistry, err error) {
-			p.record, p.at, err = follow.Registry(ctx, from, g.verifier, &tip, remote.RegistryRequest{Pools: true})
-			return p, err
+	registry, err := g.nodes.asOf(ctx, &tip, func(ctx context.Context) (*ledger.RegistryProof, error) {
+		return first(ctx, e, func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
+			return follow.Registry(ctx, from, g.verifier, &tip, remote.RegistryRequest{Pools: true})
 		})
 	})
 	if err != nil {
@@ -46,21 +45,16 @@ func (g *gateway) postReset(ctx context.Context, reset *handover.Rekey, encoded 
 // listedNodes holds the registry with its pools, which a gateway needs only for resets. It
 // is fetched at most once for each decree, however often a stranger asks.
 type listedNodes struct {
-	latest   atomic.Pointer[provenRegistry]
+	latest   atomic.Pointer[ledger.RegistryProof]
 	fetching singleflight.Group
-}
-
-type provenRegistry struct {
-	record *ledger.RegistryRecord
-	at     *ledger.Header // that proved it
 }
 
 // asOf returns the registry as of tip or later. Callers share one fetch, and none waits for
 // it after hanging up, so a stranger cannot queue work ahead of a true reset.
-func (l *listedNodes) asOf(ctx context.Context, tip *ledger.Header, fetch func(context.Context) (provenRegistry, error)) (*ledger.RegistryRecord, error) {
+func (l *listedNodes) asOf(ctx context.Context, tip *ledger.Header, fetch func(context.Context) (*ledger.RegistryProof, error)) (*ledger.RegistryRecord, error) {
 	for {
-		if p := l.latest.Load(); p != nil && (p.at.Height >= tip.Height || p.at.Registry == tip.Registry) {
-			return p.record, nil
+		if p := l.latest.Load(); p != nil && (p.Header.Height >= tip.Height || p.Header.Registry == tip.Registry) {
+			return &p.Record, nil
 		}
 		// The fetch outlives its caller, or one who hangs up could have it repeated for ever.
 		fetched := l.fetching.DoChan("", func() (any, error) {
@@ -68,7 +62,7 @@ func (l *listedNodes) asOf(ctx context.Context, tip *ledger.Header, fetch func(c
 			defer cancel()
 			p, err := fetch(ctx)
 			if err == nil {
-				l.latest.Store(&p)
+				l.latest.Store(p)
 			}
 			return nil, err
 		})

@@ -19,13 +19,13 @@ func TestStrangersQueueNoFetchesOfTheRegistry(t *testing.T) {
 		var fetches, open atomic.Int32
 		var served atomic.Bool
 		tip := &ledger.Header{Height: 5, Registry: digest.Hash{1}}
-		fetch := func(ctx context.Context) (provenRegistry, error) {
+		fetch := func(ctx context.Context) (*ledger.RegistryProof, error) {
 			fetches.Add(1)
 			if served.Load() {
-				return provenRegistry{new(ledger.RegistryRecord), tip}, nil
+				return &ledger.RegistryProof{Header: *tip}, nil
 			}
 			<-ctx.Done()
-			return provenRegistry{}, ctx.Err()
+			return nil, ctx.Err()
 		}
 		expect := func(when string, want int32) {
 			t.Helper()

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -175,9 +176,10 @@ func (r *rig) lookup(c *api.Client, id share.ID) (uint64, error) {
 
 func (r *rig) learnCommittees() {
 	r.with(func() {
-		for i := range r.blocks {
-			if s := r.blocks[i].Succession(); s != nil {
-				r.verifier.Restore(s)
+		for epoch := r.chain.Committee.Epoch; epoch > 0; epoch-- {
+			if _, err := r.verifier.Committee(epoch); err != nil {
+				proven, _ := r.dealer(0).Committee(wire.Marshal((*remote.Epoch)(&epoch)))
+				r.verifier.Learn(proven)
 			}
 		}
 	})

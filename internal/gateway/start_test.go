@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/committee/committeetest"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/group"
@@ -30,7 +31,7 @@ import (
 
 const (
 	agedSeats      = 7
-	agedEpochs     = 200  // over three pages of successions
+	agedEpochs     = 200
 	blocksPerEpoch = 4500 // five a second for 15 minutes
 )
 
@@ -47,7 +48,7 @@ type aged struct {
 
 	height atomic.Uint64 // the true tip
 	down   atomic.Uint64 // the sitting dealers of seats below this one are out of reach
-	sent   atomic.Int64  // successions, in pages
+	sent   atomic.Int64  // committees, by honest nodes
 }
 
 func newAged(t *testing.T) *aged {
@@ -88,6 +89,7 @@ func (a *aged) block(height uint64) *ledger.Block {
 	b := &ledger.Block{Header: ledger.Header{Epoch: epoch, Height: height, First: height, Trades: 1}}
 	if height%blocksPerEpoch == 0 {
 		b.Body.Next = a.committees[epoch+1]
+		b.Body.Certificate = committeetest.Certify(a.genesis.ID(), a.committees[epoch], group.Poly{a.VaultSecret})
 		b.Header.Next = b.Body.Next.Hash()
 	}
 	b.Header.Body = digest.Of(digest.BlockBody, &b.Body)
@@ -116,16 +118,14 @@ func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 	switch m.ID { // blocks are asked for in two lanes
 	case remote.Tip.ID:
 		node.Blocks = append(node.Blocks, a.block(tip))
-		return node.Tip(request)
-	case remote.Successions.ID:
-		var page remote.SuccessionList
-		var from remote.Epoch
-		wire.Unmarshal(request, &from)
-		for epoch := int(from); epoch < len(node.Blocks) && len(page) < remote.MaxSuccessions; epoch++ {
-			page = append(page, *node.Blocks[epoch].Succession())
+		reply, err := node.Tip(request)
+		if r := new(remote.TipReply); wire.Unmarshal(reply, r) == nil && len(r.Later) > 0 {
+			a.sent.Add(1)
 		}
-		a.sent.Add(int64(len(page)))
-		return wire.Marshal(&page), nil
+		return reply, err
+	case remote.Committee.ID:
+		a.sent.Add(1)
+		return node.Committee(request)
 	case remote.Blocks.ID:
 		var r remote.BlocksRequest
 		wire.Unmarshal(request, &r)
@@ -166,9 +166,9 @@ func TestLyingStandbysCannotStartAGatewayInThePast(t *testing.T) {
 	a := newAged(t)
 	c := a.start()
 	a.readyAtTip(c)
-	// A page is asked for again only if the machine is slow to deliver it.
-	if sent := a.sent.Load(); sent > 3*agedEpochs {
-		t.Errorf("the gateway was sent %d successions, to learn %d", sent, agedEpochs)
+	// Each honest node may answer one challenge with the sitting committee.
+	if sent := a.sent.Load(); sent > int64(len(a.identities)) {
+		t.Errorf("the gateway was sent %d committees, to learn one", sent)
 	}
 
 	challenge := attest.NewChallenge()
@@ -178,7 +178,7 @@ func TestLyingStandbysCannotStartAGatewayInThePast(t *testing.T) {
 	a.must(wire.Unmarshal(data, &proof))
 	v := ledger.NewVerifier(a.genesis)
 	for _, b := range a.closings {
-		v.Restore(b.Succession())
+		a.must(v.Block(b))
 	}
 	a.must(proof.Verify(v, challenge))
 	if proof.Tip.Header.Height != a.height.Load() {

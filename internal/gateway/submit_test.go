@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -132,9 +133,10 @@ func TestAClosingEpochFailsItsUnsavedTrades(t *testing.T) {
 	for range 6 { // and that is no offence
 		r.fails(code.StaleEpoch, r.submit(r.client, 0, stale))
 	}
-	proofs, err := r.client.Successions(r.ctx, nil, 1)
-	if r.must(err); proofs.Epoch != 2 || len(proofs.Successions) != 1 {
-		t.Fatalf("got %d successions up to epoch %d", len(proofs.Successions), proofs.Epoch)
+	proven, err := r.client.Committee(r.ctx, nil, &api.CommitteeRequest{KnownEpoch: 1})
+	r.must(err)
+	if c, err := ledger.NewVerifier(r.genesis).Advance(proven); err != nil || c.Epoch != 2 {
+		t.Fatalf("the committee that sits: %v", err)
 	}
 	r.saved(r.submit(r.client, 0, r.split(d)))
 }

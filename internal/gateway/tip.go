@@ -36,7 +36,7 @@ func (g *gateway) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse,
 
 // proveTip puts the root of a batch of members' challenges to the dealers.
 func (g *gateway) proveTip(ctx context.Context, root digest.Hash) (*attest.TipProof, error) {
-	return follow.ProveTip(ctx, g.Network, g.verifier, g.verifier.Latest(), root)
+	return follow.ProveTip(ctx, g.Network, g.verifier, root)
 }
 
 func parseChallenge(data []byte) (digest.Hash, error) {

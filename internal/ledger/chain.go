@@ -63,32 +63,3 @@ func (s *SealedHeader) Code(c *wire.Codec) {
 	s.Header.Code(c)
 	s.Seal.Code(c)
 }
-
-// A Succession proves which committee followed an epoch's.
-type Succession struct {
-	Header Header // the closing block's
-	Seal   seal.Seal
-	Next   committee.Committee
-}
-
-// Succession returns the proof that a closing block gives, or nil for another.
-func (b *Block) Succession() *Succession {
-	if b.Body.Next == nil {
-		return nil
-	}
-	return &Succession{Header: b.Header, Seal: b.Seal, Next: *b.Body.Next}
-}
-
-// Verify checks that the committee c handed over to s.Next.
-func (s *Succession) Verify(ledger digest.Hash, c *committee.Committee) error {
-	if s.Header.Next != s.Next.Hash() || s.Next.Epoch != c.Epoch+1 || s.Next.Size() != c.Size() {
-		return code.BadBlock.Errorf("block %d does not name this successor to epoch %d", s.Header.Height, c.Epoch)
-	}
-	return s.Header.Verify(ledger, c, &s.Seal)
-}
-
-func (s *Succession) Code(c *wire.Codec) {
-	s.Header.Code(c)
-	s.Seal.Code(c)
-	s.Next.Code(c)
-}

@@ -28,12 +28,10 @@ func counted(b *ledger.Block) (lists [][]int) {
 }
 
 func verifier(t testing.TB, l *ledgertest.Ledger) *ledger.Verifier {
-	v := ledger.NewVerifier(l.Genesis)
-	for _, b := range l.Blocks {
-		if s := b.Succession(); s != nil {
-			if err := v.Extend(s); err != nil {
-				t.Fatal(err)
-			}
+	v := l.Verifier()
+	for epoch := range l.State.Committee.Epoch {
+		if _, err := v.Learn(l.Proven(epoch + 1).Encode()); err != nil {
+			t.Fatal(err)
 		}
 	}
 	return v
@@ -175,12 +173,12 @@ func TestARetiredCommitteeCannotExtendTheOrder(t *testing.T) {
 	}
 }
 
-func TestASuccessionNamesOneCommittee(t *testing.T) {
+func TestAProofNamesOneCommittee(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	s := l.Blocks[len(l.Blocks)-1].Succession()
-	s.Next.Seats = slices.Clone(s.Next.Seats)
-	s.Next.Seats[0].Signing = sign.NewKey().Public()
-	if err := ledger.NewVerifier(l.Genesis).Extend(s); !errors.Is(err, code.BadBlock) {
+	p := l.Proven(1)
+	p.Committee = wire.Clone(p.Committee)
+	p.Seats[0].Signing = sign.NewKey().Public()
+	if _, err := ledger.NewVerifier(l.Genesis).Learn(p.Encode()); !errors.Is(err, code.BadCommittee) {
 		t.Fatal(err)
 	}
 }
@@ -282,9 +280,14 @@ func FuzzReceipt(f *testing.F) {
 	wiretest.Fuzz(f, func(_ *testing.T, r *ledger.Receipt) { v.Receipt(wire.Marshal(r)) }, seed)
 }
 
-func FuzzSuccession(f *testing.F) {
-	l := ledgertest.New(f, 4)
-	wiretest.Fuzz(f, func(_ *testing.T, s *ledger.Succession) { ledger.NewVerifier(l.Genesis).Extend(s) }, l.Blocks[len(l.Blocks)-1].Succession())
+func FuzzProvenCommittee(f *testing.F) {
+	l := ledgertest.Old(f, 4, 2)
+	f.Add(l.Proven(2).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if c, err := ledger.NewVerifier(l.Genesis).Learn(data); err == nil && c.Hash() != l.Closing(c.Epoch-1).Header.Next {
+			t.Fatal("a committee that never sat")
+		}
+	})
 }
 
 func FuzzSnapshot(f *testing.F) { wiretest.Fuzz(f, nil, ledgertest.New(f, 4).State) }

@@ -118,6 +118,17 @@ func (p *CommitteeProof) Verify(ledger digest.Hash, founders *committee.Committe
 	return p.Last().Next.Supported()
 }
 
+// summaries returns those that Verify has checked, if it returned nil or code.TooOld.
+func (p *CommitteeProof) summaries() []*committee.Summary {
+	switch {
+	case len(p.KeyChanges) > 0:
+		return []*committee.Summary{&p.KeyChanges[0].Summary}
+	case p.Handover != nil:
+		return []*committee.Summary{&p.Handover.Outgoing.Summary, &p.Handover.Next}
+	}
+	return []*committee.Summary{&p.Founding.Next}
+}
+
 // verify checks that the committee with this summary and these voting keys handed over to s.Next.
 func (s *Step) verify(ledger digest.Hash, from *committee.Summary, keys []sign.PublicKey) error {
 	h, next := &s.Header, &s.Next

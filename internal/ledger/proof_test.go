@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/committee/committeetest"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
@@ -26,14 +27,17 @@ const proofVectorsPath = "testdata/committees.json"
 // Like the receipts' vectors, these are made again only if UPDATE_VECTORS=1.
 type proofVectors struct {
 	Genesis *genesis.Genesis `json:"genesis"`
+	Ledger  digest.Hash      `json:"ledger"`
 	Proofs  []proofVector    `json:"proofs"`
 }
 
+// A proofVector is a committee that is said to sit, shown to a new verifier.
 type proofVector struct {
-	Name    string    `json:"name"`
-	Refusal code.Code `json:"refusal"` // empty if the proof holds
-	Epoch   uint64    `json:"epoch"`
-	Proof   hexBytes  `json:"proof"`
+	Name      string             `json:"name"`
+	Pin       *committee.Summary `json:"pin,omitempty"`
+	Refusal   code.Code          `json:"refusal"` // empty if the verifier takes it
+	Epoch     uint64             `json:"epoch"`
+	Committee hexBytes           `json:"committee"`
 }
 
 func TestCommitteeProofVectors(t *testing.T) {
@@ -48,14 +52,12 @@ func TestCommitteeProofVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, vectors := range []proofVectors{fresh, stored} {
-		for _, v := range vectors.Proofs {
-			var p ledger.CommitteeProof
-			if err := wire.Unmarshal(v.Proof, &p); err != nil {
-				t.Fatalf("%s: %v", v.Name, err)
-			}
-			err := p.Verify(vectors.Genesis.ID(), vectors.Genesis.Founders())
-			if code.Of(err) != v.Refusal || p.Last().Next.Epoch != v.Epoch {
-				t.Errorf("%s: %v", v.Name, err)
+		for _, c := range vectors.Proofs {
+			v := ledger.NewVerifier(vectors.Genesis)
+			v.PinTo(c.Pin)
+			_, err := v.Advance(c.Committee)
+			if code.Of(err) != c.Refusal || (v.Latest().Epoch == c.Epoch) != (err == nil) || (v.Supported() != nil) != (c.Refusal == code.TooOld) {
+				t.Errorf("%s: %v; the latest is of epoch %d", c.Name, err, v.Latest().Epoch)
 			}
 		}
 	}
@@ -98,40 +100,60 @@ func makeProofVectors(t *testing.T) proofVectors {
 	l.Handover()
 	closed := closings(l)
 	first, second, third := closed[0].Body.Next, closed[1].Body.Next, closed[2].Body.Next
-	founding, cert := ledger.FoundingProof(closed[0]), closed[2].Body.Certificate
-	genuine := founding.Then(second, closed[2])
-
-	v := proofVectors{Genesis: l.Genesis}
-	add := func(name string, refusal code.Code, p *ledger.CommitteeProof) {
-		v.Proofs = append(v.Proofs, proofVector{name, refusal, p.Last().Next.Epoch, wire.Marshal(p)})
+	founding := &ledger.ProvenCommittee{Committee: first, Proof: ledger.FoundingProof(closed[0])}
+	by := func(from *committee.Committee, closing *ledger.Block) *ledger.ProvenCommittee {
+		return (&ledger.ProvenCommittee{Committee: from, Proof: founding.Proof}).Then(closing)
 	}
+	genuine, cert := by(second, closed[2]), closed[2].Body.Certificate
+
+	v := proofVectors{Genesis: l.Genesis, Ledger: l.State.Ledger}
+	pinned := func(name string, pin *committee.Summary, refusal code.Code, p *ledger.ProvenCommittee) {
+		v.Proofs = append(v.Proofs, proofVector{name, pin, refusal, p.Epoch, p.Encode()})
+	}
+	add := func(name string, refusal code.Code, p *ledger.ProvenCommittee) { pinned(name, nil, refusal, p) }
 	tampered := func(name string, change func(*ledger.CommitteeProof)) {
-		p := wire.Clone(genuine)
+		p := wire.Clone(genuine.Proof)
 		change(p)
-		add(name, code.BadCommittee, p)
+		add(name, code.BadCommittee, &ledger.ProvenCommittee{Committee: third, Proof: p})
 	}
 	// The second committee's own keys seal a successor that differs from the true one.
 	sealedAs := func(name string, refusal code.Code, change func(*committee.Committee)) {
 		next := wire.Clone(third)
 		change(next)
-		add(name, refusal, founding.Then(second, closingBlock(l, second, secondKeys, cert, next)))
+		add(name, refusal, by(second, closingBlock(l, second, secondKeys, cert, next)))
 	}
 	add("epoch 1", "", founding)
-	add("epoch 2", "", founding.Then(first, closed[1]))
+	add("epoch 2", "", founding.Then(closed[1]))
 	add("epoch 3", "", genuine)
+	add("a committee with the proof of another", code.BadCommittee, &ledger.ProvenCommittee{Committee: second, Proof: genuine.Proof})
+
+	// A thief has the voting keys that the second committee should have erased.
+	stolen, _ := impostors(third)
+	byThief := by(second, closingBlock(l, second, secondKeys, cert, stolen))
+	thirdPin, laterPin, foreignPin := third.Summary(), third.Summary(), first.Summary()
+	laterPin.Epoch, laterPin.First, foreignPin.ChainKey = 9, 999, third.Vault[0]
+	add("a quorum of old voting keys fools a verifier with no pin", "", byThief)
+	pinned("but not one pinned to the true successor", &thirdPin, code.BadCommittee, byThief)
+	pinned("nor one pinned later", &laterPin, code.StaleCommittee, byThief)
+	pinned("the pinned committee", &thirdPin, "", genuine)
+	pinned("a committee after the pin", new(first.Summary()), "", genuine)
+	pinned("a true committee before the pin", &thirdPin, code.StaleCommittee, founding.Then(closed[1]))
+	pinned("a founding with another chain key than the pin's", &foreignPin, code.BadCommittee, genuine)
+	rival, _ := impostors(second)
+	pinned("a step from another committee than the pinned one", new(rival.Summary()), code.BadCommittee, genuine)
 
 	fake, fakeKeys := impostors(second)
 	otherKey := group.Poly{group.RandomScalar(rand.Reader)}
-	byImpostors := func(cert *committee.Certificate) *ledger.CommitteeProof {
-		return founding.Then(fake, closingBlock(l, fake, fakeKeys, cert, third))
+	byImpostors := func(cert *committee.Certificate) *ledger.ProvenCommittee {
+		return by(fake, closingBlock(l, fake, fakeKeys, cert, third))
 	}
 	add("impostors with the true certificate", code.BadCommittee, byImpostors(cert))
 	add("impostors with the true vouches", code.BadCommittee, byImpostors(&committee.Certificate{Summary: fake.Summary(), Seats: cert.Seats, Vouches: cert.Vouches}))
 	add("impostors with shares of their own", code.BadCommittee, byImpostors(committeetest.Certify(l.State.Ledger, fake, otherKey)))
 	fake.Draw[0] = new(group.Point).BaseMul(&otherKey[0]).Encode()
 	add("impostors with a chain key of their own", code.BadCommittee, byImpostors(committeetest.Certify(l.State.Ledger, fake, otherKey)))
-	add("a step sealed by the retired committee", code.BadCommittee, founding.Then(second, closingBlock(l, second, firstKeys, cert, third)))
-	add("a step a vote short", code.BadCommittee, founding.Then(second, closingBlock(l, second, secondKeys[:4], cert, third)))
+	add("a step sealed by the retired committee", code.BadCommittee, by(second, closingBlock(l, second, firstKeys, cert, third)))
+	add("a step a vote short", code.BadCommittee, by(second, closingBlock(l, second, secondKeys[:4], cert, third)))
 
 	tampered("a founding of another ledger", func(p *ledger.CommitteeProof) {
 		p.Founding = ledger.FoundingProof(closings(ledgertest.New(t, 7))[0]).Founding
@@ -158,25 +180,72 @@ func makeProofVectors(t *testing.T) proofVectors {
 	return v
 }
 
-func lastProof(l *ledgertest.Ledger) *ledger.CommitteeProof {
-	closed := closings(l)
-	return ledger.FoundingProof(closed[0]).Then(closed[len(closed)-2].Body.Next, closed[len(closed)-1])
+func TestEveryByteOfAProvenCommitteeMatters(t *testing.T) {
+	l := ledgertest.Old(t, 4, 2)
+	encoded, v := l.Proven(2).Encode(), ledger.NewVerifier(l.Genesis)
+	for i := range encoded {
+		if _, err := v.Learn(encoded[:i]); !errors.Is(err, code.BadCommittee) {
+			t.Fatalf("the first %d bytes: %v", i, err)
+		}
+		encoded[i] ^= 1
+		if _, err := v.Learn(encoded); !errors.Is(err, code.BadCommittee) {
+			t.Fatalf("with byte %d of %d changed: %v", i, len(encoded), err)
+		}
+		encoded[i] ^= 1
+	}
+	if _, err := v.Learn(encoded); err != nil {
+		t.Error(err)
+	}
 }
 
-func TestEveryByteOfACommitteeProofMatters(t *testing.T) {
+func TestAVerifierKeepsFewCommittees(t *testing.T) {
+	const age = 300
+	l := ledgertest.Old(t, 4, age)
+	held := func(v *ledger.Verifier) (count int) {
+		for epoch := range uint64(age) {
+			if _, err := v.Committee(epoch + 1); err == nil {
+				count++
+			}
+		}
+		return count
+	}
+	v := ledger.NewVerifier(l.Genesis)
+	for epoch := range uint64(age) {
+		if err := v.Block(l.Closing(epoch)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held(v) != 2 || v.Pin() != l.State.Committee.Summary() {
+		t.Errorf("after following %d handovers it holds %d committees, and is pinned to epoch %d", age, held(v), v.Pin().Epoch)
+	}
+	for epoch := range uint64(100) {
+		if _, err := v.Learn(l.Proven(epoch + 1).Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held(v) != 66 || v.Latest().Epoch != age {
+		t.Errorf("after 100 old ones it holds %d committees, and the latest is of epoch %d", held(v), v.Latest().Epoch)
+	}
+}
+
+// A thief has the voting keys of a committee that has left, and seals a block after its end.
+func TestAPinEndsTheEpochsBeforeIt(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	l.Handover()
-	encoded, founders := wire.Marshal(lastProof(l)), l.Genesis.Founders()
-	for i := range encoded {
-		var p ledger.CommitteeProof
-		if wire.Unmarshal(encoded[:i], &p) == nil {
-			t.Errorf("the first %d bytes decode", i)
-		}
-		encoded[i] ^= 1
-		if wire.Unmarshal(encoded, &p) == nil && !errors.Is(p.Verify(l.State.Ledger, founders), code.BadCommittee) {
-			t.Errorf("byte %d of %d can change unseen", i, len(encoded))
-		}
-		encoded[i] ^= 1
+	retired, keys := l.State.Committee, cloneKeys(l.Signers())
+	saved := l.Add(offers(l.Offer(nil, l.Draft())))
+	l.Leap(1000)
+	late := ledger.Header{Epoch: retired.Epoch, Height: l.State.Committee.First}
+	seal := sealtest.Sign(ledger.SealChain(l.State.Ledger, retired), keys, late.Height, wire.Marshal(&late), nil)
+	v := ledger.NewVerifier(l.Genesis)
+	v.PinTo(new(l.State.Committee.Summary()))
+	if _, err := v.Learn(l.Proven(retired.Epoch).Encode()); err != nil || v.Latest().Epoch != 0 {
+		t.Fatalf("%v; the latest is of epoch %d", err, v.Latest().Epoch)
+	}
+	if _, err := v.Receipt(receipt(l, saved, 0, 0)); err != nil {
+		t.Errorf("a receipt from before the pin: %v", err)
+	}
+	if err := v.Header(&late, &seal); !errors.Is(err, code.BadBlock) {
+		t.Errorf("the thief's block: %v", err)
 	}
 }
 
@@ -200,5 +269,5 @@ func TestAClosingBlockMustHoldItsCertificate(t *testing.T) {
 func FuzzCommitteeProof(f *testing.F) {
 	l := ledgertest.New(f, 4)
 	l.Handover()
-	wiretest.Fuzz(f, func(_ *testing.T, p *ledger.CommitteeProof) { p.Verify(l.State.Ledger, l.Genesis.Founders()) }, lastProof(l))
+	wiretest.Fuzz(f, func(_ *testing.T, p *ledger.CommitteeProof) { p.Verify(l.State.Ledger, l.Genesis.Founders()) }, l.Proven(2).Proof)
 }

@@ -3,10 +3,11 @@ package ledger
 import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/merkle"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -32,6 +33,21 @@ type Placement struct {
 	Entry      Entry
 	EntryPath  merkle.Path
 	Batch      batch.Header
+}
+
+// A VotersProof proves a committee's voting keys from genesis alone. It is all that a
+// receipt lacks to be checked by someone who knows no committee.
+type VotersProof struct {
+	Proof      CommitteeProof
+	VotingKeys []sign.PublicKey
+}
+
+// Voters returns the part of p that goes with a receipt. The founders give no receipts.
+func (p *ProvenCommittee) Voters() *VotersProof { return &VotersProof{*p.Proof, p.SigningKeys()} }
+
+func (p *VotersProof) Code(c *wire.Codec) {
+	p.Proof.Code(c)
+	wire.List(c, &p.VotingKeys, quorum.MaxSeats)
 }
 
 // ID returns the trade's ID.
@@ -63,7 +79,7 @@ func (i *Issuer) Receipt(index int) []byte {
 }
 
 // verify checks the placement and returns the trades that a quorum holds.
-func (p *Placement) verify(scope share.Scope, c *committee.Committee, checkSeal func() error) (batch.Bitmap, error) {
+func (p *Placement) verify(scope share.Scope, keys []sign.PublicKey, checkSeal func() error) (batch.Bitmap, error) {
 	cert := &p.Entry.Certificate
 	switch {
 	case !p.EntryPath.Proves(p.Header.EntriesRoot, p.Entry.leaf(p.First), p.EntryIndex, p.Header.Entries):
@@ -74,7 +90,7 @@ func (p *Placement) verify(scope share.Scope, c *committee.Committee, checkSeal 
 	if err := checkSeal(); err != nil {
 		return nil, code.BadReceipt.Errorf("%v", err)
 	}
-	if err := cert.Verify(scope, c.SigningKeys()); err != nil {
+	if err := cert.Verify(scope, keys); err != nil {
 		return nil, code.BadReceipt.Errorf("%v", err)
 	}
 	return cert.Accepted(scope.Size), nil

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -27,12 +29,14 @@ type hexBytes = share.Piece
 // The vectors are one ledger, two handovers old. Its keys were random, so the
 // file is only checked, not made again, unless UPDATE_VECTORS=1.
 type vectors struct {
-	Genesis     *genesis.Genesis `json:"genesis"`
-	Ledger      digest.Hash      `json:"ledger"`
-	Successions []hexBytes       `json:"successions"`
-	Registry    hexBytes         `json:"registry"`  // the record without pools that the last succession names
-	WriteOff    hexBytes         `json:"write_off"` // a proof of the registry after position 1 is written off
-	Receipts    []receiptVector  `json:"receipts"`
+	Genesis    *genesis.Genesis `json:"genesis"`
+	Ledger     digest.Hash      `json:"ledger"`
+	Committees []hexBytes       `json:"committees"` // of epochs 1 and 2, with their proofs
+	Registry   hexBytes         `json:"registry"`   // the record without pools when epoch 1 closed
+	WriteOff   hexBytes         `json:"write_off"`  // a proof of the registry after position 1 is written off
+	Receipts   []receiptVector  `json:"receipts"`
+	File       json.RawMessage  `json:"file"`   // the first receipt with its committee, in JSON
+	Binary     hexBytes         `json:"binary"` // and in binary
 }
 
 type receiptVector struct {
@@ -54,14 +58,13 @@ func TestReceiptVectors(t *testing.T) {
 		t.Fatalf("genesis does not give the ledger's ID: %v", err)
 	}
 	v := ledger.NewVerifier(want.Genesis)
-	for _, encoded := range want.Successions {
-		s := new(ledger.Succession)
-		if err := wire.Unmarshal(encoded, s); err != nil || v.Extend(s) != nil {
-			t.Fatalf("a succession is refused: %v", err)
+	for _, encoded := range want.Committees {
+		if _, err := v.Advance(encoded); err != nil {
+			t.Fatalf("a committee is refused: %v", err)
 		}
 	}
 	var record ledger.RegistryRecord
-	if err := wire.Unmarshal(want.Registry, &record); err != nil || record.Verify(&v.Successions(1)[0].Header) != nil {
+	if err := wire.Unmarshal(want.Registry, &record); err != nil || record.Verify(&v.LatestProven().Proof.Last().Header) != nil {
 		t.Errorf("the registry is refused: %v", err)
 	}
 	var proof ledger.RegistryProof
@@ -70,6 +73,11 @@ func TestReceiptVectors(t *testing.T) {
 	}
 	if _, err := v.Registry(&proof, new(ledger.Header)); err != nil {
 		t.Errorf("the write-off is refused: %v", err)
+	}
+	for _, data := range [][]byte{want.File, want.Binary} {
+		if r, err := client.VerifyReceipt(want.Genesis, data); err != nil || r.ID != want.Receipts[0].ID {
+			t.Errorf("the receipt with its committee is refused: %v", err)
+		}
 	}
 	messages := map[string]string{
 		"entry": "not in block", "commitment": "not in the batch", "holders": "hold valid shares", "counted": "no position",
@@ -93,9 +101,7 @@ func makeVectors(t *testing.T) vectors {
 	l.Add(offers(l.Offer(nil, l.Draft())))
 	l.Handover()
 	v := vectors{Genesis: l.Genesis, Ledger: l.State.Ledger, Registry: wire.Marshal(l.State.RegistryRecord().WithoutPools())}
-	for _, s := range verifier(t, l).Successions(0) {
-		v.Successions = append(v.Successions, wire.Marshal(s))
-	}
+	v.Committees = []hexBytes{l.Proven(1).Encode(), l.Proven(2).Encode()}
 
 	// The trade is the last of three in the second entry, and the first of those does not count.
 	d := l.Draft()
@@ -133,6 +139,14 @@ func makeVectors(t *testing.T) vectors {
 	add("a refused share", "holders", all, func(e *ledger.Entry) {
 		e.Certificate.Acks[0] = batch.NewAck(l.State.Scope(2), e.Certificate.Batch, 0, batch.Bitmap{0b100}, all[0])
 	}, nil)
+
+	withLength := func(b []byte) []byte { return append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...) }
+	v.Binary = slices.Concat([]byte{2}, withLength(wire.Marshal(l.Proven(2).Voters())), withLength(v.Receipts[0].Receipt))
+	whole, err := client.VerifyReceipt(l.Genesis, v.Binary)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v.File, _ = whole.MarshalJSON()
 
 	_, key := l.Member.GrantKey()
 	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1, To: math.MaxUint64}})}})

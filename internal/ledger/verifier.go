@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"sync"
 
 	"tidewater.example/sealed/internal/batch"
@@ -12,28 +12,21 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// An UnknownEpochError says that a Verifier must Extend up to Epoch first.
-type UnknownEpochError struct{ Epoch uint64 }
-
-func (e *UnknownEpochError) Error() string {
-	return fmt.Sprintf("%s: no proof of the committee of epoch %d", code.BadReceipt, e.Epoch)
-}
-
-func (e *UnknownEpochError) Unwrap() error { return code.BadReceipt }
-
-// A Verifier knows the committees from genesis on, and checks blocks and
-// receipts against them. It checks the signatures that many receipts share only
-// once. It is safe for concurrent use.
+// A Verifier checks blocks and receipts from genesis alone, given the proofs of their committees.
+// It keeps a bounded number of committees, and checks the signatures that many receipts share
+// only once. It is safe for concurrent use.
 type Verifier struct {
-	ledger digest.Hash
+	ledger   digest.Hash
+	founders *ProvenCommittee
 
-	mu          sync.RWMutex
-	committees  []*committee.Committee // by epoch
-	successions []*Succession          // by the epoch that they close
+	mu    sync.RWMutex
+	known knownCommittees
 
+	proofs     memo[error]
 	seals      memo[error]
 	placements memo[checkedPlacement]
 }
@@ -46,82 +39,36 @@ type checkedPlacement struct {
 
 // NewVerifier returns a verifier that knows only the founders.
 func NewVerifier(g *genesis.Genesis) *Verifier {
-	return &Verifier{ledger: g.ID(), committees: []*committee.Committee{g.Founders()}}
+	founders := &ProvenCommittee{Committee: g.Founders()}
+	return &Verifier{ledger: g.ID(), founders: founders, known: knownCommittees{pin: founders.Summary(), latest: founders}}
 }
 
 // Ledger returns the ID of genesis.
 func (v *Verifier) Ledger() digest.Hash { return v.ledger }
 
-// Latest returns the newest committee known.
-func (v *Verifier) Latest() *committee.Committee {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return v.committees[len(v.committees)-1]
-}
-
-// Supported returns code.TooOld once the ledger is proven to run a version of the protocol
-// that this build lacks. Blocks and receipts of earlier versions still verify.
-func (v *Verifier) Supported() error { return v.Latest().Supported() }
-
-// Committee returns an epoch's committee, or an UnknownEpochError, or code.TooOld.
-func (v *Verifier) Committee(epoch uint64) (*committee.Committee, error) {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	if err := v.committees[min(epoch, uint64(len(v.committees)-1))].Supported(); err != nil {
-		return nil, err
-	}
-	if epoch >= uint64(len(v.committees)) {
-		return nil, &UnknownEpochError{epoch}
-	}
-	return v.committees[epoch], nil
-}
-
 // Scope returns what the shares and batches of an epoch are bound to.
 func (v *Verifier) Scope(epoch uint64) share.Scope {
-	return share.Scope{Ledger: v.ledger, Epoch: epoch, Size: v.Latest().Size()}
+	return share.Scope{Ledger: v.ledger, Epoch: epoch, Size: v.founders.Size()}
 }
 
-// Successions returns the proofs that close epoch from and those after it.
-func (v *Verifier) Successions(from uint64) []*Succession {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	n := uint64(len(v.successions))
-	return v.successions[min(from, n):n:n]
-}
-
-// Extend learns the next committee. A succession that is known changes nothing.
-func (v *Verifier) Extend(s *Succession) error {
-	c, err := v.Committee(s.Header.Epoch)
+// Block checks that b was sealed, and learns the committee that it may name. A block that
+// names a committee of a later version is valid, and makes Supported fail.
+func (v *Verifier) Block(b *Block) error {
+	sealedBy, err := v.Committee(b.Header.Epoch)
 	if err != nil {
 		return err
 	}
-	if err := s.Verify(v.ledger, c); err != nil {
+	if err := v.header(votersOf(sealedBy.Committee), &b.Header, &b.Seal); err != nil {
 		return err
 	}
-	v.Restore(wire.Clone(s))
-	return nil
-}
-
-// Restore is Extend without the checks, for a checkpoint verified earlier. It keeps s itself.
-func (v *Verifier) Restore(s *Succession) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if s.Header.Epoch == uint64(len(v.successions)) {
-		v.successions = append(v.successions, s)
-		v.committees = append(v.committees, &s.Next)
-	}
-}
-
-// Block checks that b was sealed, and learns the committee that it may name.
-func (v *Verifier) Block(b *Block) error {
-	if err := v.Header(&b.Header, &b.Seal); err != nil {
+	if err := b.checkBody(); err != nil || b.Body.Next == nil {
 		return err
 	}
-	if err := b.checkBody(); err != nil {
-		return err
+	if sealedBy.Epoch > 0 && b.Body.Certificate == nil {
+		return code.BadBlock.Errorf("block %d closes its epoch without a certificate", b.Header.Height)
 	}
-	if s := b.Succession(); s != nil {
-		v.Restore(wire.Clone(s))
+	if _, err := v.Learn(sealedBy.Then(b).Encode()); err != nil && !errors.Is(err, code.TooOld) {
+		return code.BadBlock.Errorf("block %d: %v", b.Header.Height, err)
 	}
 	return nil
 }
@@ -132,10 +79,25 @@ func (v *Verifier) Header(h *Header, s *seal.Seal) error {
 	if err != nil {
 		return err
 	}
+	return v.header(votersOf(c.Committee), h, s)
+}
+
+// voters is as much of a committee as it takes to check its seals and acks.
+type voters struct {
+	epoch, first uint64
+	keys         func() []sign.PublicKey // called only for signatures that are new
+}
+
+func votersOf(c *committee.Committee) voters { return voters{c.Epoch, c.First, c.SigningKeys} }
+
+func (v *Verifier) header(by voters, h *Header, s *seal.Seal) error {
 	if v.outlives(h) {
-		return code.BadBlock.Errorf("epoch %d closed before block %d", c.Epoch, h.Height)
+		return code.BadBlock.Errorf("epoch %d closed before block %d", h.Epoch, h.Height)
 	}
-	return v.seal(c, h, s)
+	key := digest.Sum(digest.CheckedSeal, wire.Append(wire.Marshal(h), s))
+	return v.seals.get(key[:], func() error {
+		return h.verify(seal.Chain{Ledger: v.ledger, Epoch: by.epoch, Keys: by.keys()}, by.first, s)
+	})
 }
 
 // outlives reports whether h lies past the known end of its epoch. Retired keys
@@ -143,36 +105,59 @@ func (v *Verifier) Header(h *Header, s *seal.Seal) error {
 func (v *Verifier) outlives(h *Header) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return h.Epoch < uint64(len(v.successions)) && h.Height >= v.successions[h.Epoch].Next.First
-}
-
-func (v *Verifier) seal(c *committee.Committee, h *Header, s *seal.Seal) error {
-	key := digest.Sum(digest.CheckedSeal, wire.Append(wire.Marshal(h), s))
-	return v.seals.get(key[:], func() error { return h.Verify(v.ledger, c, s) })
+	end, known := v.known.endOf(h.Epoch)
+	return known && h.Height >= end
 }
 
 // Receipt decodes and checks a receipt. The caller must still see that it is
 // for the trade that it asked about. The Placement is shared and read-only.
 func (v *Verifier) Receipt(data []byte) (*Receipt, error) {
+	return v.receipt(data, func(epoch uint64) (voters, error) {
+		c, err := v.Committee(epoch)
+		if err != nil {
+			return voters{}, err
+		}
+		return votersOf(c.Committee), nil
+	})
+}
+
+// ReceiptWith is Receipt for one that comes with the proof of its committee, so v need not know that.
+func (v *Verifier) ReceiptWith(p *VotersProof, data []byte) (*Receipt, error) {
+	if err := v.verifyProof(&p.Proof); err != nil {
+		return nil, err
+	}
+	summary := &p.Proof.Last().Next
+	if len(p.VotingKeys) != int(v.founders.Size()) || !summary.HasVotingKeys(p.VotingKeys) {
+		return nil, code.BadCommittee.Errorf("the voting keys are not those of epoch %d", summary.Epoch)
+	}
+	return v.receipt(data, func(epoch uint64) (voters, error) {
+		if epoch != summary.Epoch {
+			return voters{}, code.BadReceipt.Errorf("the receipt is of epoch %d, and its committee of epoch %d", epoch, summary.Epoch)
+		}
+		return voters{epoch, summary.First, func() []sign.PublicKey { return p.VotingKeys }}, nil
+	})
+}
+
+func (v *Verifier) receipt(data []byte, votersIn func(epoch uint64) (voters, error)) (*Receipt, error) {
 	var e encodedReceipt
 	var h leadingHeader
 	if wire.Unmarshal(data, &e) != nil || !h.read(e.placement) {
 		return nil, code.BadReceipt.Errorf("not in the form of a receipt")
 	}
-	c, err := v.Committee(h.Epoch)
+	by, err := votersIn(h.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	if v.outlives(&h.Header) {
 		return nil, code.BadReceipt.Errorf("epoch %d closed before block %d", h.Epoch, h.Height)
 	}
-	scope := v.Scope(c.Epoch)
+	scope := v.Scope(h.Epoch)
 	checked := v.placements.get(e.placement, func() checkedPlacement {
 		p := new(Placement)
 		if err := wire.Unmarshal(bytes.Clone(e.placement), p); err != nil {
 			return checkedPlacement{err: code.BadReceipt.Errorf("%v", err)}
 		}
-		accepted, err := p.verify(scope, c, func() error { return v.seal(c, &p.Header, &p.Seal) })
+		accepted, err := p.verify(scope, by.keys(), func() error { return v.header(by, &p.Header, &p.Seal) })
 		return checkedPlacement{p, accepted, err}
 	})
 	if checked.err != nil {

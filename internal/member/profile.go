@@ -27,7 +27,7 @@ const (
 )
 
 // A Profile is the folder in which a member keeps its key, where to find
-// genesis and the roster, and the committees that it has verified.
+// genesis and the roster, and the latest committee that it has verified.
 type Profile struct {
 	Dir             string
 	Keys            *share.Keys
@@ -90,8 +90,8 @@ func LoadProfile(dir string) (*Profile, error) {
 	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Genesis: within(dir, s.Genesis), Roster: within(dir, s.Roster)}, nil
 }
 
-// CheckpointPath returns where the verified committees are kept. The file is
-// only a cache, and may be deleted.
+// CheckpointPath returns where the latest committee is kept. The file may be
+// deleted, which only takes the member's pin back to that of its roster.
 func (p *Profile) CheckpointPath() string { return filepath.Join(p.Dir, checkpointFile) }
 
 func within(dir, path string) string {

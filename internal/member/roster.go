@@ -24,7 +24,7 @@ import (
 )
 
 // rosterVersion is the format of a roster file.
-const rosterVersion = 2
+const rosterVersion = 3
 
 // MaxCards bounds a roster, retired cards included.
 const MaxCards = 1 << 20
@@ -41,12 +41,16 @@ const MaxRosterBytes = 150*MaxCards + len(digest.Hash{})*maxEarlier
 // Earlier holds the digests of the rosters that it was made from, starting with number 1.
 // The authority also signs rosters that the ledger never orders, so a higher number alone
 // does not show that a roster keeps what the ledger's own rosters said.
+//
+// Members send trades to no committee that is older than Pin, or of another history. So keys
+// that were retired before the roster was made cannot lead a new member astray.
 type Roster struct {
 	Ledger       digest.Hash           `json:"ledger"`
 	Number       uint64                `json:"number"`
 	Earlier      []digest.Hash         `json:"earlier,omitempty"`
 	Cards        []Card                `json:"cards"`
-	Gateways     []genesis.Gateway     `json:"gateways"` // if any, they replace those of genesis
+	Gateways     []genesis.Gateway     `json:"gateways"`      // if any, they replace those of genesis
+	Pin          *committee.Summary    `json:"pin,omitempty"` // a committee that had sat when the roster was made
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
 	// Verify sets these.
@@ -128,6 +132,7 @@ func (r *content) Code(c *wire.Codec) {
 	wire.List(c, &r.Earlier, maxEarlier)
 	wire.List(c, &r.Cards, MaxCards)
 	wire.List(c, &r.Gateways, genesis.MaxGateways)
+	wire.Optional(c, &r.Pin)
 }
 
 // Code is the form in which a gateway sends a roster.

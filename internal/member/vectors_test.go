@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
@@ -116,7 +117,7 @@ func TestRosterVectors(t *testing.T) {
 		documentVector{"an empty list that is not null", "", strings.Replace(good, `"gateways":null`, `"gateways":[]`, 1)},
 		documentVector{"a missing list", "form", strings.Replace(good, `"gateways":null,`, "", 1)},
 		documentVector{"a zero that is not left out", "form", strings.Replace(good, `"until":2`, `"since":0,"until":2`, 1)},
-		documentVector{"another version", "version", strings.Replace(good, `"version":2`, `"version":1`, 1)},
+		documentVector{"another version", "version", strings.Replace(good, `"version":3`, `"version":2`, 1)},
 		documentVector{"an empty list of earlier rosters", "form", regexp.MustCompile(`"earlier":\[.*?]`).ReplaceAllString(good, `"earlier":[]`)},
 		documentVector{"another earlier roster", "endorsements", strings.Replace(good, `"earlier":["01`, `"earlier":["09`, 1)},
 		documentVector{"a retirement taken out", "endorsements", strings.Replace(good, `,"until":2`, "", 1)},
@@ -128,6 +129,15 @@ func TestRosterVectors(t *testing.T) {
 		endorse(r)
 		vectors = append(vectors, documentVector{name, rejection, compact(r.JSON())})
 	}
+	signed("a pin", "", func(r *roster) {
+		r.Pin = &committee.Summary{Version: 1, Epoch: 175_000, First: 1 << 30, ChainKey: group.Encoded{0xab}}
+	})
+	withPin := vectors[len(vectors)-1].Text
+	vectors = append(vectors,
+		documentVector{"another pin", "endorsements", strings.Replace(withPin, `"pin":"00000001`, `"pin":"00000002`, 1)},
+		documentVector{"a pin taken out", "endorsements", regexp.MustCompile(`"pin":".*?",`).ReplaceAllString(withPin, "")},
+		documentVector{"a pin that is cut short", "form", strings.Replace(withPin, `"pin":"00`, `"pin":"`, 1)},
+	)
 	signed("another ledger", "ledger", func(r *roster) { r.Ledger[0]++ })
 	signed("a gateway with too long a name", "size", func(r *roster) { r.Gateways = []genesis.Gateway{{Name: strings.Repeat("é", 128)}} })
 	signed("a name twice", "name", func(r *roster) { r.Cards[3].Name = "bob" })

@@ -78,7 +78,7 @@ func (n *node) attestTip(ctx context.Context, root digest.Hash) (*attestedTip, e
 	return a, nil
 }
 
-// tip answers a challenge, or proves that the epoch that the asker knows has closed.
+// tip answers a challenge, or proves the sitting committee to an asker that knows only an earlier one.
 func (n *node) tip(ctx context.Context, from peer.Caller, r *remote.TipRequest) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -90,16 +90,11 @@ func (n *node) tip(ctx context.Context, from peer.Caller, r *remote.TipRequest) 
 	reply := remote.TipReply{Tip: a.Tip}
 	switch {
 	case r.Epoch < a.epoch:
-		release, err := n.lookBack(ctx, from)
+		later, err := n.serveCommittee(ctx, from, new(remote.Epoch(remote.LatestEpoch)))
 		if err != nil {
 			return nil, err
 		}
-		defer release()
-		closing, err := n.closingBlock(r.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		reply = remote.TipReply{Closed: closing.Succession()}
+		reply = remote.TipReply{Later: later}
 	case r.Epoch == a.epoch && a.Claim != nil:
 		reply.Claim = new(*a.Claim)
 		reply.Claim.Inclusion = inclusion

@@ -41,9 +41,10 @@ func (c *cluster) steal() map[sign.PublicKey]*sign.PrivateKey {
 // into an epoch 1 of the thief's own.
 func (c *cluster) forges(loot map[sign.PublicKey]*sign.PrivateKey) bool {
 	founders := c.Genesis.Founders()
-	s := &ledger.Succession{Next: *founders}
-	s.Next.Epoch, s.Next.First = 1, 2
-	s.Header = ledger.Header{Height: 1, Previous: c.Genesis.ID(), First: 1, Next: s.Next.Hash()}
+	next := *founders
+	next.Epoch, next.First = 1, 2
+	s := &ledger.Block{Body: ledger.Body{Next: &next}}
+	s.Header = ledger.Header{Height: 1, Previous: c.Genesis.ID(), First: 1, Next: next.Hash()}
 	signers := make([]*sign.PrivateKey, founders.Size())
 	for i, seat := range founders.Seats {
 		if signers[i] = loot[seat.Signing]; signers[i] == nil {
@@ -51,7 +52,7 @@ func (c *cluster) forges(loot map[sign.PublicKey]*sign.PrivateKey) bool {
 		}
 	}
 	s.Seal = sealtest.Sign(ledger.SealChain(c.Genesis.ID(), founders), signers, 1, wire.Marshal(&s.Header), nil)
-	return ledger.NewVerifier(c.Genesis).Extend(s) == nil
+	return ledger.FoundingProof(s).Verify(c.Genesis.ID(), founders) == nil
 }
 
 func TestKeysStolenAfterTheFoundingForgeNoLedger(t *testing.T) {

@@ -137,7 +137,8 @@ func (w *mesh) awaitTrades(seat int, what string, trades uint64) time.Duration {
 
 func (w *mesh) verifier() *ledger.Verifier {
 	v := ledger.NewVerifier(w.Genesis)
-	ok(w.t, follow.Learn(w.ctx, w.at(0), v, w.status(0).Epoch))
+	_, err := follow.Latest(w.ctx, w.at(0), v)
+	ok(w.t, err)
 	return v
 }
 

@@ -42,6 +42,7 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry // optional
 	Scrub   scrub.Options
+	Seeds   []string // addresses of nodes to catch up from, besides those that it knows
 
 	// KeyFile holds the node key, and is replaced in every round. FoundingKey is the file of
 	// the key that a founder signs with in epoch 0, which any node destroys once that is over.
@@ -66,11 +67,12 @@ const (
 
 type node struct {
 	Config
-	self     sign.PublicKey
-	store    *store.Store
-	keeper   *custody.Keeper
-	evidence evidence.Folder
-	metrics  *metrics
+	sittingProof atomic.Pointer[encodedCommittee]
+	self         sign.PublicKey
+	store        *store.Store
+	keeper       *custody.Keeper
+	evidence     evidence.Folder
+	metrics      *metrics
 
 	forgottenEpoch uint64 // as findForgottenEpoch found it at the start, or 0
 

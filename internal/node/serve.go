@@ -24,7 +24,7 @@ func (n *node) serve() {
 	handle(n, remote.Tip, n.tip)
 	handle(n, remote.Blocks, n.blocks)
 	handle(n, remote.Block, n.serveBlock)
-	handle(n, remote.Successions, n.successions)
+	handle(n, remote.Committee, n.serveCommittee)
 	handle(n, remote.Registry, n.registry)
 	handle(n, remote.Manifest, n.serveManifest)
 	handle(n, remote.Columns, n.serveColumns)
@@ -223,23 +223,6 @@ func (n *node) attach(reply *remote.BlocksReply, id batch.ID, withColumn bool) i
 	}
 	reply.Batches = append(reply.Batches, a)
 	return size
-}
-
-func (n *node) successions(ctx context.Context, from peer.Caller, first *remote.Epoch) ([]byte, error) {
-	release, err := n.lookBack(ctx, from)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	var list remote.SuccessionList
-	for epoch := uint64(*first); epoch < n.now().Committee.Epoch && len(list) < remote.MaxSuccessions; epoch++ {
-		b, err := n.closingBlock(epoch)
-		if err != nil {
-			return nil, err
-		}
-		list = append(list, *b.Succession())
-	}
-	return wire.Marshal(&list), nil
 }
 
 var errNotHeld = code.Unavailable.Errorf("this node does not hold that")

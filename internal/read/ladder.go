@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/erasure"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/share"
 )
@@ -66,7 +67,7 @@ const keySharesLast = 15 * time.Second
 func (c *climb) run(ctx context.Context, road Road) error {
 	epoch := c.scope.Epoch
 	previous := road == AnyRoad && epoch+1 == c.sitting.Epoch
-	keysFirst := road == KeyRoad || road == AnyRoad && epoch == c.sitting.Epoch || previous && c.closedLately(epoch)
+	keysFirst := road == KeyRoad || road == AnyRoad && epoch == c.sitting.Epoch || previous && c.closedLately()
 	if keysFirst {
 		err := c.askOwnDealers(ctx)
 		if err != nil && (epoch == c.sitting.Epoch || !errors.Is(err, code.StaleEpoch)) {
@@ -77,8 +78,9 @@ func (c *climb) run(ctx context.Context, road Road) error {
 	if previous && !keysFirst && errors.Is(err, code.Unavailable) {
 		// While the new committee has yet to start, the old one still has its key shares.
 		fallback := c.askOwnDealers(ctx)
-		if fallback == nil && c.done() {
-			err = nil
+		_, unknown := errors.AsType[*ledger.UnknownEpochError](fallback)
+		if unknown || fallback == nil && c.done() {
+			err = fallback
 		}
 	}
 	if err == nil && c.suspects == &c.grantSuspects {
@@ -87,8 +89,9 @@ func (c *climb) run(ctx context.Context, road Road) error {
 	return err
 }
 
-func (c *climb) closedLately(epoch uint64) bool {
-	closed := time.UnixMilli(int64(c.verifier.Successions(epoch)[0].Header.TimeMs))
+// closedLately reports whether the epoch before the sitting one has only just closed.
+func (c *climb) closedLately() bool {
+	closed := time.UnixMilli(int64(c.sitting.Proof.Last().Header.TimeMs))
 	return c.now().Sub(closed) < keySharesLast
 }
 
@@ -111,7 +114,7 @@ func (c *climb) askOwnDealers(ctx context.Context) error {
 		return err
 	}
 	cheap, _ := c.texts()
-	return c.climb(ctx, dealers, KeyShares, cheap)
+	return c.climb(ctx, dealers.Committee, KeyShares, cheap)
 }
 
 // askSittingDealers climbs the rungs of the vault. Each asks only for what is still

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -35,6 +36,11 @@ func jobFor(t testing.TB, w *readtest.World, id share.ID, who *share.Keys) (*rea
 		t.Fatal(err)
 	}
 	receipt, err := w.Verifier.Receipt(encoded)
+	if unknown, ok := errors.AsType[*ledger.UnknownEpochError](err); ok {
+		proven, _ := w.Committee(unknown.Epoch)
+		w.Verifier.Learn(proven)
+		receipt, err = w.Verifier.Receipt(encoded)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
@@ -78,6 +77,9 @@ func ForEntry(b *ledger.Block, entry int, m *batch.Manifest, from uint64) *Job {
 	return job
 }
 
+// Epoch returns that in which the job's trades were saved.
+func (j *Job) Epoch() uint64 { return j.header.Epoch }
+
 // Keep narrows the job to the wanted positions, and returns how many are left.
 func (j *Job) Keep(wanted func(position uint64) bool) int {
 	j.trades = slices.DeleteFunc(j.trades, func(r Result) bool { return !wanted(r.Position) })
@@ -102,7 +104,7 @@ type Reader struct {
 
 // sitting is a committee with the tables that checking its answers takes.
 type sitting struct {
-	*committee.Committee
+	*ledger.ProvenCommittee
 	opener  *share.Opener
 	publics func() []group.Point // x_i·G, by seat
 }
@@ -116,7 +118,8 @@ func NewReader(v *ledger.Verifier, now func() time.Time) *Reader {
 func (r *Reader) Suspects() quorum.Seats { return r.grantSuspects.among(r.verifier.Latest(), r.now()) }
 
 // Read returns a result for each trade of the job, given the secret of a key that
-// may read them. An error is about this source and this moment: try again.
+// may read them. An error is about this source and this moment: try again, and after a
+// ledger.UnknownEpochError first teach the verifier that committee.
 // code.Unconfirmed in a result proves only that no grant up to the job's block covers it.
 func (r *Reader) Read(ctx context.Context, source Source, job *Job, key *group.Scalar, road Road) ([]Result, error) {
 	now, err := r.latest()
@@ -149,8 +152,8 @@ func (r *Reader) Read(ctx context.Context, source Source, job *Job, key *group.S
 func (r *Reader) latest() (*sitting, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c := r.verifier.Latest()
-	if r.sitting != nil && r.sitting.Committee == c {
+	c := r.verifier.LatestProven()
+	if r.sitting != nil && r.sitting.ProvenCommittee == c {
 		return r.sitting, nil
 	}
 	commitments, err := vault.Decode(c.Vault)

@@ -17,9 +17,8 @@ import (
 
 // Bounds on one reply.
 const (
-	MaxBlocks      = 256
-	MaxSuccessions = 64
-	MaxWaitMs      = 5000
+	MaxBlocks = 256
+	MaxWaitMs = 5000
 )
 
 // A BlocksRequest asks for blocks in order. With neither Height nor Position it
@@ -77,11 +76,11 @@ type Attachment struct {
 // A ColumnList is a node's own column, or the ones that it keeps in its stead.
 type ColumnList []batch.Column
 
-// A SuccessionList proves consecutive committees.
-type SuccessionList []ledger.Succession
-
-// An Epoch is a request for successions, from the one that closes it.
+// An Epoch is a request for its committee.
 type Epoch uint64
+
+// LatestEpoch asks for the latest committee. The founders, whose number it takes, are in genesis.
+const LatestEpoch = 0
 
 // A RegistryRequest asks for a node's latest registry.
 type RegistryRequest struct {
@@ -94,11 +93,11 @@ type TipRequest struct {
 	Challenge digest.Hash
 }
 
-// A TipReply has either Closed or the other two.
+// A TipReply has either Later or the other two.
 type TipReply struct {
-	Closed *ledger.Succession   // proves that the request's epoch is over
-	Tip    *ledger.SealedHeader // nil if the node has no block
-	Claim  *attest.TipClaim     // nil unless the node votes in the request's epoch
+	Later []byte               // the node's latest ledger.ProvenCommittee, if the request's epoch is over
+	Tip   *ledger.SealedHeader // nil if the node has no block
+	Claim *attest.TipClaim     // nil unless the node votes in the request's epoch
 }
 
 // A DenyRequest asks a dealer of an epoch to sign that a trade is not saved.
@@ -188,10 +187,6 @@ func (a *Attachment) Code(c *wire.Codec) {
 
 func (l *ColumnList) Code(c *wire.Codec) { wire.List(c, (*[]batch.Column)(l), quorum.MaxSeats) }
 
-func (l *SuccessionList) Code(c *wire.Codec) {
-	wire.List(c, (*[]ledger.Succession)(l), MaxSuccessions)
-}
-
 func (h *Height) Code(c *wire.Codec) { c.U64((*uint64)(h)) }
 
 func (e *Epoch) Code(c *wire.Codec) { c.U64((*uint64)(e)) }
@@ -209,7 +204,7 @@ func (r *TipRequest) Code(c *wire.Codec) {
 
 func (r *TipReply) Code(c *wire.Codec) {
 	c.Version(1)
-	wire.Optional(c, &r.Closed)
+	c.Bytes(&r.Later, ledger.MaxProvenCommittee)
 	wire.Optional(c, &r.Tip)
 	wire.Optional(c, &r.Claim)
 }

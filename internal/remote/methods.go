@@ -42,12 +42,12 @@ var (
 
 // What anyone may ask: the order and the ciphertext are public.
 var (
-	Status      = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 64 << 10, Public: true}
-	Tip         = peer.Method{ID: 14, Name: "tip", Lane: peer.Prompt, MaxRequest: small, MaxReply: 128 << 10, Public: true}
-	Blocks      = peer.Method{ID: 10, Name: "blocks", Lane: peer.Fetch, MaxRequest: small, MaxReply: maxBatchReply + ReplyBudget, Public: true}
-	Registry    = peer.Method{ID: 20, Name: "registry", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
-	Block       = peer.Method{ID: 30, Name: "block", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
-	Manifest    = peer.Method{ID: 11, Name: "manifest", Lane: peer.Fetch, MaxRequest: small, MaxReply: 256 << 10, Public: true}
-	Columns     = peer.Method{ID: 8, Name: "columns", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply, Public: true}
-	Successions = peer.Method{ID: 12, Name: "successions", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
+	Status    = peer.Method{ID: 9, Name: "status", Lane: peer.Prompt, MaxRequest: small, MaxReply: 64 << 10, Public: true}
+	Tip       = peer.Method{ID: 14, Name: "tip", Lane: peer.Prompt, MaxRequest: small, MaxReply: 128 << 10, Public: true}
+	Blocks    = peer.Method{ID: 10, Name: "blocks", Lane: peer.Fetch, MaxRequest: small, MaxReply: maxBatchReply + ReplyBudget, Public: true}
+	Registry  = peer.Method{ID: 20, Name: "registry", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
+	Block     = peer.Method{ID: 30, Name: "block", Lane: peer.Fetch, MaxRequest: small, MaxReply: 2 * ReplyBudget, Public: true}
+	Manifest  = peer.Method{ID: 11, Name: "manifest", Lane: peer.Fetch, MaxRequest: small, MaxReply: 256 << 10, Public: true}
+	Columns   = peer.Method{ID: 8, Name: "columns", Lane: peer.Repair, MaxRequest: small, MaxReply: maxBatchReply, Public: true}
+	Committee = peer.Method{ID: 50, Name: "committee", Lane: peer.Fetch, MaxRequest: small, MaxReply: ledger.MaxProvenCommittee, Public: true}
 )

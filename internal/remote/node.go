@@ -26,6 +26,14 @@ func At(network peer.Network, n committee.Node) Node {
 	return Node{Network: network, Name: n.Name, Addr: peer.Addr{Key: n.Key, Address: n.Address}}
 }
 
+// Seeds returns the way to whoever listens at each address.
+func Seeds(network peer.Network, addresses []string) (nodes []Node) {
+	for _, address := range addresses {
+		nodes = append(nodes, Node{Network: network, Name: address, Addr: peer.Addr{Address: address}})
+	}
+	return nodes
+}
+
 // Dealer returns the way to whoever holds the voting key of a seat. The public methods
 // still go to anyone at its address, because their answers prove themselves or are only hints.
 func Dealer(network peer.Network, seat committee.Seat) Node {
@@ -128,13 +136,10 @@ func (n Node) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
 	return call[ledger.Block](ctx, n, Block, wire.Marshal((*Height)(&height)))
 }
 
-// Successions returns unchecked proofs, from the one that closes an epoch.
-func (n Node) Successions(ctx context.Context, from uint64) ([]ledger.Succession, error) {
-	list, err := call[SuccessionList](ctx, n, Successions, wire.Marshal((*Epoch)(&from)))
-	if err != nil {
-		return nil, err
-	}
-	return *list, nil
+// Committee returns the unchecked ledger.ProvenCommittee of an epoch, or of LatestEpoch.
+func (n Node) Committee(ctx context.Context, epoch uint64) ([]byte, error) {
+	n.Addr.Holds = sign.PublicKey{} // the answer proves itself
+	return n.Network.Call(ctx, n.Addr, Committee, wire.Marshal((*Epoch)(&epoch)))
 }
 
 // Manifest returns the manifest of a batch, checked against its ID.

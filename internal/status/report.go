@@ -259,7 +259,7 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 			continue
 		}
 		if !overtaken && reply.Epoch > s.Committee.Epoch {
-			_ = follow.Learn(ctx, nodes[i], o.verifier, s.Committee.Epoch+1) // a claim without proof changes nothing
+			_, _ = follow.Latest(ctx, nodes[i], o.verifier) // a claim without proof changes nothing
 			overtaken = o.verifier.Latest().Epoch > s.Committee.Epoch
 		}
 		// Who holds a seat is proven, so the node's word on that is not taken.

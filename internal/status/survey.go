@@ -4,6 +4,7 @@ package status
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -37,13 +38,15 @@ type network interface {
 // An Observer asks questions of one ledger's nodes and gateways.
 type Observer struct {
 	Genesis  *genesis.Genesis
+	seeds    []string
 	links    network
 	verifier *ledger.Verifier
 	registry atomic.Pointer[ledger.RegistryRecord] // the last one proven, kept so that it is fetched only once
 }
 
-// Observe returns an Observer of the ledger of a genesis file.
-func Observe(genesisPath string) (*Observer, error) {
+// Observe returns an Observer of the ledger of a genesis file. Seeds are the addresses
+// of nodes to start from, besides those of genesis.
+func Observe(genesisPath string, seeds ...string) (*Observer, error) {
 	g, err := genesis.Load(genesisPath)
 	if err != nil {
 		return nil, err
@@ -52,7 +55,7 @@ func Observe(genesisPath string) (*Observer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Observer{Genesis: g, links: links, verifier: ledger.NewVerifier(g)}, nil
+	return &Observer{Genesis: g, seeds: seeds, links: links, verifier: ledger.NewVerifier(g)}, nil
 }
 
 // Close drops the Observer's connections.
@@ -73,7 +76,7 @@ type Survey struct {
 	// If the tip is not Recent, the ledger may be any distance further on. What the
 	// survey shows did happen, but nothing follows from what it lacks.
 	follow.Tip
-	Committee *committee.Committee
+	Committee *ledger.ProvenCommittee
 	Registry  *ledger.RegistryRecord // read-only
 }
 
@@ -88,29 +91,27 @@ func (s *Survey) Unconfirmed() error {
 
 // Survey finds the ledger's tip, and proves the registry against it.
 func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
-	tip, err := follow.FindTip(ctx, o.links, o.Genesis, o.verifier)
-	if code.Of(err) == code.TooOld {
+	tip, err := follow.FindTip(ctx, o.links, o.Genesis, o.verifier, o.seeds...)
+	if errors.Is(err, code.TooOld) {
 		return nil, err
 	} else if err != nil {
-		return nil, code.Unavailable.Errorf("no node of genesis proves a block; check that they run, and can be reached from here")
+		return nil, code.Unavailable.Errorf("no node of genesis proves a block; check that they run, and can be reached from here, or name another with --seed")
 	}
 	s := &Survey{Tip: *tip, Registry: o.registry.Load()}
 	if s.Registry == nil || s.Registry.Digest() != s.Header.Registry {
-		type proven struct {
-			record *ledger.RegistryRecord
-			at     *ledger.Header
-		}
-		found, err := fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (proven, error) {
-			record, at, err := follow.Registry(ctx, from, o.verifier, &tip.Header, remote.RegistryRequest{Pools: true})
-			return proven{record, at}, err
+		found, err := fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
+			return follow.Registry(ctx, from, o.verifier, &tip.Header, remote.RegistryRequest{Pools: true})
 		})
 		if err != nil {
 			return nil, code.Unavailable.Errorf("the state of the ledger is unknown: no node proves the registry of block %d; try again when more can be reached", s.Header.Height)
 		}
-		s.Registry, s.Header = found.record, *found.at
-		o.registry.Store(found.record)
+		s.Registry = &found.Record
+		if found.Header.Registry != s.Header.Registry {
+			s.Header = found.Header
+		}
+		o.registry.Store(s.Registry)
 	}
-	s.Committee = o.verifier.Latest()
+	s.Committee = o.verifier.LatestProven()
 	return s, nil
 }
 
@@ -135,7 +136,7 @@ func (o *Observer) Block(ctx context.Context, height uint64) (*ledger.Block, err
 			return nil, code.Unavailable
 		}
 		b := wire.Clone(&reply.Blocks[0])
-		return b, o.verifier.Block(b)
+		return b, follow.Checking(ctx, from, o.verifier, func() error { return o.verifier.Block(b) })
 	})
 }
 
@@ -175,8 +176,15 @@ func (o *Observer) DealersAt(ctx context.Context, c *committee.Committee, height
 	return answered, have
 }
 
-// Successions returns the changes of committee that surveys have proven so far.
-func (o *Observer) Successions() []*ledger.Succession { return o.verifier.Successions(0) }
+// Latest returns the latest committee that surveys have proven, even those that failed.
+func (o *Observer) Latest() *ledger.ProvenCommittee { return o.verifier.LatestProven() }
+
+// Committee returns the committee of an epoch that a survey has reached.
+func (o *Observer) Committee(ctx context.Context, epoch uint64) (*ledger.ProvenCommittee, error) {
+	return fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.ProvenCommittee, error) {
+		return follow.Learn(ctx, from, o.verifier, epoch)
+	})
+}
 
 // Ask returns a node's account, or nil if it gives none of this ledger.
 func (o *Observer) Ask(ctx context.Context, node committee.Node, r remote.StatusRequest) *remote.StatusReply {

@@ -50,11 +50,11 @@ export class Gateway {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
       return (request: Request) => method(request, { signal, headers: { Authorization: this.#token(keys) } }).catch(refuse);
     };
-    const { submit, lookup, successions, blocks, read, registry } = this.#client;
+    const { submit, lookup, committee, blocks, read, registry } = this.#client;
     return {
       submit: call(submit),
       lookup: call(lookup),
-      successions: call(successions),
+      committee: call(committee),
       blocks: call(blocks),
       read: call(read),
       registry: call(registry),

@@ -57,9 +57,9 @@ export const listOf =
     return (value ?? []).map(item);
   };
 
-/** A field that is left out exactly when it is zero or an empty list. */
+/** A field that is left out exactly when it is zero or empty. */
 export const omitted =
-  <T extends number | unknown[]>(shape: Shape<T>, empty: T): Shape<T> =>
+  <T extends number | string | unknown[]>(shape: Shape<T>, empty: T): Shape<T> =>
   (value) => {
     if (value === undefined) return empty;
     const read = shape(value);

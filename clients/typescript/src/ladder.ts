@@ -12,7 +12,8 @@ import { checkManifest, holders, pieceOfColumn, pieceOfRun } from "./batch.js";
 import { decodeRows, encodeRows } from "./erasure.js";
 import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, scalarOfHash, threshold, times } from "./group.js";
 import { open, pieceSize, type Scope, type Trade } from "./share.js";
-import type { Committee, Proof, Verifier } from "./verifier.js";
+import type { Committee } from "./committees.js";
+import type { Proof, Verifier } from "./verifier.js";
 import { type Bytes, checking, decode, ensure, equal, H, hex, isZero, range, SealedError } from "./wire.js";
 
 /** A way to a trade's key. Key shares carry no proof, so one liar can block "keys"; "any" then takes the vault. */
@@ -20,6 +21,8 @@ export type Road = "any" | "keys" | "vault";
 
 /** One way to the dealers. Nothing that it returns is trusted. */
 export interface Source {
+  /** Returns the proven committee of an epoch. */
+  committee(epoch: number): Promise<Committee>;
   ask(query: Bytes, want: number, seats: number[]): Promise<Map<number, Bytes>>;
   manifest(height: number, entry: number): Promise<Bytes>;
 }
@@ -93,7 +96,7 @@ export class Climb {
   #verdict?: Trade | SealedError;
 
   constructor(
-    private readonly verifier: Verifier,
+    verifier: Verifier,
     private readonly memory: Memory,
     private readonly source: Source,
     private readonly proof: Proof,
@@ -112,7 +115,7 @@ export class Climb {
     const sits = epoch === this.#sitting.epoch;
     const previous = road === "any" && epoch + 1 === this.#sitting.epoch;
     const keysFirst = road === "keys" || (road === "any" && sits) || (previous && Date.now() - this.#sitting.namedMs! < KEY_SHARES_LAST_MS);
-    const askOwnDealers = () => this.#climb(this.verifier.committees[epoch], Secret.KeyShares, Text.Pieces);
+    const askOwnDealers = async () => this.#climb(await this.source.committee(epoch), Secret.KeyShares, Text.Pieces);
     if (keysFirst) {
       await askOwnDealers().catch((err) => {
         if (sits || err.code !== "stale_epoch") throw err;

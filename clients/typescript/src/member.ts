@@ -1,5 +1,6 @@
 // What a program calls: a member's keys, on one ledger.
 
+import type { Committee } from "./committees.js";
 import { type CallOptions, Failover } from "./failover.js";
 import { Gateway, type Route, type Service } from "./gateway.js";
 import { type Listing, parseGenesis } from "./genesis.js";
@@ -8,7 +9,7 @@ import { parseKey } from "./group.js";
 import { Climb, Memory, type Road, type Source } from "./ladder.js";
 import { AGAIN } from "./race.js";
 import { type Address, Keys, parseDraft, split, type Trade, tradeId } from "./share.js";
-import { ensureSupported, parseAbsence, parseProof, type Receipt, Verifier } from "./verifier.js";
+import { parseAbsence, parseProof, parseRegistryProof, type Receipt, Verifier } from "./verifier.js";
 import { type Bytes, ensure, hex, SealedError, unhex } from "./wire.js";
 
 export interface Options {
@@ -20,7 +21,7 @@ export interface Options {
   roster?: string;
   /** How to reach a gateway, or undefined to leave it out. */
   route: (gateway: Listing) => Route | undefined;
-  /** What onCheckpoint was last given. It spares verifying every committee again, and is trusted like genesis. */
+  /** What onCheckpoint was last given: the latest committee, with its proof. The member sends trades to no older one. */
   checkpoint?: Bytes;
   onCheckpoint?: (checkpoint: Bytes) => void;
   /**
@@ -53,8 +54,9 @@ export class PendingError extends SealedError {
   }
 }
 
-/** Checks a receipt in JSON against the text of genesis.json alone, with no network. */
-export const verifyReceipt = (genesis: string, json: string): Receipt => new Verifier(parseGenesis(genesis)).receiptFile(json);
+/** Checks a receipt, in JSON or in binary, against the text of genesis.json alone, with no network. */
+export const verifyReceipt = (genesis: string, receipt: string | Bytes): Receipt =>
+  new Verifier(parseGenesis(genesis)).receiptFile(receipt);
 
 /** Every call verifies what it returns, and goes from gateway to gateway until its time is up. */
 export class Member {
@@ -71,10 +73,10 @@ export class Member {
   constructor({ seed, genesis: text, roster, route, checkpoint, onCheckpoint, patienceMs = 5_000 }: Options) {
     const genesis = parseGenesis(text);
     this.#keys = new Keys(seed);
-    this.#verifier = new Verifier(genesis, checkpoint);
     this.#onCheckpoint = onCheckpoint;
     this.address = this.#keys.address;
     this.roster = roster === undefined ? undefined : new Roster(genesis, roster);
+    this.#verifier = new Verifier(genesis, { pin: this.roster?.pin, checkpoint });
     const listed = this.roster?.gateways.length ? this.roster.gateways : genesis.gateways;
     const gateways = listed.flatMap((listing) => {
       const way = route(listing);
@@ -143,7 +145,7 @@ export class Member {
       const { receipt, absence } = await service.lookup({ id: unhex(id), challenge });
       if (absence.length === 0) return this.#receipt(service, id, receipt);
       const proof = parseAbsence(absence);
-      if (proof.epoch > this.#verifier.latest.epoch) await this.#follow(service);
+      if (proof.epoch >= this.#verifier.committees.pinnedEpoch) await this.#committee(service, proof.epoch);
       this.#verifier.absence(proof, unhex(id), challenge);
       return undefined;
     });
@@ -176,22 +178,33 @@ export class Member {
       return provenAt < Infinity && (failed.size === this.#gatewayCount || performance.now() - provenAt > CONFIRMATION_MS);
     };
     const verdict = await this.#call("reading", policy, (service, gateway) =>
-      new Climb(this.#verifier, memory(), relay(service), proof, key).run(road).catch(async (err) => {
-        if (err.code === "unavailable" && (await isGap(service, gateway))) {
-          return new SealedError("written_off", "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost");
-        }
-        throw err.code === "unconfirmed" && performance.now() < hopeUntil
-          ? new SealedError(err.code, "too few dealers are sure", 250)
-          : err;
-      }),
+      new Climb(
+        this.#verifier,
+        memory(),
+        relay(service, (epoch) => this.#committee(service, epoch)),
+        proof,
+        key,
+      )
+        .run(road)
+        .catch(async (err) => {
+          if (err.code === "unavailable" && (await isGap(service, gateway))) {
+            return new SealedError(
+              "written_off",
+              "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost",
+            );
+          }
+          throw err.code === "unconfirmed" && performance.now() < hopeUntil
+            ? new SealedError(err.code, "too few dealers are sure", 250)
+            : err;
+        }),
     );
     if (verdict instanceof SealedError) throw verdict;
     return { ...verdict, receipt, roster: proof.header.roster };
   }
 
-  /** Like the function of this name, but faster, since it starts from the committees that the member knows. */
-  verifyReceipt(json: string): Receipt {
-    return this.#verifier.receiptFile(json);
+  /** Like the function of this name, but it also refuses a receipt that contradicts the committees which the member knows. */
+  verifyReceipt(receipt: string | Bytes): Receipt {
+    return this.#verifier.receiptFile(receipt);
   }
 
   /** Runs an attempt once some committee takes trades, and again at once if that one has left. */
@@ -202,9 +215,10 @@ export class Member {
   ): Promise<T> {
     return this.#failover[duty].run(policy, async (gateway, signal) => {
       const service = gateway.as(this.#keys, signal);
+      this.#verifier.committees.ensureSupported();
       if (this.#verifier.latest.epoch === 0) await this.#follow(service);
-      ensureSupported(this.#verifier.latest);
       const { epoch } = this.#verifier.latest;
+      ensure(epoch >= this.#verifier.committees.pinnedEpoch, "stale_committee", "the gateway knows no committee as late as the pinned one");
       ensure(epoch > 0, "unavailable", "the founders are still making the vault key");
       return attempt(service, gateway).catch(async (err) => {
         // Dealers that have left do not answer, which looks to a reader like any other outage.
@@ -213,7 +227,7 @@ export class Member {
           if (this.#verifier.latest.epoch > epoch) throw AGAIN;
         }
         if (err.code === "bad_receipt") await this.#follow(service).catch(() => {}); // it may be in a newer version's form
-        ensureSupported(this.#verifier.latest);
+        this.#verifier.committees.ensureSupported();
         throw err;
       });
     });
@@ -223,36 +237,49 @@ export class Member {
   #writtenOff(service: Service, position: number): Promise<boolean> {
     return service
       .registry({})
-      .then(({ proof }) => this.#verifier.writtenOff(proof, position))
+      .then(async (response) => {
+        const proof = parseRegistryProof(response.proof);
+        await this.#committee(service, proof.header.epoch);
+        return this.#verifier.writtenOff(proof, position);
+      })
       .catch(() => false);
   }
 
-  /** Learns every committee that a gateway knows. */
+  /** Learns the latest committee that a gateway knows, which must not be older than the pin. */
   async #follow(service: Service) {
-    const known = this.#verifier.latest.epoch;
-    try {
-      for (let more = true; more;) {
-        const from = this.#verifier.latest.epoch;
-        const { successions, epoch } = await service.successions({ fromEpoch: BigInt(from) });
-        successions.forEach((succession, k) => this.#verifier.extend(from + k, succession));
-        more = successions.length > 0 && this.#verifier.latest.epoch < epoch;
-      }
-    } finally {
-      if (this.#verifier.latest.epoch > known) this.#onCheckpoint?.(this.#verifier.checkpoint());
-    }
+    const { committee } = await service.committee({ knownEpoch: BigInt(this.#verifier.latest.epoch) });
+    if (committee.length > 0) this.#checkpointing(() => this.#verifier.committees.advance(committee));
+  }
+
+  /** Returns the committee of an epoch, from a gateway unless it is known. */
+  async #committee(service: Service, epoch: number): Promise<Committee> {
+    const known = this.#verifier.committees.find(epoch);
+    if (known) return known;
+    const { committee } = await service.committee({ epoch: BigInt(epoch) });
+    const learned = this.#checkpointing(() => this.#verifier.committees.learn(committee));
+    ensure(learned.epoch === epoch, "bad_committee", `the committee of epoch ${learned.epoch} came in place of that of epoch ${epoch}`);
+    return learned;
+  }
+
+  /** Learns a committee, and hands out a checkpoint if that has moved the pin. */
+  #checkpointing(learn: () => Committee): Committee {
+    const before = this.#verifier.latest;
+    const learned = learn();
+    if (this.#verifier.latest !== before) this.#onCheckpoint?.(Uint8Array.from(learned.encoded!));
+    return learned;
   }
 
   async #receipt(service: Service, id: string, encoded: Bytes): Promise<Receipt> {
     const proof = parseProof(encoded);
-    if (proof.header.epoch > this.#verifier.latest.epoch) await this.#follow(service);
-    const receipt = this.#verifier.receipt(proof);
+    const receipt = this.#verifier.receipt(proof, await this.#committee(service, proof.header.epoch));
     ensure(receipt.id === id, "bad_receipt", "the receipt is for another trade");
     return receipt;
   }
 }
 
 /** A gateway as a way to the dealers. */
-const relay = (service: Service): Source => ({
+const relay = (service: Service, committee: Source["committee"]): Source => ({
+  committee,
   async ask(query, want, seats) {
     const avoid = seats.reduce((rest, seat) => rest ^ (1n << BigInt(seat)), 2n ** 64n - 1n);
     const { answers } = await service.read({ query, want, avoid });

@@ -138,10 +138,12 @@ export class Race {
     const errors = this.#lanes.map(
       ({ error, running, standing }) => error ?? (!running && standing.opensAt > now ? standing.shed : undefined),
     );
-    const throttled = this.policy.throttles && errors.every((error) => error?.code === "throttled");
+    const unanimous = ["bad_committee", "stale_committee", ...(this.policy.throttles ? ["throttled"] : [])].find((code) =>
+      errors.every((error) => error?.code === code),
+    );
     const words = this.#lanes.map(({ standing }, k) => `${standing.gateway.name}: ${errors[k]?.message ?? "no answer"}`);
     return new SealedError(
-      throttled ? "throttled" : errors.some((error) => error?.code === "overloaded") ? "overloaded" : "unavailable",
+      unanimous ?? (errors.some((error) => error?.code === "overloaded") ? "overloaded" : "unavailable"),
       `no gateway served the call in time [${words.join("; ")}]`,
       Math.min(...errors.map((error) => error?.retryAfterMs ?? 0)),
     );

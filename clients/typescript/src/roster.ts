@@ -1,10 +1,11 @@
 // The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
 
+import { parseSummary, type Summary } from "./committees.js";
 import { claim, encodeListing, type Genesis, type Listing, listingShape, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
 import { verify } from "./group.js";
 import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
 import type { Address } from "./share.js";
-import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
+import { type Bytes, ensure, equal, H, hex, join, list, text, u8, u64, unhex, utf8 } from "./wire.js";
 
 const MAX_CARDS = 1 << 20;
 const MAX_EARLIER = 1 << 20;
@@ -17,6 +18,7 @@ const rosterShape = object({
   earlier: omitted(listOf(digits(32)), []),
   cards: listOf(object({ name: string, sign: digits(32), read: digits(32), since: omitted(integer, 0), until: omitted(integer, 0) })),
   gateways: listOf(listingShape),
+  pin: omitted(digits(148), ""),
   endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
 });
 type RosterFile = ReturnType<typeof rosterShape>;
@@ -36,6 +38,8 @@ function rule(holds: unknown, name: string, reason: string): asserts holds {
 export class Roster {
   /** If there are any, they replace those of genesis. */
   readonly gateways: Listing[];
+  /** The member sends trades to no committee that is older than this one, or of another history. */
+  readonly pin?: Summary;
   readonly #ref: RosterRef;
   readonly #earlier: string[]; // the digests of the rosters that it descends from, starting with number 1
   readonly #byName = new Map<string, Card>(); // each name's last card
@@ -43,14 +47,23 @@ export class Roster {
 
   constructor({ id, authority }: Genesis, json: string) {
     const r = parseDocument("roster", json, rosterShape);
-    rule(r.version === 2, "version", `is ${r.version}, but this build reads 2; use a matching build`);
+    rule(r.version === 3, "version", `is ${r.version}, but this build reads 3; use a matching build`);
     rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
     const short = r.gateways.every((g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES);
     const few = r.cards.length <= MAX_CARDS && r.earlier.length <= MAX_EARLIER && r.gateways.length <= MAX_GATEWAYS;
     rule(short && few, "size", "a list or a text is too long");
 
     const cards = r.cards.map((c) => join(text(c.name), unhex(c.sign), unhex(c.read), u64(c.since), u64(c.until)));
-    const digest = H("roster", id, u64(r.number), list(r.earlier.map(unhex)), list(cards), list(r.gateways.map(encodeListing)));
+    const digest = H(
+      "roster",
+      id,
+      u64(r.number),
+      list(r.earlier.map(unhex)),
+      list(cards),
+      list(r.gateways.map(encodeListing)),
+      u8(r.pin ? 1 : 0),
+      unhex(r.pin),
+    );
     const signed = new Set<string>();
     const endorsed = r.endorsements.every(
       (e) => authority.keys.includes(e.key) && claim(signed, e.key) && verify(unhex(e.key), digest, e.signature),
@@ -60,6 +73,8 @@ export class Roster {
       "endorsements",
       "it is damaged, or the authority did not sign it; get a fresh copy",
     );
+
+    this.pin = r.pin ? parseSummary(unhex(r.pin)) : undefined;
 
     const readKeys = new Set<string>();
     for (const card of r.cards) {

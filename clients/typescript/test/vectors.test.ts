@@ -15,6 +15,7 @@ import {
   readCertificate,
   readRun,
 } from "../src/batch.js";
+import { Committees, parseSummary } from "../src/committees.js";
 import { decodeEnergy, encodeEnergy, energyValue } from "../src/energy.js";
 import { decodeRows, encodeRows } from "../src/erasure.js";
 import { parseGenesis } from "../src/genesis.js";
@@ -22,8 +23,8 @@ import { G, parseKey, parseScalar, scalarBytes, times, verify } from "../src/gro
 import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
 import { checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
-import { parseProof, Verifier } from "../src/verifier.js";
-import { type Bytes, decode, Decoder, H, hex, join, range, unhex } from "../src/wire.js";
+import { parseProof, parseRegistryProof, Verifier } from "../src/verifier.js";
+import { base64, type Bytes, decode, Decoder, H, hex, join, range, unhex } from "../src/wire.js";
 
 const vectors = (pkg: string, name: string) =>
   JSON.parse(readFileSync(new URL(`../../../../internal/${pkg}/testdata/${name}.json`, import.meta.url), "utf8"));
@@ -147,13 +148,8 @@ test("seal", () => {
 const ledger = vectors("ledger", "receipts");
 const genesis = JSON.stringify({ id: ledger.ledger, ...ledger.genesis });
 
-function verifierOf(successions: string[]): Verifier {
-  const verifier = new Verifier(parseGenesis(genesis));
-  successions.forEach((s, epoch) => verifier.extend(epoch, unhex(s)));
-  return verifier;
-}
-
-const verifier = verifierOf(ledger.successions);
+const verifier = new Verifier(parseGenesis(genesis));
+ledger.committees.forEach((committee: string) => verifier.committees.advance(unhex(committee)));
 const valid = unhex(ledger.receipts[0].receipt);
 const messages: Record<string, RegExp> = {
   entry: /not in the block/,
@@ -177,42 +173,73 @@ test("every byte of a receipt matters", () => everyByteMatters(valid, "bad_recei
 
 test("a write-off is believed only for its positions, and only on proof", () => {
   const proof = unhex(ledger.write_off);
-  assert.deepEqual([verifier.writtenOff(proof, 1), verifier.writtenOff(proof, 2)], [true, false]);
-  everyByteMatters(proof, "bad_block", (changed) => verifier.writtenOff(changed, 1));
+  assert.deepEqual(
+    [1, 2].map((position) => verifier.writtenOff(parseRegistryProof(proof), position)),
+    [true, false],
+  );
+  everyByteMatters(proof, "bad_block", (changed) => verifier.writtenOff(parseRegistryProof(changed), 1));
 });
 
 test("a retired committee cannot issue receipts", () => {
   const proof = parseProof(valid);
   const closingBefore = (first: number) => {
-    const v = verifierOf(ledger.successions);
-    v.committees.push({ ...v.latest, epoch: v.latest.epoch + 1, first });
+    const v = new Verifier(parseGenesis(genesis), { pin: { ...verifier.latest.summary!, epoch: verifier.latest.epoch + 1, first } });
+    v.committees.learn(verifier.latest.encoded!);
     return v;
   };
   closingBefore(proof.header.height + 1).receipt(proof);
   assert.throws(() => closingBefore(proof.header.height).receipt(proof), { code: "bad_receipt", message: /closed before/ });
 });
 
-test("every byte of a succession matters", () => {
-  const founded = verifierOf(ledger.successions.slice(0, 1));
-  everyByteMatters(unhex(ledger.successions[1]), "bad_block", (changed) => founded.extend(1, changed));
-  assert.throws(() => founded.extend(1, unhex(ledger.successions[0])), { code: "bad_block" });
-  assert.equal(founded.latest.epoch, 1);
+const committees = vectors("ledger", "committees");
+const founded = parseGenesis(JSON.stringify({ id: committees.ledger, ...committees.genesis }));
+
+for (const { name, pin, committee, epoch, refusal } of committees.proofs) {
+  test(`committee: ${name}`, () => {
+    const known = new Committees(founded, pin && parseSummary(unhex(pin)));
+    const advance = () => known.advance(unhex(committee));
+    if (refusal) assert.throws(advance, { code: refusal });
+    else advance();
+    assert.equal(known.latest.epoch, refusal ? 0 : epoch);
+  });
+}
+
+// A check takes a tenth of a second here, so this changes a sample. Every field has 4 bytes or more, and most have 32.
+test("the bytes of a committee and its proof matter", () => {
+  const { encoded } = verifier.latest;
+  for (let at = 0; at < encoded!.length; at += 29) {
+    const changed = encoded!.with(at, encoded![at] ^ 1);
+    assert.throws(() => new Committees(parseGenesis(genesis)).learn(changed), { code: "bad_committee" }, `byte ${at}`);
+    assert.throws(() => new Committees(parseGenesis(genesis)).learn(encoded!.subarray(0, at)), { code: "bad_committee" }, `${at} bytes`);
+  }
+});
+
+test("a receipt in binary is the same receipt", () => {
+  const receipt = verifyReceipt(genesis, unhex(ledger.binary));
+  assert.deepEqual(receipt.toJSON(), ledger.file);
+  assert.equal(hex(receipt.toBytes()), ledger.binary);
+  assert.throws(() => verifyReceipt(genesis, receipt.toBytes().subarray(0, -1)), { code: "bad_receipt" });
 });
 
 test("a receipt in JSON says only what its proof does", () => {
   const file = verifier.receipt(parseProof(valid)).toJSON();
   assert.equal(verifyReceipt(genesis, JSON.stringify(file)).id, ledger.receipts[0].id);
-  assert.equal(verifier.receiptFile(JSON.stringify({ ...file, successions: [] })).id, ledger.receipts[0].id);
+  assert.deepEqual(file, ledger.file);
   assert.throws(() => verifyReceipt(genesis, `{"\\u0070osition" : 99, ${JSON.stringify(file).slice(1)}`), /a field is repeated/);
-  const changes = [{ position: 1 }, { price: 7 }, { successions: [] }, ...Object.keys(file).map((name) => ({ [name]: undefined }))];
+  const changes = [
+    { position: 1 },
+    { price: 7 },
+    { committee: base64(verifier.committees.find(1)!.proof!) },
+    ...Object.keys(file).map((name) => ({ [name]: undefined })),
+  ];
   for (const change of changes)
     assert.throws(() => verifyReceipt(genesis, JSON.stringify({ ...file, ...change })), { code: "bad_receipt" });
 });
 
 test("a checkpoint is used unless it is damaged", () => {
-  const checkpoint = verifier.checkpoint();
-  assert.equal(new Verifier(parseGenesis(genesis), checkpoint).latest.epoch, 2);
-  assert.equal(new Verifier(parseGenesis(genesis), checkpoint.with(99, ~checkpoint[99])).latest.epoch, 0);
+  const checkpoint = verifier.latest.encoded!;
+  assert.equal(new Verifier(parseGenesis(genesis), { checkpoint }).latest.epoch, 2);
+  assert.equal(new Verifier(parseGenesis(genesis), { checkpoint: checkpoint.with(99, ~checkpoint[99]) }).latest.epoch, 0);
 });
 
 const energy = vectors("../energy", "trades");

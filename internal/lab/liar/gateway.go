@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
@@ -34,7 +35,7 @@ func newJunkRoots(h honest) junkRoots {
 }
 
 func (j junkRoots) plot(ctx context.Context) {
-	follow.Tail(ctx, j.links, j.self.Genesis, j.verifier, slog.New(slog.DiscardHandler), follow.Follower{Block: func(*ledger.Block) {}, CaughtUp: func() {}})
+	follow.Tail(ctx, j.links, j.self.Genesis, j.verifier, slog.New(slog.DiscardHandler), follow.Follower{Block: func(*ledger.Block, *committee.Committee) {}, CaughtUp: func() {}})
 }
 
 func (j junkRoots) answer(ctx context.Context, question any, truth func() (any, error)) (any, error) {
@@ -160,7 +161,7 @@ func (c *counterfeiter) answer(_ context.Context, question any, truth func() (an
 }
 
 // A tamperer spoils half of what it relays to readers: answers, the seats that
-// they are from, blocks, manifests, successions, registries and proofs of the tip.
+// they are from, blocks, manifests, committees, registries and proofs of the tip.
 type tamperer struct{ honest }
 
 func (t tamperer) answer(_ context.Context, _ any, truth func() (any, error)) (any, error) {
@@ -191,8 +192,8 @@ func (t tamperer) answer(_ context.Context, _ any, truth func() (any, error)) (a
 			}
 		}
 		answer = forged
-	case *api.SuccessionsResponse:
-		answer = &api.SuccessionsResponse{Epoch: a.Epoch + 1, Successions: allFlipped(a.Successions)}
+	case *api.CommitteeResponse:
+		answer = &api.CommitteeResponse{Committee: flipped(a.Committee)}
 	case *api.TipResponse:
 		answer = &api.TipResponse{Proof: flipped(a.Proof)}
 	case *api.RegistryResponse:

@@ -221,8 +221,8 @@ func (s service) Blocks(ctx context.Context, r *api.BlocksRequest) (*api.BlocksR
 	return ask(ctx, s.mask, r, s.GatewayServiceHandler.Blocks)
 }
 
-func (s service) Successions(ctx context.Context, r *api.SuccessionsRequest) (*api.SuccessionsResponse, error) {
-	return ask(ctx, s.mask, r, s.GatewayServiceHandler.Successions)
+func (s service) Committee(ctx context.Context, r *api.CommitteeRequest) (*api.CommitteeResponse, error) {
+	return ask(ctx, s.mask, r, s.GatewayServiceHandler.Committee)
 }
 
 func (s service) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse, error) {

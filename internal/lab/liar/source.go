@@ -34,10 +34,13 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
 	case remote.Columns, remote.Repair:
 		return edit(f.honest, r, func(l *remote.ColumnList) bool { return len(*l) > 0 && flip((*l)[0].Pieces) })
-	case remote.Successions:
-		return edit(f.honest, r, func(l *remote.SuccessionList) bool {
-			return len(*l) > 0 && flip((*l)[0].Next.Seats[0].Signing[:])
-		})
+	case remote.Committee:
+		proven, err := r.truth()
+		if err != nil {
+			return nil, err
+		}
+		f.lied()
+		return flipped(proven), nil
 	case remote.Tip:
 		return edit(f.honest, r, func(reply *remote.TipReply) bool { return f.tip(r.data, reply) })
 	case remote.Deny:
@@ -82,8 +85,8 @@ func (f forger) blocks(reply *remote.BlocksReply) bool {
 // blocks but the first behind a claim that is truly signed.
 func (f forger) tip(request []byte, reply *remote.TipReply) bool {
 	switch {
-	case reply.Closed != nil:
-		return flip(reply.Closed.Next.Seats[0].Signing[:])
+	case len(reply.Later) > 0:
+		return flip(reply.Later)
 	case reply.Tip != nil && (reply.Claim == nil || oneIn(3)):
 		reply.Tip.Header.Height++
 		return true
@@ -105,7 +108,7 @@ func (i *insider) claim(request []byte, reply *remote.TipReply, height uint64) b
 		return false
 	}
 	key, root := i.signer(r.Epoch), attest.Combine([]digest.Hash{r.Challenge}).Root()
-	if key == nil || reply.Closed != nil {
+	if key == nil || len(reply.Later) > 0 {
 		return false
 	}
 	reply.Claim = &attest.TipClaim{

@@ -3,7 +3,6 @@ package rot
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -170,7 +169,8 @@ func TestAProofThatCannotBeKeptStopsNoNode(t *testing.T) {
 
 func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 	c := newCluster(t)
-	receipt, err := json.Marshal(c.save(1, 100)[0].Receipt)
+	epoch, committeePath := c.save(1, 100)[0].Receipt.Epoch, filepath.Join(t.TempDir(), "committee")
+	_, err := c.run("committee", "--genesis", c.GenesisPath(), "--epoch", fmt.Sprint(epoch), "--out", committeePath)
 	c.must(err)
 	liar, witness := c.dealers()[0], c.dealers()[1]
 	c.voteTwice(liar, witness)
@@ -181,8 +181,7 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 		t.Errorf("after a restart it has %v proofs", proofs)
 	}
 
-	proof, receiptPath := c.file(witness, "evidence/*.proof", 0), filepath.Join(t.TempDir(), "receipt")
-	c.must(os.WriteFile(receiptPath, receipt, 0o600))
+	proof := c.file(witness, "evidence/*.proof", 0)
 	convicts := func(source ...string) bool {
 		out, _ := c.run(slices.Concat([]string{"evidence", "--genesis", c.GenesisPath(), proof}, source)...)
 		return strings.HasPrefix(string(out), "Dealer "+liar.Name+" signed two versions of the prevote")
@@ -191,7 +190,7 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 		t.Error("the proof does not hold against a node's committees")
 	}
 	c.kill(c.Processes...)
-	if !convicts("--receipt", receiptPath) {
+	if !convicts("--committee", committeePath) {
 		t.Error("the proof does not hold with no network")
 	}
 	if convicts() {
@@ -199,7 +198,7 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 	}
 
 	c.flip(proof, len(c.contents(proof))/2)
-	if convicts("--receipt", receiptPath) {
+	if convicts("--committee", committeePath) {
 		t.Error("a damaged proof convicts")
 	}
 	c.start(c.Processes...)

@@ -119,6 +119,21 @@ func (l *Ledger) Closing(epoch uint64) *ledger.Block {
 	return nil
 }
 
+// Proven returns the committee of an epoch from 1 to the sitting one, with its proof.
+func (l *Ledger) Proven(epoch uint64) *ledger.ProvenCommittee {
+	proven, err := ledger.Prove(epoch, func(epoch uint64) (*ledger.Block, error) { return l.Closing(epoch), nil })
+	l.check(err)
+	return proven
+}
+
+// Verifier returns a verifier that has learned the sitting committee, and no other.
+func (l *Ledger) Verifier() *ledger.Verifier {
+	v := ledger.NewVerifier(l.Genesis)
+	_, err := v.Advance(l.Proven(l.State.Committee.Epoch).Encode())
+	l.check(err)
+	return v
+}
+
 // files are what a participant last asked to have saved.
 type files struct{ key, secrets []byte }
 

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/committee/committeetest"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
@@ -149,7 +150,10 @@ func (w *World) HandoverAgo(age time.Duration) {
 	e := &epoch{shares: make([]group.Scalar, w.Size)}
 	f.AtSeats(e.shares)
 	number := uint64(len(w.epochs))
-	next := &committee.Committee{Version: max(w.Protocol, committee.FirstVersion), Epoch: number, Round: number, First: w.chain.Tip.Height + 2, Vault: vault.Commit(f)}
+	next := &committee.Committee{
+		Version: max(w.Protocol, committee.FirstVersion), Epoch: number, Round: number, First: w.chain.Tip.Height + 2,
+		Vault: vault.Commit(f), Draw: vault.Commit(f), // one key serves as both
+	}
 	for _, pool := range w.Genesis.Pools {
 		signer, y := sign.NewKey(), group.RandomScalar(crand.Reader)
 		e.signers, e.delivery = append(e.signers, signer), append(e.delivery, y)
@@ -158,7 +162,8 @@ func (w *World) HandoverAgo(age time.Duration) {
 	var err error
 	e.splitter, err = share.NewSplitter(w.chain.Scope(number), next.Vault[0], next.DeliveryKeys())
 	w.must(err)
-	w.append(&Block{Block: &ledger.Block{Header: ledger.Header{Next: next.Hash()}, Body: ledger.Body{Next: next}}})
+	body := ledger.Body{Next: next, Certificate: committeetest.Certify(w.chain.Ledger, w.chain.Committee, f)}
+	w.append(&Block{Block: &ledger.Block{Header: ledger.Header{Next: next.Hash()}, Body: body}})
 	w.epochs = append(w.epochs, e)
 }
 
@@ -177,6 +182,29 @@ func (w *World) append(b *Block) {
 	b.Seal = sealtest.Sign(ledger.SealChain(w.chain.Ledger, c), signers, h.Height, wire.Marshal(h), wire.Marshal(&b.Body))
 	w.must(w.Verifier.Block(b.Block))
 	w.chain, w.blocks = w.chain.After(b.Block), append(w.blocks, b)
+}
+
+// Epoch returns that of the sitting committee.
+func (w *World) Epoch() uint64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.chain.Committee.Epoch
+}
+
+// Committee returns the encoded committee of an epoch from 1 on, with its proof.
+func (w *World) Committee(epoch uint64) ([]byte, error) {
+	blocks := w.Blocks()
+	proven, err := ledger.Prove(epoch, func(epoch uint64) (*ledger.Block, error) {
+		i := slices.IndexFunc(blocks, func(b *Block) bool { return b.Header.Closes() && b.Header.Epoch == epoch })
+		if i < 0 {
+			return nil, code.Unavailable.Errorf("epoch %d has not closed", epoch)
+		}
+		return blocks[i].Block, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return proven.Encode(), nil
 }
 
 // Splitter returns that of the sitting committee.

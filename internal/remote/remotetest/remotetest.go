@@ -2,7 +2,9 @@
 package remotetest
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
@@ -55,10 +57,9 @@ func (d Dealer) Tip(request []byte) ([]byte, error) {
 	if err := wire.Unmarshal(request, &r); err != nil {
 		return nil, err
 	}
-	for _, b := range d.Blocks {
-		if b.Header.Epoch == r.Epoch && b.Header.Closes() {
-			return wire.Marshal(&remote.TipReply{Closed: b.Succession()}), nil
-		}
+	if closed := d.closings(); uint64(len(closed)) > r.Epoch {
+		later, err := d.Committee(wire.Marshal(new(remote.Epoch(remote.LatestEpoch))))
+		return wire.Marshal(&remote.TipReply{Later: later}), err
 	}
 	reply := remote.TipReply{Tip: d.Blocks[len(d.Blocks)-1].Sealed()}
 	if d.Key != nil {
@@ -69,4 +70,23 @@ func (d Dealer) Tip(request []byte) ([]byte, error) {
 		}
 	}
 	return wire.Marshal(&reply), nil
+}
+
+// Committee returns the reply to an encoded remote.Epoch.
+func (d Dealer) Committee(request []byte) ([]byte, error) {
+	var asked remote.Epoch
+	if err := wire.Unmarshal(request, &asked); err != nil {
+		return nil, err
+	}
+	closed := d.closings()
+	epoch := cmp.Or(uint64(asked), uint64(len(closed)))
+	if epoch == 0 || epoch > uint64(len(closed)) {
+		return nil, code.Unavailable.Errorf("no such committee")
+	}
+	proven, err := ledger.Prove(epoch, func(epoch uint64) (*ledger.Block, error) { return closed[epoch], nil })
+	return proven.Encode(), err
+}
+
+func (d Dealer) closings() []*ledger.Block {
+	return slices.DeleteFunc(slices.Clone(d.Blocks), func(b *ledger.Block) bool { return !b.Header.Closes() })
 }

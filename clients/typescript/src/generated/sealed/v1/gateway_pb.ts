@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sealed/v1/gateway.proto.
  */
 export const file_sealed_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiLgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwiMgoOTG9va3VwUmVzcG9uc2USDwoHcmVjZWlwdBgBIAEoDBIPCgdhYnNlbmNlGAIgASgMIh8KClRpcFJlcXVlc3QSEQoJY2hhbGxlbmdlGAEgASgMIhwKC1RpcFJlc3BvbnNlEg0KBXByb29mGAEgASgMIigKElN1Y2Nlc3Npb25zUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgEIjkKE1N1Y2Nlc3Npb25zUmVzcG9uc2USEwoLc3VjY2Vzc2lvbnMYASADKAwSDQoFZXBvY2gYAiABKAQiXQoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA1CBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCI5CgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGIjIKDFJlYWRSZXNwb25zZRIiCgdhbnN3ZXJzGAEgAygLMhEuc2VhbGVkLnYxLkFuc3dlciImCgZBbnN3ZXISDAoEc2VhdBgBIAEoDRIOCgZhbnN3ZXIYAiABKAwiIQoPUmVnaXN0cnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIhChBSZWdpc3RyeVJlc3BvbnNlEg0KBXByb29mGAEgASgMIjEKDVJvc3RlclJlcXVlc3QSEAoIYXRfbGVhc3QYASABKAQSDgoGb2Zmc2V0GAIgASgEIiwKDlJvc3RlclJlc3BvbnNlEgwKBHBhcnQYASABKAwSDAoEbW9yZRgCIAEoCCIbCgtQb3N0UmVxdWVzdBIMCgRub3RlGAEgASgMIg4KDFBvc3RSZXNwb25zZSIPCg1TdGF0dXNSZXF1ZXN0IpACCg5TdGF0dXNSZXNwb25zZRIOCgZsZWRnZXIYASABKAwSDQoFcmVhZHkYAiABKAgSDQoFcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEhMKC2Jsb2NrX2Vwb2NoGAYgASgEEhUKDWJsb2NrX3RpbWVfbXMYByABKAQSEAoIcG9zaXRpb24YCCABKAQSDwoHdW5zYXZlZBgJIAEoDRIOCgZ3aW5kb3cYCiABKA0SDgoGcm9zdGVyGAsgASgEEh4KBXNlYXRzGAwgAygLMg8uc2VhbGVkLnYxLlNlYXQSIgoHc2Vjb25kcxgNIAMoCzIRLnNlYWxlZC52MS5TZWNvbmQixQEKBFNlYXQSDAoEbmFtZRgBIAEoCRIQCghvcGVyYXRvchgCIAEoCRIKCgJ1cBgDIAEoCBIQCghoYXNfa2V5cxgEIAEoCBIOCgZzaWduZWQYBSABKAgSDgoGYWNrX21zGAYgASgNEhYKDnF1ZXVlZF9iYXRjaGVzGAcgASgNEhYKDm1pc3NlZF9iYXRjaGVzGAggASgEEhcKD2FjY2VwdGVkX3NoYXJlcxgJIAEoBBIWCg5yZWZ1c2VkX3NoYXJlcxgKIAEoBCJ1CgZTZWNvbmQSDAoEdW5peBgBIAEoBBIPCgdvcmRlcmVkGAIgASgNEg0KBXNhdmVkGAMgASgNEgwKBHNoZWQYBCABKA0SDwoHcmVmdXNlZBgFIAEoDRIOCgZwNTBfbXMYBiABKA0SDgoGcDk5X21zGAcgASgNMoYFCg5HYXRld2F5U2VydmljZRI9CgZTdWJtaXQSGC5zZWFsZWQudjEuU3VibWl0UmVxdWVzdBoZLnNlYWxlZC52MS5TdWJtaXRSZXNwb25zZRI9CgZMb29rdXASGC5zZWFsZWQudjEuTG9va3VwUmVxdWVzdBoZLnNlYWxlZC52MS5Mb29rdXBSZXNwb25zZRI0CgNUaXASFS5zZWFsZWQudjEuVGlwUmVxdWVzdBoWLnNlYWxlZC52MS5UaXBSZXNwb25zZRJMCgtTdWNjZXNzaW9ucxIdLnNlYWxlZC52MS5TdWNjZXNzaW9uc1JlcXVlc3QaHi5zZWFsZWQudjEuU3VjY2Vzc2lvbnNSZXNwb25zZRI9CgZCbG9ja3MSGC5zZWFsZWQudjEuQmxvY2tzUmVxdWVzdBoZLnNlYWxlZC52MS5CbG9ja3NSZXNwb25zZRI3CgRSZWFkEhYuc2VhbGVkLnYxLlJlYWRSZXF1ZXN0Ghcuc2VhbGVkLnYxLlJlYWRSZXNwb25zZRJDCghSZWdpc3RyeRIaLnNlYWxlZC52MS5SZWdpc3RyeVJlcXVlc3QaGy5zZWFsZWQudjEuUmVnaXN0cnlSZXNwb25zZRI9CgZSb3N0ZXISGC5zZWFsZWQudjEuUm9zdGVyUmVxdWVzdBoZLnNlYWxlZC52MS5Sb3N0ZXJSZXNwb25zZRI3CgRQb3N0EhYuc2VhbGVkLnYxLlBvc3RSZXF1ZXN0Ghcuc2VhbGVkLnYxLlBvc3RSZXNwb25zZRI9CgZTdGF0dXMSGC5zZWFsZWQudjEuU3RhdHVzUmVxdWVzdBoZLnNlYWxlZC52MS5TdGF0dXNSZXNwb25zZUIeWhx0aWRld2F0ZXIuZXhhbXBsZS9zZWFsZWQvYXBpYgZwcm90bzM");
+  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiLgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwiMgoOTG9va3VwUmVzcG9uc2USDwoHcmVjZWlwdBgBIAEoDBIPCgdhYnNlbmNlGAIgASgMIh8KClRpcFJlcXVlc3QSEQoJY2hhbGxlbmdlGAEgASgMIhwKC1RpcFJlc3BvbnNlEg0KBXByb29mGAEgASgMIjYKEENvbW1pdHRlZVJlcXVlc3QSDQoFZXBvY2gYASABKAQSEwoLa25vd25fZXBvY2gYAiABKAQiJgoRQ29tbWl0dGVlUmVzcG9uc2USEQoJY29tbWl0dGVlGAEgASgMIl0KDUJsb2Nrc1JlcXVlc3QSEAoGaGVpZ2h0GAEgASgESAASEgoIcG9zaXRpb24YAiABKARIABINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNQgYKBGZyb20iPwoOQmxvY2tzUmVzcG9uc2USIAoGYmxvY2tzGAEgAygLMhAuc2VhbGVkLnYxLkJsb2NrEgsKA3RpcBgCIAEoBCIpCgVCbG9jaxINCgVibG9jaxgBIAEoDBIRCgltYW5pZmVzdHMYAiADKAwiOQoLUmVhZFJlcXVlc3QSDQoFcXVlcnkYASABKAwSDAoEd2FudBgCIAEoDRINCgVhdm9pZBgDIAEoBiIyCgxSZWFkUmVzcG9uc2USIgoHYW5zd2VycxgBIAMoCzIRLnNlYWxlZC52MS5BbnN3ZXIiJgoGQW5zd2VyEgwKBHNlYXQYASABKA0SDgoGYW5zd2VyGAIgASgMIiEKD1JlZ2lzdHJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIQoQUmVnaXN0cnlSZXNwb25zZRINCgVwcm9vZhgBIAEoDCIxCg1Sb3N0ZXJSZXF1ZXN0EhAKCGF0X2xlYXN0GAEgASgEEg4KBm9mZnNldBgCIAEoBCIsCg5Sb3N0ZXJSZXNwb25zZRIMCgRwYXJ0GAEgASgMEgwKBG1vcmUYAiABKAgiGwoLUG9zdFJlcXVlc3QSDAoEbm90ZRgBIAEoDCIOCgxQb3N0UmVzcG9uc2UiDwoNU3RhdHVzUmVxdWVzdCKQAgoOU3RhdHVzUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgMEg0KBXJlYWR5GAIgASgIEg0KBXJvdW5kGAMgASgEEg0KBWVwb2NoGAQgASgEEg4KBmhlaWdodBgFIAEoBBITCgtibG9ja19lcG9jaBgGIAEoBBIVCg1ibG9ja190aW1lX21zGAcgASgEEhAKCHBvc2l0aW9uGAggASgEEg8KB3Vuc2F2ZWQYCSABKA0SDgoGd2luZG93GAogASgNEg4KBnJvc3RlchgLIAEoBBIeCgVzZWF0cxgMIAMoCzIPLnNlYWxlZC52MS5TZWF0EiIKB3NlY29uZHMYDSADKAsyES5zZWFsZWQudjEuU2Vjb25kIsUBCgRTZWF0EgwKBG5hbWUYASABKAkSEAoIb3BlcmF0b3IYAiABKAkSCgoCdXAYAyABKAgSEAoIaGFzX2tleXMYBCABKAgSDgoGc2lnbmVkGAUgASgIEg4KBmFja19tcxgGIAEoDRIWCg5xdWV1ZWRfYmF0Y2hlcxgHIAEoDRIWCg5taXNzZWRfYmF0Y2hlcxgIIAEoBBIXCg9hY2NlcHRlZF9zaGFyZXMYCSABKAQSFgoOcmVmdXNlZF9zaGFyZXMYCiABKAQidQoGU2Vjb25kEgwKBHVuaXgYASABKAQSDwoHb3JkZXJlZBgCIAEoDRINCgVzYXZlZBgDIAEoDRIMCgRzaGVkGAQgASgNEg8KB3JlZnVzZWQYBSABKA0SDgoGcDUwX21zGAYgASgNEg4KBnA5OV9tcxgHIAEoDTKABQoOR2F0ZXdheVNlcnZpY2USPQoGU3VibWl0Ehguc2VhbGVkLnYxLlN1Ym1pdFJlcXVlc3QaGS5zZWFsZWQudjEuU3VibWl0UmVzcG9uc2USPQoGTG9va3VwEhguc2VhbGVkLnYxLkxvb2t1cFJlcXVlc3QaGS5zZWFsZWQudjEuTG9va3VwUmVzcG9uc2USNAoDVGlwEhUuc2VhbGVkLnYxLlRpcFJlcXVlc3QaFi5zZWFsZWQudjEuVGlwUmVzcG9uc2USRgoJQ29tbWl0dGVlEhsuc2VhbGVkLnYxLkNvbW1pdHRlZVJlcXVlc3QaHC5zZWFsZWQudjEuQ29tbWl0dGVlUmVzcG9uc2USPQoGQmxvY2tzEhguc2VhbGVkLnYxLkJsb2Nrc1JlcXVlc3QaGS5zZWFsZWQudjEuQmxvY2tzUmVzcG9uc2USNwoEUmVhZBIWLnNlYWxlZC52MS5SZWFkUmVxdWVzdBoXLnNlYWxlZC52MS5SZWFkUmVzcG9uc2USQwoIUmVnaXN0cnkSGi5zZWFsZWQudjEuUmVnaXN0cnlSZXF1ZXN0Ghsuc2VhbGVkLnYxLlJlZ2lzdHJ5UmVzcG9uc2USPQoGUm9zdGVyEhguc2VhbGVkLnYxLlJvc3RlclJlcXVlc3QaGS5zZWFsZWQudjEuUm9zdGVyUmVzcG9uc2USNwoEUG9zdBIWLnNlYWxlZC52MS5Qb3N0UmVxdWVzdBoXLnNlYWxlZC52MS5Qb3N0UmVzcG9uc2USPQoGU3RhdHVzEhguc2VhbGVkLnYxLlN0YXR1c1JlcXVlc3QaGS5zZWFsZWQudjEuU3RhdHVzUmVzcG9uc2VCHlocdGlkZXdhdGVyLmV4YW1wbGUvc2VhbGVkL2FwaWIGcHJvdG8z");
 
 /**
  * A Refusal says why a call failed.
@@ -163,48 +163,48 @@ export const TipResponseSchema: GenMessage<TipResponse> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 6);
 
 /**
- * @generated from message sealed.v1.SuccessionsRequest
+ * @generated from message sealed.v1.CommitteeRequest
  */
-export type SuccessionsRequest = Message<"sealed.v1.SuccessionsRequest"> & {
+export type CommitteeRequest = Message<"sealed.v1.CommitteeRequest"> & {
   /**
-   * The latest epoch whose committee the caller knows.
+   * 0 asks for the latest committee.
    *
-   * @generated from field: uint64 from_epoch = 1;
+   * @generated from field: uint64 epoch = 1;
    */
-  fromEpoch: bigint;
+  epoch: bigint;
+
+  /**
+   * With epoch 0: the latest epoch whose committee the caller has.
+   *
+   * @generated from field: uint64 known_epoch = 2;
+   */
+  knownEpoch: bigint;
 };
 
 /**
- * Describes the message sealed.v1.SuccessionsRequest.
- * Use `create(SuccessionsRequestSchema)` to create a new message.
+ * Describes the message sealed.v1.CommitteeRequest.
+ * Use `create(CommitteeRequestSchema)` to create a new message.
  */
-export const SuccessionsRequestSchema: GenMessage<SuccessionsRequest> = /*@__PURE__*/
+export const CommitteeRequestSchema: GenMessage<CommitteeRequest> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 7);
 
 /**
- * @generated from message sealed.v1.SuccessionsResponse
+ * @generated from message sealed.v1.CommitteeResponse
  */
-export type SuccessionsResponse = Message<"sealed.v1.SuccessionsResponse"> & {
+export type CommitteeResponse = Message<"sealed.v1.CommitteeResponse"> & {
   /**
-   * The first closes from_epoch. There may be fewer than lead up to epoch.
+   * Empty if the latest was asked for, and the gateway knows none after known_epoch.
    *
-   * @generated from field: repeated bytes successions = 1;
+   * @generated from field: bytes committee = 1;
    */
-  successions: Uint8Array[];
-
-  /**
-   * The latest epoch that the gateway knows.
-   *
-   * @generated from field: uint64 epoch = 2;
-   */
-  epoch: bigint;
+  committee: Uint8Array;
 };
 
 /**
- * Describes the message sealed.v1.SuccessionsResponse.
- * Use `create(SuccessionsResponseSchema)` to create a new message.
+ * Describes the message sealed.v1.CommitteeResponse.
+ * Use `create(CommitteeResponseSchema)` to create a new message.
  */
-export const SuccessionsResponseSchema: GenMessage<SuccessionsResponse> = /*@__PURE__*/
+export const CommitteeResponseSchema: GenMessage<CommitteeResponse> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 8);
 
 /**
@@ -763,14 +763,14 @@ export const GatewayService: GenService<{
     output: typeof TipResponseSchema;
   },
   /**
-   * Successions returns the proofs that lead from one committee to the next.
+   * Committee returns a committee, with its proof from genesis. One that has left may need the token.
    *
-   * @generated from rpc sealed.v1.GatewayService.Successions
+   * @generated from rpc sealed.v1.GatewayService.Committee
    */
-  successions: {
+  committee: {
     methodKind: "unary";
-    input: typeof SuccessionsRequestSchema;
-    output: typeof SuccessionsResponseSchema;
+    input: typeof CommitteeRequestSchema;
+    output: typeof CommitteeResponseSchema;
   },
   /**
    * Blocks returns consecutive blocks, with the commitments that they order.

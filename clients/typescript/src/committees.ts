@@ -1,0 +1,306 @@
+// Committees and their proofs from genesis (docs/spec/ledger.md).
+
+import type { Genesis } from "./genesis.js";
+import { G, Hs, IDENTITY, lagrange, parseKey, parseScalar, threshold } from "./group.js";
+import { checkSeal, readSeal, type Seal } from "./seal.js";
+import { type Bytes, checking, decode, type Decoder, ensure, equal, H, join, list, range, u32, u64 } from "./wire.js";
+
+/** The highest version of the protocol that this SDK supports. */
+export const PROTOCOL_VERSION = 1;
+
+/** Throws too_old if this SDK lacks the rules of an epoch. The caller has verified the version, since anyone can claim one. */
+export function ensureSupported({ version, epoch }: { version: number; epoch: number }) {
+  ensure(
+    version <= PROTOCOL_VERSION,
+    "too_old",
+    `the ledger runs version ${version} of the protocol in epoch ${epoch}, and this SDK supports versions up to ${PROTOCOL_VERSION}; ` +
+      `install a release of it that supports version ${version}`,
+  );
+}
+
+/** As much of a committee as it takes to check its seals and acks. */
+export interface Voters {
+  epoch: number;
+  /** The height of its first block. */
+  first: number;
+  keys: Bytes[];
+  /** The proof of all that, as a receipt carries it. The founders have none. */
+  proof?: Bytes;
+}
+
+export interface Committee extends Voters {
+  /** The time of the block that named it, in Unix milliseconds. The founders have none. */
+  namedMs?: number;
+  /** A seat that has no keys yet has a delivery key of zeros. */
+  seats: { identity: Bytes; signing: Bytes; delivery: Bytes }[];
+  /** Commitments to the vault key's polynomial, the key first. */
+  vault: Bytes[];
+  summary?: Summary;
+  /** The committee with its proof, as a gateway sends it and a checkpoint keeps it. */
+  encoded?: Bytes;
+}
+
+/** Version 1 of the protocol has one era, which begins at 0. */
+function readEra(d: Decoder): Bytes[] {
+  const firstBirth = d.u64();
+  const vault = d.list(64, d.hash);
+  ensure(firstBirth === 0 && vault.length > 0, "malformed", "the first era has no key, or does not begin at 0");
+  return vault;
+}
+
+const readCommittee = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.u32(),
+    epoch: d.u64(),
+    round: d.u64(),
+    first: d.u64(),
+    seed: d.hash(),
+    seats: d.list(64, () => ({
+      name: d.bytes(255),
+      operator: d.bytes(255),
+      address: d.bytes(255),
+      identity: d.hash(),
+      operatorKey: d.hash(),
+      signing: d.hash(),
+      delivery: d.hash(),
+    })),
+    vault: d.list(1, () => readEra(d))[0] ?? [],
+    draw: d.list(64, d.hash),
+    nextDraw: d.list(0, d.hash),
+  }));
+
+/** The part of a committee that every version of the protocol can read. */
+const readSummary = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.u32(),
+    epoch: d.u64(),
+    first: d.u64(),
+    chainKey: d.hash(),
+    nextChainKey: d.hash(),
+    votingKeys: d.hash(),
+    whole: d.hash(),
+  }));
+export type Summary = ReturnType<typeof readSummary>;
+export const parseSummary = (data: Bytes) => decode(data, readSummary);
+
+const digestKeys = (keys: Bytes[]) => H("voting-keys", join(...keys));
+
+function encodeSummaryOf(c: ReturnType<typeof readCommittee>): Bytes {
+  const none = new Uint8Array(32);
+  const votingKeys = digestKeys(c.seats.map((seat) => seat.signing));
+  return join(u32(c.version), u64(c.epoch), u64(c.first), c.draw[0] ?? none, none, votingKeys, H("committee-whole", c.encoded));
+}
+
+export const readHeader = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.version(),
+    epoch: d.u64(),
+    height: d.u64(),
+    timeMs: d.u64(),
+    previous: d.hash(),
+    turn: d.fixed(18), // only dealers read it
+    first: d.u64(),
+    trades: d.u32(),
+    entries: d.u32(256),
+    entriesRoot: d.hash(),
+    body: d.hash(),
+    next: d.hash(),
+    registry: d.hash(),
+    roster: { number: d.u64(), digest: d.hash() },
+  }));
+
+export type Header = ReturnType<typeof readHeader>;
+
+const readStep = (d: Decoder) => ({ header: readHeader(d), seal: readSeal(d), next: readSummary(d) });
+
+function readSeats(d: Decoder): number[] {
+  const bits = d.fixed(8);
+  return range(64).filter((seat) => bits[7 - (seat >> 3)] & (1 << (seat & 7)));
+}
+
+const readCertificate = (d: Decoder) => ({
+  summary: readSummary(d),
+  seats: readSeats(d),
+  vouches: d.list(threshold(64), () => ({ share: d.hash(), challenge: d.hash(), response: d.hash() })),
+});
+
+const readKeys = (d: Decoder) => d.list(64, d.hash);
+
+const readProof = (d: Decoder) =>
+  d.keep(() => ({
+    version: d.version(),
+    founding: readStep(d),
+    keyChanges: d.list(255, readCertificate),
+    handover: d.optional(() => ({ outgoing: readCertificate(d), keys: readKeys(d), ...readStep(d) })),
+  }));
+type Proof = ReturnType<typeof readProof>;
+
+const lastStep = (proof: Proof) => proof.handover ?? proof.founding;
+
+function holds(condition: unknown, reason: string): asserts condition {
+  ensure(condition, "bad_committee", reason);
+}
+
+/** Checks that a quorum of the voters sealed a header. */
+export function checkHeader(ledger: Bytes, by: Voters, { epoch, height, encoded }: Header, seal: Seal) {
+  ensure(epoch === by.epoch && height >= by.first, "bad_block", `block ${height} is not of epoch ${by.epoch}`);
+  checkSeal(ledger, epoch, by.keys, height, encoded, seal);
+}
+
+function checkStep(ledger: Bytes, from: Voters, { header, seal, next }: ReturnType<typeof readStep>) {
+  const follows = next.epoch === from.epoch + 1 && next.first === header.height + 1;
+  holds(follows && equal(header.next, H("committee", next.encoded)), `a forged successor to epoch ${from.epoch}`);
+  checkHeader(ledger, from, header, seal);
+}
+
+/** Checks that a threshold of the n holders of the chain key vouched for the summary. */
+function checkCertificate(ledger: Bytes, chainKey: Bytes, n: number, { summary, seats, vouches }: ReturnType<typeof readCertificate>) {
+  const complete = seats.length === threshold(n) && vouches.length === seats.length && seats.every((seat) => seat < n);
+  holds(complete && equal(summary.chainKey, chainKey), "the certificate is not by a threshold of the chain key's holders");
+  const context = H("vouch", ledger, summary.encoded);
+  const weights = lagrange(seats);
+  const weighted = vouches.map(({ share, challenge, response }, k) => {
+    const [point, c, s] = [parseKey(share), parseScalar(challenge), parseScalar(response)];
+    holds(point && c !== undefined && s !== undefined, "a vouch is malformed");
+    const commitment = G.multiplyUnsafe(s).subtract(point.multiplyUnsafe(c));
+    const statement = H("proof-knowledge", context, share);
+    holds(c === Hs("proof-challenge", statement, commitment.toBytes(), IDENTITY.toBytes()), "a vouch fails its proof");
+    return point.multiplyUnsafe(weights[k]);
+  });
+  holds(equal(weighted.reduce((sum, term) => sum.add(term)).toBytes(), chainKey), "the shares do not interpolate to the chain key");
+}
+
+/** How many committees are kept besides the latest two. */
+const MAX_EARLIER = 64;
+
+/** The committees that have been proven from genesis. Nothing in it grows with the ledger. */
+export class Committees {
+  readonly #ledger: Bytes;
+  readonly #founders: Committee;
+  /** The summary of the latest committee that has been proven or was given. */
+  #pin?: Summary;
+  #latest: Committee;
+  #previous?: Committee;
+  readonly #earlier: Committee[] = [];
+  /** Set once a committee is proven to be of a version that this SDK lacks. */
+  #newer?: Summary;
+
+  /** The pin is trusted like genesis. No earlier committee will be the latest, but their receipts still verify. */
+  constructor({ id, founders }: Genesis, pin?: Summary) {
+    this.#ledger = id;
+    const seats = founders.map((keys) => ({ ...keys, delivery: new Uint8Array(32) }));
+    this.#founders = this.#latest = { epoch: 0, first: 1, keys: founders.map(({ signing }) => signing), seats, vault: [] };
+    this.#pin = pin?.epoch ? pin : undefined;
+  }
+
+  /** The founders, until the pinned committee or a later one has been learned. */
+  get latest(): Committee {
+    return this.#latest;
+  }
+
+  get pinnedEpoch(): number {
+    return this.#pin?.epoch ?? 0;
+  }
+
+  /** Throws too_old once the ledger is proven to run a version that this SDK lacks. */
+  ensureSupported() {
+    const newest = this.#newer ?? this.#pin;
+    if (newest) ensureSupported(newest);
+  }
+
+  /** One that was known may have been forgotten, unless it is one of the latest two. */
+  find(epoch: number): Committee | undefined {
+    return [this.#latest, this.#previous, this.#founders, ...this.#earlier].find((c) => c?.epoch === epoch);
+  }
+
+  /** Returns a height that no block of the epoch has reached. */
+  endOf(epoch: number): number {
+    return epoch < this.pinnedEpoch ? (this.find(epoch + 1) ?? this.#pin!).first : Infinity;
+  }
+
+  /** Like learn, for a committee that is said to sit. One that is older than the pin is refused with stale_committee. */
+  advance(data: Bytes): Committee {
+    return this.learn(data, this.pinnedEpoch);
+  }
+
+  /** Checks a committee with its proof, and keeps it. It fails with bad_committee or too_old. */
+  learn(data: Bytes, earliest = 0): Committee {
+    const encoded = Uint8Array.from(data); // a view would keep a whole message alive
+    const { proof, committee } = checking("bad_committee", () => decode(encoded, (d) => ({ proof: readProof(d), committee: d.bytes() })));
+    const { next: summary, header } = lastStep(proof);
+    const { epoch } = summary;
+    ensure(epoch >= earliest, "stale_committee", `the committee of epoch ${epoch} is said to sit, but that of epoch ${earliest} is known`);
+    const known = this.find(epoch);
+    if (known?.summary && equal(known.summary.encoded, summary.encoded)) return known;
+
+    const proven = this.#check(proof);
+    if (proven.version > PROTOCOL_VERSION) this.#newer = proven;
+    ensureSupported(proven);
+    const c = checking("bad_committee", () => decode(committee, readCommittee));
+    const named = equal(encodeSummaryOf(c), summary.encoded) && c.seats.length === this.#founders.seats.length;
+    holds(named, `the committee is not the one that the proof of epoch ${epoch} names`);
+    const keys = c.seats.map((seat) => seat.signing);
+    const learned = { ...c, keys, summary, encoded, proof: join(proof.encoded, list(keys)), namedMs: header.timeMs };
+    this.#keep(learned);
+    return learned;
+  }
+
+  /** Checks the proof of a committee's voting keys that a receipt carries. It keeps nothing. */
+  voters(encoded: Bytes): Voters {
+    const { proof, keys } = checking("bad_committee", () => decode(encoded, (d) => ({ proof: readProof(d), keys: readKeys(d) })));
+    const summary = this.#check(proof);
+    ensureSupported(summary);
+    return { ...this.#votersOf(summary, keys), proof: encoded };
+  }
+
+  #votersOf({ epoch, first, votingKeys }: Summary, keys: Bytes[]): Voters {
+    const theirs = keys.length === this.#founders.keys.length && equal(digestKeys(keys), votingKeys);
+    holds(theirs, `the voting keys are not those of epoch ${epoch}`);
+    return { epoch, first, keys };
+  }
+
+  /** Returns the summary that a proof is of, or else an earlier one whose version is too high to go on. */
+  #check({ founding, keyChanges: [change], handover }: Proof): Summary {
+    return checking("bad_committee", () => {
+      checkStep(this.#ledger, this.#founders, founding);
+      const { chainKey } = founding.next;
+      const certificate = change ?? handover?.outgoing;
+      if (!certificate) return this.#agreed(founding.next);
+      checkCertificate(this.#ledger, chainKey, this.#founders.keys.length, certificate);
+      const certified = this.#agreed(certificate.summary);
+      if (change) {
+        holds(certified.version > PROTOCOL_VERSION, `epoch ${certified.epoch} did not replace the chain key`);
+        return certified;
+      }
+      const { keys, next } = handover!;
+      holds(certified.epoch > 0, "the founders have no certificate");
+      checkStep(this.#ledger, this.#votersOf(certified, keys), handover!);
+      holds(next.version > PROTOCOL_VERSION || equal(next.chainKey, chainKey), `epoch ${next.epoch} names another chain key`);
+      return this.#agreed(next);
+    });
+  }
+
+  /** Checks that a verified summary can be of the same history as the known ones. Only stolen keys make one that cannot. */
+  #agreed(s: Summary): Summary {
+    const known = this.find(s.epoch)?.summary;
+    holds(!known || equal(known.encoded, s.encoded), `another committee of epoch ${s.epoch} is proven already`);
+    const pin = this.#pin;
+    if (!pin || equal(pin.encoded, s.encoded)) return s;
+    const [early, late] = s.epoch < pin.epoch ? [s, pin] : [pin, s];
+    const inOrder = early.epoch < late.epoch && early.first < late.first && early.version <= late.version;
+    holds(inOrder && equal(s.chainKey, pin.chainKey), `the committee of epoch ${s.epoch} is not of the history of the pinned one`);
+    return s;
+  }
+
+  /** Committees that merely cease to sit are dropped, so a member that only submits holds two. */
+  #keep(c: Committee) {
+    if (c.epoch >= this.pinnedEpoch) {
+      [this.#previous, this.#latest, this.#pin] = [this.find(c.epoch - 1), c, c.summary];
+    } else if (c.epoch + 1 === this.#latest.epoch) {
+      this.#previous = c;
+    } else {
+      this.#earlier.push(c);
+      if (this.#earlier.length > MAX_EARLIER) this.#earlier.shift();
+    }
+  }
+}

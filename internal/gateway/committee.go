@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// committees holds what a gateway's answers about committees share.
+type committees struct {
+	// latest is encoded once, because every member that trades asks for it at a handover.
+	latest   atomic.Pointer[encodedCommittee]
+	fetching singleflight.Group // by epoch
+}
+
+type encodedCommittee struct {
+	epoch uint64
+	data  []byte
+}
+
+// Committee implements api.GatewayServiceHandler.
+func (g *gateway) Committee(ctx context.Context, r *api.CommitteeRequest) (*api.CommitteeResponse, error) {
+	if _, err := g.epochFor(ctx, r.Epoch); err != nil {
+		return nil, err
+	}
+	latest := g.verifier.LatestProven()
+	var data []byte
+	switch {
+	case r.Epoch == 0 && latest.Epoch <= r.KnownEpoch:
+	case r.Epoch == 0 || r.Epoch == latest.Epoch:
+		data = g.committees.encodeLatest(latest)
+	default:
+		c, err := g.pastCommittee(ctx, r.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		data = c.Encode()
+	}
+	if err := holdAnswer(ctx, len(data)); err != nil {
+		return nil, err
+	}
+	return &api.CommitteeResponse{Committee: data}, nil
+}
+
+func (c *committees) encodeLatest(latest *ledger.ProvenCommittee) []byte {
+	kept := c.latest.Load()
+	if kept == nil || kept.epoch != latest.Epoch {
+		kept = &encodedCommittee{latest.Epoch, latest.Encode()}
+		c.latest.Store(kept)
+	}
+	return kept.data
+}
+
+// pastCommittee returns the committee of an epoch that the gateway has reached. If the verifier
+// lacks it, the calls that want it share one fetch. Only a member's call can cause that.
+func (g *gateway) pastCommittee(ctx context.Context, epoch uint64) (_ *ledger.ProvenCommittee, err error) {
+	if c, err := g.verifier.Committee(epoch); err == nil {
+		return c, nil
+	}
+	if !g.door.byMember(ctx) {
+		return nil, code.Unauthenticated.Errorf("only a member may ask for a committee that has left")
+	}
+	done, err := g.door.send(ctx, fetchingOne, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { done(err) }()
+	// The fetch outlives a caller that hangs up, since others may be waiting for it.
+	fetched, err, _ := g.committees.fetching.Do(strconv.FormatUint(epoch, 10), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
+		defer cancel()
+		return first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (*ledger.ProvenCommittee, error) {
+			return follow.Learn(ctx, from, g.verifier, epoch)
+		})
+	})
+	if err != nil {
+		return nil, code.Unavailable.Errorf("no dealer proves the committee of epoch %d: %v", epoch, err)
+	}
+	return fetched.(*ledger.ProvenCommittee), nil
+}

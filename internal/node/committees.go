@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// An encodedCommittee is a ledger.ProvenCommittee, ready to send.
+type encodedCommittee struct {
+	epoch uint64
+	data  []byte
+}
+
+// serveCommittee returns a committee with its proof. The sitting one, which everybody asks
+// for, is read from the disk once.
+func (n *node) serveCommittee(ctx context.Context, from peer.Caller, asked *remote.Epoch) ([]byte, error) {
+	epoch, sitting := uint64(*asked), n.now().Committee.Epoch
+	if epoch == remote.LatestEpoch {
+		epoch = sitting
+	}
+	if epoch == 0 || epoch > sitting {
+		return nil, code.Unavailable.Errorf("this node has no proof of that committee")
+	}
+	if kept := n.sittingProof.Load(); kept != nil && kept.epoch == epoch {
+		return kept.data, nil
+	}
+	release, err := n.lookBack(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	proven, err := ledger.Prove(epoch, n.closingBlock)
+	if err != nil {
+		return nil, err
+	}
+	data := proven.Encode()
+	if epoch == sitting {
+		n.sittingProof.Store(&encodedCommittee{epoch, data})
+	}
+	return data, nil
+}
