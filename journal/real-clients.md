@@ -44,6 +44,7 @@ The review put "runtime, lab harness, receipts" at 168 µs a trade. In a profile
 the pacer 9, bodies 5, contexts 5, and settlement's sums 3. The cache of receipts costs about 2 µs on a hit, so its one lock stays. Stack growth was 45 µs, nearly all in the
 goroutines that the SDK and HTTP/2 start for each call. So there was little to trim. The pacer now starts together the trades that fall due within a millisecond, which counts
 in their waits, keeps one timer, and looks at the scheduler once in eight. Workers are reused last in, first out, so that their stacks stay grown.
+In the same run at 9c621b7 the pacer took under 1 µs, and stack growth 21. The load's total fell from 1,033 to 748 µs, but the gateways' fell even more with no cause in this change, so that is mostly the machine.
 
 ## Counting bytes
 
