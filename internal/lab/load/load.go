@@ -12,6 +12,7 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -167,6 +168,9 @@ func (l *Load) send(ctx context.Context, t workload.Trade) {
 	}
 
 	g := rand.IntN(len(l.gateways))
+	if l.RealClients {
+		g = slices.IndexFunc(l.gateways, func(g client.Gateway) bool { return g.Name == author.Gateway() })
+	}
 	first, second := author.Via(l.gateways[g].Name), author.Via(l.gateways[(g+1)%len(l.gateways)].Name)
 	resend := func() {
 		again := entry
