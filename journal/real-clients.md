@@ -37,6 +37,7 @@ some 15 GB in it. Receipts that share a placement arrive together, so a generati
 trades would flush it, and weak pointers because the hit rate would depend on the collector.
 
 All 40,000 then ran on one machine, in five processes of at most 5.2 GB, and warmed in 17 s. Gateways had at most 14,774 open files.
+That was over HTTP/2, with each call at a random gateway. With frames and one gateway for each controller, and 16 dealers, the figures were 1.6 GB and 10,280, through the restart of one gateway in four.
 
 ## The harness's own CPU
 
