@@ -2,6 +2,7 @@ package committee
 
 import (
 	"bytes"
+	"slices"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -19,18 +20,20 @@ type Vouch struct {
 	Proof vault.Proof
 }
 
-// Vouch returns the vouch for s of the holder of a share of the chain key.
-func (s *Summary) Vouch(ledger digest.Hash, share *group.Scalar) Vouch {
-	return Vouch{Share: new(group.Point).BaseMul(share).Encode(), Proof: vault.ProveKnowledge(s.vouchContext(ledger), share)}
+// Vouch returns the vouch for s of the dealer in a seat, given its share of the chain key.
+func (s *Summary) Vouch(ledger digest.Hash, seat int, share *group.Scalar) Vouch {
+	return Vouch{Share: new(group.Point).BaseMul(share).Encode(), Proof: vault.ProveKnowledge(s.vouchContext(ledger, seat), share)}
 }
 
-// CheckVouch reports whether the holder of v.Share vouched for s, and returns that point.
-func (s *Summary) CheckVouch(ledger digest.Hash, v *Vouch) (group.Point, bool) {
-	return vault.VerifyKnowledge(s.vouchContext(ledger), v.Share, v.Proof)
+// CheckVouch reports whether the holder of v.Share vouched for s in this seat, and returns that point.
+func (s *Summary) CheckVouch(ledger digest.Hash, seat int, v *Vouch) (group.Point, bool) {
+	return vault.VerifyKnowledge(s.vouchContext(ledger, seat), v.Share, v.Proof)
 }
 
-func (s *Summary) vouchContext(ledger digest.Hash) digest.Hash {
-	return digest.Sum(digest.Vouch, ledger[:], wire.Marshal(s))
+// vouchContext includes the seat. Otherwise two vouches whose seats have the same Lagrange
+// weight could change places, and anyone could make a second certificate from the first.
+func (s *Summary) vouchContext(ledger digest.Hash, seat int) digest.Hash {
+	return digest.Sum(digest.Vouch, ledger[:], wire.Marshal(s), []byte{byte(seat)})
 }
 
 // A Certificate is a threshold signature on a committee's summary under the chain key. That
@@ -55,8 +58,8 @@ func (c *Certificate) Verify(ledger digest.Hash, chainKey group.Encoded, n quoru
 		return code.BadCommittee.Errorf("the certificate of epoch %d names another chain key", epoch)
 	}
 	shares := make([]group.Point, len(c.Vouches))
-	for i := range c.Vouches {
-		share, ok := c.Summary.CheckVouch(ledger, &c.Vouches[i])
+	for i, seat := range slices.Collect(c.Seats.Each()) {
+		share, ok := c.Summary.CheckVouch(ledger, seat, &c.Vouches[i])
 		if !ok {
 			return code.BadCommittee.Errorf("a vouch in the certificate of epoch %d fails its proof", epoch)
 		}

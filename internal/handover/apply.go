@@ -202,7 +202,7 @@ func (s *State) checkShares(d *Deal) error {
 	if !d.vault[0].Equal(&vaultShare) || !d.draw[0].Equal(&drawShare) {
 		return errors.New("it re-shares something other than its shares")
 	}
-	if _, ok := s.summary.CheckVouch(s.rules.Ledger, new(d.vouch())); !ok {
+	if _, ok := s.summary.CheckVouch(s.rules.Ledger, d.Dealer, new(d.vouch())); !ok {
 		return errors.New("it does not vouch for the sitting committee")
 	}
 	return nil

@@ -329,10 +329,11 @@ func TestAResharingMustVouchForTheSittingCommittee(t *testing.T) {
 	r := s.Reshare(0, shares, m.source)
 	for _, r.Vouch = range []vault.Proof{
 		{},
-		other.Vouch(s.rules.Ledger, &shares.Draw).Proof,
-		s.summary.Vouch(digest.Hash{1, 2, 3}, &shares.Draw).Proof,
-		s.summary.Vouch(s.rules.Ledger, &shares.Vault).Proof,
-		s.summary.Vouch(s.rules.Ledger, &m.shares(m.dealer(1)).Draw).Proof,
+		s.summary.Vouch(s.rules.Ledger, 1, &shares.Draw).Proof,
+		other.Vouch(s.rules.Ledger, 0, &shares.Draw).Proof,
+		s.summary.Vouch(digest.Hash{1, 2, 3}, 0, &shares.Draw).Proof,
+		s.summary.Vouch(s.rules.Ledger, 0, &shares.Vault).Proof,
+		s.summary.Vouch(s.rules.Ledger, 0, &m.shares(m.dealer(1)).Draw).Proof,
 	} {
 		m.refuses(m.dealer(0), r, "does not vouch")
 	}

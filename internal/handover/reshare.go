@@ -49,7 +49,7 @@ type Complaint struct {
 func (s *State) Reshare(dealer int, shares *Pair, rand io.Reader) *Resharing {
 	r := s.Scope().reshare(dealer, shares, s.resharingKeys(), rand)
 	if !s.founding() {
-		r.Vouch = s.summary.Vouch(s.rules.Ledger, &shares.Draw).Proof
+		r.Vouch = s.summary.Vouch(s.rules.Ledger, dealer, &shares.Draw).Proof
 	}
 	return r
 }

@@ -3,7 +3,7 @@
 import type { Genesis } from "./genesis.js";
 import { G, Hs, IDENTITY, lagrange, parseKey, parseScalar, threshold } from "./group.js";
 import { checkSeal, readSeal, type Seal } from "./seal.js";
-import { type Bytes, checking, decode, type Decoder, ensure, equal, H, join, list, range, u32, u64 } from "./wire.js";
+import { type Bytes, checking, decode, type Decoder, ensure, equal, H, join, list, range, u8, u32, u64 } from "./wire.js";
 
 /** The highest version of the protocol that this SDK supports. */
 export const PROTOCOL_VERSION = 1;
@@ -157,13 +157,12 @@ function checkStep(ledger: Bytes, from: Voters, { header, seal, next }: ReturnTy
 function checkCertificate(ledger: Bytes, chainKey: Bytes, n: number, { summary, seats, vouches }: ReturnType<typeof readCertificate>) {
   const complete = seats.length === threshold(n) && vouches.length === seats.length && seats.every((seat) => seat < n);
   holds(complete && equal(summary.chainKey, chainKey), "the certificate is not by a threshold of the chain key's holders");
-  const context = H("vouch", ledger, summary.encoded);
   const weights = lagrange(seats);
   const weighted = vouches.map(({ share, challenge, response }, k) => {
     const [point, c, s] = [parseKey(share), parseScalar(challenge), parseScalar(response)];
     holds(point && c !== undefined && s !== undefined, "a vouch is malformed");
     const commitment = G.multiplyUnsafe(s).subtract(point.multiplyUnsafe(c));
-    const statement = H("proof-knowledge", context, share);
+    const statement = H("proof-knowledge", H("vouch", ledger, summary.encoded, u8(seats[k])), share);
     holds(c === Hs("proof-challenge", statement, commitment.toBytes(), IDENTITY.toBytes()), "a vouch fails its proof");
     return point.multiplyUnsafe(weights[k]);
   });

@@ -16,7 +16,7 @@ func Certify(ledger digest.Hash, c *committee.Committee, chainKey group.Poly) *c
 	cert := &committee.Certificate{Summary: c.Summary()}
 	for seat := range c.Size().Threshold() {
 		cert.Seats.Add(seat)
-		cert.Vouches = append(cert.Vouches, cert.Summary.Vouch(ledger, new(chainKey.At(seat+1))))
+		cert.Vouches = append(cert.Vouches, cert.Summary.Vouch(ledger, seat, new(chainKey.At(seat+1))))
 	}
 	return cert
 }
