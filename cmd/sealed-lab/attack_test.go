@@ -117,7 +117,7 @@ func TestLiars(t *testing.T) {
 			t.Errorf("the twins must both propose and vote two ways: %+v", v)
 		}
 	}
-	for _, name := range liar.Names(liar.Nothing, liar.Seat, liar.Handover) {
+	for _, name := range liar.Names(liar.Nothing, liar.Seat, liar.Handover, liar.Gang) {
 		// With one node to a pool, the liar is both outgoing and incoming.
 		t.Run(string(name), func(t *testing.T) { lie(t, 4, workload.Dealers, name) })
 	}

@@ -29,7 +29,7 @@ func Check(w *workload.Workload, c *devnet.Cluster) error {
 		if !listed {
 			size = dealers
 		}
-		liars := liar.Names(liar.Nothing, liar.Seat, liar.Handover)
+		liars := liar.Names(liar.Nothing, liar.Seat, liar.Handover, liar.Gang)
 		if f.Who == workload.Gateways {
 			liars = liar.Names(liar.Gateway)
 		}

@@ -30,6 +30,7 @@ const (
 	Seat                 // a dealer's
 	Handover             // a dealer's, in a handover
 	Gateway              // a gateway's
+	Gang                 // a dealer's that works only if all liars tell it, and so is never dealt out
 )
 
 var kinds = []struct {
@@ -48,6 +49,7 @@ var kinds = []struct {
 	{"censor", Seat, func(h honest) liar { return censor{h} }},
 	{"boaster", Nothing, func(h honest) liar { return boaster{h} }},
 	{"parrot", Handover, func(h honest) liar { return &parrot{honest: h} }},
+	{"locker", Gang, func(h honest) liar { return &locker{honest: h} }},
 
 	{"junk_roots", Gateway, func(h honest) liar { return newJunkRoots(h) }},
 	{"selective", Gateway, func(h honest) liar { return selective{h} }},
@@ -132,7 +134,7 @@ func (m *Mask) Wear(ctx context.Context, name Name) {
 		}
 		h := honest{newInsider(m)}
 		l := k.make(h)
-		if k.need == Seat || k.need == Handover {
+		if k.need == Seat || k.need == Handover || k.need == Gang {
 			l = benched{l, forger{h}}
 		}
 		m.worn.Store(&l)
