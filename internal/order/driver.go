@@ -8,11 +8,9 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // A driver takes one height from idle to committed. It does the height's I/O on
@@ -53,10 +51,7 @@ func (d *driver) run() error {
 	case err = <-committed:
 	case <-d.ctx.Done():
 	}
-	if err != nil || d.ctx.Err() != nil || d.machine == nil {
-		return err
-	}
-	return d.files.dropLogs(d.h.number + 1)
+	return err
 }
 
 // decide returns no block if the ledger got it elsewhere or the engine is stopping.
@@ -66,7 +61,8 @@ func (d *driver) decide() (*Decided, error) {
 	// An epoch's first block shows the last committee that this one is at work. A
 	// height that we have signed at may need our votes, though we forgot its work.
 	// An abstaining dealer asks for blocks too, since only they give it its vote back.
-	must := d.h.number == d.cfg.First || d.h.number == d.signer.remembered().last.height || d.h.number <= d.forgotten
+	signedAt := d.signer.remembered().last.height
+	must := d.h.number == d.cfg.First || d.h.number == signedAt || d.h.number <= d.forgotten
 	for {
 		work := d.machine == nil && (must || d.cfg.App.HasWork())
 		var out effects
@@ -85,11 +81,13 @@ func (d *driver) decide() (*Decided, error) {
 		}
 		d.receiveEarly(d.h, &out)
 		d.h.active = d.h.active || work
-		begin := d.h.active && d.machine == nil
+		// If the ledger has lost blocks, we sign nothing here, and the log is a later height's.
+		begin := d.h.active && d.machine == nil && d.h.number >= signedAt
 		wake := d.step(now, &out)
 		d.mu.Unlock()
 
-		if out.run(); begin {
+		out.run()
+		if begin {
 			if err := d.start(); err != nil {
 				return nil, err
 			}
@@ -108,22 +106,20 @@ func (d *driver) decide() (*Decided, error) {
 
 // start runs the machine, from wherever an earlier process left it.
 func (d *driver) start() error {
-	h, path := d.h, d.files.log(d.h.number)
-	history, err := machine.Recover(d.rules, h.number, path)
+	h := d.h
+	history, err := d.log.Recover(d.rules, h.number)
 	if err != nil {
 		return err
 	}
 	if history.Damaged > 0 {
 		d.cfg.Log.Warn("dropped the damaged end of the ordering log", "height", h.number, "bytes", history.Damaged)
 	}
-	if len(history.Votes)+len(history.Blocks) > 0 {
-		d.files.synced(h.number)
-	}
+	d.files.synced()
 	record := d.signer.remembered()
 	var locked *machine.Block
 	var polka *votes
 	if record.lock.height == h.number {
-		locked, polka = d.files.lockedBlock(d.rules, record.lock)
+		locked, polka = d.spare.read(d.rules, record.lock)
 	}
 	var spare *spare
 	d.update(func(now time.Time) {
@@ -149,7 +145,7 @@ func (d *driver) start() error {
 	})
 	// One of the two copies of the lock's block may be gone, and the log does not get its own back.
 	if spare != nil {
-		if err := disk.ReplaceRaw(d.cfg.FS, d.files.locked(), wire.Marshal(spare)); err != nil {
+		if err := d.spare.replace(spare); err != nil {
 			return err
 		}
 	}
@@ -159,7 +155,7 @@ func (d *driver) start() error {
 		}
 	}
 	d.machine, err = machine.Start(d.rules, machine.Setup{
-		Height: h.number, Seat: d.cfg.Seat, Proposers: h.proposers, Verified: &h.verified, Log: path,
+		Height: h.number, Seat: d.cfg.Seat, Proposers: h.proposers, Verified: &h.verified, Log: &d.log,
 	}, d)
 	return err
 }
@@ -264,7 +260,7 @@ func (d *driver) cast(kind seal.Kind, round int, id seal.BlockID, signature sign
 	d.send(d.others(), d.h.number, m)
 	d.h.verified.Add(d.cfg.Seat, d.cfg.Chain.VoteBytes(kind, d.h.number, round, id), signature)
 	d.update(func(now time.Time) {
-		d.h.count(m.pick(m.seats)[0])
+		d.h.count(m.of(d.cfg.Seat))
 		if t := d.h.tally(kind, round); t.ripe(d.size) {
 			d.shun(d.h.settle(t), now)
 		}
@@ -276,7 +272,7 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	if d.ctx.Err() != nil {
 		return // perhaps because an earlier sync of the log failed
 	}
-	d.files.synced(d.h.number)
+	d.files.synced()
 	lock := d.signer.remembered().lock
 
 	d.mu.Lock()
@@ -305,7 +301,7 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	if spare == nil {
 		return
 	}
-	if err := d.files.keepLocked(spare); err != nil {
+	if err := d.spare.write(spare); err != nil {
 		d.Fail(err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 type sighting struct {
 	evidence.Statement
 	from    int // the seat that sent it
+	seen    bool
 	genuine bool
 }
 
@@ -24,22 +25,26 @@ func (e *Engine) compareVotes(from int, h *height, m *votes, now time.Time, out 
 	if !h.keeps(m.round) {
 		return
 	}
-	for _, v := range m.pick(e.size.All() &^ e.accused) {
+	t := h.tally(m.kind, m.round)
+	if t.sightings == nil {
+		t.sightings = make([]sighting, e.size)
+	}
+	for v := range m.each(e.size.All() &^ e.accused) {
 		at := evidence.Position{Epoch: e.cfg.Chain.Epoch, Height: h.number, Round: v.Round, Kind: v.Kind, Seat: v.Seat}
 		second := evidence.Statement{Block: v.Block, Signature: v.Signature}
-		first, seen := h.sightings[at]
+		first := t.sightings[v.Seat]
 		switch {
-		case !seen:
-			h.sightings[at] = sighting{second, from, false}
+		case !first.seen:
+			t.sightings[v.Seat] = sighting{second, from, true, false}
 		case first.Block == second.Block && (first.genuine || first.Signature == second.Signature):
 		case !at.Genuine(e.cfg.Chain, second):
 			e.shun(only(from), now)
 			return
 		case !first.genuine && !at.Genuine(e.cfg.Chain, first.Statement):
 			e.shun(only(first.from), now)
-			h.sightings[at] = sighting{second, from, true}
+			t.sightings[v.Seat] = sighting{second, from, true, true}
 		case first.Block == second.Block: // a key's holder can sign the same bytes in many ways
-			h.sightings[at] = sighting{second, from, true}
+			t.sightings[v.Seat] = sighting{second, from, true, true}
 		default:
 			e.accuse(&evidence.DoubleVote{Position: at, Statements: [2]evidence.Statement{first.Statement, second}}, out)
 		}

@@ -10,8 +10,8 @@ import (
 	"tidewater.example/sealed/internal/disk"
 )
 
-// files names what the engine keeps: a record for the epoch, and a log and a spare
-// copy of the locked block for the height under way.
+// files names what the engine keeps: for each epoch a signing record, and a log and a
+// spare copy of the locked block that each height writes over.
 type files struct {
 	fs    disk.FS
 	dir   string
@@ -23,8 +23,8 @@ const (
 	lockedName = "locked-%d"
 	// An operator makes this file to have a dealer vote although its record is lost.
 	consentName = "vote-anyway-at-%d"
-	// The height has a fixed width because CometBFT finds a log's files by prefix.
-	logName = "wal-%d-%020d"
+	// The epoch has a fixed width because CometBFT finds a log's files by prefix.
+	logName = "wal-%020d"
 )
 
 func (f files) record() string { return f.fs.PathJoin(f.dir, fmt.Sprintf(recordName, f.epoch)) }
@@ -37,13 +37,11 @@ func (f files) consent(height uint64) string {
 	return f.fs.PathJoin(f.dir, fmt.Sprintf(consentName, height))
 }
 
-func (f files) log(height uint64) string {
-	return filepath.Join(f.dir, fmt.Sprintf(logName, f.epoch, height))
-}
+func (f files) log() string { return filepath.Join(f.dir, fmt.Sprintf(logName, f.epoch)) }
 
 // prepare makes the directory and clears out the past. It spares the previous
 // epoch's files, whose engine may not have stopped yet.
-func (f files) prepare(height uint64) error {
+func (f files) prepare() error {
 	if err := errors.Join(disk.MakeDir(f.fs, f.dir), disk.MakeDir(disk.OS, f.dir)); err != nil {
 		return err
 	}
@@ -62,35 +60,32 @@ func (f files) prepare(height uint64) error {
 			}
 		}
 	}
-	return f.dropLogs(height)
+	return f.dropLogs()
 }
 
-// dropLogs removes the logs of the heights before this one. A later height's log
-// stays: the ledger may have lost a block that it had from catching up.
-func (f files) dropLogs(before uint64) error {
+// dropLogs removes the logs of the epochs before the previous one.
+func (f files) dropLogs() error {
 	entries, err := os.ReadDir(f.dir)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		var epoch, height uint64
-		if _, err := fmt.Sscanf(entry.Name(), logName, &epoch, &height); err != nil {
+		var epoch uint64
+		if _, err := fmt.Sscanf(entry.Name(), logName, &epoch); err != nil || epoch+1 >= f.epoch {
 			continue
 		}
-		if epoch+1 < f.epoch || epoch == f.epoch && height < before {
-			if err := os.Remove(filepath.Join(f.dir, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		if err := os.Remove(filepath.Join(f.dir, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	return nil
 }
 
-// synced tells a SyncObserver that the whole of a height's log is durable.
-func (f files) synced(height uint64) {
+// synced tells a SyncObserver that the whole of the log is durable.
+func (f files) synced() {
 	if observer, ok := f.fs.(SyncObserver); ok {
-		if info, err := os.Stat(f.log(height)); err == nil {
-			observer.Synced(f.log(height), info.Size())
+		if info, err := os.Stat(f.log()); err == nil {
+			observer.Synced(f.log(), info.Size())
 		}
 	}
 }

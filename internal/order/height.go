@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/evidence"
 	"tidewater.example/sealed/internal/order/machine"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
@@ -40,7 +39,6 @@ type height struct {
 	proposals map[int]*offer
 	blocks    map[seal.BlockID]*machine.Block
 	verdict   *Decided // from a peer that has finished
-	sightings map[evidence.Position]sighting
 
 	// What other seats have let on. None of it is proven.
 	present      quorum.Seats                 // have sent anything at this height
@@ -75,7 +73,6 @@ func newHeight(chain seal.Chain, number uint64) *height {
 		early:     make(map[int]*proposal),
 		tallies:   make(map[ballot]*tally),
 		proposals: make(map[int]*offer),
-		sightings: make(map[evidence.Position]sighting),
 		blocks:    make(map[seal.BlockID]*machine.Block),
 	}
 }
@@ -158,7 +155,8 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 		h.saw(from, m.round) // the link vouches for that much
 		if h.keeps(m.round) {
 			t := h.tally(m.kind, m.round)
-			if t.hold(m.pick(m.seats)[0], h.size); t.ripe(h.size) {
+			t.hold(m.of(from), h.size)
+			if t.ripe(h.size) {
 				return true, h.settle(t)
 			}
 		}
@@ -169,7 +167,7 @@ func (h *height) addVotes(from int, m *votes) (news bool, forgers quorum.Seats) 
 	if h.keeps(m.round) {
 		wanted = h.tally(m.kind, m.round).news(m, h.size)
 	}
-	list := m.pick(wanted)
+	list := slices.AppendSeq(make([]machine.Vote, 0, wanted.Len()), m.each(wanted))
 	if h.forgeries(list) != 0 {
 		return false, only(from)
 	}

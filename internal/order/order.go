@@ -127,6 +127,8 @@ type Engine struct {
 	rules  *machine.Rules
 	files  files
 	signer *signer
+	log    machine.Log
+	spare  spareFile
 	// forgotten copies that field of the record, so that reading it waits for no sync.
 	forgotten uint64
 
@@ -171,6 +173,7 @@ func Start(cfg Config) (*Engine, error) {
 		tip:    cfg.Tip,
 		peers:  make([]limits, len(cfg.Chain.Keys)),
 	}
+	e.log.Path, e.spare.files = e.files.log(), e.files
 	e.random = random.New()
 	if cfg.Random != nil {
 		e.random = rand.New(cfg.Random)
@@ -183,7 +186,7 @@ func Start(cfg Config) (*Engine, error) {
 	if e.rules, err = machine.NewRules(cfg.Chain); err != nil {
 		return nil, err
 	}
-	if err := e.files.prepare(number); err != nil {
+	if err := e.files.prepare(); err != nil {
 		return nil, fmt.Errorf("preparing %s: %w", cfg.Dir, err)
 	}
 	signed, err := recoverRecord(&e.cfg, e.files, number)
@@ -263,6 +266,7 @@ func (e *Engine) run() {
 		}
 	}
 	e.signer.close()
+	e.spare.close()
 	if err := context.Cause(e.ctx); err != errStopped {
 		e.failed <- err
 	}

@@ -5,12 +5,8 @@ package order
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/order/machine"
-	"tidewater.example/sealed/internal/seal"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // recoverRecord returns what the dealer has signed, given the next height to decide.
@@ -51,55 +47,4 @@ func (e *Engine) Abstaining() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.current.number <= e.forgotten
-}
-
-// A spare is a copy of the block that a dealer is locked on, with the polka that locked it.
-// Locked dealers vote for no other block, and the rest vote for an old block only if they
-// see its polka. So the height could never be decided if damage took these from every log.
-type spare struct {
-	polka votes
-	content
-}
-
-func (s *spare) Code(c *wire.Codec) {
-	s.polka.Code(c)
-	s.content.Code(c)
-}
-
-// spare returns what a dealer keeps when it precommits id in a round, or nil for no block.
-func (h *height) spare(round int, id seal.BlockID) *spare {
-	block, polka := h.blocks[id], h.tally(seal.Prevote, round).agreed
-	if block == nil || polka == nil {
-		return nil
-	}
-	return &spare{*polka.all(), content{block.Header, block.Body}}
-}
-
-// keepLocked writes the spare, and waits for no sync.
-func (f files) keepLocked(s *spare) error {
-	file, err := f.fs.Create(f.locked(), disk.Category)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(wire.Marshal(s))
-	return errors.Join(err, file.Close())
-}
-
-// lockedBlock returns the spare's block and its unchecked polka, or nil if it is not the
-// block of this lock.
-func (f files) lockedBlock(rules *machine.Rules, lock mark) (*machine.Block, *votes) {
-	file, err := f.fs.Open(f.locked())
-	if err != nil {
-		return nil, nil
-	}
-	defer file.Close()
-	var s spare
-	data, err := io.ReadAll(file)
-	if err != nil || wire.Unmarshal(data, &s) != nil {
-		return nil, nil
-	}
-	if b := rules.Block(lock.height, s.header, s.body); b.ID == lock.block {
-		return b, &s.polka
-	}
-	return nil, nil
 }

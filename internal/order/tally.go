@@ -1,6 +1,7 @@
 package order
 
 import (
+	"iter"
 	"slices"
 
 	"tidewater.example/sealed/internal/order/machine"
@@ -24,6 +25,8 @@ type tally struct {
 
 	waiting   quorum.Seats // with a vote in unchecked
 	unchecked []machine.Vote
+
+	sightings []sighting // by seat; nil until a peer sends a vote
 }
 
 // A camp is the checked votes for one block, or for none.
@@ -57,7 +60,10 @@ func (t *tally) supporters(block seal.BlockID) quorum.Seats {
 func (t *tally) add(v machine.Vote, n quorum.Size) {
 	c := t.camp(v.Block)
 	if c == nil {
-		c = &camp{block: v.Block, votes: make([]machine.Vote, 0, 1+len(t.unchecked))}
+		c = &camp{block: v.Block}
+		if len(t.camps) == 0 { // it is usually the only one
+			c.votes = make([]machine.Vote, 0, n.Quorum())
+		}
 		t.camps = append(t.camps, c)
 	}
 	if c.seats.Has(v.Seat) {
@@ -124,17 +130,21 @@ func (c *camp) message(seats quorum.Seats) *votes {
 	return m
 }
 
-// pick returns the votes of these seats in the message.
-func (v *votes) pick(seats quorum.Seats) []machine.Vote {
-	picked := make([]machine.Vote, 0, (seats & v.seats).Len())
-	next := 0
-	for seat := range v.seats.Each() {
-		if seats.Has(seat) {
-			picked = append(picked, machine.Vote{Kind: v.kind, Round: v.round, Block: v.block, Seat: seat, Signature: v.signatures[next]})
+// each yields the votes of these seats in the message.
+func (v *votes) each(seats quorum.Seats) iter.Seq[machine.Vote] {
+	return func(yield func(machine.Vote) bool) {
+		for seat := range (v.seats & seats).Each() {
+			if !yield(v.of(seat)) {
+				return
+			}
 		}
-		next++
 	}
-	return picked
+}
+
+// of returns the vote of one of the message's seats.
+func (v *votes) of(seat int) machine.Vote {
+	index := (v.seats & (only(seat) - 1)).Len()
+	return machine.Vote{Kind: v.kind, Round: v.round, Block: v.block, Seat: seat, Signature: v.signatures[index]}
 }
 
 // forgeries checks votes of one kind and round, and returns the seats whose

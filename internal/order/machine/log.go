@@ -25,16 +25,48 @@ type History struct {
 	Damaged int
 }
 
-// Recover makes the log at path fit to start a machine from, and returns what it
-// holds. A log that is missing is created, and one that is damaged is cut short.
+// A Log is the file in which one machine after another logs its input. Each height's records
+// replace the last one's, because making a file and syncing its folder costs more than a vote.
 //
 // CometBFT opens the log by its path, so this is the real file system.
-func Recover(rules *Rules, height uint64, path string) (History, error) {
-	history, err := recoverLog(rules, height, path)
+type Log struct {
+	Path string
+	// finished is the height of the last machine that stopped with all its records in this file.
+	finished uint64
+}
+
+// marker begins a log. Without it CometBFT would spend a sync on writing its own.
+func marker() []byte {
+	var b bytes.Buffer
+	start := &consensus.TimedWALMessage{Time: never, Msg: consensus.EndHeightMessage{}}
+	err := consensus.NewWALEncoder(&b).Encode(start)
+	return must(b.Bytes(), err)
+}
+
+// Recover makes the log fit to start a machine from, and returns what it holds of that height.
+// A log that is missing is created, and one that is damaged is cut short.
+func (l *Log) Recover(rules *Rules, height uint64) (history History, err error) {
+	if l.finished != 0 && l.finished < height {
+		err = reset(l.Path)
+	} else {
+		history, err = recoverLog(rules, height, l.Path)
+	}
+	l.finished = 0
 	if err != nil {
-		return History{}, fmt.Errorf("recovering %s: %w", path, err)
+		return History{}, fmt.Errorf("recovering %s: %w", l.Path, err)
 	}
 	return history, nil
+}
+
+// reset leaves only the marker. The height's first vote syncs that. A crash before then may
+// bring back records of the last height, which recoverLog drops.
+func reset(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	n, err := f.Write(marker())
+	return errors.Join(err, f.Truncate(int64(n)), f.Close())
 }
 
 func recoverLog(rules *Rules, height uint64, path string) (History, error) {
@@ -51,15 +83,9 @@ func recoverLog(rules *Rules, height uint64, path string) (History, error) {
 		log = append(log, data...)
 	}
 	history, good := parse(rules, height, log)
-	switch {
-	case len(good) == 0:
-		// The first vote syncs this, which saves the sync that CometBFT spends on an empty log.
-		var start bytes.Buffer
-		err = consensus.NewWALEncoder(&start).Encode(&consensus.TimedWALMessage{Time: never, Msg: consensus.EndHeightMessage{}})
-		if err == nil {
-			err = os.WriteFile(path, start.Bytes(), 0o600)
-		}
-	default:
+	if len(good) == 0 {
+		err = reset(path)
+	} else {
 		// What we read may have outlived its process in the page cache alone.
 		err = rewrite(path, good)
 	}
@@ -103,32 +129,44 @@ func rewrite(path string, data []byte) error {
 	return disk.SyncDir(disk.OS, filepath.Dir(path))
 }
 
-// parse reads a log up to its first bad record. It returns the good records
-// from the last start marker on, or none if there is no such marker.
+// parse reads a log up to its first bad record. It returns the good records, or none if the
+// marker is damaged or the log is another height's.
 func parse(rules *Rules, height uint64, log []byte) (History, []byte) {
-	var (
-		rest       = bytes.NewReader(log)
-		decoder    = consensus.NewWALDecoder(rest)
-		r          *replay
-		start, end int
-	)
+	start := marker()
+	if !bytes.HasPrefix(log, start) {
+		return History{Damaged: len(log)}, nil
+	}
+	rest, end := bytes.NewReader(log[len(start):]), len(start)
+	decoder, r := consensus.NewWALDecoder(rest), &replay{rules: rules, height: height}
 	for {
 		record, err := decoder.Decode()
 		if err != nil {
 			break
 		}
-		if marker, ok := record.Msg.(consensus.EndHeightMessage); ok && marker.Height == 0 {
-			r, start = &replay{rules: rules, height: height}, end
-		} else if msg, err := consensus.WALToProto(record.Msg); ok || err != nil || r == nil || !r.add(msg) {
+		msg, err := consensus.WALToProto(record.Msg)
+		if err == nil && heightOf(msg) != height && end == len(start) {
+			return History{}, nil
+		}
+		if err != nil || heightOf(msg) != height || !r.add(msg) {
 			break
 		}
 		end = len(log) - rest.Len()
 	}
-	if r == nil {
-		return History{Damaged: len(log)}, nil
-	}
 	r.Damaged = len(log) - end
-	return r.History, log[start:end]
+	return r.History, log[:end]
+}
+
+// heightOf returns the height of the machine that wrote a record.
+func heightOf(record *cmtcons.WALMessage) uint64 {
+	info := record.GetMsgInfo()
+	if info == nil {
+		return uint64(max(record.GetEventDataRoundState().GetHeight(), record.GetTimeoutInfo().GetHeight()))
+	}
+	msg := &info.Msg
+	if p := msg.GetProposal(); p != nil {
+		return uint64(p.Proposal.Height)
+	}
+	return uint64(max(msg.GetVote().GetVote().GetHeight(), msg.GetBlockPart().GetHeight()))
 }
 
 // A replay turns log records back into a machine's input.
@@ -149,7 +187,7 @@ func (r *replay) add(record *cmtcons.WALMessage) bool {
 	switch msg := info.Msg.Sum.(type) {
 	case *cmtcons.Message_Vote:
 		v := msg.Vote.Vote
-		if uint64(v.Height) != r.height || int(v.ValidatorIndex) >= r.rules.validators.Size() {
+		if int(v.ValidatorIndex) >= r.rules.validators.Size() {
 			return false
 		}
 		vote := Vote{Kind: seal.Kind(v.Type), Round: int(v.Round), Block: protoID(v.BlockID), Seat: int(v.ValidatorIndex)}

@@ -79,6 +79,7 @@ type Machine struct {
 	state   *consensus.State
 	votes   *cstypes.HeightVoteSet
 	reactor *consensus.Reactor
+	log     *Log
 	watch   *watcher
 	ended   chan struct{}
 	expire  func(round int, step cstypes.RoundStepType)
@@ -97,14 +98,14 @@ type Setup struct {
 	Seat      int
 	Proposers []int // every seat once, from the proposer of round 0 on
 	Verified  *Verified
-	Log       string // the path of the log, which Recover has prepared
+	Log       *Log // which Recover has prepared for the height
 }
 
 // Start replays the log, and enters round 0 if the log does not lead further.
 func Start(rules *Rules, s Setup, host Host) (*Machine, error) {
-	m := &Machine{rules: rules, height: int64(s.Height), watch: &watcher{host: host}, ended: make(chan struct{})}
+	m := &Machine{rules: rules, log: s.Log, height: int64(s.Height), watch: &watcher{host: host}, ended: make(chan struct{})}
 	cfg := config.DefaultConsensusConfig()
-	cfg.SetWalFile(s.Log)
+	cfg.SetWalFile(s.Log.Path)
 	// The stores are nil: they are touched only by a commit, and the host keeps a
 	// deciding quorum to itself.
 	exec := sm.NewBlockExecutor(nil, m.watch, app{host: host}, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, nil)
@@ -155,6 +156,9 @@ func (m *Machine) Stop() {
 	if group := m.watch.group.Load(); group != nil {
 		signal.Ignore(syscall.SIGHUP)
 		_ = group.Head.Close() // the file itself is already synced and closed
+		if group.MaxIndex() == 0 {
+			m.log.finished = uint64(m.height)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,7 @@ type script struct {
 	events chan event
 
 	verified Verified
+	log      Log
 }
 
 type event struct {
@@ -96,11 +98,12 @@ func newScript(t testing.TB) *script {
 var proposers = []int{2, 0, 3, 1}
 
 func (s *script) setup() Setup {
-	return Setup{Height: testHeight, Proposers: proposers, Verified: &s.verified, Log: s.path}
+	return Setup{Height: testHeight, Proposers: proposers, Verified: &s.verified, Log: &s.log}
 }
 
 func (s *script) start() History {
-	history, err := Recover(s.rules, testHeight, s.path)
+	s.log = Log{Path: s.path}
+	history, err := s.log.Recover(s.rules, testHeight)
 	if err == nil {
 		s.events = make(chan event, 4096)
 		s.Machine, err = Start(s.rules, s.setup(), s)
@@ -215,6 +218,21 @@ func lockedLog(t testing.TB) (*script, []byte) {
 		t.Fatal(err)
 	}
 	return s, log
+}
+
+// A crash can undo the truncation with which a height begins.
+func TestAnEarlierHeightsLogIsNoDamageAndNoInput(t *testing.T) {
+	s, stale := lockedLog(t)
+	for _, log := range []*Log{&s.log, {Path: s.path}} {
+		if err := os.WriteFile(s.path, stale, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		history, err := log.Recover(s.rules, testHeight+1)
+		left, _ := os.ReadFile(s.path)
+		if err != nil || !reflect.DeepEqual(history, History{}) || !bytes.Equal(left, marker()) {
+			t.Errorf("recovered %+v and left %d bytes: %v", history, len(left), err)
+		}
+	}
 }
 
 func TestStartsFromADamagedLog(t *testing.T) {

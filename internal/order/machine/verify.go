@@ -28,7 +28,7 @@ func (v *Verified) Add(seat int, message []byte, signature sign.Signature) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.messages == nil {
-		v.messages = make(map[signedBy][]byte)
+		v.messages = make(map[signedBy][]byte, 100) // a height of one round at 64 seats
 	}
 	v.messages[signedBy{seat, signature}] = message
 }
