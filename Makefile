@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -76,7 +76,7 @@ test-planted:
 
 # The tests of node keys must catch each rule that this takes out. Run it after changing them or the ratchet.
 test-keys-planted:
-	go test -count 1 -parallel $(call each,4) -timeout 30m -v ./internal/lab/planted -run FlawIsCaught -planted
+	go test -count 1 -parallel $(call each,4) -timeout 30m -v ./internal/lab/planted -run EveryFlawIsCaught -planted
 
 # A real cluster starts and trades on a ledger of 3,000 epochs. `make test` uses 100.
 test-age:
@@ -85,6 +85,12 @@ test-age:
 # Nothing grows through 1,000 real handovers. It takes about half an hour, and `make test` runs 8.
 test-flat:
 	go test -count 1 -v -timeout 2h ./internal/lab/aging -run NothingGrows -handovers 1000
+
+# Ordering's simulator at 64 seats, and then with each rule taken out. It takes half an hour of CPU.
+# ARGS='-seed 1000' tries other seeds.
+test-ordering:
+	go test -count 1 -parallel $(call each,2) -timeout 2h -v ./internal/order -run 'NoLiar|HonestRounds|Adapts|AcrossHeights|LocksHold' -full $(ARGS)
+	go test -count 1 -parallel $(call each,8) -timeout 30m -v ./internal/lab/planted -run OrderingFlaw -planted
 
 # Clusters of real processes whose files are damaged. Each has nine processes, and mostly waits.
 test-disks:

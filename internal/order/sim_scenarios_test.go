@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -25,11 +26,13 @@ func sized(small, full int) int {
 // Thirteen seats are the fewest that have four faulty ones.
 func TestNoLiarHoldsABatchForTwoSeconds(t *testing.T) {
 	t.Parallel()
+	// These limits are tighter, each to hold a rule that buys only speed to its gain.
+	limits := map[attack]time.Duration{dead: 200 * ms, mute: 600 * ms, locker: time.Second, dark: 350 * ms, commit: 1750 * ms}
 	for _, a := range append([]attack{dead, mute, siege, mix}, tricks...) {
 		t.Run(string(a), func(t *testing.T) {
 			t.Parallel()
 			got := simulate(t, scenario{Seats: sized(13, 64), Seed: *firstSeed, Attack: a, Row: 4, Seconds: sized(3, 6)})
-			if got.Stalled || got.Longest > 2*time.Second || got.Level > 0 {
+			if got.Stalled || got.Longest > cmp.Or(limits[a], 2*time.Second) || got.Level > 0 {
 				t.Errorf("a batch waited %v (for ever: %v), and the timeouts were doubled %d times", got.Longest, got.Stalled, got.Level)
 			}
 			if got.Lost > 0 {
@@ -43,15 +46,16 @@ func TestNoLiarHoldsABatchForTwoSeconds(t *testing.T) {
 func TestHonestRoundsDoNotFail(t *testing.T) {
 	t.Parallel()
 	for name, sc := range map[string]scenario{
-		"three sites":              {Attack: calm, LinkMs: 20},
-		"three sites with lockers": {Attack: locker, LinkMs: 20},
-		"busy":                     {Attack: calm, Heavy: 20},
-		"busy with lockers":        {Attack: locker, Heavy: 12, Jitter: true},
-		"one slow dealer":          {Attack: late, SlowMs: 150},
+		"three sites":                 {Attack: calm, LinkMs: 20},
+		"three sites with lockers":    {Attack: locker, LinkMs: 20},
+		"three sites with late locks": {Attack: lag, LinkMs: 20},
+		"busy":                        {Attack: calm, Heavy: 20},
+		"busy with lockers":           {Attack: locker, Heavy: 12, Jitter: true},
+		"one slow dealer":             {Attack: late, SlowMs: 150},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sc.Seats, sc.Seed, sc.Row, sc.Seconds = sized(7, 64), *firstSeed, 2, 4
+			sc.Seats, sc.Seed, sc.Row, sc.Seconds = sized(10, 64), *firstSeed, 3, 4
 			if got := simulate(t, sc); got.Stalled || got.Lost > 0 {
 				t.Errorf("%d honest proposers lost their round; stalled: %v", got.Lost, got.Stalled)
 			}

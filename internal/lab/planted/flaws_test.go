@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A flaw takes one part of the rules of docs/spec/keys.md out of the code. It is caught by
+// A flaw takes one part of the rules of docs/spec/keys.md or ordering.md out of the code. It is caught by
 // packages' own tests, where a bug is caught by a run of the lab.
 type flaw struct {
 	name  string
@@ -168,6 +168,10 @@ func TestEveryFlawIsCaught(t *testing.T) {
 	if !*long {
 		t.Skip("run `make test-keys-planted`")
 	}
+	areCaught(t, flaws)
+}
+
+func areCaught(t *testing.T, flaws []flaw) {
 	for _, f := range flaws {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,49 @@
+package planted
+
+import "testing"
+
+const (
+	roundGo      = "internal/order/round.go"
+	driverGo     = "internal/order/driver.go"
+	honestRounds = "order.TestHonestRoundsDoNotFail"
+	twoSeconds   = "order.TestNoLiarHoldsABatchForTwoSeconds"
+)
+
+var noRelay = edit{roundGo, "\td.relayRound(r, out)\n", ""}
+
+// orderingFlaws each take one rule out of ordering. Its simulator must catch them all.
+var orderingFlaws = []flaw{
+	{"a dealer that lost its log forgets its lock", []edit{{driverGo, "id = lock.block", "_ = id"}}, "order.TestLocksHoldThroughCrashesBesideLiars"},
+	{"locks stay hidden, and hopeless rounds end at once", []edit{
+		noRelay,
+		{roundGo, "case wait == machine.ForPrecommits && prevotes.agreesOnNil() && d.mayShorten(r):", "case !prevotes.mayAgreeOnBlock(d.size):"},
+	}, twoSeconds},
+	{"failed rounds are not relayed", []edit{noRelay}, twoSeconds},
+	{"a round is not closed", []edit{{roundGo, "\td.closeRound(r, out)\n", ""}}, honestRounds},
+	{"a decision is not relayed", []edit{{roundGo, "d.relayDecision(r, out)", ""}}, twoSeconds},
+	{"a late decision is not announced", []edit{{roundGo, "d.announce(r, decided, now, out)", ""}}, twoSeconds},
+	{"a turn is waited for again", []edit{{roundGo, "t.Number <= d.pacer.reached", "false"}}, twoSeconds},
+	{"a proposer whose link is down is waited for", []edit{{roundGo, "!d.cfg.Network.Up(r.proposer)", "false"}}, twoSeconds},
+	{"a silent proposer is waited for in full", []edit{{roundGo, "d.pacer.silent(r.proposer)", "false"}}, twoSeconds},
+	{"a round with a polka for no block is waited out", []edit{{roundGo, "prevotes.agreesOnNil() && d.mayShorten(r)", "false"}}, twoSeconds},
+	{"a slow height has its pause too", []edit{{"internal/order/timeouts.go", "latest := began.Add(interval)", "latest := decided"}}, twoSeconds},
+	{"prevotes for no block cut short the time to check", []edit{{roundGo, "prevotes.mayAgreeOnBlock(d.size)", "false"}}, honestRounds},
+	{"slow rounds stretch no wait", []edit{{"internal/order/timeouts.go", "slowMargin = 3", "slowMargin = 0"}}, "order.TestABusyCommitteeAdaptsOnce"},
+	{"missed turns are forgotten at each height", []edit{
+		{"internal/order/order.go", "h.firstTurn = e.cfg.App.Turn(e.tip.Header).AfterBlock(e.size)", "h.firstTurn.Number = e.cfg.App.Turn(e.tip.Header).Number + 1"},
+	}, "order.TestTimeoutsGrowAcrossHeights"},
+	{"a header may hold any turn", []edit{{driverGo, "d.cfg.App.Turn(block.Header) == r.turn", "true"}}, "order.TestTimeoutsGrowAcrossHeights"},
+}
+
+func TestEveryOrderingRuleHasItsPlace(t *testing.T) {
+	for _, f := range orderingFlaws {
+		t.Run(f.name, func(t *testing.T) { overlay(t, f.edits) })
+	}
+}
+
+func TestEveryOrderingFlawIsCaught(t *testing.T) {
+	if !*long {
+		t.Skip("run `make test-ordering`")
+	}
+	areCaught(t, orderingFlaws)
+}
