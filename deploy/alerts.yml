@@ -34,6 +34,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has seen no new committee for three rounds.", runbook: Stalled handover}
+      - alert: SealedTimeoutsGrown
+        # Every epoch starts at level 0, and one rise is undone within a minute of good turns.
+        expr: avg_over_time((quantile(0.5, sealed_node_ordering_timeout_level and sealed_node_voting == 1) > bool 0)[15m:15s]) > 0.25
+        labels: {severity: ticket}
+        annotations: {summary: "Most proposers keep missing their turns, so the timeouts of ordering have grown.", runbook: Grown timeouts}
       - alert: SealedLedgerDatedAhead
         expr: sealed_node_block_timestamp_seconds > time() + 60
         for: 5m

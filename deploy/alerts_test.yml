@@ -12,6 +12,23 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{instance="dead"}', value: 1}]
 
+  # One rise of the timeouts is no fault, and nor is the word of a minority.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_ordering_timeout_level{instance="a"}', values: 0x19 2 0x19 2x19}
+      - {series: 'sealed_node_ordering_timeout_level{instance="b"}', values: 0x19 2 0x19 2x19}
+      - {series: 'sealed_node_ordering_timeout_level{instance="liar"}', values: 6x60}
+      - {series: 'sealed_node_voting{instance="a"}', values: 1x60}
+      - {series: 'sealed_node_voting{instance="b"}', values: 1x60}
+      - {series: 'sealed_node_voting{instance="liar"}', values: 1x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SealedTimeoutsGrown", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SealedTimeoutsGrown", alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{}', value: 1}]
+
   # An older build is no fault until the decree.
   - interval: 1m
     input_series:
