@@ -91,8 +91,8 @@ func oneIf(holds func() bool) func() float64 {
 
 // blame names the sender of something invalid, and returns err.
 func (n *node) blame(sender sign.PublicKey, what string, err error) error {
-	if code.Of(err) == code.TooOld {
-		return err // the fault is this build's
+	if n.now().tooOld() || code.Of(err) == code.TooOld {
+		return err // this build cannot tell what is invalid by now
 	}
 	name := n.now().names[sender]
 	if name == "" {

@@ -27,6 +27,9 @@ const patience = 5 * time.Minute
 func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	older, newer, trader := build(t)
 	c := newCluster(t, older)
+	if said := c.run(newer, "--version"); !bytes.Contains(said, []byte("protocol up to version 2")) {
+		t.Errorf("the newer build says %s", said)
+	}
 	stopTrading := c.trade(trader)
 	member, err := client.Open(c.ProfileDir("m1"))
 	must(t, err)
@@ -92,6 +95,8 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	if s := c.status(dealer); s.CaughtUp || s.Voting || s.Protocol != 2 || s.Supports != 1 {
 		t.Errorf("a node that is too old says %+v", s)
 	}
+	time.Sleep(2 * time.Second) // longer than a node that did not wait for its successors would last
+	must(t, c.Exited(c.named(dealer)...))
 	must(t, c.Signal(syscall.SIGCONT, c.named("n1", "n2", "n3")...))
 	c.requireTooOld(dealer)
 
