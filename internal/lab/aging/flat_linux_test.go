@@ -2,6 +2,7 @@ package aging
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/node"
@@ -64,12 +66,12 @@ func TestNothingGrowsWithHandovers(t *testing.T) {
 	var base, last map[figure]float64
 	step := min(warm, *handovers/4)
 	for done := 1; done <= *handovers; done++ {
-		must(t, c.Handover(within(t)))
-		readBack(t, m, save(t, m))
+		tradeThroughHandover(t, c, m)
 		if done != step && done != *handovers && done%warm != 0 {
 			continue
 		}
 		readBack(t, m, first)
+		save(t, m) // so that the member knows the sitting committee
 		last = measure(t, c)
 		read, took := restart(t, c, c.Nodes()[1])
 		last[restartReads] = float64(read >> 10)
@@ -86,6 +88,15 @@ func TestNothingGrowsWithHandovers(t *testing.T) {
 			t.Errorf("%s: %.0f after %d handovers, and %.0f after %d", f.name, was, step, last[f], *handovers)
 		}
 	}
+}
+
+func tradeThroughHandover(t *testing.T, c *devnet.Cluster, m *client.Member) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	handedOver := make(chan error, 1)
+	go func() { handedOver <- c.Handover(ctx) }()
+	readBack(t, m, save(t, m))
+	must(t, <-handedOver)
 }
 
 // Without a checkpoint for every few epochs, the second reading is six times the first.

@@ -168,6 +168,7 @@ func (c *cluster) await(what string, done func() bool) {
 func (c *cluster) status(name string) (s *remote.StatusReply) {
 	c.t.Helper()
 	c.await(name+" to answer", func() bool {
+		must(c.t, c.Exited(c.named(name)...))
 		s = c.Statuses(c.ctx, c.named(name))[0]
 		return s != nil
 	})
