@@ -52,7 +52,7 @@ var (
 	gatewayHeap  = figure{name: "gateway's heap, KB", warmsUp: true}
 	gatewayOpen  = figure{name: "gateway's open files and sockets", slack: 3, warmsUp: true}
 	memberHeap   = figure{name: "member's heap, KB", warmsUp: true}
-	checkpoint   = figure{name: "member's checkpoint, bytes", warmsUp: true}
+	checkpoint   = figure{name: "member's checkpoint, bytes"}
 )
 
 // The member's heap and the restart's reading are those of this process, so a long run needs -run.
