@@ -197,3 +197,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Eight members could starve settlement of old blocks | an independent attack | [frames](frames.md#one-rule-for-a-full-gateway) | `TestGreedyMembersCannotStarveSettlementOfPages` |
 | A stranger could keep 250 refused HTTP/2 streams open on each connection, and nothing counted them | reading `net/http` | [frames](frames.md#what-a-connection-keeps) | `TestRefusedStreamsCountAgainstTheirConnections` |
 | A gateway admitted 32,768 connections on each listener, whatever its limit on open files | an independent review of 55a26c1 | [frames](frames.md#what-a-connection-keeps) | `TestConnectionsLeaveFilesForTheRest` |
+| The founders' version came from the build, so two builds would have founded different ledgers from one genesis | adding [versions](versions.md) | 0fbee24 | `TestARollingUpgradeLosesNoTrade` |
+| A node's start read the whole of a quiet ledger: 75 MB at 3,000 epochs | the first old ledger | 3ecd5bf | `TestAStartReadsNoMoreOfAnOlderLedger` |
