@@ -85,17 +85,38 @@ func newDealer(node remote.Node, m seatMetrics) *dealer {
 }
 
 // deliver returns the dealer's ack, or nil if it gives up.
-func (d *dealer) deliver(s *shipment, delivery []byte) *batch.Ack {
+func (d *dealer) deliver(s *shipment, delivery []byte) (ack *batch.Ack) {
 	began := time.Now()
+	err := d.send(s, len(delivery), func(ctx context.Context) (err error) {
+		ack, err = d.Deliver(ctx, delivery)
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	refused := min(ack.Refused.Len(), s.trades)
+	d.seen.ackDelay += (time.Since(began) - d.seen.ackDelay) / 8
+	d.seen.accepted += uint64(s.trades - refused)
+	d.seen.refused += uint64(refused)
+	d.metrics.refused.Add(float64(refused))
+	return ack
+}
+
+// store sends a dealer of the reserve its public part. If that fails, the dealer repairs its column.
+func (d *dealer) store(s *shipment, part []byte) {
+	d.send(s, len(part), func(ctx context.Context) error { return d.Store(ctx, part) })
+}
+
+// send queues a call that carries so many bytes, and repeats it for as long as that is of use.
+func (d *dealer) send(s *shipment, size int, call func(context.Context) error) (err error) {
 	ctx, giveUp := context.WithCancel(s.wanted)
 	defer giveUp()
-	p := &parcel{len(delivery), giveUp}
+	p := &parcel{size, giveUp}
 	d.owe(p)
-
-	var ack *batch.Ack
-	var err error
 	for pause := firstRetry; ; pause = min(2*pause, maxRetry) {
-		ack, err = d.attempt(ctx, delivery)
+		err = d.attempt(ctx, size, call)
 		if !worthRetry(err) || !follow.Sleep(ctx, pause) || s.vital.Err() != nil {
 			break
 		}
@@ -104,29 +125,22 @@ func (d *dealer) deliver(s *shipment, delivery []byte) *batch.Ack {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.release(p)
-	switch {
-	case err == nil:
-		refused := min(ack.Refused.Len(), s.trades)
-		d.seen.ackDelay += (time.Since(began) - d.seen.ackDelay) / 8
-		d.seen.accepted += uint64(s.trades - refused)
-		d.seen.refused += uint64(refused)
-		d.metrics.refused.Add(float64(refused))
-	case code.Of(err) != code.Replayed: // late, but it has its column
+	if err != nil && code.Of(err) != code.Replayed { // that dealer was late, but has its column
 		d.seen.missed++
 		d.metrics.missed.Inc()
 	}
-	return ack
+	return err
 }
 
-func (d *dealer) attempt(ctx context.Context, delivery []byte) (*batch.Ack, error) {
-	weight := int64(min(max(len(delivery), leastWeight), maxInFlight))
+func (d *dealer) attempt(ctx context.Context, size int, call func(context.Context) error) error {
+	weight := int64(min(max(size, leastWeight), maxInFlight))
 	if err := d.inFlight.Acquire(ctx, weight); err != nil {
-		return nil, err
+		return err
 	}
 	defer d.inFlight.Release(weight)
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
-	return d.Deliver(ctx, delivery)
+	return call(ctx)
 }
 
 // worthRetry counts StaleEpoch in: one dealer's word does not close an epoch, a block does.

@@ -106,7 +106,13 @@ func (e *epoch) update(change func()) {
 func (e *epoch) step() (next time.Time) {
 	e.mu.Lock()
 	out := e.pipeline.Step(time.Now())
+	e.g.metrics.beat.Set(e.pipeline.Beat().Seconds())
 	e.fail(out.Failed)
+	for _, c := range out.CallUps {
+		s := e.shipments[c.Batch.ID]
+		e.g.metrics.callUps.Inc()
+		e.g.running.Go(func() { e.deliver(s, c.Batch, c.Seats) })
+	}
 	for _, id := range out.Acked {
 		e.shipments[id].acked()
 	}
@@ -205,8 +211,10 @@ func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
 	}
 	b, rejected := batch.Build(e.scope, e.g.Key.Public(), prepared)
 	var s *shipment
+	var reserve quorum.Seats
 	e.update(func() {
-		if e.pipeline.Built(trades, b, rejected, time.Now()); b != nil {
+		reserve = e.pipeline.Built(trades, b, rejected, time.Now())
+		if b != nil {
 			s = newShipment(e.ctx, b.Manifest.Count)
 			e.shipments[b.ID] = s
 		}
@@ -215,14 +223,22 @@ func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
 		return
 	}
 	e.g.metrics.batchTrades.Observe(float64(len(b.Trades)))
-	// A slow dealer must keep only its own part alive, and not the whole batch.
-	id, deliveries := b.ID, make([][]byte, len(e.dealers))
-	var encoding sync.WaitGroup
-	for seat := range deliveries {
-		encoding.Go(func() { deliveries[seat] = b.Delivery(seat) })
+	e.deliver(s, b, e.scope.Size.All()&^reserve)
+	id := b.ID
+	for seat := range reserve.Each() {
+		part := b.PublicPart(seat)
+		e.g.running.Go(func() {
+			e.dealers[seat].store(s, part)
+			e.update(func() { e.pipeline.Stored(id, seat) })
+		})
 	}
-	encoding.Wait()
-	for seat, delivery := range deliveries {
+}
+
+// deliver sends some seats their shares of a batch, and has their answers reach the pipeline.
+// It returns when all are encoded, so that a slow dealer keeps only its own part of the batch alive.
+func (e *epoch) deliver(s *shipment, b *batch.Batch, seats quorum.Seats) {
+	id := b.ID
+	send := func(seat int, delivery []byte) {
 		d := e.dealers[seat]
 		e.g.running.Go(func() {
 			ack := d.deliver(s, delivery)
@@ -233,6 +249,11 @@ func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
 			})
 		})
 	}
+	var encoding sync.WaitGroup
+	for seat := range seats.Each() {
+		encoding.Go(func() { send(seat, b.Delivery(seat)) })
+	}
+	encoding.Wait()
 }
 
 // ordered settles the trades of this gateway that a block orders.

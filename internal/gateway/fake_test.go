@@ -221,6 +221,8 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 		return nil, code.Overloaded
 	case m == remote.Deliver:
 		return f.deliver(seat, feels, request)
+	case m == remote.Store:
+		return nil, f.store(seat, request)
 	case m.ID == remote.Blocks.ID: // in either lane
 		return f.serveBlocks(ctx, request)
 	}
@@ -302,6 +304,22 @@ func (f *fakeDealers) deliver(seat int, feels mood, request []byte) ([]byte, err
 	}
 	ack := batch.NewAck(scope, id, seat, refused, key)
 	return wire.Marshal(&ack), nil
+}
+
+func (f *fakeDealers) store(seat int, request []byte) error {
+	var p batch.PublicPart
+	if err := wire.Unmarshal(request, &p); err != nil {
+		return err
+	}
+	ledger := f.genesis.ID()
+	if err := p.Manifest.CheckColumn(ledger, &p.Column); err != nil {
+		return err
+	}
+	f.with(func() {
+		f.heard = append(f.heard, request...)
+		f.delivered[seat][p.Manifest.Header.ID(ledger)] = true
+	})
+	return nil
 }
 
 func (f *fakeDealers) serveBlocks(ctx context.Context, request []byte) ([]byte, error) {

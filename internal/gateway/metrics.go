@@ -26,7 +26,8 @@ type metrics struct {
 	unsaved, window, throttled, dealersUp   prometheus.Gauge
 	height, epoch, blockTime, ready, roster prometheus.Gauge
 
-	readWindow, connections prometheus.Gauge
+	readWindow, connections, beat prometheus.Gauge
+	callUps                       prometheus.Counter
 
 	minute minute
 }
@@ -54,6 +55,8 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		missedBatches: counters("missed_batches_total", "Batches given up before a seat had them.", "seat"),
 		forgedAcks:    counters("forged_acks_total", "Acks with a wrong signature.", "seat"),
 		certificates:  counters("certificates_total", "Certificates offered to the dealers, repeats included.").WithLabelValues(),
+		callUps:       counters("reserve_call_ups_total", "Batches whose reserve had to unseal after all.").WithLabelValues(),
+		beat:          gauge("beat_seconds", "Time between two cuts of batches."),
 		convictions:   counters("convictions_total", "Times that a member's refusals were too many for chance.").WithLabelValues(),
 		saveSeconds:   histogram("save_seconds", "From a trade's arrival to its receipt.", prometheus.ExponentialBuckets(1.0/64, 2, 12)),
 		batchTrades:   histogram("batch_trades", "Trades in a batch.", prometheus.ExponentialBuckets(1, 2, 11)),

@@ -22,20 +22,11 @@ func openingSlots() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 // and only then acknowledges them. A bad share costs one bit in the ack.
 func (n *node) deliver(ctx context.Context, from peer.Caller, d *batch.Delivery) ([]byte, error) {
 	m := &d.Manifest
-	if !n.now().gateways[from.Key] || m.Gateway != from.Key {
-		return nil, n.blame(from.Key, "batch", code.Unauthenticated.Errorf("a batch must come from the gateway that it names"))
-	}
-	if !await(ctx, &n.changed, blockWait, n.caughtUp.Load) {
-		return nil, errCatchingUp
-	}
-	t, err := n.enterTerm(ctx, m.Epoch)
+	t, id, err := n.receiveBatch(ctx, from.Key, m)
 	if err != nil {
 		return nil, err
 	}
 	defer t.running.End()
-	id := m.Header.ID(t.scope.Ledger)
-
-	t.reserve.wait(ctx, id, m.Count)
 	release, err := n.opening.take(ctx, from.Key)
 	if err != nil {
 		return nil, err
@@ -45,13 +36,14 @@ func (n *node) deliver(ctx context.Context, from peer.Caller, d *batch.Delivery)
 		release()
 		return nil, err
 	}
-	if ackless || t.reserve.needless(id, m.Count) {
+	if ackless {
 		defer release()
-		return nil, n.keepOnly(t, id, d)
+		if err := n.keepOnly(t, id, m, d.Column); err != nil {
+			return nil, err
+		}
+		return nil, code.Replayed.Errorf("the column is kept, and no ack will come")
 	}
-	began := time.Now()
 	keyShares, refused, err := d.Open(t.scope, t.keys.Seat, t.keys.Delivery)
-	t.reserve.opened(time.Since(began))
 	release()
 	if err != nil {
 		return nil, n.blame(from.Key, "batch", err)
@@ -61,7 +53,7 @@ func (n *node) deliver(ctx context.Context, from peer.Caller, d *batch.Delivery)
 		return nil, n.blame(from.Key, "batch", code.BadBatch.Errorf("it was delivered before, with other shares"))
 	}
 
-	if err := n.keepDelivery(id, d); err != nil {
+	if err := n.keepDelivery(id, m, d.Column); err != nil {
 		return nil, err
 	}
 	synced := make(chan error, 1)
@@ -79,6 +71,45 @@ func (n *node) deliver(ctx context.Context, from peer.Caller, d *batch.Delivery)
 	return wire.Marshal(&ack), nil
 }
 
+// storePart keeps the column of a batch for which this dealer is in reserve.
+func (n *node) storePart(ctx context.Context, from peer.Caller, p *batch.PublicPart) ([]byte, error) {
+	t, id, err := n.receiveBatch(ctx, from.Key, &p.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	defer t.running.End()
+	release, err := n.opening.take(ctx, from.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if _, err := t.admit(from.Key, id, &p.Manifest); err != nil {
+		return nil, err
+	}
+	return nil, n.keepOnly(t, id, &p.Manifest, p.Column)
+}
+
+// receiveBatch checks who sent a batch, and enters its term. The caller must end its task there.
+func (n *node) receiveBatch(ctx context.Context, from sign.PublicKey, m *batch.Manifest) (t *term, id batch.ID, err error) {
+	if !n.now().gateways[from] || m.Gateway != from {
+		return nil, id, n.blame(from, "batch", code.Unauthenticated.Errorf("a batch must come from the gateway that it names"))
+	}
+	if !await(ctx, &n.changed, blockWait, n.caughtUp.Load) {
+		return nil, id, errCatchingUp
+	}
+	t, err = n.enterTerm(ctx, m.Epoch)
+	if err != nil {
+		return nil, id, err
+	}
+	id = m.Header.ID(t.scope.Ledger)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.agenda.Listed(id) {
+		t.gathering.Delivered(id, from, time.Now())
+	}
+	return t, id, nil
+}
+
 // contradicts reports whether an earlier delivery of a batch had other bad shares.
 // Each that added a good one would have them all stored again, at no charge.
 func (t *term) contradicts(id batch.ID, refused batch.Bitmap) bool {
@@ -88,30 +119,29 @@ func (t *term) contradicts(id batch.ID, refused batch.Bitmap) bool {
 }
 
 // keepDelivery stores the public part of a checked delivery.
-func (n *node) keepDelivery(id batch.ID, d *batch.Delivery) error {
-	return errors.Join(n.keepManifest(id, &d.Manifest), n.keepColumns(id, []batch.Column{d.Column}))
+func (n *node) keepDelivery(id batch.ID, m *batch.Manifest, column batch.Column) error {
+	return errors.Join(n.keepManifest(id, m), n.keepColumns(id, []batch.Column{column}))
 }
 
 // keepOnly stores the column of a batch that this dealer will not acknowledge.
-// That saves a late dealer the unsealing, and the others a repair.
-func (n *node) keepOnly(t *term, id batch.ID, d *batch.Delivery) error {
-	m := &d.Manifest
-	if d.Column.Seat != t.keys.Seat {
-		return n.blame(m.Gateway, "batch", code.BadBatch.Errorf("the column is of seat %d", d.Column.Seat))
+// That saves it the unsealing, and the others a repair.
+func (n *node) keepOnly(t *term, id batch.ID, m *batch.Manifest, column batch.Column) error {
+	if column.Seat != t.keys.Seat {
+		return n.blame(m.Gateway, "batch", code.BadBatch.Errorf("the column is of seat %d", column.Seat))
 	}
 	if err := m.Check(t.scope); err != nil {
 		return n.blame(m.Gateway, "batch", err)
 	}
-	if err := m.CheckColumn(t.scope.Ledger, &d.Column); err != nil {
+	if err := m.CheckColumn(t.scope.Ledger, &column); err != nil {
 		return n.blame(m.Gateway, "batch", err)
 	}
-	if err := n.keepDelivery(id, d); err != nil {
+	if err := n.keepDelivery(id, m, column); err != nil {
 		return err
 	}
 	if n.now().Committee != t.committee {
 		return code.StaleEpoch.Errorf("epoch %d is over", t.scope.Epoch)
 	}
-	return code.Replayed.Errorf("the column is kept, and no ack will come")
+	return nil
 }
 
 // admit charges a batch to its gateway's quota, and says whether it is past
@@ -144,7 +174,6 @@ func (n *node) certify(_ context.Context, from peer.Caller, c *batch.Certificate
 	if err := t.verify(c); err != nil {
 		return nil, n.blame(from.Key, "certificate", err)
 	}
-	t.reserve.certified(c)
 	offer := func(m *batch.Manifest) {
 		// It takes up the room of the gateway that its batch names.
 		if !c.Matches(v.Ledger, &m.Header) || m.Gateway != from.Key {

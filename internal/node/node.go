@@ -5,7 +5,7 @@
 // pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
 // damaged (damage.go, lost.go), and serves them to others (serve.go). It gets its keys
 // from package custody (seat.go), and while it sits as a dealer it has a term (term.go),
-// in which it acknowledges batches (deliver.go, reserve.go), votes (vote.go,
+// in which it acknowledges batches (deliver.go), votes (vote.go,
 // ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
 package node
 

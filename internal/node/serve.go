@@ -31,6 +31,7 @@ func (n *node) serve() {
 	handle(n, remote.Repair, n.serveRepair)
 
 	handle(n, remote.Deliver, n.deliver)
+	handle(n, remote.Store, n.storePart)
 	handle(n, remote.Certify, n.certify)
 	handle(n, remote.Post, n.post)
 	n.Network.Handle(remote.Vote, n.ballot)

@@ -35,7 +35,6 @@ type term struct {
 	delivery  *group.Multiplier           // by keys.Delivery, unless that is nil
 	vault     atomic.Pointer[vault.Share] // may come late, by an opening
 	keyShares *store.KeyShares
-	reserve   *reserve
 
 	ctx      context.Context // ends with the epoch
 	retire   context.CancelFunc
@@ -48,11 +47,13 @@ type term struct {
 
 	engine atomic.Pointer[order.Engine] // nil until the dealer may vote, and after the epoch
 
-	mu       sync.Mutex
-	agenda   *agenda.Agenda
-	quota    agenda.Quota
-	verified map[digest.Hash]bool // recent certificates whose signatures hold
-	composed composition
+	mu        sync.Mutex
+	agenda    *agenda.Agenda
+	gathering agenda.Gathering
+	gathered  *time.Timer // wakes the engine when the gathering stops waiting
+	quota     agenda.Quota
+	verified  map[digest.Hash]bool // recent certificates whose signatures hold
+	composed  composition
 }
 
 const maxVerified = 2048
@@ -72,7 +73,7 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 		t.delivery = group.NewMultiplier(keys.Delivery)
 	}
 	t.agenda.Saw(n.now().Tip.Height, time.Now())
-	t.reserve = newReserve(c.Size(), keys.Seat, t.Up)
+	t.gathered = time.AfterFunc(0, t.wake)
 	t.ctx, t.retire = context.WithCancel(n.ctx)
 	return t, nil
 }
@@ -173,6 +174,9 @@ func (t *term) knows(note *ledger.Note) bool {
 func (t *term) offer(o ledger.Offer) {
 	t.mu.Lock()
 	err := t.agenda.Offer(o)
+	if err == nil {
+		t.gathering.Certified(o.Certificate.Batch, time.Now())
+	}
 	t.mu.Unlock()
 	// Certificates pile up whenever this dealer lags, which is no fault of their gateway.
 	if err == nil {
@@ -203,6 +207,8 @@ func (t *term) strike(b *ledger.Block, after *ledger.State) {
 	t.agenda.Strike(b, after)
 	t.agenda.Saw(b.Header.Height, time.Now())
 	for i := range b.Body.Entries {
-		t.quota.Refund(b.Body.Entries[i].Certificate.Batch)
+		id := b.Body.Entries[i].Certificate.Batch
+		t.quota.Refund(id)
+		t.gathering.Ordered(id)
 	}
 }

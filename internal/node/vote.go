@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	blockInterval = 200 * time.Millisecond
+	// Blocks follow the gateways' beat. blockInterval bounds their rate when gateways are out of step.
+	blockInterval = 60 * time.Millisecond
 )
 
 var errMovedOn = errors.New("the ledger is not at that height")
@@ -150,12 +151,20 @@ func (t *term) stateAfter(header []byte) *ledger.State {
 	return nil
 }
 
-// HasWork implements order.App.
+// HasWork implements order.App. Certificates count as work once the rest of their beat has come.
 func (t *term) HasWork() bool {
 	v := t.node.now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return v.Committee == t.committee && !t.agenda.Idle(v.State, time.Now())
+	now := time.Now()
+	if v.Committee != t.committee || t.agenda.Idle(v.State, now) {
+		return false
+	}
+	wait := t.gathering.Wait(now)
+	if wait > 0 {
+		t.gathered.Reset(wait)
+	}
+	return wait == 0
 }
 
 // Propose implements order.App.

@@ -24,6 +24,7 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 	}{
 		{remote.Read, fullQuery, read.MaxAnswer + wrapping},
 		{remote.Deliver, batch.MaxDelivery, len(wire.Marshal(&batch.Ack{Refused: batch.Full(batch.MaxTrades)}))},
+		{remote.Store, batch.MaxManifest + batch.MaxColumn, 0},
 		{remote.Certify, batch.MaxCertificate, 0},
 		{remote.Vote, order.MaxMessage + wrapping, 0},
 		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},

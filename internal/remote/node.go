@@ -62,6 +62,12 @@ func (n Node) Deliver(ctx context.Context, delivery []byte) (*batch.Ack, error) 
 	return call[batch.Ack](ctx, n, Deliver, delivery)
 }
 
+// Store hands a dealer an encoded batch.PublicPart to keep. It is safe to repeat.
+func (n Node) Store(ctx context.Context, part []byte) error {
+	_, err := n.Network.Call(ctx, n.Addr, Store, part)
+	return err
+}
+
 // Certify offers a dealer an encoded certificate to order. It may be lost.
 func (n Node) Certify(certificate []byte) { n.Network.Send(n.Addr, Certify, certificate) }
 

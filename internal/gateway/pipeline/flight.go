@@ -33,7 +33,13 @@ type flight[T any] struct {
 	manifest *batch.Manifest
 	slots    []slot[T]
 	open     batch.Bitmap // trades that have not ended
+	beat     time.Time
 	sent     time.Time
+
+	reserve quorum.Seats // not asked for an ack so far
+	storing quorum.Seats // of those that were in reserve, the ones still being sent their columns
+	batch   *batch.Batch // kept while there is a reserve
+	callUp  time.Time    // when the reserve is called up at the latest, once that is known
 
 	tally   *batch.Tally
 	changed bool      // the tally has news
@@ -41,7 +47,8 @@ type flight[T any] struct {
 	linger  time.Time // until when doubt holds back a certificate
 	closed  bool      // no seat is waited for
 
-	offers []offer
+	offers    []offer
+	certified bool // it has had a certificate
 }
 
 type slot[T any] struct {
@@ -55,7 +62,7 @@ type slot[T any] struct {
 type offer struct {
 	certificate []byte
 	trades      batch.Bitmap
-	repeat      time.Time
+	repeat      time.Time // zero until it is first sent
 	interval    time.Duration
 }
 
@@ -85,47 +92,69 @@ func (p *Pipeline[T]) advance(f *flight[T], now time.Time) {
 		}
 		return true
 	})
+}
+
+// offer sends the certificates of a batch that are due.
+func (p *Pipeline[T]) offer(f *flight[T], now time.Time) {
 	for i := range f.offers {
-		if o := &f.offers[i]; p.due(o.repeat, now) {
-			o.interval = min(2*o.interval, maxRepeat)
-			o.repeat = now.Add(o.interval)
-			p.due(o.repeat, now)
-			p.out.Certificates = append(p.out.Certificates, o.certificate)
+		o := &f.offers[i]
+		if o.repeat.IsZero() && !p.beatDone(f.beat, now) || !p.due(o.repeat, now) {
+			continue
 		}
+		o.interval = min(max(2*o.interval, firstRepeat), maxRepeat)
+		o.repeat = now.Add(o.interval)
+		p.due(o.repeat, now)
+		p.out.Certificates = append(p.out.Certificates, o.certificate)
 	}
+}
+
+// beatDone reports whether the certificates of a beat may go. They go together, since
+// the first one would set off a block, and the others would then need another.
+func (p *Pipeline[T]) beatDone(beat, now time.Time) bool {
+	if !p.due(beat, now) {
+		return false
+	}
+	awaited := func(f *flight[T]) bool {
+		return sameBeat(f.beat, beat) && !f.certified && !f.closed && (f.acked.IsZero() || !f.linger.IsZero())
+	}
+	building := slices.ContainsFunc(p.building, func(other time.Time) bool { return sameBeat(other, beat) })
+	return !building && !slices.ContainsFunc(p.flights, awaited) || p.due(beat.Add(LongestBeat), now)
 }
 
 func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	if f.acked.IsZero() && f.tally.Acked().Len() >= p.scope.Size.Quorum() {
 		f.acked, f.linger = now, now.Add(firstLinger)
-		p.ackDelay += (min(now.Sub(f.sent), time.Second) - p.ackDelay) / 8
 		p.lastAck = now.Sub(f.sent)
 		p.out.Acked = append(p.out.Acked, f.id)
 	}
 	if expired || !f.acked.IsZero() && p.due(f.acked.Add(maxLateness), now) {
+		f.dismissReserve()
 		for seat := range f.tally.Waiting().Each() {
 			f.tally.GiveUp(seat)
 		}
-		f.changed = true
+		f.storing, f.changed = 0, true
 	}
 	if !f.linger.IsZero() && p.due(f.linger, now) {
 		f.linger, f.changed = time.Time{}, true
 	}
-	if !f.changed {
-		return
-	}
+	changed := f.changed
 	f.changed = false
-
-	if c, trades := f.tally.Certify(!f.linger.IsZero()); c != nil {
-		o := offer{wire.Marshal(c), trades, now.Add(firstRepeat), firstRepeat}
-		f.offers, f.linger = append(f.offers, o), now.Add(laterLinger)
-		p.due(f.linger, now)
-		p.out.Certificates = append(p.out.Certificates, o.certificate)
+	if changed {
+		if c, trades := f.tally.Certify(!f.linger.IsZero()); c != nil {
+			f.offers = append(f.offers, offer{certificate: wire.Marshal(c), trades: trades})
+			f.certified, f.linger = true, now.Add(laterLinger)
+			p.due(f.linger, now)
+		}
 	}
-	for i := range f.tally.Lost().Each() {
-		p.lose(f, i)
+	p.reviewReserve(f, now)
+	// No trade is lost while a quorum of seats have not been heard from.
+	if changed && f.tally.Waiting().Len() < p.scope.Size.Quorum() {
+		for i := range f.tally.Lost().Each() {
+			p.lose(f, i)
+		}
 	}
-	if f.closed = f.tally.Waiting() == 0; f.closed {
+	f.closed = f.tally.Waiting()|f.storing == 0
+	if f.closed {
 		closed := Closed{Batch: f.id, Forged: f.tally.Forged(), Trades: make([]throttle.Trade[sign.PublicKey], 0, len(f.slots))}
 		for i, s := range f.slots {
 			if !p.guilty(f, i) {

@@ -1,8 +1,8 @@
 // Package pipeline is a gateway's side of saving trades in one epoch, as a state
 // machine with no socket, clock or goroutine.
 //
-// A trade waits in a queue until it is cut into a batch. The driver builds the
-// batch and delivers it, and reports each dealer's answer. Acks become
+// A trade waits in a queue until the next beat, when it is cut into a batch. The driver
+// builds the batch and delivers it, and reports each dealer's answer. Acks become
 // certificates, which are offered again and again until a block orders them.
 // Every trade ends exactly once: in [Pipeline.Ordered], or as a [Failure].
 package pipeline
@@ -22,10 +22,6 @@ import (
 )
 
 const (
-	// Every dealer pays for a batch, however few its trades. So a batch that is not
-	// full keeps this far behind the last: 100 ms for 64 seats, and up to twice that
-	// while dealers are slow to acknowledge.
-	gapPerSeat = 100 * time.Millisecond / 64
 	// Past either bound trades stay in the queue, where they make the next batch
 	// larger and cheaper, instead of piling up at the dealers.
 	maxUnacked   = 6
@@ -50,6 +46,7 @@ type Trade[T any] struct {
 	Ticket   T
 
 	arrived time.Time
+	beat    time.Time // the first after that; once cut, that of its batch
 }
 
 // A Failure is a trade that this pipeline will not save.
@@ -62,6 +59,7 @@ type Failure[T any] struct {
 type Output[T any] struct {
 	Build        [][]Trade[T] // shuffled; answer each with Built
 	Certificates [][]byte     // for every dealer
+	CallUps      []CallUp     // answer each seat with Answer
 	Failed       []Failure[T]
 	// Acked lists batches that a quorum has answered: the rest are no longer vital.
 	Acked []batch.ID
@@ -85,12 +83,15 @@ type Pipeline[T any] struct {
 	keyless quorum.Seats
 	random  *rand.Rand
 
+	beat        beat
+	askAllUntil time.Time // no batch has a reserve before this
+
 	queue    []Trade[T]
 	lastCut  time.Time
-	ackDelay time.Duration // to a quorum; a running mean
 	lastAck  time.Duration // how long the latest quorum of acks took
 	slow     bool          // a quorum has been awaited for over slowAck
-	building int
+	building []time.Time   // the beat of each batch that is being built
+	ordered  time.Time     // the latest beat that blocks have ordered since the last step, or zero
 	crowded  bool
 	flights  []*flight[T] // oldest first
 	out      Output[T]
@@ -98,7 +99,7 @@ type Pipeline[T any] struct {
 
 // New returns an empty pipeline. Dealers must not be able to predict random.
 func New[T any](scope share.Scope, c *committee.Committee, random *rand.Rand) *Pipeline[T] {
-	p := &Pipeline[T]{scope: scope, keys: c.SigningKeys(), random: random}
+	p := &Pipeline[T]{scope: scope, keys: c.SigningKeys(), random: random, beat: beat{period: ShortestBeat}}
 	for seat := range c.Seats {
 		if c.Seats[seat].Keyless() {
 			p.keyless.Add(seat)
@@ -109,7 +110,7 @@ func New[T any](scope share.Scope, c *committee.Committee, random *rand.Rand) *P
 
 // Add queues a trade. Step need only follow if it returns true.
 func (p *Pipeline[T]) Add(t Trade[T], now time.Time) (step bool) {
-	t.arrived = now
+	t.arrived, t.beat = now, p.beat.after(now)
 	p.queue = append(p.queue, t)
 	return len(p.queue) == 1 || len(p.queue)%(batch.MaxTrades/4) == 0
 }
@@ -121,10 +122,16 @@ func (p *Pipeline[T]) SetCrowded(crowded bool) { p.crowded = crowded }
 // sign of an overload, seconds before any trade is saved late.
 func (p *Pipeline[T]) Slow() bool { return p.slow }
 
+// Beat returns the present time between two cuts.
+func (p *Pipeline[T]) Beat() time.Duration { return p.beat.period }
+
 // Built takes what batch.Build made of some trades from Output.Build. The driver
-// then delivers the batch, if there is one.
-func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, now time.Time) {
-	p.building--
+// then delivers the batch, if there is one. It sends the seats of the reserve only their
+// public parts and reports on them with Stored, and on the others with Answer.
+func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, now time.Time) (reserve quorum.Seats) {
+	beat := trades[0].beat
+	built := slices.IndexFunc(p.building, beat.Equal)
+	p.building = slices.Delete(p.building, built, built+1)
 	slots := make([]slot[T], 0, len(trades))
 	for i, t := range trades {
 		if _, bad := slices.BinarySearch(rejected, i); bad {
@@ -134,12 +141,19 @@ func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, n
 		m := &t.Prepared.Split.Commitment
 		slots = append(slots, slot[T]{ticket: t.Ticket, member: t.Member, r: m.R, look: uint64(m.Birth)<<8 | uint64(m.Class)})
 	}
-	if b != nil {
-		p.flights = append(p.flights, &flight[T]{
-			id: b.ID, manifest: b.Manifest, slots: slots, open: batch.Full(len(slots)), sent: now,
-			tally: batch.NewTally(p.scope, b.ID, len(slots), p.keys),
-		})
+	if b == nil {
+		return 0
 	}
+	f := &flight[T]{
+		id: b.ID, manifest: b.Manifest, slots: slots, open: batch.Full(len(slots)), beat: beat, sent: now,
+		tally: batch.NewTally(p.scope, b.ID, len(slots), p.keys),
+	}
+	reserve = p.chooseReserve(len(slots), now)
+	if reserve != 0 {
+		f.reserve, f.storing, f.batch = reserve, reserve, b
+	}
+	p.flights = append(p.flights, f)
+	return reserve
 }
 
 // Answer takes a seat's ack, or nil if the driver has given up on that seat.
@@ -171,6 +185,9 @@ func (p *Pipeline[T]) Ordered(c *batch.Certificate, settle func(index int, ticke
 		for i := range c.Accepted(p.scope.Size).Each() {
 			if ticket, ok := f.take(i); ok {
 				settle(i, ticket)
+				if f.beat.After(p.ordered) {
+					p.ordered = f.beat
+				}
 			}
 		}
 	}
@@ -191,7 +208,11 @@ func (p *Pipeline[T]) Close(why error) []Failure[T] {
 
 // Step does all that is due.
 func (p *Pipeline[T]) Step(now time.Time) Output[T] {
-	unacked, unordered, slow := p.building, 0, false
+	if !p.ordered.IsZero() {
+		p.beat.observe(now.Sub(p.ordered))
+		p.ordered = time.Time{}
+	}
+	unacked, unordered, slow := len(p.building), 0, false
 	p.flights = slices.DeleteFunc(p.flights, func(f *flight[T]) bool {
 		p.advance(f, now)
 		if f.acked.IsZero() && !f.closed {
@@ -210,25 +231,41 @@ func (p *Pipeline[T]) Step(now time.Time) Output[T] {
 	if p.slow = slow; slow || p.lastAck > slowAck {
 		mostUnacked = slowUnacked
 	}
-	for ; len(p.queue) > 0 && unacked < mostUnacked && unordered < maxUnordered; unacked++ {
-		n := p.batchful()
-		full := n < len(p.queue) || n == batch.MaxTrades
-		if !full && !p.due(p.lastCut.Add(p.gap()), now) {
+	for len(p.queue) > 0 && unacked < mostUnacked && unordered < maxUnordered {
+		n := p.nextCut(unacked+unordered, now)
+		if n == 0 {
 			break
 		}
-		if !full && p.crowded && unacked+unordered >= crowdedFlights && !p.due(p.lastCut.Add(crowdedGap), now) {
-			break
+		if p.cut(n, now) {
+			unacked++
 		}
-		p.cut(n, now)
+	}
+	for _, f := range slices.Backward(p.flights) { // dealers count on the newest coming first
+		p.offer(f, now)
 	}
 	out := p.out
 	p.out = Output[T]{}
 	return out
 }
 
-func (p *Pipeline[T]) gap() time.Duration {
-	least := gapPerSeat * time.Duration(p.scope.Size)
-	return min(max(least, p.ackDelay*3/2), 2*least)
+// nextCut returns how many trades to cut into a batch now, with so many batches on their way.
+func (p *Pipeline[T]) nextCut(flying int, now time.Time) int {
+	waiting, fit := len(p.queue), p.batchful()
+	switch {
+	// A full batch goes ahead of the beat, so that links and dealers have steady work. Half a
+	// batch stays behind, so that all gateways take about equally long over their last one.
+	case waiting >= fit+(fit+1)/2:
+		return fit
+	case !p.due(p.queue[0].beat, now):
+		return 0
+	case p.crowded && (fit < waiting || fit == batch.MaxTrades):
+		return fit
+	case p.crowded && flying >= crowdedFlights && !p.due(p.lastCut.Add(crowdedGap), now):
+		return 0
+	case fit < waiting:
+		return (waiting + 1) / 2
+	}
+	return waiting
 }
 
 // due reports whether a time has come, and if not asks to be woken then.
@@ -253,24 +290,31 @@ func (p *Pipeline[T]) batchful() int {
 	return len(p.queue)
 }
 
-func (p *Pipeline[T]) cut(n int, now time.Time) {
+// cut makes a batch of the first n trades, and reports whether any of them was still wanted.
+func (p *Pipeline[T]) cut(n int, now time.Time) bool {
 	trades := make([]Trade[T], 0, n)
 	for _, t := range p.queue[:n] {
 		select {
 		case <-t.Gone:
 			p.fail(t.Ticket, code.Unavailable.Errorf("its sender stopped waiting"))
 		default:
+			t.beat = p.queue[0].beat
 			trades = append(trades, t)
 		}
 	}
-	if p.shift(n); len(p.queue) > 0 {
+	p.shift(n)
+	if len(p.queue) > 0 {
 		p.due(p.queue[0].arrived.Add(maxQueueWait), now)
+	}
+	if len(trades) == 0 {
+		return false
 	}
 	// The order of arrival would tell dealers which trades came together.
 	p.random.Shuffle(len(trades), func(i, j int) { trades[i], trades[j] = trades[j], trades[i] })
 	p.out.Build = append(p.out.Build, trades)
-	p.building++
+	p.building = append(p.building, trades[0].beat)
 	p.lastCut = now
+	return true
 }
 
 func (p *Pipeline[T]) shift(n int) {

@@ -33,11 +33,16 @@ type sim struct {
 	refuses func(seat, trade int) bool
 	orders  func() (after time.Duration, ok bool)
 
-	trades   int
-	outcomes map[int]code.Code // empty for a trade that was ordered
-	batches  [][]int
-	offered  int
-	closed   int
+	trades            int
+	outcomes          map[int]code.Code // empty for a trade that was ordered
+	batches           [][]int
+	offered           int
+	closed            int
+	tickets           map[batch.ID][]int
+	unsealed, callUps int
+	arrivals          map[int]time.Time
+	waits             []time.Duration // of the trades that were ordered
+	offerTimes        []time.Time
 }
 
 type event struct {
@@ -59,7 +64,8 @@ func newSim(t *testing.T, w *sharetest.World, seed uint64, keyless ...int) *sim 
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &sim{
-		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now, outcomes: map[int]code.Code{},
+		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now.Truncate(LongestBeat), outcomes: map[int]code.Code{},
+		tickets: map[batch.ID][]int{}, arrivals: map[int]time.Time{},
 		answer:  func(int) (time.Duration, bool) { return 30 * time.Millisecond, true },
 		refuses: func(int, int) bool { return false },
 		orders:  func() (time.Duration, bool) { return 200 * time.Millisecond, true },
@@ -73,7 +79,9 @@ func (s *sim) after(d time.Duration, do func()) {
 }
 
 func (s *sim) add() {
-	if s.trades++; s.p.Add(Trade[int]{Prepared: s.prepared, Ticket: s.trades - 1}, s.now) {
+	s.arrivals[s.trades] = s.now
+	s.trades++
+	if s.p.Add(Trade[int]{Prepared: s.prepared, Ticket: s.trades - 1}, s.now) {
 		s.step()
 	}
 }
@@ -83,6 +91,9 @@ func (s *sim) end(trade int, outcome code.Code) {
 		s.t.Fatalf("trade %d ended twice", trade)
 	}
 	s.outcomes[trade] = outcome
+	if outcome == "" {
+		s.waits = append(s.waits, s.now.Sub(s.arrivals[trade]))
+	}
 }
 
 func (s *sim) step() {
@@ -94,12 +105,17 @@ func (s *sim) step() {
 	for _, trades := range out.Build {
 		s.after(time.Millisecond, func() { s.ship(trades) })
 	}
+	for _, c := range out.CallUps {
+		s.callUps++
+		s.deliver(c.Batch.ID, c.Seats)
+	}
 	for _, encoded := range out.Certificates {
 		var c batch.Certificate
 		if err := cmp.Or(wire.Unmarshal(encoded, &c), c.Verify(s.Scope, s.Signing)); err != nil {
 			s.t.Fatal(err)
 		}
 		s.offered++
+		s.offerTimes = append(s.offerTimes, s.now)
 		if delay, ok := s.orders(); ok {
 			s.after(delay, func() {
 				s.p.Ordered(&c, func(_, trade int) { s.end(trade, "") })
@@ -116,17 +132,29 @@ func (s *sim) ship(trades []Trade[int]) {
 		tickets = append(tickets, t.Ticket)
 	}
 	s.batches = append(s.batches, tickets)
-	s.p.Built(trades, b, nil, s.now)
+	s.tickets[b.ID] = tickets
+	reserve := s.p.Built(trades, b, nil, s.now)
 	s.step()
-	for seat, key := range s.Signers {
-		delay, acks := s.answer(seat)
-		if delay < 0 {
-			continue
+	s.deliver(b.ID, s.Scope.Size.All()&^reserve)
+	for seat := range reserve.Each() {
+		if delay, _ := s.answer(seat); delay >= 0 {
+			s.after(delay, func() {
+				s.p.Stored(b.ID, seat)
+				s.step()
+			})
 		}
-		s.after(delay, func() {
-			s.p.Answer(b.ID, seat, s.ack(b.ID, seat, key, tickets, acks))
-			s.step()
-		})
+	}
+}
+
+func (s *sim) deliver(id batch.ID, seats quorum.Seats) {
+	for seat := range seats.Each() {
+		s.unsealed++
+		if delay, acks := s.answer(seat); delay >= 0 {
+			s.after(delay, func() {
+				s.p.Answer(id, seat, s.ack(id, seat, s.Signers[seat], s.tickets[id], acks))
+				s.step()
+			})
+		}
 	}
 }
 
@@ -156,7 +184,7 @@ func (s *sim) run() {
 		s.now, s.events = e.at, s.events[1:]
 		e.do()
 	}
-	if len(s.outcomes) != s.trades || s.closed != len(s.batches) || len(s.p.flights)+len(s.p.queue)+s.p.building > 0 {
+	if len(s.outcomes) != s.trades || s.closed != len(s.batches) || len(s.p.flights)+len(s.p.queue)+len(s.p.building) > 0 {
 		s.t.Fatalf("%d of %d trades ended, and %d of %d batches", len(s.outcomes), s.trades, s.closed, len(s.batches))
 	}
 }
@@ -169,14 +197,14 @@ func (s *sim) load(rate int, span time.Duration) {
 
 func TestBatchesFollowTheLoad(t *testing.T) {
 	w := sharetest.New(t, 64)
-	for rate, want := range map[int]int{2: 4, 500: 21, 5000: 21, 20_000: 41} {
+	for rate, want := range map[int]int{2: 4, 500: 20, 5000: 20, 20_000: 40} {
 		s := newSim(t, w, 1)
 		s.load(rate, 2*time.Second)
 		if s.run(); len(s.batches) != want || s.offered != want {
 			t.Errorf("%d trades a second made %d batches and %d certificates, want %d", rate, len(s.batches), s.offered, want)
 		}
-		if len(s.batches[0]) != 1 || rate > 2 && slices.IsSorted(s.batches[1]) {
-			t.Errorf("at %d a second, the first trade waited or the next were not shuffled", rate)
+		if rate > 2 && slices.IsSorted(s.batches[0]) {
+			t.Errorf("at %d a second, the trades were not shuffled", rate)
 		}
 	}
 }

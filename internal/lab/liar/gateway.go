@@ -97,7 +97,7 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 type selective struct{ honest }
 
 func (s selective) call(ctx context.Context, to peer.Addr, m peer.Method, data []byte) ([]byte, error) {
-	if m == remote.Deliver && s.seatOf(to) >= s.size.Quorum() {
+	if (m == remote.Deliver || m == remote.Store) && s.seatOf(to) >= s.size.Quorum() {
 		s.lied()
 		return nil, code.Replayed.Errorf("no ack will come")
 	}

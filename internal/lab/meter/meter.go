@@ -193,14 +193,15 @@ func (m *meter) delivered(p devnet.Process) uint64 {
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, _ := parser.TextToMetricFamilies(response.Body)
+	var sent float64
 	for _, series := range families["sealed_peer_sent_bytes_total"].GetMetric() {
 		for _, label := range series.GetLabel() {
-			if label.GetValue() == remote.Deliver.Name {
-				return uint64(series.GetCounter().GetValue())
+			if method := label.GetValue(); method == remote.Deliver.Name || method == remote.Store.Name {
+				sent += series.GetCounter().GetValue()
 			}
 		}
 	}
-	return 0
+	return uint64(sent)
 }
 
 // kept returns the bytes in each node's folder, less holes and unused reserves.

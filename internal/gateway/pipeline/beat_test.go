@@ -1,0 +1,73 @@
+package pipeline
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/share/sharetest"
+)
+
+// Each instant at which certificates leave sets off a block. There must be one for each
+// beat, and the same one at every gateway, whenever it started and however many its batches.
+func TestGatewaysOfferTogetherOnceABeat(t *testing.T) {
+	w := sharetest.New(t, 4)
+	var want []time.Time
+	for gateway, rate := range []int{300, 5000, 12_000, 40_000} {
+		s := newSim(t, w, 1)
+		late := time.Duration(gateway) * 17 * time.Millisecond
+		s.now = s.now.Add(late)
+		s.load(rate, time.Second-late)
+		s.run()
+		got := slices.CompactFunc(s.offerTimes, time.Time.Equal)
+		if want == nil {
+			want = got
+		}
+		if len(got) != 10 || !slices.EqualFunc(got, want, time.Time.Equal) {
+			t.Errorf("at %d a second, certificates left at %d instants: %v", rate, len(got), got)
+		}
+	}
+}
+
+func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		took []time.Duration // repeated
+		want time.Duration
+	}{
+		"near dealers":               {[]time.Duration{50 * ms, 70 * ms}, ShortestBeat},
+		"a third of proposers stall": {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, ShortestBeat},
+		"busy dealers":               {[]time.Duration{120 * ms, 140 * ms}, 2 * ShortestBeat},
+		"overworked dealers":         {[]time.Duration{5 * time.Second}, LongestBeat},
+	} {
+		// Far dealers add the same delay to every block.
+		for _, distance := range []time.Duration{0, 300 * ms} {
+			b := beat{period: ShortestBeat}
+			b.observe(distance + 50*ms)
+			for _, took := range slices.Repeat(c.took, 20) {
+				b.observe(distance + took)
+			}
+			if b.period != c.want {
+				t.Errorf("%s, %v away: the beat is %v, want %v", name, distance, b.period, c.want)
+			}
+			for range 2 * beatSamples {
+				b.observe(distance + 60*ms)
+			}
+			if b.period != ShortestBeat {
+				t.Errorf("%s, %v away: the beat stays at %v once all is well", name, distance, b.period)
+			}
+		}
+	}
+}
+
+func TestSlowBlocksMakeFewerBatches(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 4), 1)
+	s.orders = func() (time.Duration, bool) {
+		return time.Duration(min(len(s.batches), 10)) * 30 * time.Millisecond, true
+	}
+	s.load(100, 10*time.Second)
+	s.run()
+	if len(s.batches) > 40 || s.p.Beat() != LongestBeat {
+		t.Errorf("%d batches in 10 s, and the beat is %v", len(s.batches), s.p.Beat())
+	}
+}

@@ -1,0 +1,69 @@
+package pipeline
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/share/sharetest"
+)
+
+func TestTheReserveIsCalledUpOnlyWhenNeeded(t *testing.T) {
+	const ms, batches = time.Millisecond, 10
+	w := sharetest.New(t, 64)
+	for name, c := range map[string]struct {
+		answer            func(seat int) (time.Duration, bool)
+		refuses           func(seat, trade int) bool
+		callUps, unsealed int // at most
+		bad               int
+	}{
+		"all is well": {unsealed: 46 * batches},
+		"every dealer is slow": {
+			answer: func(seat int) (time.Duration, bool) { return 300*ms + time.Duration(seat)*3*ms, true }, unsealed: 46 * batches},
+		"21 dealers are mute": {
+			answer: func(seat int) (time.Duration, bool) { return time.Duration(seat-21) * ms, true }, callUps: 2, unsealed: 46*batches + 2*18},
+		"21 dealers fail at once": {
+			answer: func(seat int) (time.Duration, bool) { return 30 * ms, seat >= 21 }, callUps: batches, unsealed: 64 * batches},
+		"21 dealers refuse all": {refuses: func(seat, _ int) bool { return seat < 21 }, callUps: 1, unsealed: 64 * batches},
+		"some trades are wholly bad": {
+			refuses: func(_, trade int) bool { return trade%10 == 0 }, unsealed: 46 * batches, bad: 20},
+		"some trades are bad for 22 seats": {
+			refuses: func(seat, trade int) bool { return trade%10 == 0 && seat < 22 }, callUps: 1, unsealed: 64 * batches, bad: 20},
+	} {
+		s := newSim(t, w, 1)
+		if c.answer != nil {
+			s.answer = c.answer
+		}
+		if c.refuses != nil {
+			s.refuses = c.refuses
+		}
+		s.load(200, batches*ShortestBeat)
+		s.run()
+		bad := 0
+		for _, outcome := range s.outcomes {
+			if outcome == code.BadShare {
+				bad++
+			}
+		}
+		if bad != c.bad || len(s.waits) != s.trades-bad || slices.Max(s.waits) > 800*ms {
+			t.Errorf("%s: of %d trades %d were bad and %d saved, the slowest in %v", name, s.trades, bad, len(s.waits), slices.Max(s.waits))
+		}
+		if s.callUps > c.callUps || s.unsealed > c.unsealed {
+			t.Errorf("%s: %d call-ups and %d unsealings", name, s.callUps, s.unsealed)
+		}
+	}
+}
+
+// An ack with a wrong signature is found out only when a certificate needs it.
+func TestForgedAcksDoNotDismissTheReserve(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 64), 1)
+	for seat := range 21 {
+		s.Signers[seat] = s.Signers[63]
+	}
+	s.load(200, ShortestBeat)
+	s.run()
+	if len(s.waits) != s.trades || s.callUps != 1 {
+		t.Errorf("%d of %d trades were saved, with %d call-ups", len(s.waits), s.trades, s.callUps)
+	}
+}
