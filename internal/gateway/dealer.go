@@ -59,6 +59,7 @@ type dealer struct {
 	remote.Node
 	metrics  seatMetrics
 	inFlight *semaphore.Weighted
+	lister   lister
 	// A running mean of the nanoseconds that it takes to answer a question.
 	// Updates race, and one that is lost does not matter.
 	answerDelay atomic.Int64

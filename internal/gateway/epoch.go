@@ -28,6 +28,7 @@ type epoch struct {
 	up        atomic.Uint64 // quorum.Seats, as of the last survey
 	// What the fastest f+1 dealers take to answer, likewise. Liars cannot raise it.
 	usualDelay atomic.Int64
+	beat       atomic.Int64 // the pipeline's, as of its last step
 
 	ctx   context.Context // its cause is what unsaved trades fail with
 	close context.CancelCauseFunc
@@ -48,6 +49,7 @@ func (g *gateway) open(ctx context.Context, c *committee.Committee) *epoch {
 		claims: make(map[claim]*ticket), shipments: make(map[batch.ID]*shipment),
 	}
 	e.pipeline = pipeline.New[*ticket](e.scope, c, random.New())
+	e.beat.Store(int64(e.pipeline.Beat()))
 	for seat, node := range remote.Dealers(g.Network, c) {
 		e.dealers = append(e.dealers, newDealer(node, g.metrics.seat(seat)))
 	}
@@ -106,6 +108,7 @@ func (e *epoch) update(change func()) {
 func (e *epoch) step() (next time.Time) {
 	e.mu.Lock()
 	out := e.pipeline.Step(time.Now())
+	e.beat.Store(int64(e.pipeline.Beat()))
 	e.g.metrics.beat.Set(e.pipeline.Beat().Seconds())
 	e.fail(out.Failed)
 	for _, c := range out.CallUps {

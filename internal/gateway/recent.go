@@ -128,6 +128,13 @@ func (r *recent) tip() *ledger.Block {
 	return r.blocks[len(r.blocks)-1].block
 }
 
+// has reports whether the block at a height is among the recent ones.
+func (r *recent) has(height uint64) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return len(r.blocks) > 0 && height-r.blocks[0].block.Header.Height < uint64(len(r.blocks))
+}
+
 // from returns the blocks from a height on, or else from the one that holds a
 // position. If that block is yet to come it returns a channel to wait on, and
 // if it is forgotten, neither.

@@ -233,7 +233,7 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (_ *api.ReadResp
 	busy := busyCount{size: e.scope.Size}
 	left := 0 // ex-dealers that have destroyed their keys: a threshold includes an honest one
 	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: e.hedge(readHedge), Hasty: true},
-		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return from.Read(ctx, r.Query) }),
+		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return e.read(ctx, from, &q, r.Query) }),
 		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
 			if errors.Is(err, code.StaleEpoch) && asked != e.committee {
 				left++

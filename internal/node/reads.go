@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"runtime"
-	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -13,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -98,21 +98,15 @@ func (n *node) read(ctx context.Context, from peer.Caller, q *read.Query) ([]byt
 	if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= q.Height }) || q.Height == 0 {
 		return nil, code.Unavailable.Errorf("this node has no block %d", q.Height)
 	}
-	t, err := n.enterTerm(ctx, q.Epoch)
+	t, err := n.enterReading(ctx, q.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	defer t.running.End()
-	if t.keys.Delivery == nil {
-		return nil, code.Unavailable.Errorf("this dealer waits for a refresh")
-	}
-	voted, e := uint64(math.MaxUint64), t.engine.Load()
-	if e != nil {
-		voted = e.Locked()
-	}
+	voted := t.voted()
 	// Only a reader that would be turned away waits for the vote, and it holds no slot meanwhile.
 	answer, unsure, err := t.answer(ctx, from.Key, q, voted)
-	if unsure && e != nil && await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
+	if unsure && voted != math.MaxUint64 && await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
 		answer, _, err = t.answer(ctx, from.Key, q, voted)
 	}
 	if err != nil {
@@ -122,44 +116,122 @@ func (n *node) read(ctx context.Context, from peer.Caller, q *read.Query) ([]byt
 	return wire.Marshal(answer), nil
 }
 
-// answer gathers what this dealer holds for a query. Who may have it, and how it
-// is sealed, is package read's business.
+// readList answers several readers' queries about recent blocks. It leaves out those that
+// fail, and those that read would answer only after a wait, and the gateway puts them singly.
+func (n *node) readList(ctx context.Context, from peer.Caller, list *read.QueryList) ([]byte, error) {
+	if err := n.admitReader(from.Key); err != nil {
+		return nil, err
+	}
+	queries, height := *list, uint64(0)
+	for i := range queries {
+		if !queries[i].Listable() || queries[i].Epoch != queries[0].Epoch {
+			return nil, code.Malformed.Errorf("a list holds only first queries for single trades, of one epoch")
+		}
+		height = max(height, queries[i].Height)
+	}
+	if len(queries) == 0 {
+		return nil, code.Malformed.Errorf("the list is empty")
+	}
+	// The gateway has seen all these blocks. If one does not come, the other queries are still answered.
+	await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= height })
+	t, err := n.enterReading(ctx, queries[0].Epoch)
+	if err != nil {
+		return nil, err
+	}
+	defer t.running.End()
+	voted := t.voted()
+	release, err := n.takeQuestion(ctx, from.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+
+	v, room := n.now(), remote.ReplyBudget
+	disclosures := make([]*read.Disclosure, len(queries))
+	for i := range queries {
+		if queries[i].Height > v.Tip.Height {
+			continue
+		}
+		d, err := t.disclose(v, &queries[i], voted)
+		if err != nil || d.Unsure() {
+			continue
+		}
+		for _, piece := range d.Pieces {
+			room -= len(piece.Bare)
+		}
+		if room < 0 {
+			break
+		}
+		disclosures[i] = d
+		n.metrics.reads.Inc()
+	}
+	answers := read.SealEach(queries, disclosures, t.holding(v))
+	return wire.Marshal(&answers), nil
+}
+
+// enterReading is enterTerm for a term whose keys can answer readers.
+func (n *node) enterReading(ctx context.Context, epoch uint64) (*term, error) {
+	t, err := n.enterTerm(ctx, epoch)
+	if err == nil && t.keys.Delivery == nil {
+		t.running.End()
+		return nil, code.Unavailable.Errorf("this dealer waits for a refresh")
+	}
+	return t, err
+}
+
+// voted returns the last height at which this dealer may have precommitted a block.
+// A dealer with no engine cannot tell, and gets a height that is never reached.
+func (t *term) voted() uint64 {
+	if e := t.engine.Load(); e != nil {
+		return e.Locked()
+	}
+	return math.MaxUint64
+}
+
+// answer returns the sealed answer to a query, and whether a later block might change it.
 func (t *term) answer(ctx context.Context, from sign.PublicKey, q *read.Query, voted uint64) (_ *read.Answer, unsure bool, _ error) {
-	n := t.node
-	release, err := n.takeQuestion(ctx, from)
+	release, err := t.node.takeQuestion(ctx, from)
 	if err != nil {
 		return nil, false, err
 	}
 	defer release()
-	v := n.now()
-	h := read.Holding{
-		Ledger: v.Ledger, Seat: t.keys.Seat, Delivery: t.delivery, Vault: t.vault.Load(),
-		Granted: v.Registry.Granted, Behind: v.Tip.Height < voted || v.Committee.Epoch != q.Epoch,
-	}
-	if h.Allotment, err = n.store.Allotment(q.Height, q.Entry); absent(err) {
-		return nil, false, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
-	} else if err != nil {
+	v := t.node.now()
+	d, err := t.disclose(v, q, voted)
+	if err != nil {
 		return nil, false, err
+	}
+	answer, err := d.Seal(q, t.holding(v))
+	return answer, d.Unsure(), err
+}
+
+// holding returns what this dealer brings to every query.
+func (t *term) holding(v *view) *read.Holding {
+	return &read.Holding{Ledger: v.Ledger, Seat: t.keys.Seat, Delivery: t.delivery, Vault: t.vault.Load(), Granted: v.Registry.Granted}
+}
+
+// disclose gathers what this dealer holds for a query. Who may have it is package read's business.
+func (t *term) disclose(v *view, q *read.Query, voted uint64) (d *read.Disclosure, err error) {
+	n, h := t.node, t.holding(v)
+	h.Behind = v.Tip.Height < voted || v.Committee.Epoch != q.Epoch
+	if h.Allotment, err = n.store.Allotment(q.Height, q.Entry); absent(err) {
+		return nil, code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
+	} else if err != nil {
+		return nil, err
 	}
 	id := h.Allotment.Batch
 	if h.Manifest, err = n.store.Manifest(id); err != nil {
-		return nil, false, n.lacks(q.Height, err)
+		return nil, n.lacks(q.Height, err)
 	}
 	// What cannot be loaded is left out, and the reader turns elsewhere.
 	if q.Text != read.NoText {
 		h.Columns, _ = n.store.Columns(id)
 	}
-	var d *read.Disclosure
 	disclose := func(refused batch.Bitmap, keyShares []group.Scalar) {
 		h.Refused, h.KeyShares = refused, keyShares
-		d, err = read.Disclose(q, &h)
+		d, err = read.Disclose(q, h)
 	}
 	if q.Secret != read.KeyShares || h.Manifest.Epoch != q.Epoch || t.keyShares.View(id, disclose) != nil {
 		disclose(nil, nil)
 	}
-	if err != nil {
-		return nil, false, err
-	}
-	answer, err := d.Seal(q, &h)
-	return answer, slices.Contains(d.Parts, read.Part{Verdict: read.Unsure}), err
+	return d, err
 }

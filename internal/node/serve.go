@@ -40,6 +40,7 @@ func (n *node) serve() {
 	handle(n, remote.Lookup, n.lookup)
 	handle(n, remote.Deny, n.deny)
 	handle(n, remote.Read, n.read)
+	handle(n, remote.ReadList, n.readList)
 
 	n.Network.Admit(func(p peer.Party) peer.Standing { return n.now().standing(p) })
 }

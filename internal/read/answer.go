@@ -3,6 +3,7 @@ package read
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"slices"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
@@ -33,6 +34,9 @@ type Disclosure struct {
 	Pieces  []Piece
 	Columns []batch.Column
 }
+
+// Unsure reports whether a block that the dealer lacks might change a verdict.
+func (d *Disclosure) Unsure() bool { return slices.Contains(d.Parts, Part{Verdict: Unsure}) }
 
 // A Verdict is a dealer's word on one trade.
 type Verdict uint8
@@ -88,12 +92,28 @@ func (d *Disclosure) Seal(q *Query, h *Holding) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.seal(aead), nil
+}
+
+// SealEach is Seal for the disclosures of a list, whose multiplications it does together. Only the
+// ledger, seat and key of h are used. An answer is nil if its disclosure is, or if Seal would fail.
+func SealEach(queries QueryList, disclosures []*Disclosure, h *Holding) AnswerList {
+	answers := make(AnswerList, len(queries))
+	for i, aead := range h.ciphers(queries) {
+		if aead != nil && disclosures[i] != nil {
+			answers[i] = disclosures[i].seal(aead)
+		}
+	}
+	return answers
+}
+
+func (d *Disclosure) seal(aead cipher.AEAD) *Answer {
 	size := 256 + 33*len(d.Parts)
 	for i := range d.Columns {
 		size += 8 + len(d.Columns[i].Pieces)
 	}
 	plain := wire.Append(make([]byte, 0, size), d)
-	return &Answer{aead.Seal(plain[:0], nil, plain, nil)}, nil
+	return &Answer{aead.Seal(plain[:0], nil, plain, nil)}
 }
 
 // Unseal lets a dealer open its own answer.
@@ -119,13 +139,29 @@ func (h *Holding) cipher(q *Query) (cipher.AEAD, error) {
 	if h.Delivery == nil {
 		return nil, code.Unavailable.Errorf("this dealer has no keys of epoch %d", q.Epoch)
 	}
-	keys := decodeAll([]group.Encoded{q.Reader, q.Ephemeral})
-	if keys[0].IsIdentity() || keys[1].IsIdentity() {
+	aead := h.ciphers(QueryList{*q})[0]
+	if aead == nil {
 		return nil, code.Malformed.Errorf("the reader's key or its ephemeral key is not a key")
 	}
-	var shared [2]group.Encoded
-	h.Delivery.MulEach(keys, shared[:])
-	return newCipher(shared[0], shared[1], q.Digest(h.Ledger), h.Seat), nil
+	return aead, nil
+}
+
+// ciphers returns the cipher for each query, or nil if one of its keys is not a key.
+func (h *Holding) ciphers(queries QueryList) []cipher.AEAD {
+	shared := make([]group.Encoded, 0, 2*len(queries))
+	for i := range queries {
+		shared = append(shared, queries[i].Reader, queries[i].Ephemeral)
+	}
+	keys := decodeAll(shared)
+	h.Delivery.MulEach(keys, shared)
+	defer clear(shared)
+	ciphers := make([]cipher.AEAD, len(queries))
+	for i := range queries {
+		if !keys[2*i].IsIdentity() && !keys[2*i+1].IsIdentity() {
+			ciphers[i] = newCipher(shared[2*i], shared[2*i+1], queries[i].Digest(h.Ledger), h.Seat)
+		}
+	}
+	return ciphers
 }
 
 // newCipher takes y·P and y·E, for the dealer's delivery key y, the reader's key P

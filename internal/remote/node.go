@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -94,6 +95,18 @@ func (n Node) Tip(ctx context.Context, r TipRequest) (*TipReply, error) {
 // Read relays an encoded read.Query and returns the encoded answer.
 func (n Node) Read(ctx context.Context, query []byte) ([]byte, error) {
 	return n.Network.Call(ctx, n.Addr, Read, query)
+}
+
+// ReadList relays queries that are [read.Query.Listable], and returns an entry for each.
+func (n Node) ReadList(ctx context.Context, queries read.QueryList) (read.AnswerList, error) {
+	answers, err := call[read.AnswerList](ctx, n, ReadList, wire.Marshal(&queries))
+	if err != nil {
+		return nil, err
+	}
+	if len(*answers) != len(queries) {
+		return nil, code.Malformed.Errorf("%d answers to %d queries", len(*answers), len(queries))
+	}
+	return *answers, nil
 }
 
 // Status asks the node how it is. Anyone at its address may answer.

@@ -48,7 +48,21 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 	case remote.Registry:
 		return edit(f.honest, r, forgeRegistry)
 	case remote.Read:
-		return edit(f.honest, r, func(a *read.Answer) bool { return f.disclosure(r.data, a) })
+		return edit(f.honest, r, func(a *read.Answer) bool {
+			var q read.Query
+			return wire.Unmarshal(r.data, &q) == nil && f.disclosure(q, a)
+		})
+	case remote.ReadList:
+		return edit(f.honest, r, func(answers *read.AnswerList) (lied bool) {
+			var queries read.QueryList
+			if wire.Unmarshal(r.data, &queries) != nil {
+				return false
+			}
+			for i, a := range *answers {
+				lied = a != nil && f.disclosure(queries[i], a) || lied
+			}
+			return lied
+		})
 	case remote.Lookup:
 		receipt, err := r.truth()
 		if err != nil {
@@ -144,11 +158,7 @@ func forgeRegistry(p *ledger.RegistryProof) bool {
 }
 
 // disclosure opens the dealer's own answer, spoils it and seals it again.
-func (f forger) disclosure(query []byte, a *read.Answer) bool {
-	var q read.Query
-	if wire.Unmarshal(query, &q) != nil {
-		return false
-	}
+func (f forger) disclosure(q read.Query, a *read.Answer) bool {
 	k := f.secrets(q.Epoch)
 	if k == nil {
 		return false
@@ -240,7 +250,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
+	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -57,16 +57,28 @@ func (r *Run) links() {
 			}
 		}
 	}
+	var queries read.QueryList
 	r.messages(remote.Read.Name, func(m *tap.Message) {
 		var q read.Query
-		if wire.Unmarshal(m.Request, &q) != nil || len(q.Trades) != 1 {
-			return
+		if wire.Unmarshal(m.Request, &q) == nil {
+			queries = append(queries, q)
+		}
+	})
+	r.messages(remote.ReadList.Name, func(m *tap.Message) {
+		var list read.QueryList
+		if wire.Unmarshal(m.Request, &list) == nil {
+			queries = append(queries, list...)
+		}
+	})
+	for _, q := range queries {
+		if len(q.Trades) != 1 {
+			continue
 		}
 		// A grant's key is public, and the same for every trade.
 		if c, ok := r.Order.Commitment(q.Height, q.Entry, q.Trades[0]); ok && c.Admits(q.Reader) && r.honest[c.ID()] != nil {
 			seen.add(r.honest[c.ID()], q.Reader[:], q.Ephemeral[:])
 		}
-	})
+	}
 	for _, pair := range seen.links() {
 		r.Add(linked, "%x and %x, by %016x", pair[0].trade.ID, pair[1].trade.ID, pair[0].word)
 	}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// listsPerBeat is how often a dealer is sent its list of queries. Lists thus grow
+// longer and cheaper when the beat stretches for want of CPU.
+const listsPerBeat = 3
+
+// A lister gathers the queries for one dealer into lists. Each reader still waits for its
+// own answer from each dealer, so it hedges against a slow dealer as it would without lists.
+type lister struct {
+	mu   sync.Mutex
+	open *queryList // takes more queries, if not nil
+}
+
+type queryList struct {
+	queries read.QueryList
+	done    chan struct{}
+	answers read.AnswerList
+	err     error
+}
+
+// read returns a dealer's encoded answer. A query about a recent block goes in a list. Any other
+// could make the dealer wait for its disk or for a block, and so hold up the rest of the list.
+func (e *epoch) read(ctx context.Context, from remote.Node, q *read.Query, encoded []byte) ([]byte, error) {
+	if q.Listable() && q.Epoch == e.scope.Epoch && e.g.recent.has(q.Height) {
+		seat, _ := e.committee.SeatOf(from.Addr.Key)
+		list, index := e.enlist(e.dealers[seat], q)
+		select {
+		case <-list.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if list.err != nil {
+			return nil, list.err
+		}
+		if answer := list.answers[index]; answer != nil {
+			return wire.Marshal(answer), nil
+		}
+	}
+	return from.Read(ctx, encoded)
+}
+
+// enlist adds a query to a dealer's open list, and returns its place there.
+func (e *epoch) enlist(d *dealer, q *read.Query) (list *queryList, index int) {
+	l := &d.lister
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open == nil || len(l.open.queries) == read.MaxListed {
+		fresh := &queryList{done: make(chan struct{})}
+		l.open = fresh
+		time.AfterFunc(time.Duration(e.beat.Load())/listsPerBeat, func() { d.sendList(fresh) })
+	}
+	l.open.queries = append(l.open.queries, *q)
+	return l.open, len(l.open.queries) - 1
+}
+
+func (d *dealer) sendList(list *queryList) {
+	defer close(list.done)
+	d.lister.mu.Lock()
+	if d.lister.open == list {
+		d.lister.open = nil
+	}
+	d.lister.mu.Unlock()
+	// The list outlives its epoch, since dealers answer for a while after a handover.
+	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+	defer cancel()
+	list.answers, list.err = d.ReadList(ctx, list.queries)
+}
