@@ -60,6 +60,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 		o.FS = disk.OS
 	}
 	paceCollector(nodeGarbage)
+	relaxTimers()
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
@@ -97,6 +98,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 		return err
 	}
 	paceCollector(gatewayGarbage)
+	relaxTimers()
 	var browsers *gateway.Browsers
 	if b := c.Browsers; b != nil {
 		browsers = &gateway.Browsers{Listen: b.Listen, Certificate: b.TLS, Origins: b.Origins}
