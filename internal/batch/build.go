@@ -2,6 +2,7 @@ package batch
 
 import (
 	"crypto/rand"
+	"sync"
 
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/erasure"
@@ -164,6 +165,14 @@ func proofDigest(seed digest.Hash, combined group.Poly) digest.Hash {
 	return digest.Sum(digest.BatchProof, seed[:], coefficients)
 }
 
+// gathered is room for the parts of a delivery that are picked out of each trade.
+type gathered struct {
+	sealed [32 * MaxTrades]byte
+	paths  [32 * maxDepth * MaxTrades]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(gathered) }}
+
 // Delivery returns the encoding of a seat's Delivery, made afresh.
 func (b *Batch) Delivery(seat int) []byte {
 	d := Delivery{
@@ -171,7 +180,9 @@ func (b *Batch) Delivery(seat int) []byte {
 		Ts: b.ts, Zeros: b.zeros, Responses: b.responses[seat], ResponsesPath: b.seats.Path(seat), Combined: b.combined,
 	}
 	count, depth := len(b.Trades), len(d.ResponsesPath)
-	d.Sealed, d.Paths = make([]byte, 0, 32*count), make([]byte, 0, 32*depth*count)
+	scratch := scratches.Get().(*gathered)
+	defer scratches.Put(scratch)
+	d.Sealed, d.Paths = scratch.sealed[:0], scratch.paths[:0]
 	path := make(merkle.Path, 0, maxDepth)
 	for _, p := range b.Trades {
 		d.Sealed = append(d.Sealed, p.Split.Sealed[seat][:]...)

@@ -6,7 +6,7 @@ import (
 )
 
 // timerSlack is how late the kernel may wake a thread that sleeps.
-const timerSlack = 500 * time.Microsecond
+const timerSlack = time.Millisecond
 
 // relaxTimers lets the kernel put off this process's wake-ups a little. While any goroutine runs,
 // Go's monitor thread wakes every 20 µs, which costs a dealer more than checking signatures does.

@@ -125,9 +125,9 @@ func (e *epoch) step() (next time.Time) {
 	}
 	e.mu.Unlock()
 
-	for _, certificate := range out.Certificates {
+	for _, offer := range out.Offers {
 		for _, d := range e.dealers {
-			d.Certify(certificate)
+			d.Certify(offer)
 		}
 		e.g.metrics.certificates.Inc()
 	}

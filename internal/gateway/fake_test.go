@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/merkle"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/remote/remotetest"
 	"tidewater.example/sealed/internal/seal/sealtest"
@@ -164,10 +165,14 @@ func (f *fakeDealers) seal(body ledger.Body) *ledger.Block {
 	return &b
 }
 
-func (f *fakeDealers) order(certificate []byte) {
-	var e ledger.Entry
+func (f *fakeDealers) order(offer []byte) {
+	var o batch.Offer
+	if wire.Unmarshal(offer, &o) != nil {
+		return
+	}
+	e, certificate := ledger.Entry{Certificate: o.Certificate}, wire.Marshal(&o.Certificate)
 	scope := f.chain.Scope(f.chain.Committee.Epoch)
-	if f.ordered[string(certificate)] || wire.Unmarshal(certificate, &e.Certificate) != nil || e.Certificate.Verify(scope, f.Signing) != nil {
+	if f.ordered[string(certificate)] || e.Certificate.Verify(scope, f.Signing) != nil {
 		return
 	}
 	f.ordered[string(certificate)] = true
@@ -216,7 +221,7 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	switch {
 	case feels == dead:
 		return nil, code.Unavailable
-	case feels == busy && (m == remote.Read || m == remote.Lookup || m == remote.Deny):
+	case feels == busy && (m == remote.Read || m == remote.ReadList || m == remote.Lookup || m == remote.Deny):
 		f.with(func() { f.shed++ })
 		return nil, code.Overloaded
 	case m == remote.Deliver:
@@ -277,6 +282,21 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 	case remote.Committee:
 		f.committees++
 		return f.dealer(seat).Committee(request)
+	case remote.ReadList:
+		var queries read.QueryList
+		if err := wire.Unmarshal(request, &queries); err != nil {
+			return nil, err
+		}
+		answers := make(read.AnswerList, len(queries))
+		for i := range answers {
+			if feels != refusing {
+				answers[i] = &read.Answer{Sealed: []byte{byte(seat), byte(queries[i].Trades[0])}}
+			}
+		}
+		if feels == forging {
+			answers = answers[1:]
+		}
+		return wire.Marshal(&answers), nil
 	}
 	return nil, code.Unavailable
 }

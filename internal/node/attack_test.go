@@ -180,7 +180,7 @@ func TestAGatewayCannotOfferAnothersCertificates(t *testing.T) {
 	for _, p := range c.Nodes() {
 		c.until(p, "voted again", func(s *remote.StatusReply) bool { return s.Voting })
 		dealer := remote.Node{Network: links, Addr: c.Remote(p).Addr}
-		dealer.Certify(wire.Marshal(&before[0]))
+		dealer.Certify(wire.Marshal(&batch.Offer{Certificate: before[0]}))
 		_, err := dealer.Lookup(c.ctx, c.saved[0].ID) // follows it on the link
 		ok(t, err)
 	}

@@ -162,8 +162,8 @@ func (t *term) admit(gateway sign.PublicKey, id batch.ID, m *batch.Manifest) (ac
 }
 
 // certify puts a gateway's certificate on the agenda.
-func (n *node) certify(_ context.Context, from peer.Caller, c *batch.Certificate) ([]byte, error) {
-	v := n.now()
+func (n *node) certify(_ context.Context, from peer.Caller, o *batch.Offer) ([]byte, error) {
+	v, c := n.now(), &o.Certificate
 	if !v.gateways[from.Key] {
 		return nil, n.blame(from.Key, "certificate", code.Unauthenticated.Errorf("only a gateway may certify"))
 	}
@@ -180,7 +180,7 @@ func (n *node) certify(_ context.Context, from peer.Caller, c *batch.Certificate
 			n.blame(from.Key, "certificate", code.BadBatch.Errorf("it miscounts its batch, or that is another gateway's"))
 			return
 		}
-		t.offer(ledger.Offer{Certificate: c, Manifest: m})
+		t.offer(ledger.Offer{Certificate: c, Manifest: m}, o.Beat)
 	}
 	if m, err := n.store.Manifest(c.Batch); err == nil {
 		offer(m)

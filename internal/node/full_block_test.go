@@ -69,7 +69,7 @@ func TestAStreamPassesTheFullestBlockThroughADistantGateway(t *testing.T) {
 			ok(t, err)
 			certificate.Acks = append(certificate.Acks, *ack)
 		}
-		certificates = append(certificates, wire.Marshal(&certificate))
+		certificates = append(certificates, wire.Marshal(&batch.Offer{Certificate: certificate}))
 	}
 	// No block is decided until every certificate waits. The first proposal may hold only a few.
 	frozen.Store(true)

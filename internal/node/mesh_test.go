@@ -162,7 +162,7 @@ func (w *mesh) certificate(sitting *committee.Committee, to, signers quorum.Seat
 			c.Acks = append(c.Acks, *ack)
 		}
 	}
-	return wire.Marshal(c)
+	return wire.Marshal(&batch.Offer{Certificate: *c})
 }
 
 func (w *mesh) certify(to quorum.Seats, certificate []byte) {

@@ -171,11 +171,12 @@ func (t *term) knows(note *ledger.Note) bool {
 	return t.agenda.Knows(hash, time.Now())
 }
 
-func (t *term) offer(o ledger.Offer) {
+func (t *term) offer(o ledger.Offer, beat time.Duration) {
 	t.mu.Lock()
+	wanted := t.agenda.Wants(o.Certificate) // it may have been ordered while it was checked
 	err := t.agenda.Offer(o)
-	if err == nil {
-		t.gathering.Certified(o.Certificate.Batch, time.Now())
+	if wanted && err == nil {
+		t.gathering.Certified(o.Certificate.Batch, o.Manifest.Gateway, beat, time.Now())
 	}
 	t.mu.Unlock()
 	// Certificates pile up whenever this dealer lags, which is no fault of their gateway.

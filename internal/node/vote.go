@@ -112,6 +112,7 @@ func (t *term) compose(height uint64, proposal func(*ledger.State) ledger.Propos
 		return nil, nil, errStopping
 	}
 	defer n.running.End()
+	began := time.Now()
 	n.extending.Lock()
 	defer n.extending.Unlock()
 	v := n.now()
@@ -126,6 +127,7 @@ func (t *term) compose(height uint64, proposal func(*ledger.State) ledger.Propos
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.composed = composition{header, after}
+	t.gathering.Proposed(began)
 	return header, wire.Marshal(&b.Body), nil
 }
 

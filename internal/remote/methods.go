@@ -27,7 +27,7 @@ const (
 var (
 	Deliver  = peer.Method{ID: 1, Name: "deliver", Lane: peer.Bulk, MaxRequest: batch.MaxBytes + ReplyBudget, MaxReply: small}
 	Store    = peer.Method{ID: 40, Name: "store", Lane: peer.Bulk, MaxRequest: batch.MaxBytes + ReplyBudget, MaxReply: small}
-	Certify  = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxCertificate}
+	Certify  = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxOffer}
 	Lookup   = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
 	Deny     = peer.Method{ID: 15, Name: "deny", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 	ReadList = peer.Method{ID: 41, Name: "read_list", Lane: peer.Fetch, MaxRequest: read.MaxListed * small, MaxReply: 2 * ReplyBudget}

@@ -25,7 +25,7 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 		{remote.Read, fullQuery, read.MaxAnswer + wrapping},
 		{remote.Deliver, batch.MaxDelivery, len(wire.Marshal(&batch.Ack{Refused: batch.Full(batch.MaxTrades)}))},
 		{remote.Store, batch.MaxManifest + batch.MaxColumn, 0},
-		{remote.Certify, batch.MaxCertificate, 0},
+		{remote.Certify, batch.MaxOffer, 0},
 		{remote.Vote, order.MaxMessage + wrapping, 0},
 		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},
 		{remote.Whisper, handover.MaxMessage + wrapping, 0},

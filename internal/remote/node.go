@@ -69,8 +69,8 @@ func (n Node) Store(ctx context.Context, part []byte) error {
 	return err
 }
 
-// Certify offers a dealer an encoded certificate to order. It may be lost.
-func (n Node) Certify(certificate []byte) { n.Network.Send(n.Addr, Certify, certificate) }
+// Certify hands a dealer an encoded batch.Offer. It may be lost.
+func (n Node) Certify(offer []byte) { n.Network.Send(n.Addr, Certify, offer) }
 
 // Post offers a dealer an encoded ledger.Note to order. It may be lost.
 func (n Node) Post(note []byte) { n.Network.Send(n.Addr, Post, note) }

@@ -3,17 +3,12 @@ package pipeline
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/sealed/internal/batch"
 )
 
-const (
-	// ShortestBeat and LongestBeat bound the time between two cuts. The beat doubles and
-	// halves, so a gateway with a long one still cuts together with those that have a short one.
-	ShortestBeat = 100 * time.Millisecond
-	LongestBeat  = 400 * time.Millisecond
-
-	// beatSamples is how many blocks the beat is judged by.
-	beatSamples = 6
-)
+// beatSamples is how many blocks the beat is judged by.
+const beatSamples = 6
 
 // A beat tells a gateway when to cut its batches: at the multiples of a period on the wall
 // clock. Gateways thus cut together without talking to each other, and one block orders the
@@ -47,12 +42,12 @@ func (b *beat) observe(took time.Duration) {
 	sorted := slices.Sorted(slices.Values(b.samples))
 	least, median := sorted[0]-b.quickest, sorted[beatSamples/2]-b.quickest
 	switch {
-	case least > b.period/2 && b.period < LongestBeat:
+	case least > b.period/2 && b.period < batch.LongestBeat:
 		b.period, b.samples = 2*b.period, nil
-	case median < b.period/4 && b.period > ShortestBeat:
+	case median < b.period/4 && b.period > batch.ShortestBeat:
 		b.period, b.samples = b.period/2, nil
 	}
 }
 
 // sameBeat allows for the jitter between the wall clock and the monotonic one.
-func sameBeat(a, b time.Time) bool { return a.Sub(b).Abs() < ShortestBeat/2 }
+func sameBeat(a, b time.Time) bool { return a.Sub(b).Abs() < batch.ShortestBeat/2 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/share/sharetest"
 )
 
@@ -35,14 +36,14 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 		took []time.Duration // repeated
 		want time.Duration
 	}{
-		"near dealers":               {[]time.Duration{50 * ms, 70 * ms}, ShortestBeat},
-		"a third of proposers stall": {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, ShortestBeat},
-		"busy dealers":               {[]time.Duration{120 * ms, 140 * ms}, 2 * ShortestBeat},
-		"overworked dealers":         {[]time.Duration{5 * time.Second}, LongestBeat},
+		"near dealers":               {[]time.Duration{50 * ms, 70 * ms}, batch.ShortestBeat},
+		"a third of proposers stall": {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, batch.ShortestBeat},
+		"busy dealers":               {[]time.Duration{120 * ms, 140 * ms}, 2 * batch.ShortestBeat},
+		"overworked dealers":         {[]time.Duration{5 * time.Second}, batch.LongestBeat},
 	} {
 		// Far dealers add the same delay to every block.
 		for _, distance := range []time.Duration{0, 300 * ms} {
-			b := beat{period: ShortestBeat}
+			b := beat{period: batch.ShortestBeat}
 			b.observe(distance + 50*ms)
 			for _, took := range slices.Repeat(c.took, 20) {
 				b.observe(distance + took)
@@ -53,7 +54,7 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 			for range 2 * beatSamples {
 				b.observe(distance + 60*ms)
 			}
-			if b.period != ShortestBeat {
+			if b.period != batch.ShortestBeat {
 				t.Errorf("%s, %v away: the beat stays at %v once all is well", name, distance, b.period)
 			}
 		}
@@ -67,7 +68,7 @@ func TestSlowBlocksMakeFewerBatches(t *testing.T) {
 	}
 	s.load(100, 10*time.Second)
 	s.run()
-	if len(s.batches) > 40 || s.p.Beat() != LongestBeat {
+	if len(s.batches) > 40 || s.p.Beat() != batch.LongestBeat {
 		t.Errorf("%d batches in 10 s, and the beat is %v", len(s.batches), s.p.Beat())
 	}
 }

@@ -60,7 +60,7 @@ type slot[T any] struct {
 
 // An offer is a certificate that some trade still depends on.
 type offer struct {
-	certificate []byte
+	certificate *batch.Certificate
 	trades      batch.Bitmap
 	repeat      time.Time // zero until it is first sent
 	interval    time.Duration
@@ -104,7 +104,7 @@ func (p *Pipeline[T]) offer(f *flight[T], now time.Time) {
 		o.interval = min(max(2*o.interval, firstRepeat), maxRepeat)
 		o.repeat = now.Add(o.interval)
 		p.due(o.repeat, now)
-		p.out.Certificates = append(p.out.Certificates, o.certificate)
+		p.out.Offers = append(p.out.Offers, wire.Marshal(&batch.Offer{Beat: p.beat.period, Certificate: *o.certificate}))
 	}
 }
 
@@ -118,7 +118,7 @@ func (p *Pipeline[T]) beatDone(beat, now time.Time) bool {
 		return sameBeat(f.beat, beat) && !f.certified && !f.closed && (f.acked.IsZero() || !f.linger.IsZero())
 	}
 	building := slices.ContainsFunc(p.building, func(other time.Time) bool { return sameBeat(other, beat) })
-	return !building && !slices.ContainsFunc(p.flights, awaited) || p.due(beat.Add(LongestBeat), now)
+	return !building && !slices.ContainsFunc(p.flights, awaited) || p.due(beat.Add(batch.LongestBeat), now)
 }
 
 func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
@@ -141,7 +141,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	f.changed = false
 	if changed {
 		if c, trades := f.tally.Certify(!f.linger.IsZero()); c != nil {
-			f.offers = append(f.offers, offer{certificate: wire.Marshal(c), trades: trades})
+			f.offers = append(f.offers, offer{certificate: c, trades: trades})
 			f.certified, f.linger = true, now.Add(laterLinger)
 			p.due(f.linger, now)
 		}

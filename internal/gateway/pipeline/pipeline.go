@@ -57,10 +57,10 @@ type Failure[T any] struct {
 
 // Output is what the driver has to do after a Step.
 type Output[T any] struct {
-	Build        [][]Trade[T] // shuffled; answer each with Built
-	Certificates [][]byte     // for every dealer
-	CallUps      []CallUp     // answer each seat with Answer
-	Failed       []Failure[T]
+	Build   [][]Trade[T] // shuffled; answer each with Built
+	Offers  [][]byte     // encoded batch.Offers, for every dealer
+	CallUps []CallUp     // answer each seat with Answer
+	Failed  []Failure[T]
 	// Acked lists batches that a quorum has answered: the rest are no longer vital.
 	Acked []batch.ID
 	// Closed lists batches that take no more answers.
@@ -99,7 +99,7 @@ type Pipeline[T any] struct {
 
 // New returns an empty pipeline. Dealers must not be able to predict random.
 func New[T any](scope share.Scope, c *committee.Committee, random *rand.Rand) *Pipeline[T] {
-	p := &Pipeline[T]{scope: scope, keys: c.SigningKeys(), random: random, beat: beat{period: ShortestBeat}}
+	p := &Pipeline[T]{scope: scope, keys: c.SigningKeys(), random: random, beat: beat{period: batch.ShortestBeat}}
 	for seat := range c.Seats {
 		if c.Seats[seat].Keyless() {
 			p.keyless.Add(seat)

@@ -64,7 +64,7 @@ func newSim(t *testing.T, w *sharetest.World, seed uint64, keyless ...int) *sim 
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &sim{
-		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now.Truncate(LongestBeat), outcomes: map[int]code.Code{},
+		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now.Truncate(batch.LongestBeat), outcomes: map[int]code.Code{},
 		tickets: map[batch.ID][]int{}, arrivals: map[int]time.Time{},
 		answer:  func(int) (time.Duration, bool) { return 30 * time.Millisecond, true },
 		refuses: func(int, int) bool { return false },
@@ -109,16 +109,17 @@ func (s *sim) step() {
 		s.callUps++
 		s.deliver(c.Batch.ID, c.Seats)
 	}
-	for _, encoded := range out.Certificates {
-		var c batch.Certificate
-		if err := cmp.Or(wire.Unmarshal(encoded, &c), c.Verify(s.Scope, s.Signing)); err != nil {
+	for _, encoded := range out.Offers {
+		var o batch.Offer
+		c := &o.Certificate
+		if err := cmp.Or(wire.Unmarshal(encoded, &o), c.Verify(s.Scope, s.Signing)); err != nil {
 			s.t.Fatal(err)
 		}
 		s.offered++
 		s.offerTimes = append(s.offerTimes, s.now)
 		if delay, ok := s.orders(); ok {
 			s.after(delay, func() {
-				s.p.Ordered(&c, func(_, trade int) { s.end(trade, "") })
+				s.p.Ordered(c, func(_, trade int) { s.end(trade, "") })
 				s.step()
 			})
 		}

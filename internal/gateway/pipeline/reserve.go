@@ -30,7 +30,7 @@ type CallUp struct {
 }
 
 // chooseReserve returns the seats that need not unseal a batch. Of 64 seats they are 18, which
-// leaves a quorum and three more. Those that owe the most answers are chosen, so that the batch
+// leaves a quorum and three more, or 20 while CPU is short. Those that owe the most answers are chosen, so that the batch
 // waits for no dead or slow dealer, and such a dealer has less to do.
 func (p *Pipeline[T]) chooseReserve(trades int, now time.Time) (reserve quorum.Seats) {
 	if trades < leastForReserve || now.Before(p.askAllUntil) {
@@ -47,7 +47,11 @@ func (p *Pipeline[T]) chooseReserve(trades int, now time.Time) (reserve quorum.S
 	}
 	seats := p.random.Perm(int(p.scope.Size))
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(owed[b], owed[a]) })
-	for _, seat := range seats[:p.scope.Size.Faulty()*6/7] {
+	size := p.scope.Size.Faulty() * 6 / 7
+	if p.beat.period > batch.ShortestBeat {
+		size = p.scope.Size.Faulty() - 1
+	}
+	for _, seat := range seats[:size] {
 		reserve.Add(seat)
 	}
 	return reserve
@@ -69,7 +73,7 @@ func (p *Pipeline[T]) reviewReserve(f *flight[T], now time.Time) {
 	// The first f+1 acks include an honest dealer's, and so show how long the work takes now.
 	// A fixed wait would call up every reserve just when CPU is shortest.
 	if f.callUp.IsZero() && acked.Len() >= n.Threshold() {
-		f.callUp = now.Add(now.Sub(f.sent) + reserveSlack)
+		f.callUp = now.Add(2*now.Sub(f.sent) + reserveSlack)
 	}
 	asked := acked | f.tally.Waiting()&^f.reserve
 	short := asked.Len() < n.Quorum()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/share/sharetest"
 )
@@ -38,7 +39,7 @@ func TestTheReserveIsCalledUpOnlyWhenNeeded(t *testing.T) {
 		if c.refuses != nil {
 			s.refuses = c.refuses
 		}
-		s.load(200, batches*ShortestBeat)
+		s.load(200, batches*batch.ShortestBeat)
 		s.run()
 		bad := 0
 		for _, outcome := range s.outcomes {
@@ -61,7 +62,7 @@ func TestForgedAcksDoNotDismissTheReserve(t *testing.T) {
 	for seat := range 21 {
 		s.Signers[seat] = s.Signers[63]
 	}
-	s.load(200, ShortestBeat)
+	s.load(200, batch.ShortestBeat)
 	s.run()
 	if len(s.waits) != s.trades || s.callUps != 1 {
 		t.Errorf("%d of %d trades were saved, with %d call-ups", len(s.waits), s.trades, s.callUps)

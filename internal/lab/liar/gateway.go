@@ -81,7 +81,7 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 	}
 	slices.SortFunc(c.Acks, func(a, b batch.Ack) int { return a.Seat - b.Seat })
 	for _, dealer := range dealers {
-		dealer.Certify(wire.Marshal(&c))
+		dealer.Certify(wire.Marshal(&batch.Offer{Certificate: c}))
 	}
 	for id := trade.ID(); follow.Sleep(ctx, 100*time.Millisecond); {
 		if found, err := j.gateway.Lookup(ctx, &api.LookupRequest{Id: id[:], Challenge: make([]byte, 32)}); err == nil && found.Receipt != nil {

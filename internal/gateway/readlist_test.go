@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/wire"
+)
+
+func TestListedReadsGetTheirOwnAnswers(t *testing.T) {
+	r := newRig(t, 10)
+	r.trade(0)
+	// Of the ten seats, three are mute, three send too few answers, and one leaves every query out.
+	r.set(paused, 0, 1, 2)
+	r.set(forging, 3, 4, 5)
+	const leavesOut = 6
+	r.set(refusing, leavesOut)
+	var readers sync.WaitGroup
+	for trade := range 4 {
+		readers.Go(func() {
+			q := read.Query{Epoch: 1, Height: 1, Trades: []int{trade}, Secret: read.KeyShares, Text: read.Pieces}
+			answers, err := r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(&q), Want: 4})
+			var answered quorum.Seats
+			for _, a := range answers {
+				answered.Add(int(a.Seat))
+				want := wire.Marshal(&read.Answer{Sealed: []byte{byte(a.Seat), byte(trade)}})
+				if a.Seat == leavesOut {
+					want = []byte{leavesOut} // the answer to a query that is put singly
+				}
+				if !bytes.Equal(a.Answer, want) {
+					t.Errorf("the reader of trade %d got %x from seat %d", trade, a.Answer, a.Seat)
+				}
+			}
+			if answered != 0b11_1100_0000 {
+				t.Errorf("the reader of trade %d got the answers of %010b: %v", trade, answered, err)
+			}
+		})
+	}
+	readers.Wait()
+}
