@@ -71,3 +71,16 @@ func FuzzCertificate(f *testing.F) {
 		}
 	}, w.certificate(10, 0b1101))
 }
+
+func FuzzOffer(f *testing.F) {
+	wiretest.Fuzz(f, nil, &batch.Offer{Beat: batch.LongestBeat, Certificate: *newWorld(f, 4).certificate(10, 0b1101)})
+}
+
+func FuzzPublicPart(f *testing.F) {
+	w, b := smallBatch(f)
+	wiretest.Fuzz(f, func(_ *testing.T, p *batch.PublicPart) {
+		if p.Manifest.Check(w.Scope) == nil {
+			p.Manifest.CheckColumn(w.Scope.Ledger, &p.Column)
+		}
+	}, &batch.PublicPart{Manifest: *b.Manifest, Column: b.Columns[1]})
+}
