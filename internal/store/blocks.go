@@ -124,6 +124,7 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	if b.Header.Closes() {
 		s.checkpoints.work += s.limits.checkpointWork / epochsPerCheckpoint
 	}
+	s.followTraffic(len(saved))
 	s.checkpointIfDue()
 	return nil
 }

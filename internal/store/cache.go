@@ -10,10 +10,10 @@ import (
 // A cache keeps the records that were written or read last. Records never
 // change, so nothing in it goes stale.
 type cache struct {
-	mu      sync.Mutex
-	room    int // bytes still free
-	byPlace map[segment.Place]*list.Element
-	byUse   list.List // of *cached, the latest first
+	mu         sync.Mutex
+	size, room int // in bytes; room is what is still free
+	byPlace    map[segment.Place]*list.Element
+	byUse      list.List // of *cached, the latest first
 }
 
 type cached struct {
@@ -36,7 +36,7 @@ func (r *cached) cost() int {
 }
 
 func newCache(bytes int) *cache {
-	return &cache{room: bytes, byPlace: map[segment.Place]*list.Element{}}
+	return &cache{size: bytes, room: bytes, byPlace: map[segment.Place]*list.Element{}}
 }
 
 func (c *cache) get(place segment.Place) *cached {
@@ -67,7 +67,19 @@ func (c *cache) add(place segment.Place, r *cached) {
 	}
 	r.place = place
 	c.byPlace[place] = c.byUse.PushFront(r)
-	for c.room -= r.cost(); c.room < 0; {
+	c.room -= r.cost()
+	c.evict()
+}
+
+func (c *cache) resize(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.size, c.room = bytes, c.room+bytes-c.size
+	c.evict()
+}
+
+func (c *cache) evict() {
+	for c.room < 0 {
 		oldest := c.byUse.Remove(c.byUse.Back()).(*cached)
 		delete(c.byPlace, oldest.place)
 		c.room += oldest.cost()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/store/segment"
@@ -28,21 +29,26 @@ type checkpoints struct {
 	bytes, work int           // since the last one began
 	tip         *ledger.Block // when the last one began
 	running     sync.WaitGroup
+	busy        atomic.Bool // one is running; it needs no lock
 }
 
-// checkpointIfDue starts a checkpoint in the background. It waits for the last
-// one, so a slow disk slows the writers and does not fill memory. s.mu is held.
+// checkpointIfDue starts a checkpoint in the background. It waits for the last one, so that a slow disk
+// slows the writers and does not fill memory. Under heavy traffic checkpoints are only seconds apart, so
+// one is first put off for another interval, or a disk that hesitates would stall ordering. s.mu is held.
 func (s *Store) checkpointIfDue() {
 	c := &s.checkpoints
-	if c.bytes < s.limits.checkpointBytes && c.work < s.limits.checkpointWork {
+	intervals := max(c.bytes/s.limits.checkpointBytes, c.work/s.limits.checkpointWork)
+	if intervals == 0 || intervals == 1 && s.traffic.heavy() && c.busy.Load() {
 		return
 	}
 	c.running.Wait()
+	c.busy.Store(true)
 	// IDs stay in memory for one more interval, so the blocks lag by one too.
 	k := checkpoint{located: s.log.End(), applied: c.tip}
 	cold := s.ids.cold()
 	c.bytes, c.work, c.tip = 0, 0, s.tip.Load()
 	c.running.Go(func() {
+		defer c.busy.Store(false)
 		// Errors reach the callers through the fault.
 		if s.ids.retire(cold) == nil && s.index.set(progress.start(), wire.Marshal(&k)) == nil {
 			s.index.flush()

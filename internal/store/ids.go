@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/share"
 )
@@ -24,6 +25,8 @@ import (
 // A birth is only the author's claim: an odd one costs a lookup in the index,
 // never a wrong answer.
 type ids struct {
+	extraKept atomic.Int64 // what heavy traffic adds to leastKept
+
 	index *index
 	seed  maphash.Seed // authors can grind their IDs, but cannot know this
 
@@ -38,8 +41,8 @@ const (
 	bucketWork = 8
 	// Lookups make buckets too, to remember that a birth is new, up to this many.
 	maxLookupBuckets = 1024
-	// maxKept bounds the IDs that stay in memory although the index has them.
-	maxKept = 1 << 21
+	// leastKept bounds the IDs that stay in memory although the index has them, until traffic is heavy.
+	leastKept = 1 << 21
 )
 
 // A tail is what follows the birth in an ID.
@@ -234,7 +237,7 @@ func (x *ids) retire(cold []coldBucket) error {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	kept := 0
+	kept, maxKept := 0, leastKept+int(x.extraKept.Load())
 	for _, c := range slices.Backward(cold) {
 		b := x.buckets[c.birth]
 		// Past 33,000 trades a second a birth outlasts a checkpoint. Without its

@@ -7,9 +7,9 @@ import (
 	"tidewater.example/sealed/internal/group"
 )
 
-// maxOpened bounds the batches whose key shares stay decrypted: 1 MB at most,
-// and the last second or two of the grid's peak, which is what members read.
-const maxOpened = 32
+// maxOpened bounds the batches whose key shares stay decrypted: 6 MB at most. That is the last
+// second or two, which is what members read, even at 100,000 trades a second.
+const maxOpened = 192
 
 type opened struct {
 	id batch.ID

@@ -27,7 +27,9 @@ func (s *Store) write(t table, record []byte) error {
 		return s.fault.set(err)
 	}
 	payload := record[segment.HeaderSize:]
-	s.cache.add(place, &cached{table: t, payload: payload})
+	r := &cached{table: t, payload: payload}
+	s.traffic.written += r.cost()
+	s.cache.add(place, r)
 	if err := s.locate(place, segment.Kind(t), payload); err != nil {
 		return err
 	}

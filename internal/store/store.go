@@ -38,7 +38,7 @@ var (
 // limits bound the store's memory and the work of starting it.
 type limits struct {
 	segmentBytes uint32
-	cacheBytes   int
+	cacheBytes   int // at least: see traffic
 	// A checkpoint is due after this many bytes of log, or this much work on
 	// blocks, counted in trades.
 	checkpointBytes, checkpointWork int
@@ -85,6 +85,7 @@ type Store struct {
 	mu          sync.Mutex // keeps the log and the index in the same order
 	gapFloor    uint64     // no gap is at a lower height
 	checkpoints checkpoints
+	traffic     traffic
 }
 
 // Sync returns once all that was put before the call is durable. Concurrent
