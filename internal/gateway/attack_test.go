@@ -18,6 +18,7 @@ import (
 
 func TestLiarsCannotFillAGatewayWithAnswers(t *testing.T) {
 	r := newRig(t, 64)
+	r.until(r.client, "epoch 1 sits", func(s *api.StatusResponse) bool { return s.Epoch == 1 })
 	r.set(bloated, seats(0, 21)...)
 	request := &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 64}
 	for request.Avoid != 1<<64-1 {

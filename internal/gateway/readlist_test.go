@@ -23,20 +23,25 @@ func TestListedReadsGetTheirOwnAnswers(t *testing.T) {
 	for trade := range 4 {
 		readers.Go(func() {
 			q := read.Query{Epoch: 1, Height: 1, Trades: []int{trade}, Secret: read.KeyShares, Text: read.Pieces}
-			answers, err := r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(&q), Want: 4})
+			// A gateway may return fewer answers than are wanted, and the reader then asks for the rest.
 			var answered quorum.Seats
-			for _, a := range answers {
-				answered.Add(int(a.Seat))
-				want := wire.Marshal(&read.Answer{Sealed: []byte{byte(a.Seat), byte(trade)}})
-				if a.Seat == leavesOut {
-					want = []byte{leavesOut} // the answer to a query that is put singly
+			for answered != 0b11_1100_0000 {
+				request := &api.ReadRequest{Query: wire.Marshal(&q), Want: uint32(4 - answered.Len()), Avoid: uint64(answered)}
+				answers, err := r.client.Read(r.ctx, r.as(0), request)
+				if err != nil {
+					t.Errorf("the reader of trade %d has the answers of %010b: %v", trade, answered, err)
+					return
 				}
-				if !bytes.Equal(a.Answer, want) {
-					t.Errorf("the reader of trade %d got %x from seat %d", trade, a.Answer, a.Seat)
+				for _, a := range answers {
+					answered.Add(int(a.Seat))
+					want := wire.Marshal(&read.Answer{Sealed: []byte{byte(a.Seat), byte(trade)}})
+					if a.Seat == leavesOut {
+						want = []byte{leavesOut} // the answer to a query that is put singly
+					}
+					if !bytes.Equal(a.Answer, want) {
+						t.Errorf("the reader of trade %d got %x from seat %d", trade, a.Answer, a.Seat)
+					}
 				}
-			}
-			if answered != 0b11_1100_0000 {
-				t.Errorf("the reader of trade %d got the answers of %010b: %v", trade, answered, err)
 			}
 		})
 	}
