@@ -32,8 +32,29 @@ for that year: no draw or tick fell due, and every new decree had already expire
 | A second, raw clock in the header for the handover alone | It works, but adds a field to every receipt and a second notion of time. |
 | **Advance at half speed while ahead** | No format changes and time stays monotonic. True time catches up by itself. |
 
-A voter allows a step as long as it has itself had the last block, so liars cannot add to the lead. A proposer takes half of that, and the other half covers voters
-that got the last block later. The half speed starts only beyond a lead of 20 s, so a liar's ordinary 10 s leave honest proposals as they were.
-A dealer that has just restarted may refuse a long step. That fails a few rounds at most, since its own step passes every check.
+In the first form a voter allowed a step as long as it had itself had the last block, and a proposer took half of that. [That failed under load](#attacked-independently).
+The half speed starts only beyond a lead of 20 s, so a liar's ordinary 10 s leave honest proposals as they were.
 
 What is left: a year's error takes two years to wear off, with rounds of 30 minutes and receipts that carry the ledger's time. An alert says so.
+
+## Attacked independently
+
+**The half speed held only on a quiet ledger.** It counted the time from getting a block to proposing the next. On a busy ledger work is always waiting, so that time is almost nil, and the rest goes on sealing.
+With proposals 1 ms after the last block and 150 ms to seal, a minute advanced the ledger's time by 0 ms, so handovers were frozen as before (`TestABusyLedgerDatedAheadAdvancesAtHalfSpeed`).
+
+Each dealer now keeps two slow clocks that run on from block to block: one at half speed for its proposals, and one at nine tenths as the limit of its votes.
+Liars can so make an error last ten times its size in place of twice. Three simpler forms were dropped on paper, and a fourth by a test.
+
+| Option | Why not |
+|---|---|
+| A limit at full speed, as before | Once it runs on between blocks, liars can date each of theirs at the limit, and the lead never wears off. |
+| No bound on how far the limit gets ahead of the blocks | Liars save up minutes, and spend them at 2 s a block to run a handover's 45 s out in seconds. |
+| No bound on how far a dealer's own date gets ahead | A dealer that restarts after an hour's stall refuses all others' blocks for two hours (`TestARestartedDealerFallsInStepWithALedgerDatedAhead`). |
+| A limit at three quarters | Too little margin for a voter that gets a block 400 ms late: `TestHandoversGoOnAfterABlockDatedFarAhead` failed. |
+
+Two limits remain, both only on a ledger that is dated ahead. A dealer that restarts in a quiet spell refuses the others' long step. If 21 liars are silent too, rounds fail until its own turn, which can be 63 rounds away.
+And a liar that proposes after a quiet spell can leave that spell uncounted, so on a ledger with no honest trades liars can still put a draw off.
+
+**The retry held,** by reading. It keeps the seed and the winners, so it is no second throw. Its keys, re-sharings and accepts are bound to the new attempt's number, and the flag is in the snapshot.
+The re-sharings of a lapsed attempt vouch for the sitting committee and not for the winners, so they prove nothing false. Its 45 s are counted in ticks, which liars can hurry by the 10 s that a block may be dated ahead:
+a veto takes holding an honest winner back for 35 s, and not quite the 45 s claimed above.

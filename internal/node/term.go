@@ -72,7 +72,7 @@ func (n *node) openTerm(c *committee.Committee, keys *handover.Keys) (*term, err
 	if t.vault.Store(keys.Vault); keys.Delivery != nil {
 		t.delivery = group.NewMultiplier(keys.Delivery)
 	}
-	t.agenda.Saw(n.now().Tip.Height, time.Now())
+	t.agenda.Saw(&n.now().Tip, time.Now())
 	t.gathered = time.AfterFunc(0, t.wake)
 	t.ctx, t.retire = context.WithCancel(n.ctx)
 	return t, nil
@@ -206,7 +206,7 @@ func (t *term) strike(b *ledger.Block, after *ledger.State) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.agenda.Strike(b, after)
-	t.agenda.Saw(b.Header.Height, time.Now())
+	t.agenda.Saw(&b.Header, time.Now())
 	for i := range b.Body.Entries {
 		id := b.Body.Entries[i].Certificate.Batch
 		t.quota.Refund(id)

@@ -31,7 +31,7 @@ type Agenda struct {
 	size   quorum.Size
 	offers []offer
 	notes  []*note
-	tip    sighting
+	clocks slowClocks
 
 	ordered map[batch.ID]batch.Bitmap // the trades that blocks have dealt with
 	history []batch.ID                // the keys of ordered, oldest first

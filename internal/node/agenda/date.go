@@ -10,43 +10,58 @@ import (
 // ClockSlack is how far a proposer's clock may be from a voter's.
 const ClockSlack = 10 * time.Second
 
-// A sighting is when this dealer got a block.
-type sighting struct {
-	height uint64
-	at     time.Time
+// maxCarried bounds how far a dealer's own date may be past a block that it has just got. It covers
+// the time that the block took to seal. More would keep out of step a dealer that has restarted.
+const maxCarried = time.Second
+
+// slowClocks keep a ledger's time moving after wrong clocks have dated it far ahead. That time
+// never runs backwards, and if it stood still no handover would fall due.
+//
+// Both clocks start from the blocks' times, and run slower than true time, which so overtakes them.
+// They run on from block to block, because on a busy ledger nearly all time passes between a
+// proposal and its seal. The gap between them is the margin for voters that got a block late.
+type slowClocks struct {
+	set   time.Time // when they were last set, by this dealer's clock
+	own   time.Time // dates this dealer's proposals, and runs at half speed
+	limit time.Time // bounds the dates that it votes for, and runs at nine tenths
+}
+
+func (c *slowClocks) read(now time.Time) (own, limit time.Time) {
+	if c.set.IsZero() {
+		return time.UnixMilli(0), time.UnixMilli(0)
+	}
+	passed := max(now.Sub(c.set), 0)
+	return c.own.Add(passed / 2), c.limit.Add(passed / 10 * 9)
 }
 
 // Saw notes when this dealer got its latest block.
-func (a *Agenda) Saw(height uint64, now time.Time) { a.tip = sighting{height, now} }
+func (a *Agenda) Saw(tip *ledger.Header, now time.Time) {
+	dated := time.UnixMilli(int64(tip.TimeMs))
+	own, limit := a.clocks.read(now)
+	// The limit gains no more than ClockSlack, so liars hurry a handover's ticks no more than they always can.
+	a.clocks = slowClocks{set: now, own: clamp(own, dated, maxCarried), limit: clamp(limit, dated, ClockSlack)}
+}
 
-// sinceTip returns how long this dealer has had the last block of s.
-func (a *Agenda) sinceTip(s *ledger.State, now time.Time) time.Duration {
-	if a.tip.at.IsZero() || a.tip.height != s.Tip.Height {
-		return 0
-	}
-	return max(now.Sub(a.tip.at), 0)
+// clamp returns the time nearest to t that is at most span after from, and not before it.
+func clamp(t, from time.Time, span time.Duration) time.Time {
+	return from.Add(min(max(t.Sub(from), 0), span))
 }
 
 // date returns the time that this dealer gives to the block after s, in Unix milliseconds.
-//
-// That is its own clock, unless wrong clocks have dated the ledger far ahead. A block's time
-// never runs backwards, and if it stood still no handover would fall due. So it then advances
-// at half speed until true time overtakes it. The other half is the margin for voters that
-// got the last block later than the proposer did.
+// That is its true clock, unless the ledger is dated far ahead.
 func (a *Agenda) date(s *ledger.State, now time.Time) uint64 {
 	if s.Tip.TimeMs <= uint64(now.Add(2*ClockSlack).UnixMilli()) {
 		return uint64(now.UnixMilli())
 	}
-	return s.Tip.TimeMs + uint64(a.sinceTip(s, now).Milliseconds()/2)
+	own, _ := a.clocks.read(now)
+	return max(uint64(own.UnixMilli()), s.Tip.TimeMs)
 }
 
-// CheckDate refuses the time of a proposed block after s if it is ahead of this dealer's
-// clock, and also further from the last block than this dealer has waited. So liars cannot
-// add to the lead of a ledger that is dated ahead.
+// CheckDate refuses the time of a proposed block after s if it is ahead of this dealer's true
+// clock, of its slow one and of the last block. So liars cannot keep up the lead of a ledger that is dated ahead.
 func (a *Agenda) CheckDate(s *ledger.State, timeMs uint64, now time.Time) error {
-	byClock := uint64(now.Add(ClockSlack).UnixMilli())
-	byWait := s.Tip.TimeMs + uint64(a.sinceTip(s, now).Milliseconds())
-	if timeMs > max(byClock, byWait) {
+	_, limit := a.clocks.read(now)
+	if timeMs > max(uint64(now.Add(ClockSlack).UnixMilli()), uint64(limit.UnixMilli()), s.Tip.TimeMs) {
 		return code.BadBlock.Errorf("it is dated %v ahead of this clock", time.UnixMilli(int64(timeMs)).Sub(now))
 	}
 	return nil

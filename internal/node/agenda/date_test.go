@@ -1,6 +1,7 @@
 package agenda
 
 import (
+	"sort"
 	"testing"
 	"time"
 
@@ -22,8 +23,8 @@ func TestHandoversGoOnAfterABlockDatedFarAhead(t *testing.T) {
 	s, proposer, voter := l.State, New(4), New(4)
 	round := time.Duration(s.Handover.Status().DueMs-s.Tip.TimeMs) * time.Millisecond
 	for end := now.Add(2*round + time.Minute); now.Before(end); {
-		proposer.Saw(s.Tip.Height, now)
-		voter.Saw(s.Tip.Height, now.Add(400*time.Millisecond))
+		proposer.Saw(&s.Tip, now)
+		voter.Saw(&s.Tip, now.Add(400*time.Millisecond))
 		now = now.Add(time.Second)
 		b, after, err := s.Compose(proposer.Proposal(s, now), nil)
 		if err == nil {
@@ -39,18 +40,81 @@ func TestHandoversGoOnAfterABlockDatedFarAhead(t *testing.T) {
 	}
 }
 
+// latestDate returns the latest time that a voter takes for the block after s.
+func latestDate(voter *Agenda, s *ledger.State, now time.Time) uint64 {
+	refused := sort.Search(1<<30, func(step int) bool { return voter.CheckDate(s, s.Tip.TimeMs+uint64(step), now) != nil })
+	return s.Tip.TimeMs + uint64(refused) - 1
+}
+
 func TestLiarsCannotAddToTheLeadOfALedgerDatedAhead(t *testing.T) {
 	l, now := datedAhead(t)
-	voter, tip := New(4), l.State.Tip
-	check := func(s *ledger.State, step uint64) error {
-		return voter.CheckDate(s, tip.TimeMs+step, now.Add(time.Second))
+	s, voter := new(*l.State), New(4)
+	if latestDate(voter, s, now) != s.Tip.TimeMs {
+		t.Error("a voter that has waited for nothing allows a step")
 	}
-	voter.Saw(tip.Height-1, now)
-	if check(l.State, 0) != nil || check(l.State, 1) == nil {
-		t.Error("the wait for an earlier block was counted")
+	// Each second the liars date a block as late as they can. It is sealed at once.
+	for second := range uint64(100) {
+		voter.Saw(&s.Tip, now)
+		if latestDate(voter, s, now) != s.Tip.TimeMs {
+			t.Fatal("the wait for an earlier block was counted twice")
+		}
+		now = now.Add(time.Second)
+		s.Tip.TimeMs = latestDate(voter, s, now)
+		if gained := s.Tip.TimeMs - l.State.Tip.TimeMs; gained != 900*(second+1) {
+			t.Fatalf("the ledger gained %d ms in %d s", gained, second+1)
+		}
 	}
-	voter.Saw(tip.Height, now)
-	if check(l.State, 1000) != nil || check(l.State, 1001) == nil {
-		t.Error("a block may be dated as much after the last as the voter has waited, and no more")
+	// They leave the time where it is for an hour, to hurry a handover's ticks afterwards.
+	voter.Saw(&s.Tip, now)
+	now = now.Add(time.Hour)
+	voter.Saw(&s.Tip, now)
+	if saved := latestDate(voter, s, now) - s.Tip.TimeMs; saved > uint64(ClockSlack.Milliseconds()) {
+		t.Errorf("the liars have saved up %d ms", saved)
+	}
+}
+
+// Beside silent liars, the ledger waits for a dealer that is down, and then needs its every vote.
+func TestARestartedDealerFallsInStepWithALedgerDatedAhead(t *testing.T) {
+	l, now := datedAhead(t)
+	s, other, restarted := new(*l.State), New(4), New(4)
+	other.Saw(&s.Tip, now)
+	now = now.Add(time.Hour)
+	restarted.Saw(&s.Tip, now)
+	now = now.Add(4 * time.Second) // until its turn
+	dated := restarted.date(s, now)
+	if err := other.CheckDate(s, dated, now); err != nil {
+		t.Fatal(err)
+	}
+	s.Tip.TimeMs = dated
+	other.Saw(&s.Tip, now)
+	restarted.Saw(&s.Tip, now)
+	if err := restarted.CheckDate(s, other.date(s, now), now); err != nil {
+		t.Error(err)
+	}
+}
+
+// On a busy ledger work is always waiting, so a dealer proposes as soon as it has the last
+// block, and nearly all time passes between a proposal and its seal.
+func TestABusyLedgerDatedAheadAdvancesAtHalfSpeed(t *testing.T) {
+	l, now := datedAhead(t)
+	s, began, dealers := l.State, now, []*Agenda{New(4), New(4), New(4), New(4)}
+	const toSeal = 150 * time.Millisecond
+	for height := range 400 {
+		for _, dealer := range dealers {
+			dealer.Saw(&s.Tip, now)
+		}
+		now = now.Add(time.Millisecond)
+		b, after, err := s.Compose(dealers[height%4].Proposal(s, now), nil)
+		if err == nil {
+			err = dealers[(height+1)%4].CheckDate(s, b.Header.TimeMs, now)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, now = after, now.Add(toSeal)
+	}
+	advanced := time.Duration(s.Tip.TimeMs-l.State.Tip.TimeMs) * time.Millisecond
+	if passed := now.Sub(began); advanced < passed/2-toSeal {
+		t.Errorf("in %v the ledger's time advanced by %v", passed, advanced)
 	}
 }
