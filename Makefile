@@ -47,6 +47,7 @@ test-seeds:
 
 # Whole clusters in simulated time, under liars and faults that fixed seeds draw.
 test-search:
+	go test -count 1 ./internal/lab/sim
 	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -seeds 1-64 -workers $(call each,2)
 
 # The same on new seeds, for as long as one likes: make search FOR=8h ARGS='-seats 22 -shrink'

@@ -37,12 +37,16 @@ func TestTheSearchFindsEveryBug(t *testing.T) {
 	sound := buildSearch(t, nil)
 	for _, b := range quarry {
 		t.Run(b.name, func(t *testing.T) {
-			out, _ := exec.CommandContext(t.Context(), buildSearch(t, b.edits), "-seeds", *searchSeeds, "-until", strings.Join(b.want, ",")).CombinedOutput()
+			buggy := buildSearch(t, b.edits)
+			out, _ := exec.CommandContext(t.Context(), buggy, "-seeds", *searchSeeds, "-until", strings.Join(b.want, ",")).CombinedOutput()
 			found := regexp.MustCompile(`(?s)FAILED (?:` + strings.Join(b.want, "|") + `): .*?-plan '(.*?)'\n`).FindSubmatch(out)
 			if found == nil {
 				t.Fatalf("not found:\n%s", out)
 			}
-			t.Logf("%s%s", found[0], regexp.MustCompile(`TOTAL.*`).Find(out))
+			total := regexp.MustCompile(`TOTAL.*`)
+			t.Logf("%s%s", found[0], total.Find(out))
+			out, _ = exec.CommandContext(t.Context(), buggy, "-plan", string(found[1]), "-times", "10").CombinedOutput()
+			t.Logf("replayed: %s", total.Find(out))
 			if out, err := exec.CommandContext(t.Context(), sound, "-plan", string(found[1])).CombinedOutput(); err != nil {
 				t.Errorf("that plan fails without the bug too:\n%s", out)
 			}

@@ -1,0 +1,46 @@
+package search
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"testing"
+)
+
+func TestAKindThatNobodyListedIsAttacked(t *testing.T) {
+	const kind = "node serves something new"
+	acts := make(map[Act]bool)
+	for seed := range uint64(200) {
+		book := newRulebook(NewPlan(seed, []int{4}))
+		if rule, drawn := book.lookUp(kind); drawn {
+			acts[rule.Act] = true
+			if book.all()[kind] != rule {
+				t.Errorf("seed %d: the plan that a failure prints would lack the rule", seed)
+			}
+		}
+	}
+	if len(acts) != 5 {
+		t.Errorf("it met only %v", acts)
+	}
+}
+
+func TestAPrintedPlanIsThePlanAndShrinksToNothing(t *testing.T) {
+	for seed := range uint64(50) {
+		p := NewPlan(seed, []int{4, 7})
+		var printed Plan
+		if err := json.Unmarshal([]byte(p.String()), &printed); err != nil || fmt.Sprint(printed.Rules) != fmt.Sprint(p.Rules) || !reflect.DeepEqual(printed.Events, p.Events) {
+			t.Fatalf("%v was read back as %v: %v", p, printed, err)
+		}
+		for _, e := range p.Events {
+			if events[e.What] == nil {
+				t.Errorf("seed %d draws the unknown event %q", seed, e.What)
+			}
+		}
+		for simpler := p.Simpler(); len(simpler) > 0; simpler = p.Simpler() {
+			p = simpler[len(simpler)-1]
+		}
+		if len(p.Rules)+len(p.Events)+len(p.Feeds) > 0 || p.NodeLiar+p.GatewayLiar != "" {
+			t.Errorf("seed %d shrinks no further than %v", seed, p)
+		}
+	}
+}

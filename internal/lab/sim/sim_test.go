@@ -1,0 +1,79 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/internal/disk"
+)
+
+func TestAStreamIsDelayedHeldBackAndReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 10 * time.Millisecond
+		n := NewNetwork(func(_, _ netip.Addr) time.Duration { return latency })
+		client, server := n.Sockets(nodeHost(0)), n.Sockets(nodeHost(1))
+		if _, err := client.Dial(t.Context(), "10.0.0.1:80"); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("dialling nobody: %v", err)
+		}
+		l, err := server.Listen("10.0.0.1:80")
+		must(t, err)
+		near, err := client.Dial(t.Context(), "10.0.0.1:80")
+		must(t, err)
+		far, err := l.Accept()
+		must(t, err)
+		expect := func(want string, wantErr error, wantTime time.Duration) {
+			t.Helper()
+			began, got := time.Now(), make([]byte, 8)
+			size, err := far.Read(got)
+			if string(got[:size]) != want || !errors.Is(err, wantErr) || time.Since(began) != wantTime {
+				t.Errorf("read %q and %v after %v; want %q and %v after %v", got[:size], err, time.Since(began), want, wantErr, wantTime)
+			}
+		}
+		near.Write([]byte("one"))
+		expect("one", nil, latency)
+
+		time.AfterFunc(3*time.Second, n.Cut(func(from, _ netip.Addr) bool { return from == nodeHost(0) }))
+		near.Write([]byte("two"))
+		far.SetReadDeadline(time.Now().Add(time.Second))
+		expect("", os.ErrDeadlineExceeded, time.Second)
+		far.SetReadDeadline(time.Time{})
+		expect("two", nil, 2*time.Second)
+
+		client.Close()
+		expect("", io.EOF, latency)
+	})
+}
+
+func TestALossOfPowerKeepsOnlyWhatWasSynced(t *testing.T) {
+	logDir := t.TempDir()
+	first := newImage("/keys/key", []byte("key"))
+	v, err := first.mount(logDir)
+	must(t, err)
+	log := filepath.Join(logDir, "wal")
+	must(t, os.WriteFile(log, []byte("synced, and not"), 0o600))
+	v.Synced(log, 6)
+
+	var amidWrites image
+	v.after(3, func() { amidWrites = v.image(0) })
+	must(t, disk.ReplaceRaw(v, "/keys/key", []byte("new")))
+	for want, i := range map[string]image{"key": amidWrites, "new": v.image(0)} {
+		v, err := i.mount(logDir)
+		must(t, err)
+		f, err := v.Open("/keys/key")
+		must(t, err)
+		key, _ := io.ReadAll(f)
+		logged, _ := os.ReadFile(log)
+		if string(key) != want || string(logged) != "synced" {
+			t.Errorf("the disk has %q and the log %q; want %q and \"synced\"", key, logged, want)
+		}
+	}
+}
