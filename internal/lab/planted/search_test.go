@@ -1,6 +1,7 @@
 package planted
 
 import (
+	"bytes"
 	"flag"
 	"os/exec"
 	"path/filepath"
@@ -43,6 +44,7 @@ func TestTheSearchFindsEveryBug(t *testing.T) {
 			if found == nil {
 				t.Fatalf("not found:\n%s", out)
 			}
+			t.Logf("%s", bytes.Join(regexp.MustCompile(`FAILED.*`).FindAll(out, -1), []byte("\n")))
 			total := regexp.MustCompile(`TOTAL.*`)
 			t.Logf("%s%s", found[0], total.Find(out))
 			out, _ = exec.CommandContext(t.Context(), buggy, "-plan", string(found[1]), "-times", "10").CombinedOutput()

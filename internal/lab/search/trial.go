@@ -118,7 +118,12 @@ func (t *trial) found() {
 		p.Start()
 	}
 	go (&watcher{trial: t, checked: make(map[*sim.Process]uint64)}).run()
-	t.require("founding", Bound, func(v *view) bool { return v.TipEpoch > 0 })
+	// A founder that loses its disk before it has destroyed its founding key is outside the fault model.
+	t.require("founding", Bound, func(v *view) bool {
+		return v.TipEpoch > 0 && !slices.ContainsFunc(t.Nodes()[:t.plan.Seats*t.plan.Pool], func(p *sim.Process) bool {
+			return !v.liars[p.Key] && p.Status().Epoch == 0
+		})
+	})
 }
 
 // endure runs the Faults stage. Trades are sent meanwhile, but need not be saved.

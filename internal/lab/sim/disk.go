@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/random"
@@ -20,13 +22,23 @@ type image struct {
 	logs  map[string][]byte // by path
 }
 
-func newImage(keyPath string, key []byte) image {
+// newImage returns a disk with a copy of a real folder.
+func newImage(dir string) (image, error) {
 	files := disktest.NewMem()
-	err := errors.Join(disk.MakeDir(files, filepath.Dir(keyPath)), disk.ReplaceRaw(files, keyPath, key))
-	if err != nil {
-		panic(err) // an empty disk in memory has no way to fail
+	if err := disk.MakeDir(files, dir); err != nil {
+		return image{}, err
 	}
-	return image{files: files}
+	_, err := vfs.Clone(disk.OS, files, dir, dir, vfs.CloneSync)
+	return image{files: files}, err
+}
+
+// mirrorRemoval removes a real file if its copy in the image is gone. A node reads its founding key
+// from the real file system, and founders that kept it and lost their data would found the ledger again.
+func (i *image) mirrorRemoval(path string) error {
+	if _, err := i.files.Stat(path); err == nil {
+		return nil
+	}
+	return os.RemoveAll(path)
 }
 
 func (i *image) remove(dir string) error {

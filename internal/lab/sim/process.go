@@ -52,9 +52,9 @@ type run struct {
 
 func (c *Cluster) add(layout devnet.Process) *Process {
 	p := &Process{Process: layout, IP: netip.MustParseAddr(layout.Host), cluster: c, turn: make(chan struct{}, 1)}
-	key, err := os.ReadFile(c.KeyPath(layout))
+	var err error
+	p.image, err = newImage(filepath.Dir(c.KeyPath(layout)))
 	must(c.t, err)
-	p.image = newImage(c.KeyPath(layout), key)
 	if p.IsGateway() {
 		c.Gateways = append(c.Gateways, p)
 	} else {
@@ -97,7 +97,8 @@ func (p *Process) Start() {
 	}
 	r := &run{done: make(chan struct{}), sockets: c.Network.Sockets(p.IP)}
 	r.ctx, r.cancel = context.WithCancel(c.ctx)
-	var err error
+	err := p.image.mirrorRemoval(c.FoundingKeyPath(p.Process))
+	must(c.t, err)
 	r.disk, err = p.image.mount(filepath.Join(c.DataDir(p.Process), node.EngineDir))
 	must(c.t, err)
 	self := liar.Self{Genesis: c.Genesis, ID: p.Key, FS: r.disk}

@@ -55,7 +55,10 @@ func TestAStreamIsDelayedHeldBackAndReset(t *testing.T) {
 
 func TestALossOfPowerKeepsOnlyWhatWasSynced(t *testing.T) {
 	logDir := t.TempDir()
-	first := newImage("/keys/key", []byte("key"))
+	keyPath := filepath.Join(t.TempDir(), "key")
+	must(t, os.WriteFile(keyPath, []byte("key"), 0o600))
+	first, err := newImage(filepath.Dir(keyPath))
+	must(t, err)
 	v, err := first.mount(logDir)
 	must(t, err)
 	log := filepath.Join(logDir, "wal")
@@ -64,11 +67,11 @@ func TestALossOfPowerKeepsOnlyWhatWasSynced(t *testing.T) {
 
 	var amidWrites image
 	v.after(3, func() { amidWrites = v.image(0) })
-	must(t, disk.ReplaceRaw(v, "/keys/key", []byte("new")))
+	must(t, disk.ReplaceRaw(v, keyPath, []byte("new")))
 	for want, i := range map[string]image{"key": amidWrites, "new": v.image(0)} {
 		v, err := i.mount(logDir)
 		must(t, err)
-		f, err := v.Open("/keys/key")
+		f, err := v.Open(keyPath)
 		must(t, err)
 		key, _ := io.ReadAll(f)
 		logged, _ := os.ReadFile(log)
