@@ -22,8 +22,11 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// gatewayDelivers is the kind of every call by which the lying gateway hands a dealer a batch.
-const gatewayDelivers = "gateway calls deliver"
+// excuses are the refusals that callers act on.
+var excuses = []error{
+	code.Overloaded.After(time.Minute, "busy"), code.StaleEpoch, code.Replayed, code.UnknownID, code.NotAuthorized,
+	code.Unauthenticated, code.Malformed, code.BadShare, code.WrittenOff, code.TooOld,
+}
 
 // kindOf names a message by its method, and by what it holds if the method carries several kinds.
 func kindOf(m peer.Method, data []byte) string {
@@ -87,15 +90,18 @@ type lie struct {
 }
 
 // lose says that a message which has no answer is not to arrive.
-func (l lie) lose() bool { return l.Act == Drop || l.Act == Stall }
+func (l lie) lose() bool { return l.Act == Drop || l.Act == Refuse || l.Act == Stall }
 
-// wait returns the error of a call that is dropped or stalled, and holds back one that is delayed.
+// wait returns the error of a call that is dropped, refused or stalled, and holds back one that is delayed.
 func (l lie) wait(ctx context.Context) error {
 	switch l.Act {
 	case Drop:
 		// A caller may try again at once, and simulated time passes only while everyone waits.
 		follow.Sleep(ctx, time.Millisecond)
 		return code.Unavailable.Errorf("not now")
+	case Refuse:
+		follow.Sleep(ctx, time.Millisecond)
+		return oneOf(random.Shared, excuses...)
 	case Stall:
 		<-ctx.Done()
 	case Delay:
@@ -195,6 +201,9 @@ func (f filter) Send(to peer.Addr, m peer.Method, message []byte) {
 
 func (f filter) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	l := f.trial.lieTo(f.self, to.Key, "calls", m, request)
+	if l.Act == Refuse {
+		l.Act = Drop // an excuse would only deceive the liar's own honest code
+	}
 	if err := l.wait(ctx); err != nil {
 		return nil, err
 	}

@@ -66,6 +66,7 @@ type Act string
 
 const (
 	Drop    Act = "drop"    // a call fails at once
+	Refuse  Act = "refuse"  // it fails with a code that is not true
 	Stall   Act = "stall"   // a call is never answered
 	Delay   Act = "delay"   // by DelayMs
 	Corrupt Act = "corrupt" // one bit is flipped
@@ -139,7 +140,11 @@ func NewPlan(seed uint64, seats []int) Plan {
 		p.Rules["node sends vote"] = Rule{Act: Drop, Peers: Peers{Who: "all"}, From: oneOf(r, Faults, Trading, Closed), Until: Never}
 	}
 	if r.IntN(3) > 0 {
-		p.Rules[gatewayDelivers] = Rule{Act: oneOf(r, Drop, Stall), Peers: somePeers(r, "one", "f", "f"), Until: Never}
+		shun := Rule{Act: oneOf(r, Drop, Stall, Stall), Peers: somePeers(r, "one", "f", "f"), Until: Never}
+		p.Rules["gateway calls"] = shun
+		if r.IntN(2) == 0 {
+			p.Rules["gateway sends"] = shun
+		}
 	}
 	for range oneOf(r, 0, 1, 1, 2) {
 		p.Feeds = append(p.Feeds, Feed{From: oneOf(r, Faults, Trading, Drawing, Keying, Dealing), EveryMs: oneOf(r, 30, 100, 300), Count: oneOf(r, 2, 10, 40)})
@@ -180,7 +185,7 @@ func drawRule(seed uint64, kind string, density int) (Rule, bool) {
 		return Rule{}, false
 	}
 	rule := Rule{
-		Act:   oneOf(r, Drop, Drop, Stall, Stall, Stall, Delay, Delay, Corrupt, Replay),
+		Act:   oneOf(r, Drop, Drop, Refuse, Stall, Stall, Stall, Delay, Delay, Corrupt, Replay),
 		Peers: somePeers(r, "all", "all", "all", "all", "one", "all but one", "f", "all but f"), Until: Never,
 	}
 	if r.IntN(4) == 0 {

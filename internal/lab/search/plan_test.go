@@ -19,7 +19,7 @@ func TestAKindThatNobodyListedIsAttacked(t *testing.T) {
 			}
 		}
 	}
-	if len(acts) != 5 {
+	if len(acts) != 6 {
 		t.Errorf("it met only %v", acts)
 	}
 }
