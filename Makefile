@@ -32,7 +32,7 @@ lint:
 test-go:
 	go test -C tools -count 1 ./...
 	go test -count 1 ./internal/store
-	go test -count 1 ./internal/node -run 'WithheldManifests|StallItsCommit|StalledRepairs'
+	go test -count 1 ./internal/node -run 'WithheldManifests|StallItsCommit|StalledRepairs|WaitsForAndFromWhom'
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
 	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \

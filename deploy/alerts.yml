@@ -39,6 +39,10 @@ groups:
         expr: avg_over_time((quantile(0.5, sealed_node_ordering_timeout_level and sealed_node_voting == 1) > bool 0)[15m:15s]) > 0.25
         labels: {severity: ticket}
         annotations: {summary: "Most proposers keep missing their turns, so the timeouts of ordering have grown.", runbook: Grown timeouts}
+      - alert: SealedWaiting
+        expr: sealed_waiting_seconds > 120
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has waited for two minutes. Its log says for what, and from whom.", runbook: Stalled ledger}
       - alert: SealedLedgerDatedAhead
         expr: sealed_node_block_timestamp_seconds > time() + 60
         for: 5m
@@ -94,12 +98,15 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} reaches {{ $value }} dealers, and saving stops below 43.", runbook: Lost site}
-      - alert: SealedOrderStalled
-        # An idle ledger makes no blocks, so a still height alone means nothing.
-        expr: max_over_time(sealed_gateway_unsaved[1m]) > 0 and changes(sealed_gateway_height[2m]) == 0
+      - alert: SealedSavingStalled
+        # Blocks prove nothing, since liars can make empty ones. Trades that are turned away count as waiting.
+        expr: >
+          (max by (instance) (max_over_time(sealed_gateway_unsaved[1m])) > 0
+            or sum by (instance) (increase(sealed_gateway_calls_total{method="Submit", code=~"overloaded|unavailable|stale_epoch"}[1m])) > 0)
+          unless sum by (instance) (increase(sealed_gateway_save_seconds_count[2m])) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "Trades wait at {{ $labels.instance }}, and no block comes.", runbook: Lost site}
+        annotations: {summary: "Trades wait at {{ $labels.instance }}, and none is saved.", runbook: Stalled ledger}
       - alert: SealedSavingSlow
         expr: histogram_quantile(0.99, rate(sealed_gateway_save_seconds_bucket[5m])) > 1
         for: 10m

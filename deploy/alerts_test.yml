@@ -225,19 +225,32 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{instance="ahead"}', value: 1}]
 
-  # An idle ledger makes no blocks, and a trade may be seen before its block is.
+  # Empty blocks hide no stall, and neither does turning trades away. A trade may be seen before it is saved.
   - interval: 15s
     input_series:
       - {series: 'sealed_gateway_unsaved{instance="stalled"}', values: 9x40}
-      - {series: 'sealed_gateway_height{instance="stalled"}', values: 5x40}
+      - {series: 'sealed_gateway_height{instance="stalled"}', values: 5+50x40}
+      - {series: 'sealed_gateway_save_seconds_count{instance="stalled"}', values: 7x40}
+      - {series: 'sealed_gateway_calls_total{instance="refusing", method="Submit", code="unavailable"}', values: 0+9x40}
+      - {series: 'sealed_gateway_save_seconds_count{instance="refusing"}', values: 7x40}
       - {series: 'sealed_gateway_unsaved{instance="idle"}', values: 0x40}
-      - {series: 'sealed_gateway_height{instance="idle"}', values: 5x40}
+      - {series: 'sealed_gateway_save_seconds_count{instance="idle"}', values: 7x40}
       - {series: 'sealed_gateway_unsaved{instance="woken"}', values: 0x19 1 0x20}
-      - {series: 'sealed_gateway_height{instance="woken"}', values: 5x20 6x20}
+      - {series: 'sealed_gateway_save_seconds_count{instance="woken"}', values: 5x19 6x21}
     promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="SealedOrderStalled", alertstate="firing"})
+      - expr: count by (instance) (ALERTS{alertname="SealedSavingStalled", alertstate="firing"})
         eval_time: 6m
-        exp_samples: [{labels: '{instance="stalled"}', value: 1}]
+        exp_samples: [{labels: '{instance="stalled"}', value: 1}, {labels: '{instance="refusing"}', value: 1}]
+
+  # A handover may wait 45 s for a winner.
+  - interval: 15s
+    input_series:
+      - {series: 'sealed_waiting_seconds{instance="stuck"}', values: 0+15x20}
+      - {series: 'sealed_waiting_seconds{instance="patient"}', values: 0x9 15 30 45 0x8}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedWaiting", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="stuck"}', value: 1}]
 
   # Two trades in a hundred are slow, or one in two hundred.
   - interval: 1m

@@ -122,3 +122,11 @@ func (c *Committee) Code(w *wire.Codec) {
 		w.Fail("a committee of %d", len(c.Seats))
 	}
 }
+
+// Names returns the names of the dealers in some seats.
+func (c *Committee) Names(seats quorum.Seats) (names []string) {
+	for seat := range seats.Each() {
+		names = append(names, c.Seats[seat].Name)
+	}
+	return names
+}

@@ -30,6 +30,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/stall"
 )
 
 // Config is all that a gateway needs.
@@ -105,6 +106,8 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 		defer cancel()
 		g.keepHouse(ctx)
 	})
+	watch := stall.NewWatch(c.Log, c.Metrics)
+	g.running.Go(func() { watch.Run(ctx, g.waits) })
 	g.running.Go(func() { g.challenges.Run(ctx, challengeInterval, g.proveTip) })
 	g.running.Go(func() {
 		follow.Tail(ctx, c.Network, c.Genesis, g.verifier, c.Log, follow.Follower{

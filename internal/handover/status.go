@@ -40,6 +40,22 @@ func (s *State) Status() Status {
 	return status
 }
 
+// Awaited returns the seats whose winner, and those whose sitting dealer, has yet to do
+// its part in the running phase.
+func (s *State) Awaited() (winners, dealers quorum.Seats) {
+	switch all := s.size().All(); {
+	case s.phase == Drawing:
+		return 0, all &^ s.partials
+	case s.phase == Keying:
+		return all &^ s.offered, 0
+	case s.phase == Dealing && s.chosen() == 0:
+		return 0, all &^ dealersOf(s.deals)
+	case s.phase == Dealing:
+		return s.offered &^ s.acceptors(), 0
+	}
+	return 0, 0
+}
+
 func (s *Status) Code(c *wire.Codec) {
 	const maxReason = 1 << 10
 	c.U8((*uint8)(&s.Phase))

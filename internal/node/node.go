@@ -29,6 +29,7 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/scrub"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/stall"
 	"tidewater.example/sealed/internal/store"
 )
 
@@ -161,6 +162,8 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.running.Go(n.watchHoles)
 	n.running.Go(func() { n.newScrub().Run(n.ctx) })
 	n.running.Go(n.tendHistory)
+	watch := stall.NewWatch(n.Log, n.Metrics)
+	n.running.Go(func() { watch.Run(n.ctx, n.waits) })
 	n.running.Go(func() { n.must(n.keeper.Run(n.ctx, &keeperHost{node: n}), "keeping secrets") })
 
 	select {

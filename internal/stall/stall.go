@@ -20,7 +20,7 @@ const (
 
 // A Wait is something that a process needs and does not have.
 type Wait struct {
-	For    string   // one of a few fixed words, since it labels a metric
+	For    string   // the kind of thing, in a word
 	From   []string // the names of those who could end it
 	Detail string
 
@@ -32,7 +32,7 @@ type Wait struct {
 // A Watch follows the waits of one process. It is not safe for concurrent use.
 type Watch struct {
 	log     *slog.Logger
-	seconds *prometheus.GaugeVec
+	longest prometheus.Gauge
 	open    map[string]*entry
 }
 
@@ -46,8 +46,8 @@ func NewWatch(log *slog.Logger, registry *prometheus.Registry) *Watch {
 	if registry == nil {
 		registry = prometheus.NewRegistry()
 	}
-	opts := prometheus.GaugeOpts{Name: "sealed_waiting_seconds", Help: "How long the process has been waiting for one thing."}
-	return &Watch{log: log, seconds: promauto.With(registry).NewGaugeVec(opts, []string{"for"}), open: make(map[string]*entry)}
+	opts := prometheus.GaugeOpts{Name: "sealed_waiting_seconds", Help: "The longest that the process has now been waiting for one thing."}
+	return &Watch{log: log, longest: promauto.With(registry).NewGauge(opts), open: make(map[string]*entry)}
 }
 
 // Run observes the current waits once a second, until ctx ends.
@@ -67,6 +67,7 @@ func (w *Watch) Run(ctx context.Context, current func() []Wait) {
 // Observe takes all the waits of one moment, with at most one of each kind.
 func (w *Watch) Observe(now time.Time, waits []Wait) {
 	still := make(map[string]*entry, len(waits))
+	var longest time.Duration
 	for _, wait := range waits {
 		e := w.open[wait.For]
 		if e == nil || e.item != wait.Item {
@@ -74,19 +75,17 @@ func (w *Watch) Observe(now time.Time, waits []Wait) {
 		}
 		still[wait.For] = e
 		waited := now.Sub(e.began)
-		w.seconds.WithLabelValues(wait.For).Set(waited.Seconds())
+		longest = max(longest, waited)
 		if waited >= Patience && (e.logged.IsZero() || now.Sub(e.logged) >= repeatEvery) {
 			e.logged = now
 			w.log.Warn("waiting", "for", wait.For, "from", wait.From, "seconds", int(waited.Seconds()), "detail", wait.Detail)
 		}
 	}
 	for kind, e := range w.open {
-		if still[kind] == nil {
-			w.seconds.WithLabelValues(kind).Set(0)
-		}
 		if still[kind] != e && !e.logged.IsZero() {
 			w.log.Info("no longer waiting", "for", kind, "seconds", int(now.Sub(e.began).Seconds()))
 		}
 	}
 	w.open = still
+	w.longest.Set(longest.Seconds())
 }

@@ -118,6 +118,14 @@ func (a *Agenda) Offer(o ledger.Offer) error {
 	return nil
 }
 
+// Oldest returns the certified batch that has waited longest for a block.
+func (a *Agenda) Oldest() (id batch.ID, exists bool) {
+	if len(a.offers) == 0 {
+		return batch.ID{}, false
+	}
+	return a.offers[0].Certificate.Batch, true
+}
+
 // Ordered reports whether blocks have dealt with all of a batch's trades.
 func (a *Agenda) Ordered(id batch.ID, trades int) bool { return a.ordered[id].Len() == trades }
 

@@ -1,6 +1,7 @@
 package agenda
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -63,4 +64,14 @@ func (q *Quota) Refund(id batch.ID) {
 		q.owed[c.gateway] -= c.bytes
 		delete(q.charges, id)
 	}
+}
+
+// Debtors returns the gateways that have had a batch stored lately, and not yet ordered.
+func (q *Quota) Debtors(now time.Time) (gateways []sign.PublicKey) {
+	for _, c := range q.charges {
+		if now.Sub(c.at) <= forgiveIn && !slices.Contains(gateways, c.gateway) {
+			gateways = append(gateways, c.gateway)
+		}
+	}
+	return gateways
 }

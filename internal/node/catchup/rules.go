@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -27,6 +28,8 @@ func surveyOf(dealer committee.Seat) Question {
 type Progress struct {
 	Level   int    // dealers that are no further along, the node included
 	Highest uint64 // of all claims, true or not
+
+	Unheard quorum.Seats // other dealers that have not told their height
 }
 
 // Progress is for the operator of a node that may not vote yet.
@@ -48,13 +51,15 @@ func (p *Planner) stepSurvey(now time.Time, v View) {
 	}
 	s.asking, s.next, s.progress = false, now.Add(surveyPause), Progress{}
 	p.due(now, s.next)
-	for _, dealer := range v.Committee.Seats {
+	for seat, dealer := range v.Committee.Seats {
 		height, heard := s.heights[surveyOf(dealer)]
 		s.progress.Highest = max(s.progress.Highest, height)
 		if heard && height <= v.Height || dealer.Key == p.self && !v.Unsure {
 			s.progress.Level++
 		} else if heard {
 			p.Hint(now, dealer.Node)
+		} else if dealer.Key != p.self {
+			s.progress.Unheard.Add(seat)
 		}
 	}
 	if s.progress.Level < v.Committee.Size().Quorum() && now.Sub(s.began) > loneliness {

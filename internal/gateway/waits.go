@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/stall"
+)
+
+// waits returns all that the gateway needs from the dealers at this moment, for its log.
+func (g *gateway) waits() (waits []stall.Wait) {
+	e := g.sitting.Load()
+	if e == nil || !g.caughtUp.Load() {
+		return []stall.Wait{{For: "tip", Detail: "no quorum of dealers has shown this gateway a recent block"}}
+	}
+	all := e.scope.Size.All()
+	if !g.ready.Load() {
+		down := all &^ quorum.Seats(e.up.Load())
+		waits = append(waits, stall.Wait{For: "links", From: e.committee.Names(down), Detail: "too few dealers that have keys are within reach"})
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if id, acked, exists := e.pipeline.OldestUncertified(); exists {
+		waits = append(waits, stall.Wait{For: "acks", From: e.committee.Names(all &^ acked), Item: id, Detail: "no quorum has acknowledged a batch"})
+	}
+	if id, exists := e.pipeline.OldestUnordered(); exists {
+		waits = append(waits, stall.Wait{For: "block", Item: id, Detail: "a batch is certified, and the dealers' logs say why they do not order it"})
+	}
+	return waits
+}
