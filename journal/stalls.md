@@ -76,3 +76,15 @@ A reviewer who wrote none of this read it for harm to honest use and for new hal
 - A check without a deadline still ends: each call has one, the sources run out, and the engine cancels it for a later proposal or a decision.
 - A dealer that lags asks the seats of a committee that may have erased its keys. That works, because a request for a manifest asks for no key.
 - Not measured: a gateway that withholds a full block's batches from 21 dealers has them ask an honest proposer for 21 times 6.5 MB at once. Each turns to another dealer too after 40 ms.
+
+## Saying what a stall waits for
+
+In every halt that the reviews of 55a26c1 mounted, no node logged a warning. The one alert for it needed the height to stand still, which liars avoid with empty blocks,
+and needed trades to be inside a gateway, which one without a quorum does not let in.
+
+The alert now asks only whether trades were offered and none was saved. We did not add a warning to each place that can wait: those are many, and the next halt
+would be in one that we forgot. Each process instead describes, once a second, the oldest thing that it holds and cannot finish (`internal/stall`).
+A wait belongs to that item and not to the height, so blocks that leave the item out do not end it.
+
+Our first gateway reported only its oldest batch. In the test, a batch that never got its acks then hid a later one that was certified and not ordered, so it now reports both.
+A standby logs nothing about a stalled ledger, since it cannot tell that from an idle one.
