@@ -73,6 +73,16 @@ func TestABusyCommitteeAdaptsOnce(t *testing.T) {
 	}
 }
 
+// Votes are slow too, and every honest one is needed. The wait for votes must stretch with the
+// wait for proposals, or the fastest dealers leave each round before the slowest can precommit.
+func TestABusyCommitteeAdaptsBesideLockers(t *testing.T) {
+	t.Parallel()
+	got := simulate(t, scenario{Seats: sized(22, 64), Seed: *firstSeed, Attack: locker, Row: 3, NoiseMs: 150, Heavy: 20, Jitter: true, Seconds: 20})
+	if got.Stalled || got.Level > 0 {
+		t.Errorf("so many turns were lost that the level rose to %d; stalled: %v", got.Level, got.Stalled)
+	}
+}
+
 // Every honest vote is needed, and one dealer is slower than any timeout of the first level.
 // The liars decide empty blocks in their turns, so no height lasts long. Batches must be ordered all the same.
 func TestTimeoutsGrowAcrossHeights(t *testing.T) {

@@ -52,10 +52,11 @@ type scenario struct {
 	Attack attack
 	Row    int // the longest row of faulty turns; with 0, the faulty seats are drawn from the seed
 
-	LinkMs int  // the delay one way, beside the 1 to 5 ms that each message takes
-	SlowMs int  // added to all that one honest dealer sends
-	Heavy  int  // multiplies the App's times
-	Jitter bool // each call to the App takes a random part of that
+	LinkMs  int  // the delay one way, beside the 1 to 5 ms that each message takes
+	NoiseMs int  // each message takes a random part of this longer
+	SlowMs  int  // added to all that one honest dealer sends
+	Heavy   int  // multiplies the App's times
+	Jitter  bool // each call to the App takes a random part of that
 
 	Seconds int // for how long batches arrive
 	Chaos   int // seconds of loss, delay and crashes before that
@@ -290,6 +291,9 @@ func (s *sim) route(m packet, chaos bool) {
 		return
 	}
 	delay := max(s.LinkMs, 1) + 1 + s.random.IntN(5)
+	if s.began > 0 {
+		delay += s.random.IntN(1 + s.NoiseMs)
+	}
 	switch {
 	case chaos:
 		delay += s.random.IntN(1 + s.random.IntN(100))

@@ -22,12 +22,12 @@ const (
 )
 
 const (
-	// recentRounds is how many rounds in a row must be slow before a dealer waits longer for
-	// proposals. In 99% of draws, no row of faulty turns is longer.
+	// recentRounds is how many rounds in a row must be slow before a dealer stretches its
+	// timeouts. In 99% of draws, no row of faulty turns is longer.
 	recentRounds = 6
-	// slowMargin is how many times the fastest of those rounds it then waits.
+	// slowMargin is how many times the fastest of those rounds it then waits for a proposal.
 	slowMargin = 3
-	// maxStretch bounds that wait, as a multiple of the level's.
+	// maxStretch bounds that. From level 2 on, every dealer therefore has the same timeouts.
 	maxStretch = 4
 
 	// silentAfter is the number of rounds without a vote that make a seat silent.
@@ -71,15 +71,15 @@ type pacer struct {
 	heard  [quorum.MaxSeats]int // by seat, the value of rounds at its last timely message
 }
 
-// timeouts returns the waits of a turn. They are never shorter than its level makes them
-// at every dealer. The wait for the proposal also follows this dealer's recent rounds, so that
-// a busy committee need not fail half a lap to get more time. The fastest of them counts, so
-// one honest turn among them keeps faulty proposers from stretching it.
+// timeouts returns the waits of a turn. Its level sets the least that any dealer waits. They also
+// stretch with this dealer's recent rounds, so that a busy committee need not fail half a lap to
+// get more time. The fastest of those counts, so one honest turn among them keeps faulty
+// proposers from stretching anything.
 func (p *pacer) timeouts(t turn.Turn) timeouts {
-	level := min(t.Level, turn.MaxLevel)
-	least := (2*delayBound + 2*workBound) << level
-	stretched := slowMargin * slices.Min(p.recent[:])
-	return timeouts{proposal: min(max(least, stretched), maxStretch*least), votes: 2 * delayBound << level}
+	const proposal, votes = 2*delayBound + 2*workBound, 2 * delayBound
+	stretch := min(slowMargin*slices.Min(p.recent[:]).Seconds()/proposal.Seconds(), maxStretch)
+	factor := max(stretch, float64(int(1)<<min(t.Level, turn.MaxLevel)))
+	return timeouts{time.Duration(factor * float64(proposal)), time.Duration(factor * float64(votes))}
 }
 
 func (p *pacer) observe(length time.Duration) {

@@ -29,6 +29,7 @@ var orderingFlaws = []flaw{
 	{"a slow height has its pause too", []edit{{"internal/order/timeouts.go", "latest := began.Add(interval)", "latest := decided"}}, twoSeconds},
 	{"prevotes for no block cut short the time to check", []edit{{roundGo, "prevotes.mayAgreeOnBlock(d.size)", "false"}}, honestRounds},
 	{"slow rounds stretch no wait", []edit{{"internal/order/timeouts.go", "slowMargin = 3", "slowMargin = 0"}}, "order.TestABusyCommitteeAdaptsOnce"},
+	{"slow rounds stretch no wait for votes", []edit{{"internal/order/timeouts.go", "time.Duration(factor * float64(votes))", "votes << t.Level"}}, "order.TestABusyCommitteeAdaptsBesideLockers"},
 	{"missed turns are forgotten at each height", []edit{
 		{"internal/order/order.go", "h.firstTurn = e.cfg.App.Turn(e.tip.Header).AfterBlock(e.size)", "h.firstTurn.Number = e.cfg.App.Turn(e.tip.Header).Number + 1"},
 	}, "order.TestTimeoutsGrowAcrossHeights"},
