@@ -31,11 +31,10 @@ func (d *driver) relayRound(r *round, out *effects) {
 
 	block, polka := h.candidate(r.number + 1)
 	switch {
-	case polka < r.relayedPolka && !prevotes.agreesOnNil(), r.relayedPolka > r.number:
-	case prevotes.agreesOnNil(): // it releases every earlier lock
+	case prevotes.agreesOnNil() && r.relayedPolka <= r.number: // it releases every earlier lock
 		r.relayedPolka = r.number + 1
 		relay(prevotes.agreed.all())
-	case block != nil && next != d.cfg.Seat: // the proposer sends these with its proposal
+	case block != nil && r.relayedPolka <= polka && next != d.cfg.Seat: // the proposer sends these with its proposal
 		r.relayedPolka = polka + 1
 		relay(h.tally(seal.Prevote, polka).agreed.all())
 		if h.holds[next] != block.ID.Hash {

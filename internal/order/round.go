@@ -129,6 +129,7 @@ func (d *driver) step(now time.Time, out *effects) time.Time {
 	if r == nil || r.leaving {
 		return clock.next
 	}
+	d.relayRound(r, out)
 	if r.number < d.h.crowd {
 		r.leaving = true
 		d.expire(r, machine.ForPrecommits, out)
@@ -139,7 +140,6 @@ func (d *driver) step(now time.Time, out *effects) time.Time {
 		d.relayDecision(r, out)
 	}
 	d.giveVotes(r, out)
-	d.relayRound(r, out)
 	if !r.spent {
 		d.takeTurn(r, clock, out)
 		d.giveProposal(r, out)
