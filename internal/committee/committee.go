@@ -65,6 +65,15 @@ func (c *Committee) SeatOf(key sign.PublicKey) (int, bool) {
 	return seat, seat >= 0
 }
 
+// Nodes returns the dealers, by seat.
+func (c *Committee) Nodes() []Node {
+	nodes := make([]Node, len(c.Seats))
+	for seat := range c.Seats {
+		nodes[seat] = c.Seats[seat].Node
+	}
+	return nodes
+}
+
 // SigningKeys returns the keys of votes and acks, by seat.
 func (c *Committee) SigningKeys() []sign.PublicKey {
 	keys := make([]sign.PublicKey, len(c.Seats))

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/merkle"
 	"tidewater.example/sealed/internal/seal"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/turn"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -94,10 +95,22 @@ func (h *Header) Verify(ledger digest.Hash, c *committee.Committee, s *seal.Seal
 
 // verify is Verify for a committee of which only the voting keys and the first height are known.
 func (h *Header) verify(chain seal.Chain, first uint64, s *seal.Seal) error {
+	signatures := sign.NewBatch(len(s.Signatures))
+	if err := h.addSeal(signatures, chain, first, s); err != nil {
+		return err
+	}
+	if all, _ := signatures.Verify(); !all {
+		return code.BadBlock.Errorf("the seal of block %d has a bad signature", h.Height)
+	}
+	return nil
+}
+
+// addSeal is verify, but leaves the check of the signatures to a batch.
+func (h *Header) addSeal(signatures *sign.Batch, chain seal.Chain, first uint64, s *seal.Seal) error {
 	if h.Epoch != chain.Epoch || h.Height < first {
 		return code.BadBlock.Errorf("block %d of epoch %d is not of epoch %d", h.Height, h.Epoch, chain.Epoch)
 	}
-	if err := s.Verify(chain, h.Height, wire.Marshal(h)); err != nil {
+	if err := s.AddTo(signatures, chain, h.Height, wire.Marshal(h)); err != nil {
 		return code.BadBlock.Errorf("block %d: %v", h.Height, err)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -26,14 +27,45 @@ func NewChain(g *genesis.Genesis) Chain {
 // Check reports whether b is the sealed block that comes next. It returns code.TooOld,
 // and passes no judgement on b, if this build lacks the rules for that block.
 func (c *Chain) Check(b *Block) error {
+	if err := c.follows(&b.Header); err != nil {
+		return err
+	}
+	return b.Verify(c.Ledger, c.Committee)
+}
+
+func (c *Chain) follows(h *Header) error {
 	if err := c.Committee.Supported(); err != nil {
 		return err
 	}
-	h := &b.Header
 	if h.Height != c.Tip.Height+1 || h.Previous != c.Tip.Hash() || h.First != c.Tip.End() {
 		return code.BadBlock.Errorf("block %d does not follow block %d", h.Height, c.Tip.Height)
 	}
-	return b.Verify(c.Ledger, c.Committee)
+	return nil
+}
+
+// CheckRun returns how many of some blocks are sealed and come next, in order, and why the one
+// after those is not. It checks all their seals in one sum, which costs much less than one each.
+// The last seal alone would prove the blocks, but each is stored, and later serves in receipts.
+func (c *Chain) CheckRun(run []Block) (good int, err error) {
+	var signatures sign.Batch
+	chain := *c
+	for ; good < len(run); good++ {
+		b := &run[good]
+		if chain.follows(&b.Header) != nil || b.checkBody() != nil || b.Header.addSeal(&signatures, SealChain(c.Ledger, chain.Committee), chain.Committee.First, &b.Seal) != nil {
+			break
+		}
+		chain = chain.After(b)
+	}
+	if all, _ := signatures.Verify(); !all {
+		good, chain = 0, *c
+	}
+	for ; good < len(run); good++ { // only to find the first fault
+		if err := chain.Check(&run[good]); err != nil {
+			return good, err
+		}
+		chain = chain.After(&run[good])
+	}
+	return good, nil
 }
 
 // After returns the chain that ends in b, which the caller has checked.

@@ -3,14 +3,13 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/node/catchup"
-	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -46,9 +45,11 @@ func (p *plan) tell(f func(*catchup.Planner, time.Time)) {
 
 func (n *node) planView(v *view) catchup.View {
 	behind, unsure := n.behind(v)
+	head, full := n.queue.head(v.Chain)
 	return catchup.View{
-		Height: v.Tip.Height, Committee: v.Committee, Pools: v.Registry.Pools, Seat: v.seat, Dealer: v.dealer,
-		Voting: n.voting(), Behind: behind, Unsure: unsure,
+		Height: v.Tip.Height, Fetched: head.Tip.Height, Full: full, Size: n.fetcher.Size(),
+		Committee: v.Committee, Pools: v.Registry.Pools, Seat: v.seat, Dealer: v.dealer,
+		Voting: n.voting(), Behind: behind, Unsure: unsure, Eager: v.Handover.Status().Phase != handover.Idle,
 	}
 }
 
@@ -63,11 +64,12 @@ func (n *node) catchUp() {
 		if v.tooOld() {
 			return
 		}
+		n.fetcher.SetCommittee(v.Committee)
 		var out catchup.Output
 		var progress catchup.Progress
 		n.plan.with(func(p *catchup.Planner, now time.Time) { out, progress = p.Step(now, n.planView(v)), p.Progress() })
 		for _, pull := range out.Pulls {
-			n.running.Go(func() { n.carryOut(pull) })
+			n.running.Go(func() { n.pull(pull) })
 		}
 		for _, q := range out.Questions {
 			n.running.Go(func() { n.askHeight(q) })
@@ -99,11 +101,6 @@ func (n *node) catchUp() {
 		case <-next.C:
 		}
 	}
-}
-
-func (n *node) carryOut(pull catchup.Pull) {
-	outcome, took := n.pull(n.ctx, pull)
-	n.plan.tell(func(p *catchup.Planner, now time.Time) { p.Pulled(now, pull, outcome, took, n.now().Tip.Height) })
 }
 
 func (n *node) askHeight(q catchup.Question) {
@@ -138,67 +135,6 @@ func (n *node) shun(key sign.PublicKey) {
 	n.plan.with(func(p *catchup.Planner, now time.Time) { p.Shun(now, key) })
 }
 
-func (n *node) mute(key sign.PublicKey) {
-	n.plan.with(func(p *catchup.Planner, now time.Time) { p.Mute(now, key) })
-}
-
-func (n *node) served(key sign.PublicKey, took time.Duration) {
-	n.plan.with(func(p *catchup.Planner, now time.Time) { p.Served(now, key, took) })
-}
-
-// lag returns how long an honest dealer has lately taken to send a column.
-func (n *node) lag(v *view) (lag time.Duration) {
-	n.plan.with(func(p *catchup.Planner, now time.Time) { lag = p.Lag(now, n.planView(v)) })
-	return lag
-}
-
-// avoided reports whether a node lately failed this one, or kept it waiting.
-func (n *node) avoided(key sign.PublicKey) (avoided bool) {
-	n.plan.with(func(p *catchup.Planner, now time.Time) { avoided = p.Avoids(now, key) })
-	return avoided
-}
-
-// sources returns every other node, in the order in which to ask them.
-func (n *node) sources(v *view, likely quorum.Seats) []remote.Node {
-	var nodes []committee.Node
-	n.plan.with(func(p *catchup.Planner, now time.Time) { nodes = p.Sources(now, n.planView(v), likely) })
-	return n.remotes(nodes)
-}
-
-// othersOnce removes this node from a list, in place, and all but the first mention of any other.
-func (n *node) othersOnce(nodes []remote.Node) []remote.Node {
-	seen := map[sign.PublicKey]bool{n.self: true}
-	return slices.DeleteFunc(nodes, func(r remote.Node) bool {
-		repeated := seen[r.Addr.Key]
-		seen[r.Addr.Key] = true
-		return repeated
-	})
-}
-
-// columnSources is sources for a column. Until a new committee has sealed a block, only
-// the outgoing dealers are sure to hold the last batches, so they are asked first.
-func (n *node) columnSources(v *view, shuffled bool) []remote.Node {
-	var nodes []committee.Node
-	asked := n.columnView(v)
-	asked.Shuffled = shuffled
-	n.plan.with(func(p *catchup.Planner, now time.Time) { nodes = p.Sources(now, asked, 0) })
-	return n.remotes(nodes)
-}
-
-// pool returns the other nodes of this node's seat, its dealer first.
-func (n *node) pool(v *view) []remote.Node {
-	var nodes []committee.Node
-	asked := n.columnView(v)
-	n.plan.with(func(p *catchup.Planner, _ time.Time) { nodes = p.Pool(asked, v.seat) })
-	return n.remotes(nodes)
-}
-
-func (n *node) columnView(v *view) catchup.View {
-	asked := n.planView(v)
-	asked.Outgoing = n.outgoing(v)
-	return asked
-}
-
 // outgoing returns the last committee until the sitting one has sealed a block, and
 // otherwise nil. It also returns nil while the block that names that committee is damaged.
 func (n *node) outgoing(v *view) *committee.Committee {
@@ -210,12 +146,4 @@ func (n *node) outgoing(v *view) *committee.Committee {
 		return nil
 	}
 	return last
-}
-
-func (n *node) remotes(nodes []committee.Node) []remote.Node {
-	remotes := make([]remote.Node, len(nodes))
-	for i, node := range nodes {
-		remotes[i] = remote.At(n.Network, node)
-	}
-	return remotes
 }

@@ -1,76 +1,116 @@
 package node
 
 import (
-	"context"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/fetch"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/store"
 )
 
 const (
-	// A repair moves f+1 times the bytes that it gains, so a node first gives a
+	// A rebuild moves f+1 times the bytes that it gains, so a node first gives a
 	// late delivery time to land.
 	lateDelivery = 2 * time.Second
 
-	fillPage  = 256
-	fillWidth = 16 // gaps in hand at once; few of them are being repaired here
-	fillHedge = 250 * time.Millisecond
+	fillPage  = 256 // gaps in hand at once
+	fillPause = 250 * time.Millisecond
 )
 
-// fillColumns fetches the node's column of every ordered batch that lacks one. It takes
-// the gaps a page at a time, oldest first, and moves past a page that it cannot close, so
-// that lost batches do not keep it from the others.
+// fillColumns fetches the node's column of every ordered batch that lacks one. It sweeps over
+// the gaps, oldest first, and waits for none of them, so that lost batches do not keep it from
+// the others. The fetcher decides how fast they close.
 func (n *node) fillColumns() {
 	type mark struct {
 		at     time.Time
 		height uint64
 	}
-	var marks []mark    // where the tip stood, over the time that a gap is left alone
-	var after store.Gap // where the page begins
+	var marks []mark // where the tip stood, over the time that a gap is left alone
 	var decrees uint64
+	var inHand sync.Map
+	slots := make(chan struct{}, fillPage)
 	reported := time.Now()
 	for n.ctx.Err() == nil {
-		v := n.now()
+		changed, v := n.changed.next(), n.now()
 		marks = append(marks, mark{time.Now(), v.Tip.Height})
 		for len(marks) > 1 && time.Since(marks[1].at) > lateDelivery {
 			marks = marks[1:]
 		}
-		ripe, hurried := marks[0].height, n.hurried(v)
-		if hurried {
+		ripe, needed := marks[0].height, n.columnsNeeded(v)
+		if needed {
 			ripe = v.Tip.Height
 		}
 		if v.Decrees != decrees { // it may have written a batch off
 			decrees = v.Decrees
 			n.backlog.Wake()
 		}
-		page := n.store.MissingAfter(after, fillPage)
-		gaps := slices.DeleteFunc(slices.Clone(page), func(g store.Gap) bool {
-			return !n.backlog.Due(time.Now(), g, hurried) || g.Height > ripe || v.seat < 0
-		})
-		if len(gaps) == fillPage && time.Since(reported) > reportEvery {
-			n.Log.Info("fetching columns", "at_height", gaps[0].Height, "tip", v.Tip.Height)
-			reported = time.Now()
+		for gap := range n.gaps {
+			if gap.Height > ripe || v.seat < 0 || n.ctx.Err() != nil {
+				break
+			}
+			if _, busy := inHand.Load(gap); !n.backlog.Due(time.Now(), gap, needed) || busy {
+				continue
+			}
+			if len(slots) == fillPage && time.Since(reported) > reportEvery {
+				n.Log.Info("fetching columns", "at_height", gap.Height, "tip", n.now().Tip.Height)
+				reported = time.Now()
+			}
+			select {
+			case slots <- struct{}{}:
+			case <-n.ctx.Done():
+				return
+			}
+			inHand.Store(gap, true)
+			n.running.Go(func() {
+				n.fillOrWaive(gap)
+				inHand.Delete(gap)
+				<-slots
+			})
 		}
-		if hurried && n.fillAll(gaps) || !hurried && n.fillUntilHurried(gaps) {
-			continue
-		}
-		if len(page) == fillPage && page[fillPage-1].Height <= ripe && v.seat >= 0 {
-			after = page[fillPage-1]
-		} else {
-			after = store.Gap{}
-			n.backlog.EndSweep()
-		}
+		n.backlog.EndSweep()
 		select {
-		case <-n.changed.next():
-		case <-time.After(fillHedge):
+		case <-changed:
+		case <-time.After(fillPause):
 		case <-n.ctx.Done():
 		}
+	}
+}
+
+// gaps yields the store's gaps, oldest first.
+func (n *node) gaps(yield func(store.Gap) bool) {
+	for after := (store.Gap{}); ; {
+		page := n.store.MissingAfter(after, fillPage)
+		for _, after = range page {
+			if !yield(after) {
+				return
+			}
+		}
+		if len(page) < fillPage {
+			return
+		}
+	}
+}
+
+// syncColumns makes fetched columns durable, and tells those who wait for gaps to close.
+// The pause lets many share a sync, so that a dealer's disk is left to live batches.
+func (n *node) syncColumns() {
+	for filled := n.filled.next(); ; {
+		select {
+		case <-filled:
+		case <-n.ctx.Done():
+			return
+		}
+		filled = n.filled.next()
+		if n.must(n.store.Sync(), "syncing columns") != nil {
+			return
+		}
+		n.changed.raise()
+		follow.Sleep(n.ctx, fillPause)
 	}
 }
 
@@ -94,8 +134,9 @@ func (n *node) awaitsColumns(v *view) bool {
 	return len(n.store.MissingAfter(store.Gap{Height: last.First}, 1)) > 0
 }
 
-// hurried reports whether the node's vote waits on its columns, or is about to.
-func (n *node) hurried(v *view) bool {
+// columnsNeeded reports whether the node's vote waits on its columns, or is about to.
+// It then waits neither for a late delivery nor for a pool mate's rebuild.
+func (n *node) columnsNeeded(v *view) bool {
 	drawn := slices.ContainsFunc(v.Handover.Incoming(), n.is)
 	if v.dealer {
 		return !n.voting() && n.store.MissingUpTo(v.Committee.First-1) || drawn && !n.stocked(v)
@@ -108,77 +149,20 @@ func (n *node) stocked(v *view) bool {
 	return !n.store.MissingUpTo(max(v.Tip.Height, readyLag) - readyLag)
 }
 
-// fillUntilHurried is fillAll, but leaves these gaps to close by themselves if the node
-// comes to be hurried: a few that nobody answers for would keep it from all the others.
-// It reports whether to look for more at once.
-func (n *node) fillUntilHurried(gaps []store.Gap) bool {
-	if len(gaps) == 0 {
-		return false
-	}
-	var closed bool
-	filling := make(chan struct{}, 1) // a slot that is taken until they are done
-	filling <- struct{}{}
-	n.running.Go(func() { closed = n.fillAll(gaps); <-filling })
-	hurried, err := n.awaitSlot(filling)
-	return err == nil && (hurried || closed)
-}
-
-// awaitSlot takes a slot, unless the node is hurried or comes to be while it
-// waits: a winner has only seconds in which to offer its keys.
-func (n *node) awaitSlot(slots chan<- struct{}) (hurried bool, err error) {
-	for {
-		changed := n.changed.next()
-		if n.hurried(n.now()) {
-			return true, nil
-		}
-		select {
-		case slots <- struct{}{}:
-			return false, nil
-		case <-changed:
-		case <-n.ctx.Done():
-			return false, n.ctx.Err()
-		}
-	}
-}
-
-// fillAll reports whether it closed any gap.
-func (n *node) fillAll(gaps []store.Gap) bool {
-	var filling errgroup.Group
-	filling.SetLimit(fillWidth)
-	filled := make([]bool, len(gaps))
-	for i, gap := range gaps {
-		filling.Go(func() error {
-			err := n.fillOrWaive(gap)
-			filled[i] = err == nil
-			return err
-		})
-	}
-	if err := filling.Wait(); err != nil {
-		n.Log.Debug("could not fetch a column", "error", err)
-	}
-	if !slices.Contains(filled, true) || n.must(n.store.Sync(), "syncing columns") != nil {
-		return false
-	}
-	n.changed.raise()
-	return true
-}
-
 // fillOrWaive closes one gap. A batch that is written off gets one more search, in case its
 // holders are back, unless a vote waits.
-func (n *node) fillOrWaive(gap store.Gap) error {
+func (n *node) fillOrWaive(gap store.Gap) {
 	v := n.now()
 	writtenOff := n.writtenOff(v)
-	if len(writtenOff) > 0 && n.hurried(v) && n.waive(gap, writtenOff) {
-		n.backlog.Closed(gap)
-		return nil
-	}
-	err := n.fill(gap)
-	if err != nil && !n.waive(gap, writtenOff) {
-		n.noteFailure(gap, err)
-		return err
+	if len(writtenOff) == 0 || !n.columnsNeeded(v) || !n.waive(gap, writtenOff) {
+		err := n.fill(gap)
+		if err != nil && !n.waive(gap, writtenOff) {
+			n.noteFailure(gap, err)
+			return
+		}
 	}
 	n.backlog.Closed(gap)
-	return nil
+	n.filled.raise()
 }
 
 // fill fetches what a batch lacks.
@@ -190,12 +174,7 @@ func (n *node) fill(gap store.Gap) error {
 	if _, held := n.store.Has(gap.Batch); held || err != nil {
 		return err
 	}
-	if !n.hurried(n.now()) {
-		if done, err := n.delegate(gap.Batch, m); done {
-			return err
-		}
-	}
-	return n.repair(gap.Batch, m)
+	return n.fetchColumn(gap, m, n.awaitRepairer(gap.Batch))
 }
 
 func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {
@@ -207,10 +186,7 @@ func (n *node) refetchManifest(gap store.Gap) (*batch.Manifest, error) {
 	if entry < 0 {
 		return nil, code.Internal.Errorf("block %d does not list batch %v", gap.Height, gap.Batch)
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
-	defer cancel()
-	manifests, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries[entry:entry+1], 0)
-	return manifests[0], err
+	return n.manifest(n.ctx, fetch.Want{Priority: fetch.Manifests, Height: gap.Height}, b.Header.Epoch, &b.Body.Entries[entry].Certificate, 0)
 }
 
 func (n *node) closingBlock(epoch uint64) (*ledger.Block, error) {

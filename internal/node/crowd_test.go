@@ -117,7 +117,6 @@ func TestCallsForARepairDoNotOutliveTheirLinks(t *testing.T) {
 		var stop context.CancelFunc
 		n.ctx, stop = context.WithCancel(t.Context())
 		defer stop()
-		n.repairing = make(chan struct{}) // so no repair ever begins
 		var open atomic.Int32
 		link, drop := context.WithCancel(t.Context())
 		for range 1000 {
@@ -128,9 +127,10 @@ func TestCallsForARepairDoNotOutliveTheirLinks(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
+		waiting := open.Load()
 		drop()
-		if synctest.Wait(); open.Load() == 0 || open.Load() > 100 {
-			t.Errorf("%d calls are left", open.Load())
+		if synctest.Wait(); waiting == 0 || open.Load() > 0 {
+			t.Errorf("%d calls of %d are left", open.Load(), waiting)
 		}
 	})
 }

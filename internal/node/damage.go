@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/recovery"
@@ -25,6 +27,8 @@ const (
 	// resumeRun bounds the blocks that are taken up from the log at once, so that
 	// the node can stop in the middle of a long history.
 	resumeRun = 1024
+
+	usualBlockBytes = 16 << 10
 )
 
 // A floor is the highest block that this node knows itself to have held, from its
@@ -161,53 +165,47 @@ func (n *node) fillHole() bool {
 	}
 	b, err := n.store.HeldBlock(v.Tip.Height + 1)
 	if err != nil || v.Check(b) != nil {
-		var from remote.Node
+		var from committee.Node
 		b, from, err = n.fetchBlock(v.Tip.Height+1, v.Check)
 		if err != nil {
 			return false
 		}
-		n.hint(committee.Node{Name: from.Name, Key: from.Addr.Key, Address: from.Addr.Address})
+		n.hint(from)
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, 2*callTimeout)
-	defer cancel()
-	if _, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0); err != nil {
+	if _, err := n.manifests(n.ctx, fetch.Want{Priority: fetch.Manifests, Height: b.Header.Height}, b.Header.Epoch, b.Body.Entries, 0); err != nil {
 		return false
 	}
-	added, _ := n.addRun([]link{{Block: b}}) // a failure has stopped the node
-	return added
+	return n.addRun([]link{{Block: b}})
 }
 
-// fetchBlock asks every other node in turn for one block, until one passes check. The
-// search has no deadline and keeps its pace, so a liar that stalls costs one hedge. The
-// dealers are asked in random order, so liars cannot charge that for every block of a hole.
-func (n *node) fetchBlock(height uint64, check func(*ledger.Block) error) (found *ledger.Block, sender remote.Node, err error) {
+// fetchBlock asks every other node, if it must, for one block that passes check.
+func (n *node) fetchBlock(height uint64, check func(*ledger.Block) error) (*ledger.Block, committee.Node, error) {
 	v := n.now()
-	sources := n.sources(v, 0)
-	follow.Shuffled(sources[:min(len(sources), len(v.Committee.Seats))])
-	err = follow.Ask(n.ctx, follow.Search{Sources: sources, Width: 1, Hedge: fillHedge},
-		func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
-			return from.Block(ctx, height)
-		}, func(from remote.Node, b *ledger.Block, err error) (useful, enough bool) {
-			if err != nil {
-				return false, false
+	var mu sync.Mutex
+	var found *ledger.Block
+	var sender committee.Node
+	want := fetch.Want{Priority: fetch.Blocks, Height: height, Bytes: usualBlockBytes, Sources: [][]committee.Node{v.dealers}, Fallback: v.nodes}
+	err := n.fetcher.Get(n.ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+		b, err := remote.At(n.Network, from).Block(ctx, height)
+		return func() fetch.Outcome {
+			mu.Lock()
+			defer mu.Unlock()
+			if found != nil {
+				return fetch.Last
 			}
-			if err := check(b); err != nil {
-				n.blameIfForged(from, err)
-				return false, false
+			switch err := check(b); {
+			case errors.Is(err, code.BadBlock):
+				return n.refuse(from, "block", err)
+			case err != nil: // for a reason of this node's own
+				return fetch.Failed
 			}
 			found, sender = b, from
-			return true, true
-		})
+			return fetch.Whole
+		}, err
+	})
+	mu.Lock()
+	defer mu.Unlock()
 	return found, sender, err
-}
-
-// blameIfForged spares a sender whose block could not be checked for a reason of this node's own.
-func (n *node) blameIfForged(from remote.Node, err error) {
-	if errors.Is(err, code.BadBlock) {
-		n.blame(from.Addr.Key, "block", err)
-	}
 }
 
 // serveBlock also serves a block beyond a hole in this node's history, so that

@@ -73,6 +73,7 @@ func TestLiarsThatStallCannotKeepANodeBehind(t *testing.T) {
 			n.metrics = newMetrics(n)
 			n.raiseFloor(l.State.Tip.Height)
 			n.running.Go(n.tendHistory)
+			defer n.fetcher.Close()
 			defer n.running.Close()
 			defer cancel()
 			if !await(ctx, &n.changed, time.Minute, func() bool { return n.now().Tip.Height == l.State.Tip.Height }) {

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,13 +96,16 @@ func TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	dealer, gateway := bareDealer(t, l), l.Gateway.Public()
 	note := l.Decree(ledger.Decree{Act: ledger.RevokeGrant, ExpiresMs: math.MaxInt64})
+	var log strings.Builder
+	dealer.node.Log = slog.New(slog.NewTextHandler(&log, nil))
+	blamed := func() bool { return strings.Contains(log.String(), "msg=refused") }
 	dealer.node.post(t.Context(), dealer.node.caller(gateway), &note)
-	if dealer.node.avoided(gateway) || dealer.knows(&note) {
+	if blamed() || dealer.knows(&note) {
 		t.Error("a signed revocation of no grant was kept, or its gateway was blamed")
 	}
 	note.Decree.Endorsements[0].Signature[0]++
 	dealer.node.post(t.Context(), dealer.node.caller(gateway), &note)
-	if !dealer.node.avoided(gateway) {
+	if !blamed() {
 		t.Error("a forged decree went unblamed")
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/sign"
@@ -194,7 +195,7 @@ func (n *node) certify(_ context.Context, from peer.Caller, o *batch.Offer) ([]b
 	t.running.Go(func() {
 		defer func() { <-t.awaiting }()
 		// Others can propose it meanwhile, so there is no hurry to fetch.
-		if m, err := n.manifest(t.ctx, c.Epoch, c, 4*deliveryWait, nil); err == nil {
+		if m, err := n.manifest(t.ctx, fetch.Want{Priority: fetch.Manifests}, c.Epoch, c, 4*deliveryWait); err == nil {
 			offer(m)
 		}
 	})

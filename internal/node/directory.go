@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
@@ -15,6 +17,8 @@ type directory struct {
 	seat     int // of this node's pool, or -1 until the ledger lists it
 	dealer   bool
 
+	dealers, nodes []committee.Node // by seat; and all that the registry lists
+
 	// By ID, the key that gives a link each standing.
 	insiders, outsiders map[sign.PublicKey]sign.PublicKey
 }
@@ -24,6 +28,7 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 		names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool), seat: -1,
 		insiders: make(map[sign.PublicKey]sign.PublicKey), outsiders: make(map[sign.PublicKey]sign.PublicKey),
 	}
+	d.dealers, d.nodes = s.Committee.Nodes(), slices.Concat(s.Registry.Pools...)
 	for seat, pool := range s.Registry.Pools {
 		for _, member := range pool {
 			d.names[member.Key], d.outsiders[member.Key] = member.Name, s.Handover.NodeKey(member.Key)

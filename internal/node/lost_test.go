@@ -92,6 +92,7 @@ func TestAPageOfLostBatchesDoesNotHideTheNextGap(t *testing.T) {
 		n.ctx, n.store, n.Network, n.Log = ctx, history, network, slog.New(slog.DiscardHandler)
 		n.metrics = newMetrics(n)
 		n.running.Go(n.fillColumns)
+		defer n.fetcher.Close()
 		defer n.running.Close()
 		defer cancel()
 		for {

@@ -50,6 +50,7 @@ func newMetrics(n *node) *metrics {
 	}
 	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.holes.Load().missing) })
 	gauge("damaged_records", "Blocks and batches that the disk has damaged and that are yet to be mended, up to a cap.", func() uint64 { return uint64(n.holes.Load().damaged) })
+	gauge("fetch_window_bytes", "How many bytes of blocks, manifests and columns the node may have in flight.", func() uint64 { return uint64(n.fetcher.Window()) })
 	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.holes.Load().stuck.Count) })
 	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
 	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })

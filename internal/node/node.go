@@ -18,15 +18,17 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/internal/attest/challenges"
 	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/evidence"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/scrub"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/stall"
@@ -81,20 +83,22 @@ type node struct {
 	fail    context.CancelCauseFunc
 	running tasks
 
-	extending sync.Mutex    // held while the tip moves, and by those who need it still
-	checked   atomic.Uint64 // the highest block that a pull has brought to extending
+	extending sync.Mutex // held while the tip moves, and by those who need it still
 	view      atomic.Pointer[view]
 	floor     atomic.Pointer[floor]
 	changed   signal // the tip moved, a term began, or the node caught up
 	arrived   signal // a manifest was stored
+	filled    signal // a column was fetched
 
 	caughtUp  atomic.Bool            // a quorum was seen to be no further along
 	answering atomic.Bool            // that, or all that could be reached were
 	foreigner atomic.Pointer[string] // a dealer that lately answered for another ledger
 	plan      *plan
-	repairs   singleflight.Group // by batch
-	repairing chan struct{}      // one slot for each
-	backlog   backlog.Backlog    // the gaps that could not be filled
+	fetcher   *fetch.Fetcher
+	queue     blockQueue
+	gathering *semaphore.Weighted // bytes of the columns that may be gathered at once
+	idlers    sync.Map            // by key, until when a pool mate is not waited for
+	backlog   backlog.Backlog     // the gaps that could not be filled
 	holes     atomic.Pointer[holes]
 
 	terms       terms
@@ -106,21 +110,20 @@ type node struct {
 	lookingBack *slots // for dealers and gateways that read history
 	trailing    *slots // for others that do
 	following   *slots // for others that ask for the tip
-	mending     *slots // for pool mates that wait on a repair
 }
 
 func newNode(self sign.PublicKey) *node {
 	n := &node{
 		self:        self,
 		plan:        newPlan(self),
-		repairing:   make(chan struct{}, repairSlots),
+		fetcher:     fetch.New(self, random.New()),
+		gathering:   semaphore.NewWeighted(maxGathered),
 		challenges:  challenges.NewBatcher[*attestedTip](),
 		opening:     newSlots(openingSlots()),
 		questions:   newSlots(questionSlots()),
 		lookingBack: newSlots(lookBackSlots),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
 		following:   newRationedSlots(outsiderSlots, outsiderTurns),
-		mending:     newRationedSlots(mendingSlots, 2*fillWidth),
 	}
 	n.floor.Store(&floor{certain: true})
 	n.holes.Store(new(holes))
@@ -158,6 +161,8 @@ func Run(ctx context.Context, c Config) (err error) {
 		n.catchUp()
 		n.stopIfTooOld()
 	})
+	n.running.Go(n.addFetched)
+	n.running.Go(n.syncColumns)
 	n.running.Go(n.fillColumns)
 	n.running.Go(n.watchHoles)
 	n.running.Go(func() { n.newScrub().Run(n.ctx) })
@@ -172,6 +177,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		n.must(n.store.Err(), "keeping history")
 	}
 	n.running.Close()
+	n.fetcher.Close()
 	for _, t := range n.terms.all() {
 		t.forget()
 		n.must(t.keyShares.Close(), "closing key shares")

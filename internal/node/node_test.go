@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
@@ -187,15 +188,16 @@ func TestANodeRefusesAnothersDirectory(t *testing.T) {
 	c.until(c.Nodes()[0], "sat again", func(s *remote.StatusReply) bool { return s.Voting && s.Vault })
 }
 
-// tally is a network that counts the columns which its node is sent.
+// tally is a network that counts the columns which its node is sent from outside its pool.
 type tally struct {
 	peer.Network
 	columns *atomic.Int64
+	pool    []committee.Node
 }
 
 func (n tally) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	reply, err := n.Network.Call(ctx, to, m, request)
-	if m == remote.Columns && err == nil {
+	if m == remote.Columns && err == nil && !slices.ContainsFunc(n.pool, func(mate committee.Node) bool { return mate.Key == to.Key }) {
 		n.columns.Add(1)
 	}
 	return reply, err
@@ -207,7 +209,7 @@ func TestAPoolWithoutItsDealerRebuildsEachColumnOnce(t *testing.T) {
 	var columns atomic.Int64
 	c.network = func(p devnet.Process, n peer.Network) peer.Network {
 		if p.Seat == 0 {
-			return tally{n, &columns}
+			return tally{n, &columns, c.Genesis.Pools[0]}
 		}
 		return n
 	}

@@ -1,14 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node/catchup"
@@ -17,150 +21,249 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// There is one way to get a block that this node did not vote for: pull, which
-// asks some node for what follows the tip. Package catchup says when, and whom.
+// A block that this node did not vote for is pulled, checked and queued. Its manifests come with
+// it or are then fetched by hash, and it is added to the history once they are stored.
 
 const (
-	callTimeout  = 5 * time.Second
 	retryPause   = 100 * time.Millisecond
+	callTimeout  = 5 * time.Second
 	deliveryWait = 40 * time.Millisecond // for a batch that is likely on its way
 
-	// runTime is how long blocks are checked before they are synced. A pull that
-	// takes much longer to move the tip is thought to be stalling.
-	runTime = 200 * time.Millisecond
+	// maxQueued bounds the bytes of the blocks that wait for their manifests or for the disk.
+	maxQueued = 4 << 20
+	// maxRunTrades bounds the work of the blocks that share a sync, during which the node cannot vote.
+	maxRunTrades = ledger.MaxListed
 )
 
-// pull adds the blocks that a node has after the tip, and reports how long its reply took.
-func (n *node) pull(ctx context.Context, p catchup.Pull) (_ catchup.Outcome, took time.Duration) {
-	began := time.Now()
-	reply, err := n.askBlocks(ctx, p, !n.voting())
-	if took = time.Since(began); err != nil {
-		return catchup.Failed, took
-	}
-	switch first, err := n.addReply(ctx, remote.At(n.Network, p.From), reply); {
-	case err != nil:
-		return catchup.Failed, took
-	case len(reply.Blocks) == 0 || reply.Tip <= n.now().Tip.Height:
-		return catchup.Drained, took
-	case first:
-		return catchup.More, took
-	}
-	return catchup.Overtaken, took
+// A blockQueue holds checked blocks that follow the tip.
+type blockQueue struct {
+	mu     sync.Mutex
+	blocks []*queuedBlock
+	end    ledger.Chain // after the last of them
+	bytes  int
+	ready  signal // a block has come to have its manifests
+
+	checking sync.Mutex // held while replies are checked; it guards early
+	early    []pulled   // replies that begin beyond the next block
 }
 
-func (n *node) askBlocks(ctx context.Context, p catchup.Pull, attached bool) (*remote.BlocksReply, error) {
-	v := n.now()
-	call, cancel := context.WithTimeout(ctx, p.Wait+catchup.PullTimeout)
-	defer cancel()
-	reply, err := remote.At(n.Network, p.From).Blocks(call, remote.BlocksRequest{
-		Height: v.Tip.Height + 1, Budget: uint64(p.Budget), WaitMs: int(p.Wait.Milliseconds()),
-		Manifests: attached, Columns: v.isPoolMate(p.From.Key),
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := reply.CheckHeights(v.Tip.Height + 1); err != nil {
-		return nil, n.blame(p.From.Key, "block", err)
-	}
-	// A dealer that is only a little behind has mostly had the batches delivered.
-	// One that has not would spend a round trip on each block, and never catch up.
-	lacking := slices.ContainsFunc(reply.Blocks, func(b ledger.Block) bool {
-		return slices.ContainsFunc(b.Body.Entries, func(e ledger.Entry) bool { held, _ := n.store.Has(e.Certificate.Batch); return !held })
-	})
-	if lacking && !attached && reply.Tip > v.Tip.Height+1 {
-		p.Wait = 0
-		return n.askBlocks(ctx, p, true)
-	}
-	return reply, nil
+// A pulled is a reply to a request for blocks.
+type pulled struct {
+	*remote.BlocksReply
+	from  committee.Node
+	first uint64 // the height that was asked for
 }
 
-// addReply reports whether it was this reply that took the tip to its end. Of
-// several that bring the same blocks, only one does.
-func (n *node) addReply(ctx context.Context, from remote.Node, reply *remote.BlocksReply) (first bool, err error) {
-	var moved bool
-	defer func() {
-		if t := n.term(n.now().Tip.Epoch); t != nil && moved {
-			t.advance()
+type queuedBlock struct {
+	*ledger.Block
+	ready atomic.Bool
+}
+
+// head returns the chain that the next block must follow, and whether the queue takes no more for now.
+func (q *blockQueue) head(tip ledger.Chain) (_ ledger.Chain, full bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.end.Tip.Height > tip.Tip.Height {
+		tip = q.end
+	}
+	return tip, q.bytes >= maxQueued || tip.Committee.Supported() != nil
+}
+
+// push adds a checked run of blocks that follows head, and returns them.
+func (q *blockQueue) push(head ledger.Chain, run []ledger.Block) (added []*queuedBlock) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for i := range run {
+		b := wire.Clone(&run[i]) // the state keeps parts of it, such as a handover's messages
+		head = head.After(b)
+		added, q.end, q.bytes = append(added, &queuedBlock{Block: b}), head, q.bytes+weight(b)
+	}
+	q.blocks = append(q.blocks, added...)
+	return added
+}
+
+// pop removes the blocks up to a height, and then as many ready ones as should share a sync.
+func (q *blockQueue) pop(height uint64) (run []link) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for trades := 0; len(q.blocks) > 0 && trades < maxRunTrades; {
+		b := q.blocks[0]
+		stale := b.Header.Height <= height
+		if !stale && !b.ready.Load() {
+			break
 		}
-	}()
-	for {
-		run, refusal := n.nextRun(ctx, from, reply)
-		added, err := n.addRun(run)
-		moved = moved || added
-		if err := errors.Join(refusal, err); err != nil {
-			return false, err
-		}
-		if !added {
-			return moved && len(run) == 0, nil
-		}
-	}
-}
-
-// addRun extends the history by a checked run, unless one that goes further waits
-// for the disk too. Were each to take its turn, every sync would add only the
-// block or so that was sealed between two pulls.
-func (n *node) addRun(run []link) (added bool, err error) {
-	if len(run) == 0 {
-		return false, nil
-	}
-	end := run[len(run)-1].Header.Height
-	for was := n.checked.Load(); was < end && !n.checked.CompareAndSwap(was, end); {
-		was = n.checked.Load()
-	}
-	n.extending.Lock()
-	defer n.extending.Unlock()
-	if n.checked.Load() > end {
-		return false, nil
-	}
-	from := n.now().Tip.Height
-	if added, err = n.extend(run...); added {
-		n.metrics.fetched.WithLabelValues("block").Add(float64(end - from))
-	}
-	return added, err
-}
-
-// nextRun returns as many of a reply's blocks after the tip as should share a
-// sync. With an error, it returns the good ones before it.
-func (n *node) nextRun(ctx context.Context, from remote.Node, reply *remote.BlocksReply) (run []link, err error) {
-	chain, began := n.now().Chain, time.Now()
-	for i := range reply.Blocks {
-		b := &reply.Blocks[i]
-		if b.Header.Height <= chain.Tip.Height {
+		q.blocks[0] = nil
+		q.blocks, q.bytes = q.blocks[1:], q.bytes-weight(b.Block)
+		if stale {
 			continue
 		}
-		if err := n.accept(ctx, from, &chain, b, reply); err != nil {
-			return run, err
-		}
-		b = wire.Clone(b) // the state keeps parts of it, such as a handover's messages
-		run, chain = append(run, link{Block: b}), chain.After(b)
-		if b.Header.Closes() || time.Since(began) > runTime {
+		run, trades = append(run, link{Block: b.Block}), trades+b.Header.Trades
+		if b.Header.Closes() {
 			break
 		}
 	}
-	return run, nil
+	return run
 }
 
-// accept checks that a block follows chain, and stores its manifests.
-func (n *node) accept(ctx context.Context, from remote.Node, chain *ledger.Chain, b *ledger.Block, reply *remote.BlocksReply) error {
-	if err := chain.Check(b); err != nil {
-		return n.blame(from.Addr.Key, "block", err)
+// addFetched moves queued blocks to the history for as long as the node runs.
+func (n *node) addFetched() {
+	for n.ctx.Err() == nil {
+		ready := n.queue.ready.next()
+		if run := n.queue.pop(n.now().Tip.Height); len(run) > 0 {
+			n.addRun(run)
+			continue
+		}
+		select {
+		case <-ready:
+		case <-n.ctx.Done():
+		}
 	}
-	for i := range b.Body.Entries {
-		if a := reply.Attached(b.Body.Entries[i].Certificate.Batch); a != nil {
-			if err := n.keepAttachment(from, chain.Scope(b.Header.Epoch), a); err != nil {
-				return err
+}
+
+// addRun extends the history by checked blocks, and reports whether that moved the tip. A failure stops the node.
+func (n *node) addRun(run []link) bool {
+	n.extending.Lock()
+	from := n.now().Tip.Height
+	moved, _ := n.extend(run...)
+	tip := n.now().Tip
+	n.extending.Unlock()
+	n.metrics.fetched.WithLabelValues("block").Add(float64(tip.Height - from))
+	if t := n.term(tip.Epoch); t != nil && moved {
+		t.advance()
+	}
+	return moved
+}
+
+// pull carries out one of the planner's pulls.
+func (n *node) pull(p catchup.Pull) {
+	err := n.fetcher.Get(n.ctx, p.Want, func(ctx context.Context, from committee.Node, budget int) (func() fetch.Outcome, error) {
+		v, began := n.now(), time.Now()
+		head, _ := n.queue.head(v.Chain)
+		request := remote.BlocksRequest{
+			Height: max(head.Tip.Height+1, p.Height), Budget: uint64(budget), WaitMs: int(p.Wait.Milliseconds()),
+			Manifests: p.Attached(), Columns: p.Attached() && v.isPoolMate(from.Key),
+		}
+		if end := p.Height + uint64(p.Count); p.Count > 0 {
+			if request.Height >= end {
+				return nil, fetch.ErrNeedless
+			}
+			request.Limit = int(end - request.Height)
+		}
+		reply, err := remote.At(n.Network, from).Blocks(ctx, request)
+		return func() (outcome fetch.Outcome) {
+			if err := reply.CheckHeights(request.Height); err != nil {
+				return n.refuse(from, "block", err)
+			}
+			summary := summarize(request, reply, time.Since(began))
+			summary.Early, err = n.takeBlocks(pulled{reply, from, request.Height})
+			if err != nil {
+				return fetch.False
+			}
+			n.plan.tell(func(planner *catchup.Planner, now time.Time) { outcome = planner.Replied(now, p, from, summary) })
+			return outcome
+		}, err
+	})
+	n.plan.tell(func(planner *catchup.Planner, now time.Time) { planner.Ended(now, p, err == nil) })
+}
+
+func summarize(request remote.BlocksRequest, reply *remote.BlocksReply, took time.Duration) catchup.Reply {
+	r := catchup.Reply{Took: took, Tip: reply.Tip, Blocks: len(reply.Blocks), ClaimsAhead: reply.Tip >= request.Height+uint64(len(reply.Blocks))}
+	for i := range reply.Blocks {
+		r.Bytes += weight(&reply.Blocks[i])
+	}
+	for i := range reply.Batches {
+		r.Bytes += attachmentWeight(&reply.Batches[i])
+	}
+	r.Full = r.Bytes >= int(request.Budget) || r.Blocks == cmp.Or(request.Limit, remote.MaxBlocks) ||
+		r.Blocks > 0 && reply.Blocks[r.Blocks-1].Header.Closes() // a reply ends where the version rises
+	return r
+}
+
+// takeBlocks queues a reply's blocks, and then those of any early replies that now follow.
+// If the reply is itself early, it is kept for later.
+func (n *node) takeBlocks(reply pulled) (early bool, err error) {
+	q := &n.queue
+	q.checking.Lock()
+	defer q.checking.Unlock()
+	head, _ := q.head(n.now().Chain)
+	if reply.first > head.Tip.Height+1 {
+		if len(reply.Blocks) > 0 {
+			q.early = append(q.early, reply)
+			slices.SortStableFunc(q.early, func(a, b pulled) int { return cmp.Compare(a.first, b.first) })
+			q.early = slices.Delete(q.early, min(len(q.early), catchup.MaxRanges), len(q.early))
+		}
+		return true, nil
+	}
+	err = n.queueBlocks(head, reply)
+	for len(q.early) > 0 {
+		head, _ = q.head(n.now().Chain)
+		next := q.early[0]
+		if next.first > head.Tip.Height+1 {
+			break
+		}
+		q.early = slices.Delete(q.early, 0, 1)
+		if n.queueBlocks(head, next) != nil {
+			n.fetcher.Refute(next.from)
+		}
+	}
+	return false, err
+}
+
+// queueBlocks checks and queues the blocks of a reply that follow head, and keeps what is attached
+// to them. With an error, it has queued the good ones before it.
+func (n *node) queueBlocks(head ledger.Chain, reply pulled) error {
+	from, run := reply.from, reply.Blocks[min(uint64(len(reply.Blocks)), head.Tip.Height+1-reply.first):]
+	good, refusal := head.CheckRun(run)
+	if errors.Is(refusal, code.TooOld) {
+		refusal = nil
+	} else if refusal != nil {
+		n.blame(from.Key, "block", refusal)
+	}
+	added := n.queue.push(head, run[:good])
+	for _, b := range added {
+		for i := 0; i < len(b.Body.Entries) && refusal == nil; i++ {
+			if a := reply.Attached(b.Body.Entries[i].Certificate.Batch); a != nil {
+				refusal = n.keepAttachment(from, head.Scope(b.Header.Epoch), a)
 			}
 		}
 	}
-	_, err := n.manifests(ctx, b.Header.Epoch, b.Body.Entries, 0)
-	return err
+	for _, b := range added {
+		if _, complete := n.heldManifests(b.Body.Entries); complete {
+			b.ready.Store(true)
+		} else {
+			n.running.Go(func() { n.completeQueued(b) })
+		}
+	}
+	n.queue.ready.raise()
+	return refusal
 }
 
-func (n *node) keepAttachment(from remote.Node, scope share.Scope, a *remote.Attachment) error {
+// completeQueued fetches a queued block's manifests, however long that takes.
+func (n *node) completeQueued(b *queuedBlock) {
+	for {
+		_, err := n.manifests(n.ctx, fetch.Want{Priority: fetch.Manifests, Height: b.Header.Height}, b.Header.Epoch, b.Body.Entries, 0)
+		if err == nil {
+			b.ready.Store(true)
+			n.queue.ready.raise()
+			return
+		}
+		if !follow.Sleep(n.ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// refuse blames the sender of a false piece, and has the fetcher avoid it.
+func (n *node) refuse(from committee.Node, what string, err error) fetch.Outcome {
+	n.blame(from.Key, what, err)
+	return fetch.False
+}
+
+func (n *node) keepAttachment(from committee.Node, scope share.Scope, a *remote.Attachment) error {
 	manifest, columns := n.store.Has(a.Batch)
 	if !manifest || !columns && len(a.Columns) > 0 {
 		if err := remote.CheckManifest(scope, a.Batch, &a.Manifest); err != nil {
-			return n.blame(from.Addr.Key, "manifest", err)
+			return n.blame(from.Key, "manifest", err)
 		}
 		if err := n.keepManifest(a.Batch, &a.Manifest); err != nil {
 			return err
@@ -170,7 +273,7 @@ func (n *node) keepAttachment(from remote.Node, scope share.Scope, a *remote.Att
 		return nil
 	}
 	if err := a.Manifest.CheckColumn(scope.Ledger, &a.Columns[0]); err != nil {
-		return n.blame(from.Addr.Key, "column", err)
+		return n.blame(from.Key, "column", err)
 	}
 	return n.keepColumns(a.Batch, a.Columns)
 }
@@ -190,60 +293,65 @@ func (n *node) keepColumns(id batch.ID, columns []batch.Column) error {
 	return n.must(n.store.PutColumns(id, columns), "storing a column")
 }
 
-// manifests returns the manifest of each entry, fetching those that it must.
-//
-// It asks the block's proposer first, if that is given: an honest one holds every manifest
-// of its block, so liars cannot make that block fail. A dealer's vote may wait on the search,
-// so a dealer goes on to the other dealers in a random order. The certificate's signers
-// would not do, because its gateway chooses them. One order serves the whole block, or
-// else a block of many batches would give liars many chances of coming first.
-func (n *node) manifests(ctx context.Context, epoch uint64, entries []ledger.Entry, patience time.Duration, proposer ...remote.Node) ([]*batch.Manifest, error) {
-	preferred := sync.OnceValue(func() []remote.Node {
-		v := n.now()
-		if !v.dealer {
-			return proposer
+// liveWant is for the manifests of a proposed block. The proposer is asked first, because an
+// honest one holds them all, and then the other dealers. The certificate's signers would not
+// do, since its gateway chooses them.
+func (t *term) liveWant(proposer int) fetch.Want {
+	return fetch.Want{Priority: fetch.Live, Sources: [][]committee.Node{{t.committee.Seats[proposer].Node}}}
+}
+
+// heldManifests returns the stored manifest of each entry, or nil in its place.
+func (n *node) heldManifests(entries []ledger.Entry) (manifests []*batch.Manifest, complete bool) {
+	manifests = make([]*batch.Manifest, len(entries))
+	for i := range entries {
+		if m, err := n.store.Manifest(entries[i].Certificate.Batch); err == nil {
+			manifests[i] = m
 		}
-		return slices.Concat(proposer, follow.Shuffled(remote.Dealers(n.Network, v.Committee)))
-	})
-	manifests, errs := make([]*batch.Manifest, len(entries)), make([]error, len(entries))
+	}
+	return manifests, !slices.Contains(manifests, nil)
+}
+
+// manifests returns the manifest of each entry, fetching those that it must.
+func (n *node) manifests(ctx context.Context, want fetch.Want, epoch uint64, entries []ledger.Entry, patience time.Duration) ([]*batch.Manifest, error) {
+	manifests, _ := n.heldManifests(entries)
+	errs := make([]error, len(entries))
 	var fetching sync.WaitGroup
 	for i := range entries {
-		fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, epoch, &entries[i].Certificate, patience, preferred) })
+		if manifests[i] == nil {
+			fetching.Go(func() { manifests[i], errs[i] = n.manifest(ctx, want, epoch, &entries[i].Certificate, patience) })
+		}
 	}
 	fetching.Wait()
 	return manifests, errors.Join(errs...)
 }
 
-// manifest returns a certified batch's manifest. If that is not delivered in
-// time it is fetched: f+1 honest dealers hold it. If preferred is not nil, it
-// names the nodes to ask before the certificate's signers.
-func (n *node) manifest(ctx context.Context, epoch uint64, c *batch.Certificate, patience time.Duration, preferred func() []remote.Node) (*batch.Manifest, error) {
-	if await(ctx, &n.arrived, patience, func() bool { held, _ := n.store.Has(c.Batch); return held }) {
+// manifest returns a certified batch's manifest. If that is not delivered in time, it is
+// fetched from the want's sources and then from any dealer: f+1 honest ones hold it.
+func (n *node) manifest(ctx context.Context, want fetch.Want, epoch uint64, c *batch.Certificate, patience time.Duration) (*batch.Manifest, error) {
+	held := func() bool { held, _ := n.store.Has(c.Batch); return held }
+	if await(ctx, &n.arrived, patience, held) {
 		if m, err := n.store.Manifest(c.Batch); !absent(err) {
 			return m, err
 		}
 	}
 	v := n.now()
-	sources := n.sources(v, c.Holders())
-	if preferred != nil {
-		sources = n.othersOnce(slices.Concat(preferred(), sources))
-	}
-	var found *batch.Manifest
-	err := follow.Ask(ctx, follow.Search{Sources: sources, Width: 1, Hedge: deliveryWait, BackOff: true},
-		func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
-			return from.Manifest(ctx, v.Scope(epoch), c.Batch)
-		}, func(from remote.Node, m *batch.Manifest, err error) (useful, enough bool) {
-			if errors.Is(err, code.BadBatch) {
-				n.blame(from.Addr.Key, "manifest", err)
+	want.Bytes, want.Sources, want.Fallback = manifestWeight(c.Count), append(slices.Clip(want.Sources), v.dealers), v.nodes
+	err := n.fetcher.Get(ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+		if held() {
+			return nil, fetch.ErrNeedless
+		}
+		m, err := remote.At(n.Network, from).UncheckedManifest(ctx, c.Batch)
+		return func() fetch.Outcome {
+			if err := remote.CheckManifest(v.Scope(epoch), c.Batch, m); err != nil {
+				return n.refuse(from, "manifest", err)
 			}
-			found = m
-			return err == nil, err == nil
-		})
+			n.metrics.fetched.WithLabelValues("manifest").Inc()
+			_ = n.keepManifest(c.Batch, m) // a failure has stopped the node
+			return fetch.Whole
+		}, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	n.metrics.fetched.WithLabelValues("manifest").Inc()
-	return found, n.keepManifest(c.Batch, found)
+	return n.store.Manifest(c.Batch)
 }

@@ -3,18 +3,18 @@ package node
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
 )
 
 // When a dealer fails, its whole pool lacks the same columns. Each batch is then
@@ -23,13 +23,11 @@ import (
 // traffic than the trades do, and slow more of them into failing.
 
 const (
-	repairSlots    = 4 // batches rebuilt at once: catching up must not starve live trades
-	repairPatience = 4 * time.Second
-	copiesTried    = 3
-	longestHedge   = repairPatience / 2
+	repairPatience = 4 * time.Second  // how long a pool mate's rebuild is waited for
+	idlerPenalty   = 10 * time.Second // and how long that mate is then passed over, if it did not come
 
-	// A call that waits on a repair outlives its link, and so what the link may hold.
-	mendingSlots = 1024
+	// maxGathered bounds the memory of the columns that wait to be enough for a rebuild.
+	maxGathered = 48 << 20
 )
 
 // isPoolMate reports whether a node keeps the same columns as this one. A dealer that
@@ -57,172 +55,154 @@ func (v *view) repairers(id batch.ID) []committee.Node {
 	return slices.Concat(standbys[first:], standbys[:first])
 }
 
-// delegate gets a column from the pool mate that answers for its batch. It is not
-// done if that falls to this node, because all before it have failed.
-func (n *node) delegate(id batch.ID, m *batch.Manifest) (done bool, err error) {
-	v := n.now()
-	for _, mate := range v.repairers(id) {
-		if n.is(mate) {
+// awaitRepairer waits until the pool mate that answers for a batch holds its column, and returns
+// that mate. It returns none if the work falls to this node, or if its vote cannot wait.
+func (n *node) awaitRepairer(id batch.ID) (holder []committee.Node) {
+	for _, mate := range n.now().repairers(id) {
+		if n.is(mate) || n.columnsNeeded(n.now()) {
 			break
 		}
-		if n.avoided(mate.Key) {
+		if until, idle := n.idlers.Load(mate.Key); idle && time.Now().Before(until.(time.Time)) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(n.ctx, repairPatience)
-		columns, err := remote.At(n.Network, mate).Repair(ctx, id)
+		n.running.Go(func() {
+			defer cancel()
+			await(ctx, &n.changed, repairPatience, func() bool { return n.columnsNeeded(n.now()) })
+		})
+		err := remote.At(n.Network, mate).Repair(ctx, id)
 		cancel()
-		g := gathering{node: n, manifest: m, seat: v.seat}
-		if err == nil && g.check(mate.Key, columns) == nil {
-			if g.add(columns); g.enough() {
-				return true, g.keep(id)
-			}
+		if err == nil {
+			return []committee.Node{mate}
 		}
-		n.mute(mate.Key)
+		n.idlers.Store(mate.Key, time.Now().Add(idlerPenalty))
 	}
-	return false, nil
+	return nil
 }
 
+// serveRepair answers once this node holds a column. It starts no work, since the node fills its gaps anyway.
 func (n *node) serveRepair(ctx context.Context, from peer.Caller, id *batch.ID) ([]byte, error) {
-	v := n.now()
-	if !v.isPoolMate(from.Key) {
+	if !n.now().isPoolMate(from.Key) {
 		return nil, code.Unauthenticated.Errorf("only a pool mate may ask")
 	}
-	if _, held := n.store.Has(*id); !held {
-		release, err := n.mending.take(ctx, from.Key)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-		await(ctx, &n.changed, blockWait, func() bool { return n.store.FirstOrdered(*id) > 0 })
-		m, err := n.store.Manifest(*id)
-		if err != nil || n.store.FirstOrdered(*id) == 0 || n.repair(*id, m) != nil {
-			return nil, errNotHeld
-		}
+	if !await(ctx, &n.changed, repairPatience, func() bool { _, held := n.store.Has(*id); return held }) {
+		return nil, errNotHeld
 	}
-	return n.serveColumns(ctx, from, id)
+	return nil, nil
 }
 
-// repair gets this seat's column of a batch: a copy from its pool, or else from
-// f+1 other columns. Pieces are ciphertext, so neither leaks.
-func (n *node) repair(id batch.ID, m *batch.Manifest) error {
-	_, err, _ := n.repairs.Do(string(id[:]), func() (any, error) {
-		hurried, err := n.awaitSlot(n.repairing)
-		if err != nil {
-			return nil, err
+// columnWant prefers a copy from the node's pool to f+1 columns of other seats. Until a new committee
+// has sealed a block, only the outgoing dealers are sure to hold the last batches, so they come first.
+func (n *node) columnWant(v *view, gap store.Gap, m *batch.Manifest, holder []committee.Node) fetch.Want {
+	want := fetch.Want{
+		Priority: fetch.Columns, Height: gap.Height, Bytes: m.ColumnSize(), Parts: m.Size().Threshold(),
+		Sources: [][]committee.Node{v.dealers}, Fallback: v.nodes,
+	}
+	var outgoingMate []committee.Node
+	if last := n.outgoing(v); last != nil {
+		outgoing := last.Nodes()
+		want.Sources, outgoingMate = [][]committee.Node{outgoing, v.dealers}, outgoing[v.seat:][:1]
+	}
+	want.Preferred = slices.Concat(holder, outgoingMate, v.dealers[v.seat:][:1], v.repairers(gap.Batch))
+	return want
+}
+
+// fetchColumn gets this seat's column of a batch, as a copy or by a rebuild. Pieces are ciphertext, so neither leaks.
+func (n *node) fetchColumn(gap store.Gap, m *batch.Manifest, holder []committee.Node) error {
+	room := int64(m.ColumnSize() * m.Size().Threshold())
+	if err := n.gathering.Acquire(n.ctx, room); err != nil {
+		return err
+	}
+	defer n.gathering.Release(room)
+	v := n.now()
+	if v.seat < 0 {
+		return code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
+	}
+	g := &gathering{node: n, id: gap.Batch, manifest: m, seat: v.seat}
+	err := n.fetcher.Get(n.ctx, n.columnWant(v, gap, m, holder), func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+		if g.held() {
+			return nil, fetch.ErrNeedless
 		}
-		hedge, patience := fillHedge, fillHedge/2
-		if !hurried {
-			defer func() { <-n.repairing }()
-			// On a slow link a copy would be given up for f+1 columns, which make it slower.
-			hedge = min(max(fillHedge, 2*n.lag(n.now())), longestHedge)
-			patience = 2 * hedge
-		}
-		ctx, cancel := context.WithCancel(n.ctx)
-		defer cancel()
-		if hedge > fillHedge {
-			// A winner cannot afford such waits, and will start again without them.
-			n.running.Go(func() {
-				defer cancel()
-				await(ctx, &n.changed, patience+2*callTimeout, func() bool { return n.hurried(n.now()) })
-			})
-		}
-		if _, held := n.store.Has(id); held {
-			return nil, nil
-		}
-		v := n.now()
-		if v.seat < 0 {
-			return nil, code.Unavailable.Errorf("this node has been replaced, and has no column to keep")
-		}
-		g := gathering{node: n, manifest: m, seat: v.seat, hedge: hedge}
-		pool := slices.DeleteFunc(n.pool(v), func(mate remote.Node) bool { return n.avoided(mate.Addr.Key) })
-		if !hurried && len(pool) > copiesTried {
-			pool = append(pool[:1], follow.Shuffled(pool[1:])[:copiesTried-1]...)
-		}
-		if g.gather(ctx, id, patience, follow.Search{Sources: pool, Width: 1, Hedge: patience / 4}); !g.enough() {
-			others := follow.Search{Sources: n.columnSources(v, hurried || v.dealer), Width: m.Size().Threshold(), Hedge: hedge, BackOff: true, Widen: hurried}
-			if err := g.gather(ctx, id, 2*callTimeout, others); err != nil {
-				return nil, shortage{err, g.seats.Len()}
-			}
-		}
-		return nil, g.keep(id)
+		columns, err := remote.At(n.Network, from).Columns(ctx, gap.Batch)
+		return func() fetch.Outcome { return g.take(from, columns) }, err
 	})
-	return err
+	if found := g.release(); err != nil {
+		return shortage{err, found}
+	}
+	return nil
 }
 
 // A gathering holds the checked columns of one batch, on the way to a seat's own.
 type gathering struct {
 	node     *node
+	id       batch.ID
 	manifest *batch.Manifest
 	seat     int
-	hedge    time.Duration // a source that takes about this long is thought mute
-	columns  []batch.Column
-	seats    quorum.Seats
+
+	mu      sync.Mutex
+	columns []batch.Column // of distinct seats
 }
 
-// gather runs a search for at most limit. A search that widens is one for which a vote waits, and
-// there the limit applies to each call instead. So it ends only when every source has been
-// asked, and liars cannot make it begin again before it reaches an honest holder.
-func (g *gathering) gather(ctx context.Context, id batch.ID, limit time.Duration, search follow.Search) error {
-	if !search.Widen {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, limit)
-		defer cancel()
+func (g *gathering) held() bool {
+	_, held := g.node.store.Has(g.id)
+	return held
+}
+
+// release lets go of the columns, which late requests would otherwise keep alive, and counts them.
+func (g *gathering) release() (found int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	found, g.columns = len(g.columns), nil
+	return found
+}
+
+// take checks an answer, and stores the seat's column once there is enough for that.
+func (g *gathering) take(from committee.Node, columns []batch.Column) fetch.Outcome {
+	if g.held() {
+		return fetch.Last
 	}
-	return follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) ([]batch.Column, error) {
-		if search.Widen {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, limit)
-			defer cancel()
-		}
-		// One that keeps silent would cost every batch a wait, and gaps would open faster than they close.
-		defer time.AfterFunc(g.hedge*4/5, func() { g.node.mute(from.Addr.Key) }).Stop()
-		began := time.Now()
-		columns, err := from.Columns(ctx, id)
-		if err == nil {
-			g.node.served(from.Addr.Key, time.Since(began))
-		}
-		return columns, errors.Join(err, g.check(from.Addr.Key, columns))
-	}, func(_ remote.Node, columns []batch.Column, err error) (useful, enough bool) {
-		return err == nil && g.add(columns), g.enough()
-	})
-}
-
-func (g *gathering) check(from sign.PublicKey, columns []batch.Column) error {
 	for i := range columns {
 		if err := g.manifest.CheckColumn(g.node.now().Ledger, &columns[i]); err != nil {
-			return g.node.blame(from, "column", err)
+			return g.node.refuse(from, "column", err)
 		}
 	}
-	return nil
-}
-
-func (g *gathering) add(checked []batch.Column) (useful bool) {
-	for _, column := range checked {
-		if !g.seats.Has(column.Seat) {
-			g.seats.Add(column.Seat)
-			g.columns, useful = append(g.columns, column), true
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	had := len(g.columns)
+	for _, column := range columns {
+		if g.index(column.Seat) < 0 {
+			g.columns = append(g.columns, column)
 		}
 	}
-	return useful
+	switch {
+	case g.held():
+		return fetch.Last
+	case g.index(g.seat) >= 0 || len(g.columns) >= g.manifest.Size().Threshold():
+		_ = g.node.must(g.keep(), "keeping a column")
+		return fetch.Whole
+	case len(g.columns) > had:
+		return fetch.Part
+	}
+	return fetch.Failed
 }
 
-func (g *gathering) enough() bool {
-	return g.seats.Has(g.seat) || g.seats.Len() >= g.manifest.Size().Threshold()
+func (g *gathering) index(seat int) int {
+	return slices.IndexFunc(g.columns, func(c batch.Column) bool { return c.Seat == seat })
 }
 
-func (g *gathering) keep(id batch.ID) error {
+func (g *gathering) keep() error {
 	n := g.node
-	if own := slices.IndexFunc(g.columns, func(c batch.Column) bool { return c.Seat == g.seat }); own >= 0 {
+	if own := g.index(g.seat); own >= 0 {
 		n.metrics.fetched.WithLabelValues("column").Inc()
-		return n.keepColumns(id, g.columns[own:own+1])
+		return n.keepColumns(g.id, g.columns[own:own+1])
 	}
 	keep, err := batch.Repair(n.now().Ledger, g.manifest, g.seat, g.columns)
 	if err != nil {
 		return err
 	}
 	if len(keep) > 1 {
-		n.blame(g.manifest.Gateway, "column root", code.BadBatch.Errorf("batch %v has a forged root for seat %d", id, g.seat))
+		n.blame(g.manifest.Gateway, "column root", code.BadBatch.Errorf("batch %v has a forged root for seat %d", g.id, g.seat))
 	}
 	n.metrics.fetched.WithLabelValues("repair").Inc()
-	return n.keepColumns(id, keep)
+	return n.keepColumns(g.id, keep)
 }

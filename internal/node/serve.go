@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -162,7 +163,7 @@ func (n *node) blocks(ctx context.Context, from peer.Caller, r *remote.BlocksReq
 	reply.Tip = v.Tip.Height
 	// Whatever the budget, a block comes with its attachments, or each would cost a call.
 	room, budget := remote.ReplyBudget, int(min(cmp.Or(r.Budget, remote.ReplyBudget), remote.ReplyBudget))
-	for ; height <= v.Tip.Height && remote.ReplyBudget-room < budget && len(reply.Blocks) < remote.MaxBlocks; height++ {
+	for ; height <= v.Tip.Height && remote.ReplyBudget-room < budget && len(reply.Blocks) < cmp.Or(r.Limit, remote.MaxBlocks); height++ {
 		b, err := n.block(height)
 		if err != nil && len(reply.Blocks) == 0 {
 			return nil, err
@@ -216,16 +217,24 @@ func (n *node) attach(reply *remote.BlocksReply, id batch.ID, withColumn bool) i
 		return 0
 	}
 	a := remote.Attachment{Batch: id, Manifest: *m}
-	size := len(m.Commitments) + 3<<10
 	if withColumn {
 		if columns, _ := n.store.Columns(id); len(columns) == 1 {
 			a.Columns = columns
-			size += len(columns[0].Pieces)
 		}
 	}
 	reply.Batches = append(reply.Batches, a)
+	return attachmentWeight(&a)
+}
+
+func attachmentWeight(a *remote.Attachment) int {
+	size := manifestWeight(a.Manifest.Count)
+	for _, column := range a.Columns {
+		size += len(column.Pieces)
+	}
 	return size
 }
+
+func manifestWeight(trades int) int { return trades*share.CommitmentSize + 3<<10 }
 
 var errNotHeld = code.Unavailable.Errorf("this node does not hold that")
 

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -36,11 +37,15 @@ func (n meddler) Call(ctx context.Context, to peer.Addr, m peer.Method, data []b
 }
 
 // On a slow link, a round trip for each block's manifests takes longer than the next block.
-func TestAVotingDealerGetsManifestsWithTheBlocksThatItMissed(t *testing.T) {
+// Here no manifest comes until those of several blocks are asked for at once.
+func TestAVotingDealerFetchesTheManifestsOfMissedBlocksTogether(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	victim := c.Nodes()[0]
 	var cut atomic.Bool
-	var fetches atomic.Int32
+	const blocks = 10
+	var open atomic.Int32
+	together := make(chan struct{})
+	release := sync.OnceFunc(func() { close(together) })
 	cutOff := func(_ context.Context, m peer.Method, _ sign.PublicKey) error {
 		if cut.Load() || m == remote.Deliver || m == remote.Certify {
 			return code.Unavailable
@@ -53,21 +58,26 @@ func TestAVotingDealerGetsManifestsWithTheBlocksThatItMissed(t *testing.T) {
 		}
 		return meddler{n, cutOff, func(ctx context.Context, m peer.Method, to sign.PublicKey) error {
 			if m == remote.Manifest && !cut.Load() {
-				fetches.Add(1)
+				defer open.Add(-1)
+				if open.Add(1) >= blocks/2 {
+					release()
+				}
+				select {
+				case <-together:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
 			}
 			return cutOff(ctx, m, to)
 		}}
 	}
 	c.up()
 	cut.Store(true)
-	const blocks = 10
 	for range blocks {
 		c.save(1)
 	}
 	cut.Store(false)
-	if c.whole(victim); fetches.Load() >= blocks/2 {
-		t.Errorf("%d manifests were fetched one by one", fetches.Load())
-	}
+	c.whole(victim)
 }
 
 func TestAMuteMateIsNotAskedForEveryColumn(t *testing.T) {

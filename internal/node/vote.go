@@ -214,7 +214,7 @@ func (t *term) Check(ctx context.Context, height uint64, proposer int, header, b
 		}
 	}
 	// The search has no deadline of its own, because only the engine's grows until it is long enough.
-	manifests, err := t.node.manifests(ctx, t.scope.Epoch, b.Body.Entries, deliveryWait, t.dealers[proposer])
+	manifests, err := t.node.manifests(ctx, t.liveWant(proposer), t.scope.Epoch, b.Body.Entries, deliveryWait)
 	if err != nil {
 		return err
 	}
@@ -246,7 +246,7 @@ func (t *term) Commit(d order.Decided, proposer int) error {
 	after := t.stateAfter(d.Header)
 	// A quorum may have decided a block whose batches never reached this dealer.
 	for after == nil && n.now().Tip.Height < d.Height {
-		if _, err := n.manifests(t.ctx, t.scope.Epoch, b.Body.Entries, 0, t.dealers[proposer]); err == nil {
+		if _, err := n.manifests(t.ctx, t.liveWant(proposer), t.scope.Epoch, b.Body.Entries, 0); err == nil {
 			break
 		}
 		if !follow.Sleep(t.ctx, retryPause) {

@@ -27,6 +27,7 @@ type BlocksRequest struct {
 	Height   uint64 // start here,
 	Position uint64 // or else at the block that holds this position, or at the next to come
 	Budget   uint64 // with Height: the reply may end after so many bytes, and not only after ReplyBudget
+	Limit    int    // the most blocks to send, or zero for MaxBlocks
 	WaitMs   int    // how long to wait if there is none yet
 
 	// Version is the highest version of the protocol that the asker supports, which Node fills in.
@@ -165,6 +166,7 @@ func (r *BlocksRequest) Code(c *wire.Codec) {
 	} else {
 		c.U64(&r.Budget)
 	}
+	c.Int(&r.Limit, MaxBlocks)
 	c.Int(&r.WaitMs, MaxWaitMs)
 	c.U32(&r.Version)
 	c.Bool(&r.Manifests)

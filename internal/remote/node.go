@@ -163,7 +163,7 @@ func (n Node) Committee(ctx context.Context, epoch uint64) ([]byte, error) {
 
 // Manifest returns the manifest of a batch, checked against its ID.
 func (n Node) Manifest(ctx context.Context, scope share.Scope, id batch.ID) (*batch.Manifest, error) {
-	m, err := call[batch.Manifest](ctx, n, Manifest, id[:])
+	m, err := n.UncheckedManifest(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +171,11 @@ func (n Node) Manifest(ctx context.Context, scope share.Scope, id batch.ID) (*ba
 		return nil, err
 	}
 	return m, nil
+}
+
+// UncheckedManifest is Manifest for a caller that calls CheckManifest itself.
+func (n Node) UncheckedManifest(ctx context.Context, id batch.ID) (*batch.Manifest, error) {
+	return call[batch.Manifest](ctx, n, Manifest, id[:])
 }
 
 // CheckManifest reports whether m is the manifest of the batch with this ID.
@@ -183,20 +188,17 @@ func CheckManifest(scope share.Scope, id batch.ID, m *batch.Manifest) error {
 
 // Columns returns the unchecked columns that the node holds of a batch.
 func (n Node) Columns(ctx context.Context, id batch.ID) ([]batch.Column, error) {
-	return n.columns(ctx, Columns, id)
-}
-
-// Repair is Columns for a pool mate, which rebuilds what it lacks.
-func (n Node) Repair(ctx context.Context, id batch.ID) ([]batch.Column, error) {
-	return n.columns(ctx, Repair, id)
-}
-
-func (n Node) columns(ctx context.Context, m peer.Method, id batch.ID) ([]batch.Column, error) {
-	list, err := call[ColumnList](ctx, n, m, id[:])
+	list, err := call[ColumnList](ctx, n, Columns, id[:])
 	if err != nil {
 		return nil, err
 	}
 	return *list, nil
+}
+
+// Repair returns once a pool mate holds its column of a batch, which it may have to rebuild first.
+func (n Node) Repair(ctx context.Context, id batch.ID) error {
+	_, err := n.Network.Call(ctx, n.Addr, Repair, id[:])
+	return err
 }
 
 func call[T any, P wire.Pointer[T]](ctx context.Context, n Node, m peer.Method, request []byte) (*T, error) {

@@ -68,6 +68,18 @@ func (s *Seal) BlockID(header []byte) BlockID {
 
 // Verify checks that a quorum of chain's keys decided header at height.
 func (s *Seal) Verify(chain Chain, height uint64, header []byte) error {
+	batch := sign.NewBatch(len(s.Signatures))
+	if err := s.AddTo(batch, chain, height, header); err != nil {
+		return err
+	}
+	if ok, _ := batch.Verify(); !ok {
+		return code.BadBlock.Errorf("the seal of block %d has a bad signature", height)
+	}
+	return nil
+}
+
+// AddTo is Verify, but leaves the check of the signatures to a batch.
+func (s *Seal) AddTo(batch *sign.Batch, chain Chain, height uint64, header []byte) error {
 	n := chain.Size()
 	switch {
 	case !n.Valid():
@@ -80,14 +92,10 @@ func (s *Seal) Verify(chain Chain, height uint64, header []byte) error {
 		return code.BadBlock.Errorf("block %d has %d signatures and needs %d", height, s.Seats.Len(), n.Quorum())
 	}
 	vote := chain.VoteBytes(Precommit, height, s.Round, s.BlockID(header))
-	batch := sign.NewBatch(len(s.Signatures))
 	next := 0
 	for seat := range s.Seats.Each() {
 		batch.Add(chain.Keys[seat], vote, s.Signatures[next])
 		next++
-	}
-	if ok, _ := batch.Verify(); !ok {
-		return code.BadBlock.Errorf("the seal of block %d has a bad signature", height)
 	}
 	return nil
 }

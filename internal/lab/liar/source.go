@@ -32,7 +32,7 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(f.honest, r, func(b *ledger.Block) bool { b.Header.TimeMs++; return true })
 	case remote.Manifest:
 		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
-	case remote.Columns, remote.Repair:
+	case remote.Columns:
 		return edit(f.honest, r, func(l *remote.ColumnList) bool { return len(*l) > 0 && flip((*l)[0].Pieces) })
 	case remote.Committee:
 		proven, err := r.truth()

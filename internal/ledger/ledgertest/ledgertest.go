@@ -36,6 +36,7 @@ type Ledger struct {
 	files        map[sign.PublicKey]*files
 	leaps        []*leap
 	saved        index
+	batches      map[batch.ID]*batch.Batch
 	nowMs        uint64
 }
 
@@ -200,5 +201,16 @@ func (l *Ledger) Offer(spoiled batch.Bitmap, drafts ...*share.Draft) ledger.Offe
 		cert.Acks = append(cert.Acks, batch.NewAck(scope, b.ID, seat, refused, l.Keys(seat).Signing))
 	}
 	l.Manifests[b.ID] = b.Manifest
+	if l.batches == nil {
+		l.batches = make(map[batch.ID]*batch.Batch)
+	}
+	l.batches[b.ID] = b
 	return ledger.Offer{Certificate: cert, Manifest: b.Manifest}
+}
+
+// Column returns a seat's column of a batch that Offer has made.
+func (l *Ledger) Column(id batch.ID, seat int) batch.Column {
+	var d batch.Delivery
+	l.check(wire.Unmarshal(l.batches[id].Delivery(seat), &d))
+	return d.Column
 }

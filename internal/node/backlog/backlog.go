@@ -21,7 +21,7 @@ const (
 	StuckAfter = 10 * time.Second
 
 	longestPause = 10 * time.Minute
-	hurriedPause = time.Second
+	neededPause  = time.Second
 	// capacity bounds the memory. A gap beyond it is tried in every sweep, and is not reported.
 	capacity = 1 << 16
 )
@@ -42,7 +42,7 @@ type attempts struct {
 func (a *attempts) stuck() bool { return a.last.Sub(a.first) >= StuckAfter }
 
 // Due notes that a gap is still open, and reports whether to try it now.
-func (b *Backlog) Due(now time.Time, gap store.Gap, hurried bool) bool {
+func (b *Backlog) Due(now time.Time, gap store.Gap, voteWaits bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	a := b.failing[gap]
@@ -51,8 +51,8 @@ func (b *Backlog) Due(now time.Time, gap store.Gap, hurried bool) bool {
 	}
 	a.seen = true
 	pause := min(a.last.Sub(a.first)/8, longestPause)
-	if hurried {
-		pause = min(pause, hurriedPause)
+	if voteWaits {
+		pause = min(pause, neededPause)
 	}
 	return a.woken || now.Sub(a.last) >= pause
 }

@@ -7,11 +7,13 @@
 //
 //   - The survey asks every dealer for its height, once. The node may vote when a
 //     quorum, itself included, has told it a height that it has since reached.
-//   - The chase pulls from nodes that claim to be ahead, in random turns.
-//   - The watch has a node that does not vote wait on one source for each next block.
-//   - The audit asks a second opinion each second, and shuns a source that holds back.
+//   - The chase pulls bare blocks from a node that claims to be ahead, and if the reply is full,
+//     several ranges at once from any dealers (ranges.go). Their manifests are fetched by hash.
+//   - The watch has a node that does not vote follow the tip, with manifests and columns.
+//   - The audit asks a second opinion, and shuns a source that holds blocks back.
 //
-// The rules say when and whom. How much a pull asks for is decided in budget.go.
+// The rules say when to pull, and who may be asked. Package fetch chooses among those,
+// sets the size of a reply, and replaces a source that is late.
 //
 // A claim counts towards the survey's quorum only under the seat's voting key. Under any
 // other key it is a reason to pull and no more: a node that is far behind knows no key
@@ -35,6 +37,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -48,13 +51,20 @@ const (
 	loneliness  = 3 * time.Second // without a quorum, before f+1 will do for answering
 	auditEvery  = time.Second
 	hintLife    = time.Second
-	hintTurn    = 300 * time.Millisecond
 	shunFor     = 5 * time.Second
+
+	// A standby follows the tip in steps, because a reply costs a wake-up and a sync whatever
+	// it holds. A step is shorter than maxStep if it would otherwise bring over stepBytes.
+	maxStep   = time.Second
+	stepBytes = 1 << 20
 )
 
 // A View is what the node knows at one moment.
 type View struct {
 	Height    uint64
+	Fetched   uint64 // the last block that has been checked, which may still wait for its manifests or the disk
+	Size      int    // how many bytes the fetcher would have one pull ask for
+	Full      bool   // so many blocks wait that no more should be pulled
 	Committee *committee.Committee
 	Pools     [][]committee.Node
 	Seat      int  // of the node's pool, or -1 until the ledger lists it
@@ -65,34 +75,43 @@ type View struct {
 	// Unsure says that it may have, so the survey does not count the node itself.
 	Behind, Unsure bool
 
-	// Outgoing is the last committee, if its dealers are to be asked too. The pools
-	// may no longer list them.
-	Outgoing *committee.Committee
-	// Shuffled has [Planner.Sources] take the seats in a fresh random order, so that
-	// liars cannot place themselves where every search meets them.
-	Shuffled bool
+	// Eager says that the node should not follow in steps, as during a handover.
+	Eager bool
 }
 
-// A Pull asks a node for the blocks that follow the tip. The driver adds those
-// that prove themselves, and within a bounded time calls [Planner.Pulled].
+// A Pull asks for the blocks after View.Fetched. The driver hands its want to the fetcher,
+// reports each reply to [Planner.Replied], even a late one, and then calls [Planner.Ended].
 type Pull struct {
-	From   committee.Node
-	Wait   time.Duration // how long the node may wait for a block, if it has none
-	Budget int           // in bytes: the reply ends with the block that uses it up
+	fetch.Want
 
-	id       uint64
-	quickest time.Duration // of the replies in this run of pulls
+	// Count, unless it is zero, confines the pull to so many blocks from Want.Height on. Those that
+	// come before the node can check them are kept until it can, at most MaxRanges replies of them.
+	Count int
+	kind  pullKind
 }
 
-// An Outcome is how a Pull ended.
-type Outcome int
+type pullKind int
 
 const (
-	Failed    Outcome = iota // there was no answer, or a false one
-	Drained                  // it brought nothing new, or all that the node has
-	Overtaken                // another moved the tip first, but the node says that it has more
-	More                     // it moved the tip, and the node says that it has more
+	hinted pullKind = iota
+	ranged
+	audited
+	watching
 )
+
+// Attached reports whether the pull asks for manifests and columns too.
+func (p Pull) Attached() bool { return p.kind == watching }
+
+// A Reply describes an answer to a pull whose blocks have passed their checks, or are early.
+type Reply struct {
+	Took        time.Duration
+	Blocks      int
+	Bytes       int
+	Full        bool   // it is as large as was asked for
+	Early       bool   // its blocks could not be checked yet
+	Tip         uint64 // the sender's height, by its own word
+	ClaimsAhead bool   // that is beyond the reply
+}
 
 // A Question asks a dealer for its height. Within [QuestionTimeout] the driver
 // calls [Planner.Answered].
@@ -116,31 +135,25 @@ type Output struct {
 }
 
 // A Planner makes the decisions of one node, from its start until it stops. Step
-// it after any change to the view, and after Hint, Pulled or Answered. It is not
+// it after any change to the view, and after Hint, Replied, Ended or Answered. It is not
 // safe for concurrent use.
 type Planner struct {
 	self   sign.PublicKey
 	random *rand.Rand
 	out    Output
-	pulls  uint64 // how many were asked for
 
-	shunned, mute grudges
-	narrow        narrowness
-	delays        map[sign.PublicKey]delay
+	shunned grudges
 
 	survey survey
 	chase  chase
+	ranges ranges
 	watch  watch
 	audit  audit
 }
 
 // New returns the planner of a node that has just started.
 func New(self sign.PublicKey, random *rand.Rand, now time.Time) *Planner {
-	return &Planner{
-		self: self, random: random, shunned: grudges{}, mute: grudges{}, delays: make(map[sign.PublicKey]delay),
-		narrow: narrowness{late: grudges{}},
-		survey: survey{began: now, heights: make(map[Question]uint64)},
-	}
+	return &Planner{self: self, random: random, shunned: grudges{}, survey: survey{began: now, heights: make(map[Question]uint64)}}
 }
 
 // Step applies each rule.
@@ -152,6 +165,7 @@ func (p *Planner) Step(now time.Time, v View) Output {
 	if p.out.MayVote {
 		p.stepAudit(now, v)
 	}
+	p.stepRanges(now, v)
 	p.stepChase(now, v)
 	p.stepWatch(now, v)
 	out := p.out
@@ -159,25 +173,41 @@ func (p *Planner) Step(now time.Time, v View) Output {
 	return out
 }
 
-// Pulled reports the end of a pull, how long its reply was waited for, and the
-// height that the node now has.
-func (p *Planner) Pulled(now time.Time, pull Pull, outcome Outcome, took time.Duration, height uint64) {
-	next := pull
-	if p.narrow.pulled(now, pull, outcome, took); p.narrow.holds(now) {
-		next = pull.next(took)
-	} else {
-		next.Budget = FullBudget
+// Replied reports an answer to a pull, and returns what the fetcher should make of it.
+func (p *Planner) Replied(now time.Time, pull Pull, from committee.Node, r Reply) fetch.Outcome {
+	switch {
+	case r.ClaimsAhead && !r.Full:
+		return fetch.Short
+	case r.Blocks == 0 && (pull.kind == ranged || r.Took < pull.Wait/2):
+		return fetch.Failed
 	}
-	// A liar that drips blocks could overtake every small reply, so those go on while they grow.
-	if outcome == Overtaken {
-		if outcome = Drained; took < brisk && next.Budget > pull.Budget {
-			outcome = More
+	switch {
+	case pull.kind == watching:
+		p.watch.replied(r)
+		if r.ClaimsAhead { // a hint would only fetch the same blocks again
+			p.chase.next = now.Add(hintLife)
 		}
+	case pull.kind == ranged || r.ClaimsAhead:
+		p.ranges.replied(pull, from, r)
 	}
-	if pull.id == p.watch.pull {
-		p.watched(now, next, outcome, height)
-	} else {
-		p.drained(now, next, outcome, height)
+	if pull.kind == hinted {
+		delete(p.shunned, from.Key)
+	}
+	if r.ClaimsAhead {
+		return fetch.Whole
+	}
+	return fetch.Last
+}
+
+// Ended reports that the fetcher is done with a pull, and whether any reply met it.
+func (p *Planner) Ended(now time.Time, pull Pull, met bool) {
+	switch pull.kind {
+	case watching:
+		p.watch.open = false
+	case hinted:
+		p.chase.open, p.chase.next = false, now.Add(retryPause)
+	case ranged:
+		p.ranges.ended(pull, met)
 	}
 }
 
@@ -187,7 +217,7 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 		claimed = 0
 	}
 	if q.audit {
-		p.audit.phase, p.audit.until, p.audit.claimed = resting, now.Add(auditEvery), claimed
+		p.audit.phase, p.audit.until, p.audit.claimed = resting, now.Add(auditEvery+p.watch.step), claimed
 		return
 	}
 	if p.survey.open--; ok {
@@ -195,12 +225,18 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 	}
 }
 
-func (p *Planner) begin(pull Pull) (id uint64) {
-	p.pulls++
-	pull.id = p.pulls
-	p.out.Pulls = append(p.out.Pulls, pull)
-	return p.pulls
+func (p *Planner) pull(kind pullKind, want fetch.Want) {
+	want.Priority, want.Brief = fetch.Blocks, true
+	p.out.Pulls = append(p.out.Pulls, Pull{Want: want, kind: kind})
 }
+
+// grudges holds until when each node's hints are ignored, and it is not preferred as a source.
+type grudges map[sign.PublicKey]time.Time
+
+func (g grudges) has(now time.Time, key sign.PublicKey) bool { return now.Before(g[key]) }
+
+// Shun notes that a node of the ledger failed this one, or lied to it.
+func (p *Planner) Shun(now time.Time, key sign.PublicKey) { p.shunned[key] = now.Add(shunFor) }
 
 // due reports whether a time has come, and otherwise asks to be stepped then.
 func (p *Planner) due(now, at time.Time) bool {

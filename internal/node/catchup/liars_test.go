@@ -26,13 +26,13 @@ func (laggard) claim(*world) (uint64, bool) { return 0, true }
 
 func (laggard) serve(_ *world, _ uint64, _ time.Duration, reply func(uint64, bool)) { reply(0, true) }
 
-// A dripper sends one true block at a time, just before the pull would fail.
+// A dripper sends one true block at a time, and each after seconds.
 type dripper struct{}
 
 func (dripper) claim(w *world) (uint64, bool) { return w.sealed + 1, true }
 
 func (dripper) serve(w *world, had uint64, _ time.Duration, reply func(uint64, bool)) {
-	w.after(pullTimeout*9/10, func() { reply(min(had+1, w.sealed), true) })
+	w.after(dripDelay, func() { reply(min(had+1, w.sealed), true) })
 }
 
 // A withholder looks like the source on an idle ledger: it waits, and sends nothing.

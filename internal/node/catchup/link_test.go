@@ -1,17 +1,19 @@
 package catchup_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
-
-	"tidewater.example/sealed/internal/node/catchup"
 )
 
 // A link is shared evenly by the replies on it, even those that nobody waits for now.
 type link struct {
-	rate    float64 // blocks a second
-	replies []*transfer
+	rate     float64 // bytes a second
+	received int
+	replies  []*transfer
+	since    time.Time // when the replies were last brought up to date
+	changes  int
 }
 
 type transfer struct {
@@ -19,30 +21,40 @@ type transfer struct {
 	arrive func()
 }
 
-func (l *link) carry(w *world, blocks uint64, arrive func()) {
-	if l == nil || blocks == 0 {
+// blocksPerSecond returns a link that carries so many of the blocks that behind makes.
+func blocksPerSecond(rate float64) *link { return &link{rate: rate * (64 << 10)} }
+
+func (l *link) carry(w *world, bytes int, arrive func()) {
+	if l == nil || bytes == 0 {
 		arrive()
 		return
 	}
-	if l.replies = append(l.replies, &transfer{float64(blocks), arrive}); len(l.replies) == 1 {
-		l.tick(w)
-	}
+	l.advance(w)
+	l.replies = append(l.replies, &transfer{float64(bytes), func() { l.received += bytes; arrive() }})
+	l.advance(w)
 }
 
-func (l *link) tick(w *world) {
-	const tick = 50 * time.Millisecond
-	w.after(tick, func() {
-		share := l.rate * tick.Seconds() / float64(len(l.replies))
-		l.replies = slices.DeleteFunc(l.replies, func(t *transfer) bool {
-			if t.left -= share; t.left <= 0 {
-				w.after(0, t.arrive)
-			}
-			return t.left <= 0
-		})
-		if len(l.replies) > 0 {
-			l.tick(w)
+// advance hands over the replies that are through, and is called again when the next will be.
+func (l *link) advance(w *world) {
+	share, least := l.rate*w.now.Sub(l.since).Seconds()/float64(len(l.replies)), math.Inf(1)
+	l.replies = slices.DeleteFunc(l.replies, func(t *transfer) bool {
+		t.left -= share
+		if t.left < 1 {
+			w.after(0, t.arrive)
+			return true
 		}
+		least = min(least, t.left)
+		return false
 	})
+	l.since = w.now
+	l.changes++
+	if change := l.changes; len(l.replies) > 0 {
+		w.after(time.Duration(least*float64(len(l.replies))/l.rate*1e9), func() {
+			if l.changes == change {
+				l.advance(w)
+			}
+		})
+	}
 }
 
 // A staller claims to be ahead, and never answers a pull.
@@ -79,7 +91,7 @@ func TestANodeOnASlowLinkCatchesUp(t *testing.T) {
 			for _, liar := range append([]liar{nil, staller{}}, liars...) {
 				for seed := range uint64(8) {
 					w, n := behind(t, liar, seed)
-					n.link, w.idle = &link{rate: c.rate}, c.idle
+					n.link, w.idle = blocksPerSecond(c.rate), c.idle
 					if !w.until(2*time.Minute, func() bool { return n.life.votes && n.tip+3 >= w.sealed }) {
 						w.failf("beside %T, %s is at %d of %d", liar, n.Name, n.tip, w.sealed)
 					}
@@ -94,7 +106,7 @@ func TestASlowSpellLeavesLiarsNoHoldOnADealer(t *testing.T) {
 	for _, liar := range []liar{staller{}, dripper{}} {
 		for seed := range uint64(20) {
 			w, n := behind(t, liar, 2*seed)
-			n.link = &link{rate: 2}
+			n.link = blocksPerSecond(2)
 			w.run(40 * time.Second)
 			n.link = nil
 			if !w.until(5*time.Second, func() bool { return n.life.votes && n.tip+3 >= w.sealed }) {
@@ -102,72 +114,6 @@ func TestASlowSpellLeavesLiarsNoHoldOnADealer(t *testing.T) {
 			}
 		}
 	}
-}
-
-// rivalBudgets has f+1 dealers time out, and returns what another is asked for, as long as it is asked.
-func rivalBudgets(t *testing.T, outcome catchup.Outcome, took func(budget int) time.Duration) (budgets []int) {
-	w := newWorld(t, 4, 0, 0)
-	p, view := catchup.New(w.nodes[0].Key, w.random, w.now), catchup.View{Committee: &w.committee, Pools: w.pools, Dealer: true}
-	now := w.now
-	for i, dealer := range w.nodes[1:3] {
-		p.Hint(now, dealer.Node)
-		pull := p.Step(now, view).Pulls[0]
-		if pull.Budget != catchup.FullBudget {
-			t.Errorf("after %d timeouts a pull asks for %d bytes", i, pull.Budget)
-		}
-		p.Pulled(now.Add(pullTimeout), pull, catchup.Failed, pullTimeout, 0)
-		now = now.Add(2 * pullTimeout)
-	}
-	p.Hint(now, w.nodes[3].Node)
-	for range 8 {
-		for _, pull := range p.Step(now, view).Pulls {
-			budgets = append(budgets, pull.Budget>>10)
-			p.Pulled(now, pull, outcome, took(pull.Budget), 0)
-		}
-	}
-	return budgets
-}
-
-func TestARivalEarnsItsBudget(t *testing.T) {
-	always := func(d time.Duration) func(int) time.Duration { return func(int) time.Duration { return d } }
-	narrow := func(budget int) time.Duration { return time.Duration(budget) * 4 * time.Microsecond }
-	for _, c := range []struct {
-		name    string
-		outcome catchup.Outcome
-		took    func(int) time.Duration
-		want    []int // in KB
-	}{
-		{"near", catchup.More, always(time.Millisecond), []int{32, 2048, 2048, 2048, 2048, 2048, 2048, 2048}},
-		{"far", catchup.More, always(time.Second), []int{32, 64, 128, 256, 512, 1024, 2048, 2048}},
-		{"narrow", catchup.More, narrow, []int{32, 64, 64, 64, 64, 64, 64, 64}},
-		{"overtaken by a drip", catchup.Overtaken, always(30 * time.Millisecond), []int{32, 320, 2048}},
-		{"overtaken on a narrow link", catchup.Overtaken, narrow, []int{32, 64}},
-		{"overtaken on a full link", catchup.Overtaken, always(time.Second), []int{32}},
-	} {
-		if got := rivalBudgets(t, c.outcome, c.took); !slices.Equal(got, c.want) {
-			t.Errorf("%s: it was asked for %v KB, want %v", c.name, got, c.want)
-		}
-	}
-}
-
-func TestLiarsCannotRaiseTheLag(t *testing.T) {
-	w := newWorld(t, 7, 7, 0)
-	p, view := catchup.New(w.nodes[0].Key, w.random, w.now), catchup.View{Committee: &w.committee}
-	expect := func(when string, want time.Duration) {
-		if lag := p.Lag(w.now, view); lag != want {
-			t.Errorf("%s the lag is %v, want %v", when, lag, want)
-		}
-	}
-	for _, liar := range w.nodes[5:] {
-		p.Served(w.now, liar.Key, time.Hour)
-	}
-	expect("with f dealers and every standby late", 0)
-	p.Served(w.now, w.nodes[1].Key, time.Second)
-	expect("with one more", time.Second)
-	p.Served(w.now, w.nodes[1].Key, time.Millisecond)
-	expect("once that one is prompt", time.Millisecond)
-	w.now = w.now.Add(time.Minute)
-	expect("a minute later", 0)
 }
 
 // A trickler sends one true block at a time, more slowly than the ledger grows.
@@ -183,6 +129,20 @@ func TestNearLiarsCannotKeepAFarNodeBehind(t *testing.T) {
 	for seed := range uint64(40) {
 		w, n := behind(t, trickler{}, seed)
 		n.far = 600 * time.Millisecond
+		if !w.until(15*time.Second, func() bool { return n.life.votes && n.tip+10 >= w.sealed }) {
+			w.failf("%s is at %d of %d", n.Name, n.tip, w.sealed)
+		}
+	}
+}
+
+// What a node has learned on a slow link must not cost it much once the link has mended.
+func TestNearLiarsAfterASlowSpell(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(40); seed < 80; seed++ {
+		w, n := behind(t, trickler{}, seed)
+		n.link = blocksPerSecond(2)
+		w.run(30 * time.Second)
+		n.link, n.far = nil, 600*time.Millisecond
 		if !w.until(15*time.Second, func() bool { return n.life.votes && n.tip+10 >= w.sealed }) {
 			w.failf("%s is at %d of %d", n.Name, n.tip, w.sealed)
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // The survey goes in rounds. Each asks the dealers that have yet to tell their
@@ -85,13 +85,11 @@ func (p *Planner) hintAnyNode(now time.Time, v View) {
 	}
 }
 
-// The chase gives each hinted node a turn. A pull that is under way holds back
-// the next only that long, so a liar that stalls or drips blocks is overtaken.
+// The chase asks one hinted node at a time.
 type chase struct {
-	hints  []hint
-	pull   uint64    // whose turn it is, or 0
-	height uint64    // when the turn began
-	until  time.Time // the end of the turn, or of the pause after it
+	hints []hint
+	open  bool
+	next  time.Time
 }
 
 type hint struct {
@@ -110,72 +108,63 @@ func (p *Planner) Hint(now time.Time, ahead committee.Node) {
 
 func (p *Planner) stepChase(now time.Time, v View) {
 	c := &p.chase
-	if c.pull != 0 && p.due(now, c.until) {
-		if c.pull = 0; v.Height > c.height {
-			c.until = now.Add(hintTurn)
+	if c.open || v.Full {
+		return
+	}
+	if p.ranges.active(v) { // the hints are kept, in case a liar ends that too soon
+		for i := range c.hints {
+			c.hints[i].until = now.Add(hintLife)
 		}
+		return
 	}
 	c.hints = slices.DeleteFunc(c.hints, func(h hint) bool { return now.After(h.until) })
-	if c.pull != 0 || len(c.hints) == 0 || !p.due(now, c.until) {
+	if len(c.hints) == 0 || !p.due(now, c.next) {
 		return
 	}
 	i := p.random.IntN(len(c.hints))
-	c.pull, c.height, c.until = p.drain(now, v, c.hints[i].ahead), v.Height, now.Add(hintTurn)
-	c.hints = slices.Delete(c.hints, i, i+1)
-	p.due(now, c.until)
+	ahead := c.hints[i].ahead
+	c.hints, c.open = slices.Delete(c.hints, i, i+1), true
+	p.Shun(now, ahead.Key) // until it replies
+	p.pull(hinted, fetch.Want{Sources: [][]committee.Node{{ahead}}})
 }
 
-// drain pulls from a node for as long as it is the one that moves the tip. The
-// node is shunned until it has given all that it has.
-func (p *Planner) drain(now time.Time, v View, from committee.Node) (id uint64) {
-	p.Shun(now, from.Key)
-	return p.begin(Pull{From: from, Budget: p.narrow.opening(now, v)})
-}
-
-func (p *Planner) drained(now time.Time, pull Pull, outcome Outcome, height uint64) {
-	switch outcome {
-	case More:
-		p.out.Pulls = append(p.out.Pulls, pull)
-		return
-	case Drained:
-		delete(p.shunned, pull.From.Key)
-	}
-	if c := &p.chase; c.pull == pull.id {
-		if c.pull, c.until = 0, now; height == c.height {
-			c.until = now.Add(retryPause)
-		}
-	}
-}
-
-// The watch keeps one pull waiting at the node's source.
+// The watch keeps one pull open, or waits out a step.
 type watch struct {
-	pull   uint64 // or 0
-	height uint64 // when it began
-	began  time.Time
-	next   time.Time
-	more   Pull // the next, if the last left more to fetch
+	open  bool
+	began time.Time     // when the last pull did
+	span  time.Duration // from the one before that
+	step  time.Duration // from began to the next pull
 }
 
 func (p *Planner) stepWatch(now time.Time, v View) {
-	if w := &p.watch; w.pull == 0 && p.out.MayAnswer && !v.Voting && p.due(now, w.next) {
-		pull := Pull{From: p.source(now, v), Wait: pollWait, Budget: p.narrow.opening(now, v)}
-		if w.more.id != 0 && w.more.From.Key == pull.From.Key {
-			pull = w.more
-		}
-		w.pull, w.height, w.began = p.begin(pull), v.Height, now
+	w := &p.watch
+	if v.Eager || v.Dealer {
+		w.step = min(w.step, retryPause/4)
+	}
+	if w.open || !p.out.MayAnswer || v.Voting || v.Full || p.ranges.active(v) || !p.due(now, w.began.Add(w.step)) {
+		return
+	}
+	w.open, w.began, w.span, w.step = true, now, min(now.Sub(w.began), maxStep), retryPause
+	want := fetch.Want{Wait: pollWait, Sources: [][]committee.Node{v.Committee.Nodes()}}
+	if dealer := ownDealer(v); dealer != nil && !p.shunned.has(now, dealer.Key) {
+		want.Preferred = []committee.Node{*dealer}
+	}
+	p.pull(watching, want)
+}
+
+func (w *watch) replied(r Reply) {
+	w.step = min(max(w.span, retryPause)*stepBytes/time.Duration(max(r.Bytes, 1)), maxStep)
+	if r.ClaimsAhead {
+		w.step = 0
 	}
 }
 
-func (p *Planner) watched(now time.Time, pull Pull, outcome Outcome, height uint64) {
-	w := &p.watch
-	if w.more = (Pull{}); outcome == More {
-		w.more = pull
+// ownDealer returns the dealer of a standby's seat, which sends the seat's columns with the blocks.
+func ownDealer(v View) *committee.Node {
+	if v.Seat < 0 || v.Dealer {
+		return nil
 	}
-	// A source that returns nothing without waiting would have the node spin.
-	if w.pull = 0; outcome == Failed || height == w.height && now.Sub(w.began) < pollWait/2 {
-		p.Shun(now, pull.From.Key)
-		w.next = now.Add(retryPause / 4)
-	}
+	return &v.Committee.Seats[v.Seat].Node
 }
 
 // The audit asks a witness for its height. If the node has not reached that a
@@ -187,7 +176,6 @@ type audit struct {
 	witness committee.Node
 	asked   int
 	claimed uint64
-	suspect sign.PublicKey // the source when proving began
 }
 
 type auditPhase int
@@ -203,15 +191,15 @@ func (p *Planner) stepAudit(now time.Time, v View) {
 	if a.phase == asking || a.phase == resting && !p.due(now, a.until) {
 		return
 	}
-	if a.phase == resting && a.claimed > v.Height {
-		a.phase, a.until, a.suspect = proving, now.Add(auditEvery), p.source(now, v).Key
-		p.drain(now, v, a.witness)
+	if a.phase == resting && a.claimed > v.Fetched && !p.ranges.active(v) && !v.Full {
+		a.phase, a.until = proving, now.Add(auditEvery)
+		p.pull(audited, fetch.Want{Sources: [][]committee.Node{{a.witness}}})
 	}
 	if a.phase == proving {
 		switch {
-		case v.Height >= a.claimed:
-			if !v.Voting {
-				p.Shun(now, a.suspect)
+		case v.Fetched >= a.claimed:
+			if dealer := ownDealer(v); dealer != nil {
+				p.Shun(now, dealer.Key)
 			}
 		case p.due(now, a.until):
 			a.claimed = 0

@@ -60,10 +60,10 @@ func TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes(t *testing.T) {
 			p.Answered(now, q, 0, false)
 		}
 		for _, pull := range out.Pulls {
-			if pull.From.Key == alive.Key {
+			if pull.Sources[0][0].Key == alive.Key {
 				return
 			}
-			p.Pulled(now, pull, Failed, 0, 0)
+			p.Ended(now, pull, false)
 		}
 	}
 	t.Error("the only node that is up was not asked within a minute")

@@ -1,20 +1,23 @@
 package catchup_test
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/quorum"
 )
 
 const (
 	blockEvery  = 200 * time.Millisecond
-	pullTimeout = 5 * time.Second // beyond the pull's wait
+	dripDelay   = 4500 * time.Millisecond
 	replyBlocks = 16
 )
 
@@ -35,6 +38,8 @@ type world struct {
 	sealed    uint64  // the highest block that a quorum has voted for
 
 	blockBytes int
+	contents   contents // what a block lists, if anything
+	steps      bool     // whether standbys follow in steps, and not block by block
 	loss       float64
 	delay      time.Duration // at most
 	liarsVote  bool
@@ -56,7 +61,10 @@ type node struct {
 
 // A life is one run of a node's process.
 type life struct {
-	planner       *catchup.Planner
+	planner   *catchup.Planner
+	scheduler *fetch.Scheduler
+	searches  map[*fetch.Search]search
+	intake
 	floor         uint64 // what was sealed when it began
 	answer, votes bool
 	next          time.Time
@@ -67,7 +75,7 @@ func newWorld(t *testing.T, size quorum.Size, standbys int, seed uint64) *world 
 	w := &world{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, uint64(size))), now: time.Unix(1, 0),
 		size: size, pools: make([][]committee.Node, size), delay: 20 * time.Millisecond, hints: true,
-		blockBytes: catchup.FullBudget / replyBlocks,
+		blockBytes: 2 << 20 / replyBlocks,
 	}
 	for i := range int(size) + standbys {
 		n := &node{seat: i % int(size), dealer: i < int(size)}
@@ -94,18 +102,23 @@ func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.ran
 
 // start starts a node, or crashes it and starts it again.
 func (w *world) start(n *node) {
-	n.life = &life{planner: catchup.New(n.Key, w.random, w.now), floor: w.sealed}
+	n.life = &life{
+		planner: catchup.New(n.Key, w.random, w.now), floor: w.sealed,
+		scheduler: fetch.NewScheduler(n.Key, w.random), searches: make(map[*fetch.Search]search),
+	}
+	n.life.scheduler.SetCommittee(w.now, &w.committee)
 	w.step(n)
 }
 
 // step is the driver, and checks what must always hold.
 func (w *world) step(n *node) {
 	l := n.life
-	if l == nil || n.liar != nil {
+	if l == nil || l == bystander || n.liar != nil {
 		return
 	}
 	out := l.planner.Step(w.now, catchup.View{
-		Height: n.tip, Committee: &w.committee, Pools: w.pools, Seat: n.seat, Dealer: n.dealer, Voting: n.dealer && l.votes,
+		Height: n.tip, Fetched: n.head(), Size: l.scheduler.Size(), Full: n.head()-n.tip > 4<<20/uint64(w.blockBytes), Eager: !w.steps,
+		Committee: &w.committee, Pools: w.pools, Seat: n.seat, Dealer: n.dealer, Voting: n.dealer && l.votes,
 	})
 	switch {
 	case out.MayVote && n.tip+1 < l.floor:
@@ -114,7 +127,7 @@ func (w *world) step(n *node) {
 		w.failf("%s took a permission back", n.Name)
 	case !out.Next.After(w.now):
 		w.failf("%s would spin", n.Name)
-	case l.calls > int(w.size)+32:
+	case l.calls > int(w.size)+32 && w.contents.batches == 0:
 		w.failf("%s has %d calls in flight", n.Name, l.calls)
 	}
 	l.answer, l.votes = out.MayAnswer, out.MayVote
@@ -123,6 +136,20 @@ func (w *world) step(n *node) {
 	}
 	for _, q := range out.Questions {
 		w.ask(n, q)
+	}
+	fetching := l.scheduler.Step(w.now)
+	for _, r := range fetching.Requests {
+		l.searches[r.Search].ask(r)
+	}
+	for _, s := range fetching.Exhausted {
+		l.finish(s, false)
+	}
+	if len(fetching.Exhausted) > 0 {
+		w.step(n)
+		return
+	}
+	if !fetching.Next.IsZero() && fetching.Next.Before(out.Next) {
+		out.Next = fetching.Next
 	}
 	if !l.next.After(w.now) || out.Next.Before(l.next) {
 		l.next = out.Next
@@ -133,6 +160,30 @@ func (w *world) step(n *node) {
 		})
 	}
 }
+
+// A search is what the driver knows of a want.
+type search struct {
+	ask   func(*fetch.Request)
+	ended func(met bool)
+}
+
+func (l *life) get(want fetch.Want, s search) { l.searches[l.scheduler.Add(want)] = s }
+
+func (l *life) finish(s *fetch.Search, met bool) {
+	ended := l.searches[s].ended
+	delete(l.searches, s)
+	ended(met)
+}
+
+func (l *life) done(now time.Time, r *fetch.Request, outcome fetch.Outcome) {
+	ended := l.scheduler.Done(now, r, outcome)
+	if ended {
+		l.finish(r.Search, true)
+	}
+}
+
+// head is the last block that a node has checked.
+func (n *node) head() uint64 { return max(n.tip, n.life.fetched) }
 
 // call returns the function that ends a call, once. It fails after the timeout.
 func (w *world) call(n, to *node, timeout time.Duration, ended func(tip uint64, ok bool)) (end func(uint64, bool)) {
@@ -185,24 +236,62 @@ func (w *world) claim(n *node) (uint64, bool) {
 }
 
 func (w *world) pull(n *node, pull catchup.Pull) {
-	from, had, deadline := w.find(pull.From), n.tip, w.now.Add(pull.Wait)
-	began, fit := w.now, min(replyBlocks, uint64((pull.Budget-1)/w.blockBytes+1))
+	l := n.life
+	l.get(pull.Want, search{func(r *fetch.Request) { w.askBlocks(n, pull, r) }, func(met bool) { l.planner.Ended(w.now, pull, met) }})
+}
+
+func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
+	l, from, had, began, deadline := n.life, w.find(r.From), n.head(), w.now, w.now.Add(pull.Wait)
+	withManifests, withColumns := pull.Attached(), pull.Attached() && from.seat == n.seat
+	each := w.blockBytes + w.contents.attached(withManifests, withColumns)
+	fit := uint64((r.Bytes-1)/each + 1)
+	if pull.Count > 0 {
+		had = max(had, pull.Height-1)
+		fit = max(pull.Height-1+uint64(pull.Count), had) - had
+	}
+	if fit == 0 {
+		w.after(0, func() {
+			if n.life == l {
+				l.done(w.now, r, fetch.Last)
+				w.step(n)
+			}
+		})
+		return
+	}
+	if w.contents.batches == 0 {
+		fit = min(fit, replyBlocks)
+	}
 	var claimed uint64
-	end := w.call(n, from, pull.Wait+pullTimeout, func(last uint64, ok bool) {
-		outcome := catchup.Drained
-		if !ok {
-			outcome = catchup.Failed
-		} else if last > n.tip && claimed > last {
-			outcome = catchup.More
-		} else if last > had && claimed > n.tip {
-			outcome = catchup.Overtaken
+	var forged bool
+	end := w.call(n, from, pull.Wait+fetch.Timeout, func(last uint64, ok bool) {
+		outcome, count := fetch.Failed, max(last, had)-had
+		bytes := int(count) * each
+		switch {
+		case forged:
+			outcome = fetch.False
+		case ok:
+			l.scheduler.Arrived(w.now, r)
+			early := had > n.head()
+			l.early = append(l.early, [2]uint64{had, last})
+			slices.SortFunc(l.early, func(a, b [2]uint64) int { return cmp.Compare(a[0], b[0]) })
+			for ; len(l.early) > 0 && l.early[0][0] <= n.head(); l.early = l.early[1:] {
+				l.useful += int(max(l.early[0][1], n.head())-n.head()) * each
+				w.queue(n, l.early[0][1], withManifests, withColumns)
+				withManifests, withColumns, each = false, false, w.blockBytes
+			}
+			outcome = l.planner.Replied(w.now, pull, r.From, catchup.Reply{
+				Took: w.now.Sub(began), Blocks: int(count), Bytes: bytes, Early: early, Tip: claimed, Full: count >= fit, ClaimsAhead: claimed > had+count,
+			})
 		}
-		n.tip = max(n.tip, last)
-		n.life.planner.Pulled(w.now, pull, outcome, w.now.Sub(began), n.tip)
+		l.done(w.now, r, outcome)
 	})
 	reply := func(last uint64, ok bool) {
 		claimed, _ = w.claim(from)
-		w.send(from, n, func() { n.link.carry(w, max(last, had)-had, func() { end(last, ok) }) })
+		bytes := int(max(last, had)-had) * each
+		if !ok && w.contents.batches > 0 {
+			bytes = r.Bytes
+		}
+		w.send(from, n, func() { n.link.carry(w, bytes, func() { forged = !ok; end(last, ok) }) })
 	}
 	var serve func()
 	serve = func() {
@@ -245,7 +334,7 @@ func (w *world) order() {
 	}
 	for _, n := range w.dealers() {
 		other := w.dealers()[w.random.IntN(int(w.size))]
-		if n.liar == nil && (other.liar != nil || w.hints && other.tip > n.tip) {
+		if n.liar == nil && n.life != bystander && (other.liar != nil || w.hints && other.tip > n.tip) {
 			w.send(other, n, func() {
 				n.life.planner.Hint(w.now, other.Node)
 				w.step(n)

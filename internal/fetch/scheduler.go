@@ -1,0 +1,388 @@
+package fetch
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// Timeout is how long the driver keeps a request open, beyond its want's Wait.
+const Timeout = 10 * time.Second
+
+// A Scheduler decides which requests a process makes. Its driver calls Step after every other
+// call, and at the time that Step names. It is not safe for concurrent use.
+type Scheduler struct {
+	self     sign.PublicKey
+	random   *rand.Rand
+	dealers  *committee.Committee
+	window   window
+	peers    map[sign.PublicKey]*peer
+	searches []*Search  // by priority and height
+	timely   []*Request // open and not yet late: these fill the window
+	heard    time.Time  // when the last answer arrived
+	inFlight [2]int     // their bytes, by class
+}
+
+// A Search is a want on its way to being met.
+type Search struct {
+	Want
+	preferred []*peer
+	tiers     [][]*peer // those not asked yet, filled in when first needed; the last is the fallback
+	asked     map[*peer]bool
+	parts     int // received
+	open      int
+	timely    int // of those
+	waves     int // how often its latest requests have become late
+	over      bool
+}
+
+// A Request asks one peer for a search's piece. The driver reports Done for each.
+type Request struct {
+	Search *Search
+	From   committee.Node
+	Bytes  int // the size to ask for, if the want names none
+
+	charge   int // what it counts for in the window
+	peer     *peer
+	began    time.Time
+	arrived  time.Time
+	window   int // when it began
+	wave     int
+	late     bool
+	pressing bool // the window was at least half full, so a larger one would have been used
+}
+
+// Output is what the driver should do now.
+type Output struct {
+	Requests  []*Request
+	Exhausted []*Search // these have ended without their pieces
+	Next      time.Time // when to step again, or zero
+}
+
+// NewScheduler returns a scheduler that never asks self.
+func NewScheduler(self sign.PublicKey, random *rand.Rand) *Scheduler {
+	return &Scheduler{self: self, random: random, window: window{bytes: minWindow}, peers: make(map[sign.PublicKey]*peer)}
+}
+
+// SetCommittee names the dealers, whose speed is taken as evidence about this node's link.
+// It also forgets the peers that have long been idle, which may have left the ledger.
+func (s *Scheduler) SetCommittee(now time.Time, c *committee.Committee) {
+	if c == s.dealers {
+		return
+	}
+	s.dealers = c
+	for key, p := range s.peers {
+		if now.Sub(p.used) > liarPenalty && p.inGoodStanding(now) {
+			delete(s.peers, key)
+		}
+	}
+}
+
+// Window returns how many bytes may be in flight.
+func (s *Scheduler) Window() int { return s.window.bytes }
+
+// Refute notes that an answer which was taken unchecked has turned out to be false.
+func (s *Scheduler) Refute(now time.Time, from committee.Node) {
+	p := s.peer(from)
+	p.avoid(now, liarPenalty)
+	p.lied = true
+}
+
+func (s *Scheduler) peer(n committee.Node) *peer {
+	p := s.peers[n.Key]
+	if p == nil {
+		p = new(peer)
+		s.peers[n.Key] = p
+	}
+	p.Node = n
+	return p
+}
+
+// Add begins a search. The want's lists are not changed, so wants may share them.
+func (s *Scheduler) Add(w Want) *Search {
+	search := &Search{Want: w, asked: make(map[*peer]bool)}
+	search.preferred = s.candidates(search, w.Preferred)
+	at, _ := slices.BinarySearchFunc(s.searches, search, func(a, b *Search) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Height, b.Height), -1)
+	})
+	s.searches = slices.Insert(s.searches, at, search)
+	return search
+}
+
+// Drop ends a search. Its open requests run their course.
+func (s *Scheduler) Drop(search *Search) { search.over = true }
+
+// class is 0 for live wants, and 1 for background ones.
+func (w *Want) class() int { return min(int(w.Priority), 1) }
+
+// Step notes the requests that have become late, and starts those that there is room for.
+func (s *Scheduler) Step(now time.Time) (out Output) {
+	s.window.refresh(now)
+	s.expire(now)
+	for _, search := range s.searches {
+		stuck := search.Wait > 0 && search.waves > 0
+		for !search.over && !stuck && search.timely < search.width() && s.inFlight[search.class()] < s.window.bytes {
+			p := s.choose(now, search)
+			stuck = p == nil
+			if !stuck && search.timely < search.width() {
+				out.Requests = append(out.Requests, s.start(now, search, p))
+			}
+		}
+		if stuck && search.exhausted() {
+			search.over = true
+			out.Exhausted = append(out.Exhausted, search)
+		} else if stuck {
+			out.Next = now.Add(probeEvery)
+		}
+	}
+	s.searches = slices.DeleteFunc(s.searches, func(search *Search) bool { return search.over })
+	for _, r := range s.timely {
+		if due := s.deadline(r); r.arrived.IsZero() && (out.Next.IsZero() || due.Before(out.Next)) {
+			out.Next = due
+		}
+	}
+	return out
+}
+
+// deadline is when a request becomes late. That of a live one depends on nothing that peers have done before.
+func (s *Scheduler) deadline(r *Request) time.Time {
+	patience := s.window.patience()
+	if r.Search.Priority == Live {
+		patience = livePatience
+		for range min(r.wave, 8) {
+			patience += patience / 2
+		}
+	}
+	return r.began.Add(r.Search.Wait + patience)
+}
+
+func (s *Scheduler) expire(now time.Time) {
+	silence := false
+	s.timely = slices.DeleteFunc(s.timely, func(r *Request) bool {
+		if !r.arrived.IsZero() || now.Before(s.deadline(r)) {
+			return false
+		}
+		s.leaveWindow(r)
+		r.late, r.peer.earned = true, 0
+		r.peer.late++
+		r.Search.waves = max(r.Search.waves, r.wave+1)
+		silence = silence || r.Search.Priority != Live && r.began.After(s.heard)
+		return true
+	})
+	if silence {
+		s.window.silence()
+	}
+}
+
+func (s *Scheduler) leaveWindow(r *Request) {
+	s.inFlight[r.Search.class()] -= r.charge
+	r.Search.timely--
+}
+
+// width is how many timely requests a search may have. From the second wave of late ones on, the
+// surplus doubles, or else each of hundreds of peers that stall would cost a whole wait.
+func (search *Search) width() int {
+	lacking := 1
+	if search.Brief {
+		return lacking
+	}
+	if len(search.tiers) > 0 {
+		lacking = max(1, search.Parts-search.parts)
+	}
+	return lacking + 1<<min(max(search.waves-1, 0), 10) - 1
+}
+
+func (search *Search) exhausted() bool {
+	if search.timely > 0 || len(search.preferred) > 0 && search.Wait == 0 {
+		return false
+	}
+	left := slices.ContainsFunc(search.tiers, func(tier []*peer) bool { return len(tier) > 0 })
+	return search.Brief || search.open == 0 && !left
+}
+
+// choose returns the peer to ask next, or nil if there is none now.
+func (s *Scheduler) choose(now time.Time, search *Search) *peer {
+	class := search.class()
+	search.preferred = slices.DeleteFunc(search.preferred, func(p *peer) bool { return search.asked[p] || !p.preferable(now) })
+	for _, p := range search.preferred {
+		if p.hasRoom(now, class, s.window.bytes) {
+			return p
+		}
+	}
+	if len(search.tiers) == 0 {
+		if len(search.preferred) > 0 || search.timely > 0 {
+			return nil
+		}
+		search.waves /= 2 // the preferred peers' lateness says less of the sources
+	}
+	busy := false // some source in good standing has a full share, and will soon have room
+	for tier := range search.Sources {
+		p, others := s.draw(now, search, tier, true)
+		if p != nil {
+			return p
+		}
+		busy = busy || others
+	}
+	if busy {
+		return nil
+	}
+	for tier := range search.Sources {
+		if p, _ := s.draw(now, search, tier, false); p != nil {
+			return p
+		}
+	}
+	p, busy := s.draw(now, search, len(search.Sources), true)
+	if p == nil && !busy {
+		p, _ = s.draw(now, search, len(search.Sources), false)
+	}
+	return p
+}
+
+// draw picks at random among a tier's peers of one standing that have room. It also reports
+// whether there are any of that standing at all.
+func (s *Scheduler) draw(now time.Time, search *Search, tier int, good bool) (drawn *peer, some bool) {
+	if tier == len(search.tiers) {
+		nodes := search.Fallback
+		if tier < len(search.Sources) {
+			nodes = search.Sources[tier]
+		}
+		search.tiers = append(search.tiers, s.candidates(search, nodes))
+	}
+	count := 0
+	for _, p := range search.tiers[tier] {
+		if p.inGoodStanding(now) != good {
+			continue
+		}
+		some = true
+		if p.hasRoom(now, search.class(), s.window.bytes) {
+			count++
+			if s.random.IntN(count) == 0 {
+				drawn = p
+			}
+		}
+	}
+	return drawn, some
+}
+
+func (s *Scheduler) candidates(search *Search, nodes []committee.Node) []*peer {
+	peers := make([]*peer, 0, len(nodes))
+	for _, n := range nodes {
+		if p := s.peer(n); n.Key != s.self && !search.asked[p] {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+func (search *Search) strikeOff(p *peer) {
+	search.asked[p] = true
+	for i, tier := range search.tiers {
+		search.tiers[i] = slices.DeleteFunc(tier, func(other *peer) bool { return other == p })
+	}
+}
+
+func (s *Scheduler) start(now time.Time, search *Search, p *peer) *Request {
+	r := &Request{Search: search, From: p.Node, Bytes: max(search.Bytes, minCharge), peer: p, began: now, window: s.window.bytes, wave: search.waves}
+	if search.Bytes == 0 && (!p.lied || p.inGoodStanding(now)) {
+		r.Bytes = s.Size()
+	}
+	r.charge = r.Bytes
+	if search.Wait > 0 { // on an idle ledger it would hold its room for good
+		r.charge = minCharge
+	}
+	class := search.class()
+	s.timely, s.inFlight[class] = append(s.timely, r), s.inFlight[class]+r.charge
+	r.pressing = search.Bytes == 0 || s.inFlight[class] >= s.window.bytes/2
+	p.held[class], p.used = load{p.held[class].requests + 1, p.held[class].bytes + r.charge}, now
+	search.open++
+	search.timely++
+	search.strikeOff(p)
+	return r
+}
+
+// Size returns how much to ask for where the answer can be cut to any size. Replies share the
+// link evenly, so one that is far larger than the others in flight would always be late.
+func (s *Scheduler) Size() int {
+	others, bytes := 0, 0
+	for _, search := range s.searches {
+		if search.Priority > Blocks && bytes < s.window.bytes {
+			others, bytes = others+1, bytes+max(search.Bytes, minCharge)
+		}
+	}
+	return min(s.window.bytes/2, 2*s.window.bytes/(others+1))
+}
+
+// Arrived reports that an answer is here. Until it has been checked it keeps its place in the
+// window, and cannot become late. So a node that is short of CPU asks for less, and not for more.
+func (s *Scheduler) Arrived(now time.Time, r *Request) { r.arrived, s.heard = now, now }
+
+// Done reports what a request brought, and returns whether that ended its search.
+func (s *Scheduler) Done(now time.Time, r *Request, outcome Outcome) (ended bool) {
+	search, p, class := r.Search, r.peer, r.Search.class()
+	if r.late {
+		p.late--
+	} else {
+		s.timely = slices.DeleteFunc(s.timely, func(other *Request) bool { return other == r })
+		s.leaveWindow(r)
+	}
+	p.held[class] = load{p.held[class].requests - 1, p.held[class].bytes - r.charge}
+	search.open--
+	s.judge(now, r, outcome)
+	if outcome == Part {
+		search.parts++
+	}
+	ended = !search.over && outcome.ends()
+	search.over = search.over || ended
+	return ended
+}
+
+// judge learns from a request about the link and about the peer.
+func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
+	p, w, answered := r.peer, &s.window, !r.arrived.IsZero()
+	took := cmp.Or(r.arrived, now).Sub(r.began)
+	full := outcome == Part || outcome == Whole
+	if answered && (full || outcome == Last && r.Search.Wait == 0) {
+		if s.isDealer(p.Key) {
+			w.sample(sample{p.Key, r.began, took})
+		}
+		if took <= w.measuredPatience() {
+			w.backOff = 0
+		}
+	}
+	if answered && full {
+		w.adjust(r, took)
+	}
+	switch waited := took - r.Search.Wait; {
+	case outcome == False:
+		s.Refute(now, r.From)
+	case outcome == Failed && waited >= Timeout:
+		p.strike(now, waited)
+		// Otherwise searches for lost pieces would wait for this peer one after another.
+		for _, search := range s.searches {
+			search.strikeOff(p)
+		}
+	case outcome == Failed: // a prompt refusal costs nothing, and a partition should leave no long grudge
+		if waited > w.patience() {
+			p.avoid(now, waited)
+		}
+	case outcome == Short:
+		p.avoid(now, shortPenalty)
+	case waited > max(w.patience(), 2*w.median): // if other dealers are as slow, the link is to blame
+		p.strike(now, waited)
+	case answered:
+		p.earned, p.strikes = p.earned+1, max(p.strikes-1, 0)
+		p.lied = p.lied && !full
+	}
+}
+
+func (s *Scheduler) isDealer(key sign.PublicKey) bool {
+	if s.dealers == nil {
+		return false
+	}
+	_, seated := s.dealers.SeatOf(key)
+	return seated
+}

@@ -1,0 +1,171 @@
+package fetch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// Package catchup has the simulator in which the scheduler meets links, disks and liars.
+
+// A bench drives a scheduler. A peer's answer is at once, or never.
+type bench struct {
+	*Scheduler
+	now       time.Time
+	nodes     []committee.Node
+	asked     []*Request
+	open      []*Request
+	exhausted int
+}
+
+func newBench(nodes int, seed uint64) *bench {
+	b := &bench{Scheduler: NewScheduler(sign.PublicKey{}, rand.New(rand.NewPCG(seed, 0))), now: time.Unix(1, 0)}
+	for i := range nodes {
+		b.nodes = append(b.nodes, committee.Node{Key: sign.PublicKey{byte(i), byte(i >> 8), 1}})
+	}
+	return b
+}
+
+func index(n committee.Node) int { return int(n.Key[0]) | int(n.Key[1])<<8 }
+
+const silence = Outcome(-1)
+
+func always(o Outcome) func(*Request) Outcome { return func(*Request) Outcome { return o } }
+
+func (b *bench) run(d time.Duration, answer func(*Request) Outcome) {
+	for end := b.now.Add(d); b.now.Before(end); b.now = b.now.Add(10 * time.Millisecond) {
+		b.open = slices.DeleteFunc(b.open, func(r *Request) bool {
+			outcome := answer(r)
+			if outcome != silence {
+				b.Arrived(b.now, r)
+			} else if b.now.Sub(r.began) < Timeout {
+				return false
+			}
+			b.Done(b.now, r, max(outcome, Failed))
+			return true
+		})
+		out := b.Step(b.now)
+		b.asked, b.open = append(b.asked, out.Requests...), append(b.open, out.Requests...)
+		b.exhausted += len(out.Exhausted)
+	}
+}
+
+// Every peer that is asked sends its piece in the end, so asking more would make a slow link slower.
+func TestSilenceDoesNotOpenTheWindow(t *testing.T) {
+	b := newBench(600, 0)
+	for range 16 {
+		b.Add(Want{Priority: Columns, Bytes: 96 << 10, Parts: 22, Sources: [][]committee.Node{b.nodes[:64]}, Fallback: b.nodes})
+	}
+	b.run(10*time.Second, always(silence))
+	if len(b.asked) < 4 || len(b.asked) > 20 {
+		t.Errorf("16 rebuilds asked for %d columns in 10 s", len(b.asked))
+	}
+}
+
+func TestASearchAsksEveryPeerOnceInAnOrderOfItsOwn(t *testing.T) {
+	order := func(seed uint64) (order []int) {
+		b := newBench(100, seed)
+		b.Add(Want{Priority: Manifests, Bytes: 1, Sources: [][]committee.Node{b.nodes[:4], b.nodes[:64]}, Fallback: b.nodes})
+		b.run(time.Minute, func(r *Request) Outcome { return []Outcome{silence, Failed, False}[index(r.From)%3] })
+		for _, r := range b.asked {
+			order = append(order, index(r.From))
+		}
+		if b.exhausted != 1 || len(order) != 100 || len(slices.Compact(slices.Sorted(slices.Values(order)))) != 100 ||
+			slices.Max(order[:4]) != 3 || slices.Max(order[:64]) != 63 {
+			t.Errorf("the search ended %d times, after asking %v", b.exhausted, order)
+		}
+		return order
+	}
+	if !slices.Equal(order(1), order(1)) || slices.Equal(order(1), order(2)) {
+		t.Error("the seed does not decide the order")
+	}
+}
+
+// If outgoing dealers came first even after they stalled, liars among them could delay every batch
+// of a backlog, and with that the new committee's first block.
+func TestLiarsAreMetOnceForAWholeBacklog(t *testing.T) {
+	for _, lie := range []Outcome{silence, False} {
+		b := newBench(128, 0)
+		outgoing, sitting := b.nodes[:64], b.nodes[64:]
+		parts, done := make(map[*Search]int), 0
+		for height := range uint64(600) {
+			b.Add(Want{Priority: Columns, Height: height, Bytes: 4 << 10, Parts: 22, Sources: [][]committee.Node{outgoing, sitting}})
+			b.run(100*time.Millisecond, func(r *Request) Outcome {
+				if index(r.From) < 21 {
+					return lie
+				}
+				parts[r.Search]++
+				if parts[r.Search] != 22 {
+					return Part
+				}
+				done++
+				return Whole
+			})
+		}
+		lies := len(slices.DeleteFunc(slices.Clone(b.asked), func(r *Request) bool { return index(r.From) >= 21 }))
+		if done < 595 || lies > 21*sureRequests {
+			t.Errorf("in a minute %d of 600 columns were rebuilt, and liars were asked %d times", done, lies)
+		}
+	}
+}
+
+func TestPrioritiesChangeTheOrderAndNotTheWindow(t *testing.T) {
+	b := newBench(64, 0)
+	for _, priority := range []Priority{Columns, Manifests, Columns, Blocks, Manifests} {
+		b.Add(Want{Priority: priority, Bytes: minWindow / 2, Sources: [][]committee.Node{b.nodes}})
+	}
+	b.run(minPatience/2, always(silence))
+	if len(b.asked) != 2 || b.asked[0].Search.Priority != Blocks || b.asked[1].Search.Priority != Manifests {
+		t.Fatalf("%d requests were made: %+v", len(b.asked), b.asked)
+	}
+	b.Add(Want{Priority: Live, Bytes: minWindow, Sources: [][]committee.Node{{b.asked[0].From}}})
+	b.run(10*time.Millisecond, always(silence))
+	if len(b.asked) != 3 {
+		t.Error("a vote's request waits for background work")
+	}
+}
+
+// A machine that is short of CPU once took its own delay for its peers', and asked for more.
+func TestAnswersThatWaitToBeCheckedBringNoMoreRequests(t *testing.T) {
+	b := newBench(64, 0)
+	for range 16 {
+		b.Add(Want{Priority: Columns, Bytes: 4 << 10, Parts: 22, Sources: [][]committee.Node{b.nodes}})
+	}
+	first := b.Step(b.now).Requests
+	for _, r := range first {
+		b.Arrived(b.now.Add(time.Millisecond), r)
+	}
+	if more := b.Step(b.now.Add(5 * time.Second)).Requests; len(first) == 0 || len(more) > 0 {
+		t.Errorf("%d requests were followed by %d", len(first), len(more))
+	}
+}
+
+func TestOnlyDealersCanRaiseThePatience(t *testing.T) {
+	b, dealers := newBench(20, 0), new(committee.Committee)
+	for _, n := range b.nodes[:4] {
+		dealers.Seats = append(dealers.Seats, committee.Seat{Node: n})
+	}
+	b.SetCommittee(b.now, dealers)
+	slowly := func(nodes []committee.Node) time.Duration {
+		for _, n := range nodes {
+			b.Add(Want{Priority: Columns, Bytes: 1, Sources: [][]committee.Node{{n}}})
+		}
+		b.run(minPatience*9/10, always(silence))
+		b.run(20*time.Millisecond, always(Whole))
+		return b.window.patience()
+	}
+	if patience := slowly(b.nodes[3:]); patience != minPatience {
+		t.Errorf("one dealer and every standby raised it to %v", patience)
+	}
+	if patience := slowly(b.nodes[:4]); patience == minPatience {
+		t.Error("it ignores the dealers")
+	}
+	b.run(2*sampleLife, always(silence))
+	if patience := b.window.patience(); patience != minPatience {
+		t.Errorf("it stays at %v", patience)
+	}
+}

@@ -1,0 +1,125 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	minWindow = 64 << 10
+	maxWindow = 4 << 20
+	// minCharge is what the smallest request counts for, which bounds the number of open calls.
+	minCharge = 1 << 10
+
+	// queueTarget is how much delay the node's own requests may add to its link, as in LEDBAT (RFC 6817).
+	queueTarget = 100 * time.Millisecond
+
+	// The patience has a low ceiling, since liars can make a node wait that long. A link that cannot
+	// carry the smallest window in that time therefore carries some pieces twice.
+	livePatience = 40 * time.Millisecond
+	minPatience  = 250 * time.Millisecond
+	maxPatience  = time.Second
+
+	// The patience follows the median of at most maxSamples dealers, once there are minSamples.
+	minSamples, maxSamples = 3, 5
+	sampleLife             = 10 * time.Second
+)
+
+// A window is what the node has learned of its own link: how many bytes to keep in flight,
+// and how long an honest answer may take.
+type window struct {
+	bytes   int
+	samples []sample      // of distinct dealers, by when they were asked
+	median  time.Duration // of those, or zero
+	floor   time.Duration // how long an answer took with the smallest window
+	rebased int           // how often floor has changed; each time the peers' quickest answers are forgotten
+	backOff time.Duration // the patience after requests that met only silence
+}
+
+type sample struct {
+	from  sign.PublicKey
+	asked time.Time
+	took  time.Duration
+}
+
+// patience is how long a request may take before it is late.
+func (w *window) patience() time.Duration { return max(w.measuredPatience(), w.backOff) }
+
+func (w *window) measuredPatience() time.Duration {
+	return min(max(minPatience, 4*w.median), maxPatience)
+}
+
+// sample notes how long a dealer took. Only dealers count, because fewer than a third of them lie.
+// The latest to be asked are kept, and not the latest to answer, who would be the slowest.
+func (w *window) sample(s sample) {
+	w.samples = append(slices.DeleteFunc(w.samples, func(old sample) bool { return old.from == s.from }), s)
+	slices.SortStableFunc(w.samples, func(a, b sample) int { return b.asked.Compare(a.asked) })
+	w.samples = w.samples[:min(len(w.samples), maxSamples)]
+	w.refresh(s.asked.Add(s.took))
+}
+
+// refresh drops old samples, and takes the median of the others.
+func (w *window) refresh(now time.Time) {
+	w.samples = slices.DeleteFunc(w.samples, func(s sample) bool { return now.Sub(s.asked) > sampleLife+s.took })
+	w.median = 0
+	if len(w.samples) >= minSamples {
+		took := make([]time.Duration, 0, maxSamples)
+		for _, s := range w.samples {
+			took = append(took, s.took)
+		}
+		slices.Sort(took)
+		w.median = took[(len(took)-1)/2]
+	}
+}
+
+// silence notes that requests became late. That is a liar's doing or the link's, so the
+// window shrinks only if it happens again with no answer in time in between.
+func (w *window) silence() {
+	if w.backOff > 0 {
+		w.bytes = max(minWindow, w.bytes/2)
+	}
+	w.backOff = min(max(minPatience, w.backOff)*3/2, maxPatience)
+}
+
+// adjust moves the window after a verified answer. The queueing delay is measured against the
+// sender's own quickest answer, so that a distant peer does not pass for a full link, and a near
+// liar cannot make the others look slow.
+func (w *window) adjust(r *Request, took time.Duration) {
+	p := r.peer
+	gain := w.gain(p, took)
+	if gain <= 0 && r.window == minWindow { // the delay is not of this node's making
+		w.floor = took
+		w.rebased++
+		gain = 1
+	}
+	if !w.knows(p) {
+		gain = max(gain, 0) // it may just be further away than whoever set the floor
+	}
+	if !w.knows(p) || took < p.quickest {
+		p.quickest, p.rebased = max(took, 1), w.rebased
+	}
+	switch {
+	case took > maxPatience*3/4:
+		gain = -0.5
+	case gain > 0 && !r.pressing:
+		return
+	}
+	step := r.Bytes
+	if r.Search.Bytes == 0 {
+		step *= 2 // such a request takes at most half of the window
+	}
+	w.bytes = min(max(minWindow, w.bytes+int(gain*float64(min(step, w.bytes)))), maxWindow)
+}
+
+// gain is 1 for an answer that did not queue, 0 at the target, and at least -0.5.
+func (w *window) gain(p *peer, took time.Duration) float64 {
+	base := w.floor
+	if w.knows(p) {
+		base = p.quickest
+	}
+	return min(max(-0.5, 1-float64(took-base)/float64(max(queueTarget, base/2))), 1)
+}
+
+func (w *window) knows(p *peer) bool { return p.rebased == w.rebased && p.quickest > 0 }

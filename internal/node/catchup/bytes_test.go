@@ -1,0 +1,259 @@
+package catchup_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
+)
+
+// This file gives the world's blocks their manifests and columns, and its nodes a disk. It asks
+// the scheduler for them as package node does.
+
+var linkSeeds = flag.Uint64("link-seeds", 2, "seeds for each ledger, link and kind of liar in TestCatchingUpOverAnyLink")
+
+// contents is what each block lists.
+type contents struct {
+	batches, manifestBytes, columnBytes int
+	syncTime                            time.Duration
+}
+
+func (c contents) attached(manifests, columns bool) (bytes int) {
+	if manifests {
+		bytes += c.batches * c.manifestBytes
+	}
+	if columns {
+		bytes += c.batches * c.columnBytes
+	}
+	return bytes
+}
+
+// An intake is what a node has fetched and has yet to complete.
+type intake struct {
+	fetched   uint64
+	early     [][2]uint64    // ranges of blocks that cannot be checked yet: the one before, and the last
+	manifests map[uint64]int // by height, how many are lacking
+	columns   map[uint64]int
+	gaps      []uint64 // the height of each lacking column that is not in hand yet
+	inHand    int
+	syncing   bool
+	useful    int // bytes received that were needed
+}
+
+// queue takes in the blocks up to last, and asks for the manifests that did not come with them.
+func (w *world) queue(n *node, last uint64, withManifests, withColumns bool) {
+	l := n.life
+	if w.contents.batches == 0 {
+		n.tip = max(n.tip, last)
+		return
+	}
+	if l.manifests == nil {
+		l.manifests, l.columns = make(map[uint64]int), make(map[uint64]int)
+	}
+	for height := n.head() + 1; height <= last; height++ {
+		l.fetched = height
+		if !withColumns {
+			l.columns[height] = w.contents.batches
+		}
+		for i := 0; i < w.contents.batches && !withManifests; i++ {
+			l.manifests[height]++
+			want := fetch.Want{Priority: fetch.Manifests, Height: height, Bytes: w.contents.manifestBytes}
+			w.fetchPiece(n, want, func() { l.manifests[height]--; w.sync(n) })
+		}
+	}
+	w.sync(n)
+}
+
+// sync adds the blocks that have their manifests, with one sync at a time.
+func (w *world) sync(n *node) {
+	l, last := n.life, n.tip
+	for last < l.fetched && l.manifests[last+1] == 0 {
+		last++
+	}
+	if l.syncing || last == n.tip {
+		return
+	}
+	l.syncing = true
+	w.after(w.contents.syncTime, func() {
+		for ; n.tip < last; n.tip++ {
+			for range l.columns[n.tip+1] {
+				l.gaps = append(l.gaps, n.tip+1)
+			}
+		}
+		l.syncing = false
+		w.sync(n)
+		w.fillGaps(n)
+		w.step(n)
+	})
+}
+
+func (w *world) fillGaps(n *node) {
+	for l := n.life; len(l.gaps) > 0 && l.inHand < 256; l.gaps = l.gaps[1:] {
+		height := l.gaps[0]
+		want := fetch.Want{Priority: fetch.Columns, Height: height, Bytes: w.contents.columnBytes, Preferred: w.pools[n.seat], Parts: w.size.Threshold()}
+		l.inHand++
+		w.fetchPiece(n, want, func() {
+			l.inHand--
+			l.columns[height]--
+			w.fillGaps(n)
+		})
+	}
+}
+
+// fetchPiece gets a manifest or a column. A rebuild counts as one column's worth of useful
+// bytes, unless the node has no pool mate.
+func (w *world) fetchPiece(n *node, want fetch.Want, got func()) {
+	l, parts, held := n.life, 0, false
+	want.Sources = [][]committee.Node{w.committee.Nodes()}
+	var s search
+	s.ask = func(r *fetch.Request) {
+		from, forged := w.find(r.From), false
+		end := w.call(n, from, fetch.Timeout, func(_ uint64, answered bool) {
+			outcome := fetch.Failed
+			if answered {
+				l.scheduler.Arrived(w.now, r)
+				parts++
+			}
+			switch {
+			case !answered:
+			case held:
+				outcome = fetch.Last
+			case forged:
+				outcome, parts = fetch.False, parts-1
+			case want.Parts == 0 || from.seat == n.seat || parts == want.Parts:
+				outcome, held = fetch.Whole, true
+			default:
+				outcome = fetch.Part
+			}
+			if outcome == fetch.Whole || outcome == fetch.Part && len(w.pools[n.seat]) == 1 {
+				l.useful += want.Bytes
+			}
+			l.done(w.now, r, outcome)
+		})
+		reply := func(_ uint64, genuine bool) {
+			forged = !genuine
+			w.send(from, n, func() { n.link.carry(w, want.Bytes, func() { end(0, true) }) })
+		}
+		w.send(n, from, func() {
+			if from.liar != nil {
+				from.liar.serve(w, 0, 0, reply)
+			} else {
+				reply(0, true)
+			}
+		})
+	}
+	s.ended = func(met bool) {
+		if met {
+			got()
+		} else {
+			parts = 0
+			l.get(want, s)
+		}
+	}
+	l.get(want, s)
+}
+
+// complete returns the height up to which a node has its blocks and its columns.
+func (n *node) complete() uint64 {
+	height := n.tip
+	for lacking, count := range n.life.columns {
+		if count > 0 {
+			height = min(height, lacking-1)
+		}
+	}
+	return height
+}
+
+// A turncoat answers like an honest node until it has earned a large share, and then stalls.
+type turncoat struct {
+	boaster
+	answers *int
+}
+
+func (c turncoat) serve(w *world, had uint64, _ time.Duration, reply func(uint64, bool)) {
+	*c.answers++
+	if *c.answers%16 < 8 {
+		reply(min(had+1, w.sealed), true)
+	}
+}
+
+// catchUpOver has a node miss 20 s of a ledger and return over a link, beside 21 liars of one kind.
+// It returns the part of the bytes that were new, and the time taken as a part of what is allowed.
+func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alone bool, seed uint64) (fresh, taken float64) {
+	const missed = 100
+	w := newWorld(t, 64, 65, seed)
+	w.blockBytes, w.steps, w.liarsVote = 4<<10+c.batches*3<<10, true, true
+	n, mate := w.nodes[64], w.nodes[128]
+	growth := float64(w.blockBytes + c.attached(true, true))
+	if alone { // it is a dealer that must rebuild every column, and that does not get to vote
+		n, w.pools[0] = w.nodes[0], w.pools[0][:1]
+		growth += float64(w.size.Faulty() * c.attached(false, true))
+	}
+	for _, seat := range w.random.Perm(63)[:w.size.Faulty()-int(seed%2)] {
+		w.nodes[1+seat].liar = kind()
+	}
+	if seed%2 == 1 && !alone {
+		w.nodes[0].liar = kind() // the node's own dealer
+	}
+	// The others need no planner, since they always have every block.
+	w.sealed, w.idle, w.hints, w.contents = missed, true, false, c
+	var grow func()
+	grow = func() {
+		w.sealed++
+		for _, other := range append(w.dealers()[:64:64], mate) {
+			if other != n {
+				other.tip, other.life = w.sealed, bystander
+			}
+		}
+		w.after(blockEvery, grow)
+	}
+	grow()
+	backlog := growth * missed
+	growth /= blockEvery.Seconds()
+	n.link, n.dealer = &link{rate: speed * growth}, false
+	w.start(n)
+	began, limit := w.now, 10*time.Second+time.Duration(3*backlog/(n.link.rate-growth)*1e9)
+	// Level is within a step and a round trip of the tip.
+	if !w.until(limit, func() bool { return n.life.votes && n.complete()+8 >= w.sealed }) {
+		w.failf("after %v the node has %d of %d blocks, and the columns of %d", limit, n.tip, w.sealed, n.complete())
+	}
+	return float64(n.life.useful) / float64(n.link.received), float64(w.now.Sub(began)) / float64(limit)
+}
+
+// bystander is the life of a node that only serves.
+var bystander = new(life)
+
+func TestCatchingUpOverAnyLink(t *testing.T) {
+	ledgers := map[string]contents{
+		"500 trades a second":    {batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond},
+		"20,000 trades a second": {batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond},
+		"20,000 and a slow disk": {batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 250 * time.Millisecond},
+	}
+	kinds := []func() liar{func() liar { return turncoat{answers: new(int)} }}
+	for _, l := range append([]liar{nil, staller{}, trickler{}}, liars...) {
+		kinds = append(kinds, func() liar { return l })
+	}
+	for name, c := range ledgers {
+		for _, speed := range []float64{1.25, 2, 5, 20} {
+			t.Run(fmt.Sprint(name, " at ", speed), func(t *testing.T) {
+				t.Parallel()
+				leastFresh, mostTaken := 1.0, 0.0
+				for _, kind := range kinds {
+					for seed := range *linkSeeds {
+						t.Run(fmt.Sprintf("%T", kind()), func(t *testing.T) {
+							fresh, taken := catchUpOver(t, c, speed, kind, seed%8 == 7, seed)
+							if fresh < 0.5 {
+								t.Errorf("seed %d: %.0f%% of the bytes were new", seed, 100*fresh)
+							}
+							leastFresh, mostTaken = min(leastFresh, fresh), max(mostTaken, taken)
+						})
+					}
+				}
+				t.Logf("at least %.0f%% of the bytes were new, and it took at most %.0f%% of the time allowed", 100*leastFresh, 100*mostTaken)
+			})
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
+)
+
+const (
+	// MaxRanges bounds the ranges of blocks that are asked for, or held unchecked, at once.
+	MaxRanges = 4
+	// maxRangeBlocks is the most that a node puts into a reply.
+	maxRangeBlocks = 256
+)
+
+// Once a full reply has shown that the node is behind, it asks different dealers for consecutive
+// ranges of blocks. So neither a long round trip nor a liar that stalls leaves the link idle.
+type ranges struct {
+	leader     committee.Node // sent the last full reply that could be checked
+	goal       uint64         // the leader's height, by its own word
+	blockBytes int            // on average, in that reply
+	asked      []span         // by height
+}
+
+type span struct {
+	first, end uint64
+	open, held bool // its pull has yet to end; its blocks have come early
+}
+
+func (g *ranges) active(v View) bool { return g.goal > v.Fetched }
+
+func (p *Planner) stepRanges(now time.Time, v View) {
+	g := &p.ranges
+	g.asked = slices.DeleteFunc(g.asked, func(s span) bool { return !s.open && (!s.held || s.first <= v.Fetched+1) })
+	if !g.active(v) || v.Full {
+		return
+	}
+	p.Hint(now, g.leader)
+	count := min(max(v.Size/g.blockBytes, 1), maxRangeBlocks)
+	// A gap at the head is always filled, because the held ranges wait for it.
+	for first, i := v.Fetched+1, 0; first <= g.goal; i++ {
+		end := first + uint64(count)
+		if i < len(g.asked) {
+			end = min(end, g.asked[i].first)
+		}
+		if end > first {
+			if len(g.asked) >= MaxRanges && first > v.Fetched+1 {
+				return
+			}
+			g.asked = slices.Insert(g.asked, i, span{first: first, end: end, open: true})
+			p.pull(ranged, fetch.Want{Height: first, Bytes: int(end-first) * g.blockBytes, Sources: [][]committee.Node{append(v.Committee.Nodes(), g.leader)}})
+			p.out.Pulls[len(p.out.Pulls)-1].Count = int(end - first)
+		}
+		first = max(first, g.asked[i].end)
+	}
+}
+
+func (g *ranges) replied(pull Pull, from committee.Node, r Reply) {
+	if i := g.find(pull); r.Early && i >= 0 {
+		g.asked[i].held, g.asked[i].end = true, pull.Height+uint64(r.Blocks)
+	}
+	if !r.Early && r.ClaimsAhead {
+		g.leader, g.goal, g.blockBytes = from, r.Tip, max(r.Bytes/r.Blocks, 1)
+	}
+}
+
+func (g *ranges) ended(pull Pull, met bool) {
+	if i := g.find(pull); i >= 0 {
+		g.asked[i].open = false
+	}
+	if !met { // no dealer has that range, so the goal was a lie
+		g.goal = min(g.goal, pull.Height-1)
+	}
+}
+
+func (g *ranges) find(pull Pull) int {
+	return slices.IndexFunc(g.asked, func(s span) bool { return s.open && pull.kind == ranged && s.first == pull.Height })
+}

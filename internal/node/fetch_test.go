@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A scripted network has each seat answer by a function, after a round trip of 10 ms.
+type scripted struct {
+	peer.Network
+	ledger *ledgertest.Ledger
+	answer func(ctx context.Context, seat int, m peer.Method, request []byte) (wire.Value, error)
+}
+
+func (n scripted) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if !follow.Sleep(ctx, 10*time.Millisecond) {
+		return nil, ctx.Err()
+	}
+	_, seat, _ := n.ledger.State.Registry.Node(to.Key)
+	reply, err := n.answer(ctx, seat, m, request)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Marshal(reply), nil
+}
+
+// runBare runs some of a bare node's loops until the test ends.
+func runBare(t *testing.T, n *node, history *store.Store, network peer.Network, loops ...func()) {
+	n.ctx, n.fail = context.WithCancelCause(context.Background())
+	n.store, n.Network, n.Log, n.FS = history, network, slog.New(slog.DiscardHandler), disktest.NewMem()
+	n.metrics = newMetrics(n)
+	for _, loop := range loops {
+		n.running.Go(loop)
+	}
+	t.Cleanup(func() {
+		n.fail(nil)
+		n.running.Close()
+		n.fetcher.Close()
+	})
+}
+
+// A winner that lacks old columns offers no keys, and has 7 s. It must get many columns in that
+// time although it must rebuild them, and although nobody answers for the oldest few.
+func TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers(t *testing.T) {
+	const batches, unanswered = 68, 6
+	l, ignored := ledgertest.New(t, 4), make(map[batch.ID]bool)
+	for i := range batches {
+		offer := l.Offer(nil, l.Draft())
+		l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+		ignored[offer.Certificate.Batch] = i < unanswered
+	}
+	history := withoutColumns(t, l)
+	synctest.Test(t, func(t *testing.T) {
+		n := bare(l, l.State.Committee.Seats[0].Key)
+		runBare(t, n, history, scripted{ledger: l, answer: func(ctx context.Context, seat int, m peer.Method, request []byte) (wire.Value, error) {
+			id := batch.ID(request)
+			switch {
+			case seat == 0:
+				return nil, code.Unavailable
+			case ignored[id]:
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return &remote.ColumnList{l.Column(id, seat)}, nil
+		}}, n.fillColumns, n.syncColumns)
+		time.Sleep(6 * time.Second)
+		if left := len(history.Missing(batches)); left != unanswered {
+			t.Errorf("%d gaps are left, of which %d cannot be closed", left, unanswered)
+		}
+	})
+}
+
+// Ranges of blocks come from different dealers, and those that come early cannot be checked yet.
+// The liars spoil the seal of one block in each, which the hashes of the chain would not show.
+func TestForgedSealsInRangesOfBlocksAreNeverStored(t *testing.T) {
+	l := ledgertest.New(t, 7)
+	for i := range 200 {
+		l.Add(ledger.Proposal{})
+		if i == 100 {
+			l.Handover()
+		}
+	}
+	history, tip := emptyHistory(t), l.State.Tip.Height
+	synctest.Test(t, func(t *testing.T) {
+		n := bare(l, l.State.Committee.Seats[0].Key)
+		n.view.Store(n.newView(ledger.NewState(l.Genesis), nil, nil))
+		runBare(t, n, history, scripted{ledger: l, answer: func(ctx context.Context, seat int, m peer.Method, request []byte) (wire.Value, error) {
+			var r remote.BlocksRequest
+			if m != remote.Blocks || wire.Unmarshal(request, &r) != nil {
+				return &remote.StatusReply{Ledger: l.State.Ledger, Height: tip}, nil
+			}
+			reply, bytes := &remote.BlocksReply{Tip: tip}, 0
+			for h := r.Height; h <= tip && bytes < int(r.Budget) && (r.Limit == 0 || len(reply.Blocks) < r.Limit); h++ {
+				reply.Blocks, bytes = append(reply.Blocks, *wire.Clone(l.Blocks[h-1])), bytes+weight(l.Blocks[h-1])
+			}
+			if liar := seat >= 5; !liar {
+				follow.Sleep(ctx, 50*time.Millisecond)
+			} else if len(reply.Blocks) > 0 {
+				reply.Blocks[len(reply.Blocks)/2].Seal.Signatures[0][0]++
+			}
+			return reply, nil
+		}}, n.catchUp, n.addFetched)
+		if !await(n.ctx, &n.changed, 10*time.Second, func() bool { return n.now().Tip.Height == tip }) {
+			t.Fatalf("the node has %d of %d blocks: %v", n.now().Tip.Height, tip, context.Cause(n.ctx))
+		}
+	})
+	chain := ledger.NewChain(l.Genesis)
+	for chain.Tip.Height < tip {
+		b, err := history.Block(chain.Tip.Height + 1)
+		if err == nil {
+			err = chain.Check(b)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		chain = chain.After(b)
+	}
+}
