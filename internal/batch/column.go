@@ -186,6 +186,17 @@ func Repair(ledger digest.Hash, m *Manifest, seat int, verified []Column) ([]Col
 	return kept, nil
 }
 
+// ProvesForgery reports whether some unchecked columns show that no column can match a seat's root.
+func ProvesForgery(ledger digest.Hash, m *Manifest, seat int, columns []Column) bool {
+	for i := range columns {
+		if m.CheckColumn(ledger, &columns[i]) != nil {
+			return false
+		}
+	}
+	keep, err := Repair(ledger, m, seat, columns)
+	return err == nil && len(keep) > 1
+}
+
 // Ciphertexts returns every trade's ciphertext, given a threshold of columns. If
 // they were checked, any other such threshold gives the same.
 func Ciphertexts(m *Manifest, verified []Column) ([][]byte, error) {

@@ -148,6 +148,9 @@ func (n *node) keepOnly(t *term, id batch.ID, m *batch.Manifest, column batch.Co
 // admit charges a batch to its gateway's quota, and says whether it is past
 // acknowledging: it is ordered, its epoch is over, or this seat has no key.
 func (t *term) admit(gateway sign.PublicKey, id batch.ID, m *batch.Manifest) (ackless bool, err error) {
+	if t.node.forgeries.refuses(gateway) {
+		return false, code.Unauthenticated.Errorf("this gateway is proven to have forged a column root")
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.agenda.Ordered(id, m.Count) {

@@ -99,6 +99,7 @@ type node struct {
 	gathering *semaphore.Weighted // bytes of the columns that may be gathered at once
 	idlers    sync.Map            // by key, until when a pool mate is not waited for
 	backlog   backlog.Backlog     // the gaps that could not be filled
+	forgeries forgeries
 	holes     atomic.Pointer[holes]
 
 	terms       terms
@@ -108,6 +109,7 @@ type node struct {
 	opening     *slots
 	questions   *slots
 	lookingBack *slots // for dealers and gateways that read history
+	hearing     *slots // for accusations of gateways
 	trailing    *slots // for others that do
 	following   *slots // for others that ask for the tip
 }
@@ -122,6 +124,7 @@ func newNode(self sign.PublicKey) *node {
 		opening:     newSlots(openingSlots()),
 		questions:   newSlots(questionSlots()),
 		lookingBack: newSlots(lookBackSlots),
+		hearing:     newRationedSlots(hearings, 1),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
 		following:   newRationedSlots(outsiderSlots, outsiderTurns),
 	}
@@ -164,6 +167,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	n.running.Go(n.addFetched)
 	n.running.Go(n.syncColumns)
 	n.running.Go(n.fillColumns)
+	n.running.Go(n.accuseForgers)
 	n.running.Go(n.watchHoles)
 	n.running.Go(func() { n.newScrub().Run(n.ctx) })
 	n.running.Go(n.tendHistory)

@@ -201,7 +201,7 @@ func (g *gathering) keep() error {
 		return err
 	}
 	if len(keep) > 1 {
-		n.blame(g.manifest.Gateway, "column root", code.BadBatch.Errorf("batch %v has a forged root for seat %d", g.id, g.seat))
+		defer n.noteForgery(g.id, g.manifest, g.seat) // once the proof is stored
 	}
 	n.metrics.fetched.WithLabelValues("repair").Inc()
 	return n.keepColumns(g.id, keep)

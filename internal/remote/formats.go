@@ -152,6 +152,20 @@ type Progress struct {
 	Overdue []sign.PublicKey // the nodes that have not rekeyed since the draw before last
 }
 
+// An Accusation says that its sender holds the columns which prove a seat's root in a batch to be forged.
+type Accusation struct {
+	Gateway sign.PublicKey
+	Batch   batch.ID
+	Seat    int
+}
+
+func (a *Accusation) Code(c *wire.Codec) {
+	c.Version(1)
+	a.Gateway.Code(c)
+	a.Batch.Code(c)
+	c.Int(&a.Seat, quorum.MaxSeats-1)
+}
+
 // Whispered is a handover's message from one node to another.
 type Whispered []byte
 

@@ -39,6 +39,7 @@ var (
 	Vote    = peer.Method{ID: 5, Name: "vote", Lane: peer.Prompt, MaxRequest: 2 * ReplyBudget}
 	Post    = peer.Method{ID: 6, Name: "post", Lane: peer.Bulk, MaxRequest: ledger.MaxNoteBytes + small}
 	Whisper = peer.Method{ID: 7, Name: "whisper", Lane: peer.Bulk, MaxRequest: 64 << 10} // a handover's messages off the ledger
+	Accuse  = peer.Method{ID: 31, Name: "accuse", Lane: peer.Repair, MaxRequest: small}
 	Repair  = peer.Method{ID: 13, Name: "repair", Lane: peer.Repair, MaxRequest: small, MaxReply: small}
 )
 

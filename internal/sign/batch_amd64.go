@@ -17,12 +17,13 @@ var leastClaims = map[bool]int{true: 3, false: 32}[lanes.Wide()]
 
 var generator = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
 
-// terms are those of one batch's equation: every A, every R, and the generator.
+// terms are those of one batch's equation: every R, each distinct A, and the generator.
 type terms struct {
 	encoded [][32]byte
 	points  []lanes.Point
 	scalars []edwards25519.Scalar
 	random  []byte
+	keys    map[PublicKey]int // the place of each A
 }
 
 var termLists = sync.Pool{New: func() any { return new(terms) }}
@@ -37,10 +38,12 @@ func holdInLanes(claims []claim) bool {
 	t := termLists.Get().(*terms)
 	defer termLists.Put(t)
 	if len(t.random) < 16*n {
-		*t = terms{make([][32]byte, 2*n+1), make([]lanes.Point, 2*n+1), make([]edwards25519.Scalar, 2*n+1), make([]byte, 16*n)}
+		*t = terms{make([][32]byte, 2*n+1), make([]lanes.Point, 2*n+1), make([]edwards25519.Scalar, 2*n+1), make([]byte, 16*n), make(map[PublicKey]int)}
 	}
 	rand.Read(t.random[:16*n])
 
+	clear(t.keys)
+	count := n // of terms
 	var total edwards25519.Scalar
 	hashed := make([]byte, 0, 256)
 	for i := range claims {
@@ -55,18 +58,25 @@ func holdInLanes(claims []claim) bool {
 
 		var weight [32]byte
 		copy(weight[:16], t.random[16*i:])
-		z, _ := t.scalars[n+i].SetCanonicalBytes(weight[:])
-		t.scalars[i].Multiply(z, &k)
+		z, _ := t.scalars[i].SetCanonicalBytes(weight[:])
+		t.encoded[i] = [32]byte(c.signature[:])
 		total.MultiplyAdd(z, &s, &total)
-		t.encoded[i], t.encoded[n+i] = c.key, [32]byte(c.signature[:])
-	}
-	t.encoded[2*n] = generator
-	t.scalars[2*n].Negate(&total)
 
-	if !lanes.DecodeEdwards(t.encoded[:2*n+1], t.points) {
+		// The signatures of one key share a term, as in the seals of many blocks.
+		at, seen := t.keys[c.key]
+		if !seen {
+			at, t.keys[c.key], t.encoded[count], t.scalars[count] = count, count, c.key, edwards25519.Scalar{}
+			count++
+		}
+		t.scalars[at].MultiplyAdd(z, &k, &t.scalars[at])
+	}
+	t.encoded[count] = generator
+	t.scalars[count].Negate(&total)
+
+	if !lanes.DecodeEdwards(t.encoded[:count+1], t.points) {
 		return false
 	}
-	sum := lanes.MultiMul(2*n+1,
+	sum := lanes.MultiMul(count+1,
 		func(i int) *edwards25519.Scalar { return &t.scalars[i] },
 		func(i int) *lanes.Point { return &t.points[i] })
 	return sum.HasSmallOrder()

@@ -170,3 +170,20 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+// The signatures of one key share a term of the sum.
+func TestLanesAgreeWhenKeysRepeat(t *testing.T) {
+	var claims []claim
+	keys := []*PrivateKey{KeyFromSeed([32]byte{1}), KeyFromSeed([32]byte{2}), KeyFromSeed([32]byte{3})}
+	for i := range 3 * max(leastInLanes(), 12) {
+		key, message := keys[i%3], [32]byte{byte(i)}
+		claims = append(claims, claim{key: key.Public(), message: message[:], signature: key.Sign(message)})
+	}
+	if !agree(t, claims) {
+		t.Error("true signatures were refused")
+	}
+	claims[0].signature, claims[3].signature = claims[3].signature, claims[0].signature
+	if agree(t, claims) {
+		t.Error("two signatures of one key were taken in each other's place")
+	}
+}
