@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,7 @@ type Order struct {
 // Logs reads the order from the nodes, all of which must be honest and running,
 // and finds where they differ. It returns the longest that it read.
 func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findings) *Order {
+	end := highestTip(ctx, nodes)
 	var whole errgroup.Group
 	sample := rand.Perm(len(nodes))[:min(wholeLogs, len(nodes))]
 	orders := make([]Order, len(sample))
@@ -57,7 +59,7 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 		orders[i] = Order{Ledger: g.ID(), Committees: []*committee.Committee{g.Founders()}, batches: make(map[batch.ID]*ordering)}
 		orders[i].sequel = &sequel{from: nodes[n], chain: ledger.NewChain(g), draws: make(map[sign.PublicKey]uint64)}
 		whole.Go(func() error {
-			if err := follow.Walk(ctx, nodes[n], g, orders[i].add); err != nil {
+			if err := follow.WalkPast(ctx, nodes[n], g, end, orders[i].add); err != nil {
 				f.Add(logUnreadable, "%s: %v", nodes[n].Name, err)
 			}
 			return nil
@@ -97,6 +99,26 @@ func Logs(ctx context.Context, g *genesis.Genesis, nodes []remote.Node, f *Findi
 	longest.ReachedAt = time.Now()
 	f.Checked("logs", len(nodes))
 	return longest
+}
+
+// highestTip returns the greatest height that any of the nodes has. Standbys follow the tip in
+// steps, so a sample of nodes may all lack the last blocks. A node that fails here is reported later.
+func highestTip(ctx context.Context, nodes []remote.Node) uint64 {
+	var asking errgroup.Group
+	asking.SetLimit(64)
+	heights := make([]uint64, len(nodes))
+	for i, node := range nodes {
+		asking.Go(func() error {
+			call, cancel := context.WithTimeout(ctx, catchUp)
+			defer cancel()
+			if s, err := node.Status(call, remote.StatusRequest{}); err == nil {
+				heights[i] = s.Height
+			}
+			return nil
+		})
+	}
+	asking.Wait()
+	return slices.Max(heights)
 }
 
 func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {

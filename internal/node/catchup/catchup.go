@@ -55,7 +55,9 @@ const (
 
 	// A standby follows the tip in steps, because a reply costs a wake-up and a sync whatever
 	// it holds. A step is shorter than maxStep if it would otherwise bring over stepBytes.
+	// On a quiet ledger steps would save nothing, so the first freePulls come without them.
 	maxStep   = time.Second
+	freePulls = 16
 	stepBytes = 1 << 20
 )
 
@@ -217,7 +219,10 @@ func (p *Planner) Answered(now time.Time, q Question, claimed uint64, ok bool) {
 		claimed = 0
 	}
 	if q.audit {
-		p.audit.phase, p.audit.until, p.audit.claimed = resting, now.Add(auditEvery+p.watch.step), claimed
+		p.audit.phase, p.audit.until, p.audit.claimed = resting, now.Add(auditEvery), claimed
+		if p.watch.stepping {
+			p.audit.until = p.audit.until.Add(maxStep)
+		}
 		return
 	}
 	if p.survey.open--; ok {

@@ -130,21 +130,25 @@ func (p *Planner) stepChase(now time.Time, v View) {
 
 // The watch keeps one pull open, or waits out a step.
 type watch struct {
-	open  bool
-	began time.Time     // when the last pull did
-	span  time.Duration // from the one before that
-	step  time.Duration // from began to the next pull
+	open     bool
+	began    time.Time     // when the last pull did
+	span     time.Duration // from the one before that
+	step     time.Duration // from began to the next pull
+	stepping bool
+	busy     time.Time // runs ahead of the clock by maxStep for each recent pull
 }
 
 func (p *Planner) stepWatch(now time.Time, v View) {
 	w := &p.watch
-	if v.Eager || v.Dealer {
+	w.stepping = !v.Eager && !v.Dealer && w.busy.Sub(now) >= freePulls*maxStep
+	if !w.stepping {
 		w.step = min(w.step, retryPause/4)
 	}
 	if w.open || !p.out.MayAnswer || v.Voting || v.Full || p.ranges.active(v) || !p.due(now, w.began.Add(w.step)) {
 		return
 	}
 	w.open, w.began, w.span, w.step = true, now, min(now.Sub(w.began), maxStep), retryPause
+	w.busy = now.Add(min(max(w.busy.Sub(now), 0)+maxStep, (freePulls+2)*maxStep))
 	want := fetch.Want{Wait: pollWait, Sources: [][]committee.Node{v.Committee.Nodes()}}
 	if dealer := ownDealer(v); dealer != nil && !p.shunned.has(now, dealer.Key) {
 		want.Preferred = []committee.Node{*dealer}

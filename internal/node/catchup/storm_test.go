@@ -190,3 +190,25 @@ func TestAStandbyLeavesAFailedSourceBeforeAnyAudit(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyFollowsABusyLedgerInSteps(t *testing.T) {
+	w := newWorld(t, 7, 1, 0)
+	standby := w.nodes[7]
+	w.steps, w.blockBytes = true, 16<<10
+	w.restart(w.nodes)
+	w.run(10 * time.Second)
+	steps := 0
+	for range 100 {
+		had := standby.tip
+		w.run(blockEvery)
+		if standby.tip > had {
+			steps++
+		}
+		if standby.tip+6 < w.sealed {
+			w.failf("the standby is at %d of %d", standby.tip, w.sealed)
+		}
+	}
+	if steps > 21 {
+		w.failf("100 blocks in 20 s came in %d steps", steps)
+	}
+}
