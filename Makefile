@@ -44,6 +44,7 @@ test-seeds:
 	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Storms$$' -seeds $$((64 * $(CORES)))
 	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Heists$$' -heists $$((40 * $(CORES)))
 	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'Storms$$' -seeds 2000
+	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'AnyLink$$' -link-seeds 8
 
 # Whole clusters in simulated time, under liars and faults that fixed seeds draw.
 test-search:

@@ -13,7 +13,7 @@ import (
 // This file gives the world's blocks their manifests and columns, and its nodes a disk. It asks
 // the scheduler for them as package node does.
 
-var linkSeeds = flag.Uint64("link-seeds", 2, "seeds for each ledger, link and kind of liar in TestCatchingUpOverAnyLink")
+var linkSeeds = flag.Uint64("link-seeds", 0, "seeds for each ledger, link and kind of liar in TestCatchingUpOverAnyLink; 0 tries one kind for each ledger and link")
 
 // contents is what each block lists.
 type contents struct {
@@ -227,24 +227,31 @@ func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alon
 var bystander = new(life)
 
 func TestCatchingUpOverAnyLink(t *testing.T) {
-	ledgers := map[string]contents{
-		"500 trades a second":    {batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond},
-		"20,000 trades a second": {batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond},
-		"20,000 and a slow disk": {batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 250 * time.Millisecond},
+	ledgers := []struct {
+		name string
+		contents
+	}{
+		{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond}},
+		{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}},
+		{"20,000 and a slow disk", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 250 * time.Millisecond}},
 	}
 	kinds := []func() liar{func() liar { return turncoat{answers: new(int)} }}
 	for _, l := range append([]liar{nil, staller{}, trickler{}}, liars...) {
 		kinds = append(kinds, func() liar { return l })
 	}
-	for name, c := range ledgers {
-		for _, speed := range []float64{1.25, 2, 5, 20} {
-			t.Run(fmt.Sprint(name, " at ", speed), func(t *testing.T) {
+	for i, ledger := range ledgers {
+		for j, speed := range []float64{1.25, 2, 5, 20} {
+			kinds, seeds := kinds, max(*linkSeeds, 1)
+			if *linkSeeds == 0 {
+				kinds = kinds[(4*i+j)%len(kinds):][:1]
+			}
+			t.Run(fmt.Sprint(ledger.name, " at ", speed), func(t *testing.T) {
 				t.Parallel()
 				leastFresh, mostTaken := 1.0, 0.0
 				for _, kind := range kinds {
-					for seed := range *linkSeeds {
+					for seed := range seeds {
 						t.Run(fmt.Sprintf("%T", kind()), func(t *testing.T) {
-							fresh, taken := catchUpOver(t, c, speed, kind, seed%8 == 7, seed)
+							fresh, taken := catchUpOver(t, ledger.contents, speed, kind, seed%8 == 7, seed)
 							if fresh < 0.5 {
 								t.Errorf("seed %d: %.0f%% of the bytes were new", seed, 100*fresh)
 							}
