@@ -46,7 +46,7 @@ func (w *mesh) order(forged quorum.Seats) (id batch.ID, acks int) {
 	}
 	if len(c.Acks) >= scope.Size.Quorum() {
 		before := w.status(0).Trades
-		w.certify(scope.Size.All(), wire.Marshal(c))
+		w.certify(scope.Size.All(), wire.Marshal(&batch.Offer{Certificate: *c}))
 		w.awaitTrades(0, "the batch", before+1)
 	}
 	return b.ID, len(c.Acks)
