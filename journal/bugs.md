@@ -200,3 +200,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | The founders' version came from the build, so two builds would have founded different ledgers from one genesis | adding [versions](versions.md) | 0fbee24 | `TestARollingUpgradeLosesNoTrade` |
 | A node's start read the whole of a quiet ledger: 75 MB at 3,000 epochs | the first old ledger | 3ecd5bf | `TestAStartReadsNoMoreOfAnOlderLedger` |
 | On a busy ledger that was dated far ahead, time still stood still, and so did handovers | an independent attack | [late-and-early](late-and-early.md#attacked-independently) | `TestABusyLedgerDatedAheadAdvancesAtHalfSpeed` |
+| A node that restarted at once could find its own port still held, and exit | `TestPowerFailsAtEveryWriteOfARekey` on an overloaded machine; probably a child between fork and exec | It waits 2 s for the port | `TestListenWaitsForAPortThatIsAboutToBeFree` |

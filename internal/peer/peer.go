@@ -9,11 +9,13 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -121,7 +123,18 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-func (TCP) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+// Listen waits a little for a port that is in use. A process that was just killed holds its
+// sockets for a moment, and so does a child between its fork and its exec.
+func (TCP) Listen(address string) (net.Listener, error) {
+	for giveUp := time.Now().Add(portPatience); ; time.Sleep(portPatience / 100) {
+		listener, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(giveUp) {
+			return listener, err
+		}
+	}
+}
+
+const portPatience = 2 * time.Second
 
 // Patience is counted in ticks, not on the clock, so that a process that was
 // itself paused or starved does not blame its peers.
