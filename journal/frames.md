@@ -67,3 +67,24 @@ The detour of a member's calls through the strangers' room is gone, and so is re
 A wrong guess: we took a write deadline to free an HTTP/2 handler. It only queues a reset, which a client that reads nothing never lets out. Such a client now loses its connection.
 The first version also gave every call that had to give way half a second for all reading and writing. On a starved machine honest callers then lost their refusal, and `TestSixMembersCannotShutOutReads` failed in four runs of ten.
 Now a wait for the body is interrupted without harm to the connection, and only an answer that has begun has a deadline.
+
+A second one, found by reading: the room is still full when a block arrives, so under overload each newcomer would have ended a call that was about to send its receipt. A saved trade now keeps its place for 2 s.
+
+## With real processes
+
+Every run is listed. None was at the full peak, and none had 64 dealers. **`gateway_restart` missed its limit of 1 s in both runs, and has yet to be run on a machine that is not starved.**
+
+| Run | Saved | Worst p99 | A gateway's memory and files | What the lab saw of the machine |
+|---|---|---|---|---|
+| `gateway_restart --scale 0.1 --real-clients`, 4 dealers, 6 gateways, just before 49bb431 | all 130,603 | 5.7 s, from the 39th second to the 52nd. The gateway returns in the 40th. Under 0.42 s in each second after the kill until then | 604 MB, 7,822 | A run queue of 515. The load sent 4.8 s late, on 0.4 cores for each part |
+| The same, at 785891a | all 130,603 | 3.6 s, from the 56th second to the 66th. At most 0.54 s in each second from the kill until 15 s after the return | 634 MB, 8,334 | A run queue of 398, and processes that stood still for 2 s |
+| 20,000 controllers on one gateway, uniform senders, 3,333 a second for 30 s, 16 dealers, after 785891a | all 95,827 | 42 s: an overload | 1,215 MB, 19,040 | The host took 46% of the time. The load sent 24 s late |
+
+The third run had the lab's own check of open files switched off, so that the gateway had to put connections out. It held 590 MB with 18,900 connections before any trade. Its CPU when idle was not measured, since the backlog outlasted the run.
+No timer of the gateway's fires for an idle connection before its ten minutes are up, but the kernel still sends keep-alives.
+
+**Where the CPU goes now.** `peak` for 27 s at 3,000 a second, with shared clients, 16 dealers and one gateway, at 785891a. Of the gateway's 370 µs a trade, about 60 are frames, TLS and TCP to members, 35 tokens, and 15 growing stacks.
+Nearly half of the tokens' share is that growth, and most of the rest is each member's first signature. The SDK's transport is about 80 of the load's 750 µs. Among allocations no one place is over 2%.
+
+- Growing a handler's stack once, at its start, gained nothing: stacks took 4.6% of the profile, against 4.2%, though in the third run above. It was dropped. Reusing goroutines, as the review's prototype did, was not tried.
+- In the third run the collector took 31% of the gateway, and two fifths of that was scanning the stacks of idle readers. Parking idle connections in the poller without a goroutine would cure that, and was not tried.

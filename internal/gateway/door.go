@@ -110,12 +110,16 @@ type visit struct {
 	holders atomic.Int32
 	queued  bool // its trade got as far as the pipeline, which does the blaming from there on
 
-	awaiting  atomic.Bool // it waits for the outcome of its trade
+	savedAt   atomic.Int64 // when its trade was saved, in Unix nanoseconds
 	preempted atomic.Bool
 }
 
 // Preemptible implements admission.Call. A trade in the pipeline keeps its memory whatever becomes of the call.
-func (v *visit) Preemptible() bool { return v.holders.Load() == 1 && !v.awaiting.Load() }
+// One that has just been saved has time to take its receipt: under overload the room is still
+// full then, and each newcomer would otherwise waste a trade that the ledger has paid for.
+func (v *visit) Preemptible() bool {
+	return v.holders.Load() == 1 && time.Since(time.Unix(0, v.savedAt.Load())) > admission.Target
+}
 
 // Preempt implements admission.Call.
 func (v *visit) Preempt() {

@@ -187,6 +187,7 @@ func (e *epoch) finish(t *ticket, p place, err error) {
 	switch {
 	case err == nil:
 		delay := time.Since(t.visit.arrived)
+		t.visit.savedAt.Store(time.Now().UnixNano())
 		e.g.door.saved(t.visit.places, delay)
 		e.g.metrics.ordered(delay)
 	case errors.Is(err, code.BadShare):

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/share"
 )
 
@@ -107,14 +108,26 @@ func TestSixMembersCannotShutOutReads(t *testing.T) {
 	r.must(err)
 }
 
-func TestATradeInThePipelineKeepsItsPlace(t *testing.T) {
+func TestATradeKeepsItsPlaceUntilItHasHadTimeForItsReceipt(t *testing.T) {
 	r, d, token := idleDoor(t)
 	d.trades.Resize(1)
-	v, err := d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(1)}, time.Now())
+	submit := func(member int) (*visit, error) {
+		return d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(member)}, time.Now())
+	}
+	v, err := submit(1)
 	r.must(err)
 	v.holders.Add(1) // as enqueue does
-	_, err = d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(0)}, time.Now())
+	_, err = submit(0)
 	r.want(code.Overloaded, err)
+
+	v.savedAt.Store(time.Now().Add(time.Hour).UnixNano()) // just now, however slow this test is
+	v.leave()
+	_, err = submit(0)
+	r.want(code.Overloaded, err)
+
+	v.savedAt.Store(time.Now().Add(-2 * admission.Target).UnixNano())
+	_, err = submit(0)
+	r.must(err)
 }
 
 // Greedy members keep four calls each for pages of old blocks, and soon repeat a refused one.

@@ -39,9 +39,7 @@ func (g *gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 		return nil, code.Malformed.Errorf("the split: %v", err)
 	}
 	r.Split = nil // the request outlives the batch, which is all that needs these bytes
-	v := ctx.Value(visitKey{}).(*visit)
-	defer v.awaiting.Store(false)
-	receipt, err := g.save(ctx, v, split)
+	receipt, err := g.save(ctx, ctx.Value(visitKey{}).(*visit), split)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +61,6 @@ func (g *gateway) save(ctx context.Context, v *visit, split *share.Split) ([]byt
 	}
 	for v.queued = true; ; {
 		mine := &ticket{claim: claim{v.member, id}, visit: v, gone: ctx.Done(), prepared: prepared, done: make(chan struct{})}
-		v.awaiting.Store(true)
 		e.enqueue(mine)
 		t, err := mine.await(ctx)
 		switch {
@@ -72,7 +69,6 @@ func (g *gateway) save(ctx context.Context, v *visit, split *share.Split) ([]byt
 		case t.err == nil && t.place.entry != nil:
 			return t.place.receipt(), nil
 		case t.err == nil:
-			v.awaiting.Store(false)
 			return g.duplicate(ctx, id)
 		case t == mine:
 			return nil, t.err

@@ -10,8 +10,7 @@ import (
 const (
 	// sampleSize is how many calls are compared to find one that must give way.
 	sampleSize = 16
-	// maxPreemptions bounds the calls that one caller can end at a time. It is the
-	// places of the largest piece of an answer, if each has to come from another call.
+	// maxPreemptions bounds the calls that one caller can end at a time.
 	maxPreemptions = 128
 )
 
