@@ -15,7 +15,7 @@ All figures here are from a 32-core EPYC shared with other work, at load average
 | One call at a time on each of 800 connections, their handshakes included | 578 to 622 µs | 99 µs |
 | A new connection for each call | 1,712 to 1,823 µs | 1,537 µs |
 
-The middle row flatters frames, since the slower run had fewer calls over which to spread its handshakes. The review's prototype had 24 to 31 µs and 49 µs on an idle machine, with no limits and no protobuf.
+The middle row flatters frames, since the slower run had fewer calls over which to spread its handshakes. With 60,000 calls each, side by side on a busier machine, it was 493 µs against 143. The review's prototype had 24 to 31 µs and 49 µs on an idle machine, with no limits and no protobuf.
 
 | Option | Verdict |
 |---|---|
@@ -36,6 +36,7 @@ The middle row flatters frames, since the slower run had fewer calls over which 
 ## What a connection keeps
 
 `go test ./api -run Idle -v -idle 2000`, after one trade on each: both ends together keep 39 KB with frames and 109 KB with HTTP/2. What is left is mostly TLS's read buffer and one stack at each end.
+With 8,000 idle connections, both ends in one process used 0.015 cores with frames and 0.13 with HTTP/2, over 20 s. We did not trace the 0.015.
 
 Reading `net/http` showed three things that nothing counted. A refused HTTP/2 stream lives until its client takes the refusal, with a goroutine and up to 256 KiB of buffered body, 250 to a connection.
 TLS buffers a handshake message of up to 256 KiB at any time. And a connection with such a stream counted as busy, so strangers could have every newcomer turned away.
