@@ -33,6 +33,7 @@ test-go:
 	go test -C tools -count 1 ./...
 	go test -count 1 ./internal/store
 	go test -count 1 ./internal/node -run 'WithheldManifests|StallItsCommit|StalledRepairs|WaitsForAndFromWhom'
+	go test -count 1 ./internal/lab/aging -run Newcomers
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
 	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \
@@ -81,8 +82,10 @@ test-keys-planted:
 	go test -count 1 -parallel $(call each,4) -timeout 30m -v ./internal/lab/planted -run EveryFlawIsCaught -planted
 
 # A real cluster starts and trades on a ledger of 3,000 epochs. `make test` uses 100.
+# It also measures what newcomers pay at 10, 3,000 and 175,000 epochs.
 test-age:
 	go test -count 1 -v ./internal/lab/aging -run OldLedger -epochs 3000
+	go test -count 1 -v ./internal/lab/aging -run Newcomers -cost-table
 
 # Nothing grows through 1,000 real handovers. It takes about half an hour, and `make test` runs 8.
 test-flat:

@@ -18,6 +18,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
 | [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |
 | [node-keys](node-keys.md) | Making an old copy of a node worthless: the ratchet, links that prove keys, and resets. |
+| [committee-proofs](committee-proofs.md) | Proving any committee from genesis in 13 KB, so that receipts, clients and gateways do not grow with age. |
 | [versions](versions.md) | Raising the version of the protocol, and what a build that is too old must do before it stops. |
 | [erasure](erasure.md) | Destroying an epoch's secrets on time, on a disk that is slow. |
 | [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |

@@ -201,3 +201,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node's start read the whole of a quiet ledger: 75 MB at 3,000 epochs | the first old ledger | 3ecd5bf | `TestAStartReadsNoMoreOfAnOlderLedger` |
 | On a busy ledger that was dated far ahead, time still stood still, and so did handovers | an independent attack | [late-and-early](late-and-early.md#attacked-independently) | `TestABusyLedgerDatedAheadAdvancesAtHalfSpeed` |
 | A node that restarted at once could find its own port still held, and exit | `TestPowerFailsAtEveryWriteOfARekey` on an overloaded machine; probably a child between fork and exec | It waits 2 s for the port | `TestListenWaitsForAPortThatIsAboutToBeFree` |
+| Receipts, clients and a gateway's start grew by 13 KB with every epoch | an independent review | [committee-proofs](committee-proofs.md) | `TestNewcomersPayTheSameAtAnyAge`, `TestAVerifierKeepsFewCommittees` |
+| Two vouches of equal Lagrange weight could change places in a committee's certificate | a test vector, accepted now and then | [committee-proofs](committee-proofs.md) | `TestVouchesCannotChangePlaces` |

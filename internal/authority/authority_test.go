@@ -202,3 +202,35 @@ func TestARosterFromAnAbandonedOneChangesNoVerdict(t *testing.T) {
 		t.Errorf("the true third roster: %v", err)
 	}
 }
+
+// A false pin would stop every member from trading, and an old one would let retired keys fool them.
+func TestHoldersSignOnlyAProvenPinThatMovesForward(t *testing.T) {
+	l := ledgertest.Old(t, 4, 9)
+	first := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0)), nil)
+	p := proposal(l, AdmitMembers, 2, card(l, 1))
+	p.Pin = l.Proven(5).Encode()
+	second := enact(t, l, p, first)
+	if first.Pin != nil || second.Pin == nil || *second.Pin != l.Proven(5).Summary() {
+		t.Fatalf("the rosters are pinned to %v and %v", first.Pin, second.Pin)
+	}
+	p.Pin = l.Proven(6).Encode()
+	if plan, _ := p.Plan(l.Genesis, first); !errors.Is(plan.Verify(), code.Unauthenticated) {
+		t.Error("the signatures carried over to another pin")
+	}
+
+	p = proposal(l, AdmitMembers, 3, card(l, 2))
+	if third := enact(t, l, p, second); *third.Pin != *second.Pin {
+		t.Error("a proposal with no pin lost the one before")
+	}
+	for name, pin := range map[string][]byte{
+		"an earlier committee": l.Proven(4).Encode(),
+		"a rival of the pin":   l.Forge(5).Encode(),
+		"a proof cut short":    l.Proven(6).Encode()[:2000],
+		"another ledger's":     ledgertest.Old(t, 4, 9).Proven(9).Encode(),
+	} {
+		p.Pin = pin
+		if _, err := p.Plan(l.Genesis, second); !errors.Is(err, code.BadConfig) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

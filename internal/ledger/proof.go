@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
@@ -59,16 +57,8 @@ func (p *CommitteeProof) Then(outgoing *committee.Committee, closing *Block) *Co
 	return &CommitteeProof{Founding: p.Founding, Handover: handover}
 }
 
-// step keeps only a quorum of the seal's signatures, since every receipt will carry them.
 func (b *Block) step() Step {
-	s := Step{Header: b.Header, Seal: b.Seal, Next: b.Body.Next.Summary()}
-	seats := slices.Collect(b.Seal.Seats.Each())
-	seats = seats[:min(len(seats), b.Body.Next.Size().Quorum())]
-	s.Seal.Seats, s.Seal.Signatures = 0, b.Seal.Signatures[:len(seats)]
-	for _, seat := range seats {
-		s.Seal.Seats.Add(seat)
-	}
-	return s
+	return Step{Header: b.Header, Seal: b.Seal.Shortest(b.Body.Next.Size()), Next: b.Body.Next.Summary()}
 }
 
 // Last returns the step that names the committee which p is about.

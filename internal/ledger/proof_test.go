@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/committee/committeetest"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/seal/sealtest"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 	"tidewater.example/sealed/internal/wire/wiretest"
@@ -196,6 +198,31 @@ func TestEveryByteOfAProvenCommitteeMatters(t *testing.T) {
 	if _, err := v.Learn(encoded); err != nil {
 		t.Error(err)
 	}
+}
+
+// The largest usual receipt is of a full batch in a full block, which every dealer has sealed.
+func TestAReceiptOfAFullBlockFitsIn24KB(t *testing.T) {
+	l := ledgertest.Old(t, 64, 2)
+	full := l.Offer(nil, slices.Repeat([]*share.Draft{l.Draft()}, batch.MaxTrades)...)
+	b := l.Add(offers(full))
+	e := &b.Body.Entries[0]
+	e.Counted = batch.Full(batch.MaxTrades)
+	b.Body.Entries = slices.Repeat(b.Body.Entries, ledger.MaxListed/batch.MaxTrades)
+	b.Summarize()
+	size := func() int { return 9 + len(wire.Marshal(l.Proven(2).Voters())) + len(receipt(l, b, 0, 0)) }
+	usual := size()
+	if usual > 24_000 {
+		t.Errorf("it takes %d bytes", usual)
+	}
+	acks := &b.Body.Entries[0].Certificate.Acks
+	for seat := len(*acks); seat < 64; seat++ {
+		*acks = append(*acks, batch.Ack{Seat: seat})
+	}
+	withAll := size()
+	for i := range *acks {
+		(*acks)[i].Refused = batch.Full(batch.MaxTrades)
+	}
+	t.Logf("%d bytes with 43 acks, %d with 64, and %d if each has the longest bitmap of refusals", usual, withAll, size())
 }
 
 func TestAVerifierKeepsFewCommittees(t *testing.T) {

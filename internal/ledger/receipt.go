@@ -66,7 +66,7 @@ type Issuer struct {
 // NewIssuer prepares receipts for an entry of b, whose batch has manifest m.
 func NewIssuer(scope share.Scope, b *Block, entry int, m *batch.Manifest) *Issuer {
 	p := Placement{
-		Header: b.Header, Seal: b.Seal, Batch: m.Header,
+		Header: b.Header, Seal: b.Seal.Shortest(scope.Size), Batch: m.Header,
 		EntryIndex: entry, First: b.FirstOf(entry), Entry: b.Body.Entries[entry], EntryPath: b.entryTree().Path(entry),
 	}
 	return &Issuer{placement: wire.Marshal(&p), manifest: m, tree: m.Tree(scope)}

@@ -9,6 +9,7 @@ package seal
 import (
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
@@ -50,6 +51,17 @@ func (s *Seal) Code(c *wire.Codec) {
 
 // Signers returns the seats whose precommits the seal holds.
 func (s *Seal) Signers() quorum.Seats { return s.Seats }
+
+// Shortest returns the seal with no more signatures than a committee of n needs.
+func (s Seal) Shortest(n quorum.Size) Seal {
+	seats := slices.Collect(s.Seats.Each())
+	seats = seats[:min(len(seats), n.Quorum())]
+	s.Seats, s.Signatures = 0, s.Signatures[:len(seats)]
+	for _, seat := range seats {
+		s.Seats.Add(seat)
+	}
+	return s
+}
 
 // Covers reports whether body is the body of the sealed block.
 func (s *Seal) Covers(body []byte) bool { return s.Body == sha256.Sum256(body) }

@@ -29,6 +29,7 @@ import (
 type Process struct {
 	devnet.Process
 	IP      netip.Addr
+	Seeds   []string // for its next start; set them only while it is down
 	cluster *Cluster
 
 	turn    chan struct{} // a lock that, unlike a mutex, lets time pass
@@ -146,13 +147,13 @@ func (p *Process) serve(r *run) (err error) {
 	if p.IsGateway() {
 		return gateway.Run(r.ctx, gateway.Config{
 			Genesis: c.Genesis, Key: key, Listen: p.Address, Roster: c.RosterPath(),
-			Network: network, Sockets: r.sockets, Service: r.mask.Service, Log: log,
+			Network: network, Sockets: r.sockets, Service: r.mask.Service, Log: log, Seeds: p.Seeds,
 		})
 	}
 	return node.Run(r.ctx, node.Config{
 		Genesis: c.Genesis, ID: p.Key, Dir: c.DataDir(p.Process), FS: r.disk,
 		KeyFile: c.KeyPath(p.Process), FoundingKey: c.FoundingKeyPath(p.Process), KeyFS: r.disk,
-		Network: network, Log: log,
+		Network: network, Log: log, Seeds: p.Seeds,
 	})
 }
 

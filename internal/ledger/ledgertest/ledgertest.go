@@ -185,14 +185,25 @@ func (l *Ledger) Offer(spoiled batch.Bitmap, drafts ...*share.Draft) ledger.Offe
 	scope := l.State.Scope(c.Epoch)
 	splitter, err := share.NewSplitter(scope, c.Vault[0], c.DeliveryKeys())
 	l.check(err)
-	var trades []*batch.Prepared
+	var splits []*share.Split
 	for _, d := range drafts {
-		p, err := batch.Prepare(scope, splitter.Split(d))
+		splits = append(splits, splitter.Split(d))
+	}
+	return l.OfferSplits(spoiled, splits...)
+}
+
+// OfferSplits is Offer for trades that are split for the sitting committee already.
+func (l *Ledger) OfferSplits(spoiled batch.Bitmap, splits ...*share.Split) ledger.Offer {
+	c := l.State.Committee
+	scope := l.State.Scope(c.Epoch)
+	var trades []*batch.Prepared
+	for _, s := range splits {
+		p, err := batch.Prepare(scope, s)
 		l.check(err)
 		trades = append(trades, p)
 	}
 	b, _ := batch.Build(scope, l.Gateway.Public(), trades)
-	cert := &batch.Certificate{Epoch: c.Epoch, Batch: b.ID, Count: len(drafts)}
+	cert := &batch.Certificate{Epoch: c.Epoch, Batch: b.ID, Count: len(splits)}
 	for seat := range c.Size().Quorum() {
 		var refused batch.Bitmap
 		if seat == c.Size().Quorum()-1 {

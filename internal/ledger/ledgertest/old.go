@@ -126,6 +126,22 @@ func (l *Ledger) Proven(epoch uint64) *ledger.ProvenCommittee {
 	return proven
 }
 
+// Forge returns a false committee for an epoch from 3 on, with a proof that holds. It is what a
+// thief can make from a threshold of shares of the chain key, and no voting key.
+func (l *Ledger) Forge(epoch uint64) *ledger.ProvenCommittee {
+	outgoing, closing := l.Proven(epoch-1), wire.Clone(l.Closing(epoch-1))
+	outgoing.Committee = wire.Clone(outgoing.Committee)
+	var keys []*sign.PrivateKey
+	for seat := range outgoing.Seats {
+		keys = append(keys, sign.NewKey())
+		outgoing.Seats[seat].Signing, closing.Body.Next.Seats[seat].Signing = keys[seat].Public(), keys[seat].Public()
+	}
+	closing.Header.Next = closing.Body.Next.Hash()
+	closing.Body.Certificate = committeetest.Certify(l.State.Ledger, outgoing.Committee, group.Poly{l.chainKey()})
+	closing.Seal = sealtest.Sign(ledger.SealChain(l.State.Ledger, outgoing.Committee), keys, closing.Header.Height, wire.Marshal(&closing.Header), nil)
+	return outgoing.Then(closing)
+}
+
 // Verifier returns a verifier that has learned the sitting committee, and no other.
 func (l *Ledger) Verifier() *ledger.Verifier {
 	v := ledger.NewVerifier(l.Genesis)

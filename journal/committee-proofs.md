@@ -1,0 +1,47 @@
+# Proving a committee without its history
+
+## The problem
+
+A client believed a committee by the chain of seals from genesis: 13 KB for each epoch, and an epoch every 15 minutes, on an idle ledger too. Every test ran for minutes, so none noticed.
+Independent reviews of 55a26c1 measured a controller at one year: 513 MB of heap, and 409 MB rewritten at each handover while its trades waited. A gateway downloaded 121 GB to start. By their arithmetic a receipt was 450 MB.
+
+## Options
+
+| Option | Proof of any epoch | Verdict |
+|---|---|---|
+| Keep the chain, and let receipts start from a known committee (`JSONSince`) | Grows | It was there. It helps neither a stranger with only genesis nor a new controller. |
+| An accumulator of all committees in each closing block, as one review proposed | Logarithmic, given a trusted recent header | Not built. It proves the past from the present, but nothing proves the present from genesis. |
+| A threshold signature by the chain key, which handovers already carry along | Constant | **Built** (8cfdf55). The design is that of an independent review, and a second one attacked it before it was built. |
+
+A compact threshold signature would be smaller than our 2.3 KB: FROST needs two rounds and nonces that must survive crashes, and BLS needs a pairing curve for the chain key. Neither was tried. The certificate here is just
+22 Schnorr proofs, one in each re-sharing that a handover orders anyway. It adds 64 bytes to each, and no message or wait.
+
+## What was decided while building it
+
+- **The closing block holds the certificate.** It could be rebuilt from the notes, but then proving an old epoch would mean replaying it. This way any node proves any epoch from three blocks, and a follower of blocks needs no request. It costs 2.3 KB an epoch.
+- **One self-contained answer, and no deltas.** A client that knows the committee before could skip the founding step and that committee's keys, 5.5 KB of 22. That would take a second format and state on both sides, in two languages.
+  The one answer is also the checkpoint, the pin in a proposal, and the file for `sealed evidence`. The price is about 22 KB for each controller at a handover, where a succession was 13 KB or more: 0.9 GB for 40,000, from one buffer.
+- **The checkpoint is checked, not trusted.** Checking takes milliseconds, so the file needs no checksum, and damage, staleness and another ledger's file are one case.
+- **Committees that leave are dropped, and only those asked for are cached.** One cache of 64 for both would have had every controller grow for its first 16 hours.
+- **The receipt on the wire did not change.** The client adds the proof when it writes the receipt out. Seals in receipts are now cut to 43 signatures, which saves up to 1.3 KB of each.
+- **A search for the tip keeps its old questions open.** Stopping at the first proof of a later committee would let quick liars serve true committees one epoch at a time, 175,000 times.
+- **The roster carries the pin, and its signers check the proof.** A bare summary would have let one proposer stop every member. A pin is therefore only as fresh as the last change of the roster.
+
+## Figures
+
+`make test-age` prints the [table](../docs/performance.md#what-newcomers-pay). The nodes in it are scripted; the gateway, the SDK and every signature are real.
+
+A receipt of a full batch in a full block takes 22,853 bytes with 43 acks, and 24,302 with 64. If every ack also refuses shares up to the batch's end, it takes 32,494: the block's entry covers the acks, so none can be left out.
+The TypeScript SDK took about 0.6 s of CPU for a receipt and 0.3 s for a committee, on a machine that was several times overloaded. It has no batch verification, and is far from the 10 ms that Go meets.
+
+## Wrong guesses
+
+- **"The seat need not be in a vouch, since the shares must interpolate."** True for soundness. But a vector that reverses the vouches was accepted now and then: among seats 1, 4 and 5, the first and last have the same Lagrange weight.
+  Anyone could make a second certificate from the first. The seat is now in the context (80e1763, `TestVouchesCannotChangePlaces`).
+- **"A receipt can show who sat."** It now has the voting keys but not the names, and only of its own epoch. So `sealed evidence` takes a committee's file.
+- **"22 KB, by arithmetic."** The first measurement was 23.6 KB for a batch of one, because the receipt's own seal had all 64 signatures.
+
+## What it costs in trust
+
+Forging a committee took 43 voting keys of one epoch. Now 22 shares of the chain key from one epoch do too, and no pin stops them until that key can be replaced. Those 22 dealers could already read every trade.
+The [threat model](../docs/threat-model.md#what-it-takes-to-fool-a-client) has the cases.
