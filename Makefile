@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -46,6 +46,12 @@ test-seeds:
 	nice -n 19 go test -count 1 -timeout 30m ./internal/handover -run 'Heists$$' -heists $$((40 * $(CORES)))
 	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'Storms$$' -seeds 2000
 	nice -n 19 go test -count 1 -timeout 30m ./internal/node/catchup -run 'AnyLink$$' -link-seeds 8
+
+# Real nodes return over links of 250 KB/s and 1 MB/s. It needs root, and takes about three minutes.
+test-narrow: build
+	d=$$(mktemp -d) && chmod 755 $$d && unshare --net docs/reports/narrow.py bin $$d/cluster 500 \
+		bin,250,standby,killed bin,250,standby,paused bin,250,dealer,killed bin,1000,standby,killed bin,1000,standby,paused bin,1000,dealer,killed; \
+	status=$$?; rm -rf $$d; exit $$status
 
 # Whole clusters in simulated time, under liars and faults that fixed seeds draw.
 test-search:

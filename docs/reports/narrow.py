@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Has nodes miss 20 s of trades, and then return over narrow links. Prints when each had the blocks, and the columns.
+It fails unless each had both within 10 s plus three times its backlog over its link's rate, and half of the bytes that it took in were needed.
 
   unshare --net narrow.py BIN FOLDER TRADES_PER_S CASE...
 
 Run it as root. BIN has sealed and sealed-lab, and FOLDER is new. A CASE is BIN,KB_PER_S,ROLE,HOW: the victim's own build,
 what its link carries inwards, dealer or standby, and whether it was killed or paused. All cases share one cluster.
 """
-import json, os, re, signal, subprocess, sys, time, urllib.request
+import glob, json, os, re, signal, subprocess, sys, time, urllib.request
 
 programs, folder, trades, *cases = sys.argv[1:]
 LIMIT = 200  # seconds
@@ -21,6 +22,12 @@ def metric(p, name):
         return float(re.search(f"^sealed_node_{re.escape(name)} (.*)", text, re.M)[1])
     except (OSError, TypeError):
         return -1
+
+
+def stored(p):
+    """The bytes of a node's blocks, manifests and columns, without the room that its log has set aside."""
+    log = next(d for d in glob.glob(f"{folder}/**/history/log", recursive=True) if f"/{p['name']}/" in d)
+    return sum(len(open(segment, "rb").read().rstrip(b"\0")) for segment in glob.glob(f"{log}/*.seg"))
 
 
 class Victim:
@@ -46,6 +53,9 @@ class Victim:
         sh(f"tc class change dev lo parent 1: classid 1:{self.number} htb rate {self.rate}kbps quantum 1500")
         sh(f"tc qdisc add dev lo parent 1:{self.number} handle {self.number + 1}: bfifo limit {max(int(self.rate) * 100, 30000)}")  # 100 ms
 
+    def allowed(self, backlog):
+        return 10 + 3 * backlog * 1000 / int(self.rate)
+
     def megabytes(self):
         return int(re.search(r"Sent (\d+)", sh(f"tc -s qdisc show dev lo parent 1:{self.number}"))[1]) / 1e6
 
@@ -66,9 +76,9 @@ try:
     time.sleep(10)
     for v in victims:
         v.process.send_signal({"killed": signal.SIGKILL, "paused": signal.SIGSTOP}[v.how])
-    first = metric(witness, "height")
+    first, backlog = metric(witness, "height"), stored(witness)
     sh(f"{programs}/sealed-lab load --dir {folder} --workload {folder}/load.json --safety-only > /dev/null")
-    tip = metric(witness, "height")
+    tip, backlog = metric(witness, "height"), (stored(witness) - backlog) / 1e6
     for v in victims:
         v.narrow()
         v.start() if v.how == "killed" else v.process.send_signal(signal.SIGCONT)
@@ -80,12 +90,13 @@ try:
             if not v.blocks and metric(v.p, "height") >= tip:
                 v.blocks, v.level = f"{now}, {v.megabytes():.1f} MB", time.time()
             elif v.blocks and not v.columns and time.time() - v.level > 1 and metric(v.p, "missing_columns") == 0:
-                v.columns = now
-    print(f"{tip - first:.0f} blocks behind\n| Case | Has the blocks | And the columns | Taken in | Copied | Rebuilt |\n|---|---|---|---|---|---|")
+                v.columns, v.took, v.taken = now, time.time() - began, v.megabytes()
+    print(f"{tip - first:.0f} blocks and {backlog:.1f} MB behind\n| Case | Has the blocks | And the columns | Taken in | Copied | Rebuilt | Allowed |\n|---|---|---|---|---|---|---|")
     for v in victims:
         counts = " | ".join(f"{max(0, metric(v.p, f'fetched_total{{what={chr(34)}{what}{chr(34)}}}')):.0f}" for what in ("column", "repair"))
         blocks = v.blocks or f"no: {metric(v.p, 'height') - first:.0f} of them"
-        print(f"| {v.case} | {blocks} | {v.columns or 'no'} | {v.megabytes():.0f} MB | {counts} |")
+        print(f"| {v.case} | {blocks} | {v.columns or 'no'} | {v.taken if v.columns else v.megabytes():.1f} MB | {counts} | {v.allowed(backlog):.0f} s |")
+    sys.exit(not all(v.columns and v.took <= v.allowed(backlog) and v.taken <= 2 * backlog for v in victims))
 finally:
     for v in victims:
         v.process.kill()

@@ -254,7 +254,7 @@ func (s *Scheduler) draw(now time.Time, search *Search, tier int, good bool) (dr
 	}
 	count := 0
 	for _, p := range search.tiers[tier] {
-		if p.inGoodStanding(now) != good {
+		if search.favours(now, p) != good {
 			continue
 		}
 		some = true
@@ -266,6 +266,12 @@ func (s *Scheduler) draw(now time.Time, search *Search, tier int, good bool) (dr
 		}
 	}
 	return drawn, some
+}
+
+// favours reports whether a search takes a peer to be in good standing. A live one overlooks past
+// lateness, or liars could be prompt until a vote waits on them, and would then all come first.
+func (search *Search) favours(now time.Time, p *peer) bool {
+	return p.inGoodStanding(now) || search.Priority == Live && p.late == 0 && !p.lied
 }
 
 func (s *Scheduler) candidates(search *Search, nodes []committee.Node) []*peer {

@@ -169,3 +169,18 @@ func TestOnlyDealersCanRaiseThePatience(t *testing.T) {
 		t.Errorf("it stays at %v", patience)
 	}
 }
+
+func TestAVoteAsksTheProposerFirstThoughItWasLatelySlow(t *testing.T) {
+	b := newBench(64, 0)
+	proposer := b.nodes[:1]
+	b.Add(Want{Priority: Columns, Bytes: 1, Sources: [][]committee.Node{proposer}})
+	b.run(2*time.Second, always(silence))
+	b.run(20*time.Millisecond, always(Whole))
+	for i, priority := range []Priority{Manifests, Live} {
+		b.Add(Want{Priority: priority, Bytes: 1, Sources: [][]committee.Node{proposer, b.nodes}})
+		b.run(20*time.Millisecond, always(Whole))
+		if first := index(b.asked[1+i].From); (first == 0) != (priority == Live) {
+			t.Errorf("with priority %d, node %d was asked first", priority, first)
+		}
+	}
+}

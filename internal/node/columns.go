@@ -49,11 +49,13 @@ func (n *node) fillColumns() {
 			decrees = v.Decrees
 			n.backlog.Wake()
 		}
+		passed := 0
 		for gap := range n.gaps {
 			if gap.Height > ripe || v.seat < 0 || n.ctx.Err() != nil {
 				break
 			}
 			if _, busy := inHand.Load(gap); !n.backlog.Due(time.Now(), gap, needed) || busy {
+				passed++
 				continue
 			}
 			if len(slots) == fillPage && time.Since(reported) > reportEvery {
@@ -73,6 +75,7 @@ func (n *node) fillColumns() {
 			})
 		}
 		n.backlog.EndSweep()
+		follow.Sleep(n.ctx, time.Duration(passed/fillPage)*fillPause/10) // many lost batches must not keep a core busy
 		select {
 		case <-changed:
 		case <-time.After(fillPause):

@@ -130,3 +130,14 @@ func TestForgedSealsInRangesOfBlocksAreNeverStored(t *testing.T) {
 		chain = chain.After(b)
 	}
 }
+
+// Attachments could otherwise make a reply with no block pass for a full one.
+func TestAPaddedReplyIsNotFull(t *testing.T) {
+	padding := []remote.Attachment{{Columns: remote.ColumnList{{Pieces: make([]byte, 1<<20)}}}}
+	for blocks, attached := range []bool{true, false} {
+		reply := &remote.BlocksReply{Tip: 100, Blocks: make([]ledger.Block, blocks), Batches: padding}
+		if summarize(remote.BlocksRequest{Height: 1, Budget: 32 << 10, Manifests: attached}, reply, 0).Full {
+			t.Errorf("a padded reply of %d blocks is full", blocks)
+		}
+	}
+}

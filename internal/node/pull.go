@@ -171,11 +171,13 @@ func summarize(request remote.BlocksRequest, reply *remote.BlocksReply, took tim
 	for i := range reply.Blocks {
 		r.Bytes += weight(&reply.Blocks[i])
 	}
-	for i := range reply.Batches {
+	for i := 0; i < len(reply.Batches) && request.Manifests; i++ {
 		r.Bytes += attachmentWeight(&reply.Batches[i])
 	}
-	r.Full = r.Bytes >= int(request.Budget) || r.Blocks == cmp.Or(request.Limit, remote.MaxBlocks) ||
-		r.Blocks > 0 && reply.Blocks[r.Blocks-1].Header.Closes() // a reply ends where the version rises
+	if r.Blocks > 0 {
+		closes := reply.Blocks[r.Blocks-1].Header.Closes() // a reply ends where the version rises
+		r.Full = r.Bytes >= int(request.Budget) || r.Blocks == cmp.Or(request.Limit, remote.MaxBlocks) || closes
+	}
 	return r
 }
 
