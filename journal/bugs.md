@@ -203,3 +203,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A node that restarted at once could find its own port still held, and exit | `TestPowerFailsAtEveryWriteOfARekey` on an overloaded machine; probably a child between fork and exec | It waits 2 s for the port | `TestListenWaitsForAPortThatIsAboutToBeFree` |
 | Receipts, clients and a gateway's start grew by 13 KB with every epoch | an independent review | [committee-proofs](committee-proofs.md) | `TestNewcomersPayTheSameAtAnyAge`, `TestAVerifierKeepsFewCommittees` |
 | Two vouches of equal Lagrange weight could change places in a committee's certificate | a test vector, accepted now and then | [committee-proofs](committee-proofs.md) | `TestVouchesCannotChangePlaces` |
+| A new node or gateway could not join once every node of genesis had been replaced | an independent review | [committee-proofs](committee-proofs.md) | `TestSeedsLetNewcomersJoinWhenNoNodeOfGenesisIsLeft` |

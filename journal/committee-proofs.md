@@ -25,6 +25,7 @@ A compact threshold signature would be smaller than our 2.3 KB: FROST needs two 
 - **Committees that leave are dropped, and only those asked for are cached.** One cache of 64 for both would have had every controller grow for its first 16 hours.
 - **The receipt on the wire did not change.** The client adds the proof when it writes the receipt out. Seals in receipts are now cut to 43 signatures, which saves up to 1.3 KB of each.
 - **A search for the tip keeps its old questions open.** Stopping at the first proof of a later committee would let quick liars serve true committees one epoch at a time, 175,000 times.
+- **A seed gives a node a committee, not blocks.** A new node replays from genesis, and the dealers of each epoch that it passes may be long gone. It asks its seeds for the latest committee, and fetches blocks, manifests and columns from those 64.
 - **The roster carries the pin, and its signers check the proof.** A bare summary would have let one proposer stop every member. A pin is therefore only as fresh as the last change of the roster.
 
 ## Figures

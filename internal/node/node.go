@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/internal/attest/challenges"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/evidence"
@@ -71,6 +72,7 @@ const (
 type node struct {
 	Config
 	sittingProof atomic.Pointer[encodedCommittee]
+	ahead        atomic.Pointer[committee.Committee] // the latest that seeds have proven, or nil
 	self         sign.PublicKey
 	store        *store.Store
 	keeper       *custody.Keeper
@@ -166,6 +168,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	})
 	n.running.Go(n.addFetched)
 	n.running.Go(n.syncColumns)
+	n.running.Go(n.askSeeds)
 	n.running.Go(n.fillColumns)
 	n.running.Go(n.accuseForgers)
 	n.running.Go(n.watchHoles)

@@ -94,16 +94,17 @@ func (n *node) serveRepair(ctx context.Context, from peer.Caller, id *batch.ID) 
 // columnWant prefers a copy from the node's pool to f+1 columns of other seats. Until a new committee
 // has sealed a block, only the outgoing dealers are sure to hold the last batches, so they come first.
 func (n *node) columnWant(v *view, gap store.Gap, m *batch.Manifest, holder []committee.Node) fetch.Want {
+	dealers := n.latestDealers(v)
 	want := fetch.Want{
 		Priority: fetch.Columns, Height: gap.Height, Bytes: m.ColumnSize(), Parts: m.Size().Threshold(),
-		Sources: [][]committee.Node{v.dealers}, Fallback: v.nodes,
+		Sources: [][]committee.Node{dealers}, Fallback: v.nodes,
 	}
 	var outgoingMate []committee.Node
 	if last := n.outgoing(v); last != nil {
 		outgoing := last.Nodes()
-		want.Sources, outgoingMate = [][]committee.Node{outgoing, v.dealers}, outgoing[v.seat:][:1]
+		want.Sources, outgoingMate = [][]committee.Node{outgoing, dealers}, outgoing[v.seat:][:1]
 	}
-	want.Preferred = slices.Concat(holder, outgoingMate, v.dealers[v.seat:][:1], v.repairers(gap.Batch))
+	want.Preferred = slices.Concat(holder, outgoingMate, dealers[v.seat:][:1], v.repairers(gap.Batch))
 	return want
 }
 

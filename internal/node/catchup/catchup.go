@@ -68,6 +68,7 @@ type View struct {
 	Size      int    // how many bytes the fetcher would have one pull ask for
 	Full      bool   // so many blocks wait that no more should be pulled
 	Committee *committee.Committee
+	Sources   []committee.Node // if not nil, whom to ask for old blocks in place of that committee
 	Pools     [][]committee.Node
 	Seat      int  // of the node's pool, or -1 until the ledger lists it
 	Dealer    bool // whether it owns that seat

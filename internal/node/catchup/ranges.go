@@ -39,6 +39,10 @@ func (p *Planner) stepRanges(now time.Time, v View) {
 	}
 	p.Hint(now, g.leader)
 	count := min(max(v.Size/g.blockBytes, 1), maxRangeBlocks)
+	sources := append(slices.Clip(v.Sources), g.leader)
+	if v.Sources == nil {
+		sources = append(v.Committee.Nodes(), g.leader)
+	}
 	// A gap at the head is always filled, because the held ranges wait for it.
 	for first, i := v.Fetched+1, 0; first <= g.goal; i++ {
 		end := first + uint64(count)
@@ -50,7 +54,7 @@ func (p *Planner) stepRanges(now time.Time, v View) {
 				return
 			}
 			g.asked = slices.Insert(g.asked, i, span{first: first, end: end, open: true})
-			p.pull(ranged, fetch.Want{Height: first, Bytes: int(end-first) * g.blockBytes, Sources: [][]committee.Node{append(v.Committee.Nodes(), g.leader)}})
+			p.pull(ranged, fetch.Want{Height: first, Bytes: int(end-first) * g.blockBytes, Sources: [][]committee.Node{sources}})
 			p.out.Pulls[len(p.out.Pulls)-1].Count = int(end - first)
 		}
 		first = max(first, g.asked[i].end)
