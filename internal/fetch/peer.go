@@ -11,6 +11,7 @@ import (
 const (
 	maxPenalty   = 2 * time.Minute // for lateness
 	shortPenalty = time.Minute
+	maxSkip      = 2 * time.Second
 	liarPenalty  = 15 * time.Minute
 
 	// sureRequests is how many requests a peer may hold before it has earned more.
@@ -29,7 +30,8 @@ type peer struct {
 	avoided  time.Time // until when it is asked last
 	skipped  time.Time // until when it is left out even where it is preferred
 	quickest time.Duration
-	rebased  int // see window
+	rebased  int       // see window
+	served   time.Time // when it last answered in time
 	used     time.Time
 }
 
@@ -49,13 +51,15 @@ func (p *peer) hasRoom(now time.Time, class, window int) bool {
 }
 
 // preferable is inGoodStanding for a peer whose answer is much cheaper than the others'. It is
-// worth another try sooner.
-func (p *peer) preferable(now time.Time) bool { return p.late == 0 && !now.Before(p.skipped) }
+// worth another try sooner, and worth keeping while it answers most requests in time.
+func (p *peer) preferable(now time.Time) bool {
+	return !now.Before(p.skipped) && (p.late == 0 || now.Sub(p.served) < maxPatience)
+}
 
 func (p *peer) avoid(now time.Time, penalty time.Duration) {
 	p.earned = 0
 	if until := now.Add(penalty); until.After(p.avoided) {
-		p.avoided, p.skipped = until, now.Add(penalty/8)
+		p.avoided, p.skipped = until, now.Add(min(penalty/8, maxSkip))
 	}
 }
 

@@ -36,6 +36,7 @@ type Search struct {
 	parts     int // received
 	open      int
 	timely    int // of those
+	copying   int // of those, the ones to preferred peers
 	waves     int // how often its latest requests have become late
 	over      bool
 }
@@ -46,14 +47,15 @@ type Request struct {
 	From   committee.Node
 	Bytes  int // the size to ask for, if the want names none
 
-	charge   int // what it counts for in the window
-	peer     *peer
-	began    time.Time
-	arrived  time.Time
-	window   int // when it began
-	wave     int
-	late     bool
-	pressing bool // the window was at least half full, so a larger one would have been used
+	charge    int // what it counts for in the window
+	peer      *peer
+	began     time.Time
+	arrived   time.Time
+	window    int // when it began
+	wave      int
+	late      bool
+	preferred bool
+	pressing  bool // the window was at least half full, so a larger one would have been used
 }
 
 // Output is what the driver should do now.
@@ -89,7 +91,7 @@ func (s *Scheduler) Window() int { return s.window.bytes }
 func (s *Scheduler) Refute(now time.Time, from committee.Node) {
 	p := s.peer(from)
 	p.avoid(now, liarPenalty)
-	p.lied = true
+	p.lied, p.skipped = true, now.Add(maxPenalty)
 }
 
 func (s *Scheduler) peer(n committee.Node) *peer {
@@ -128,7 +130,7 @@ func (s *Scheduler) Step(now time.Time) (out Output) {
 		for !search.over && !stuck && search.timely < search.width() && s.inFlight[search.class()] < s.window.bytes {
 			p := s.choose(now, search)
 			stuck = p == nil
-			if !stuck && search.timely < search.width() {
+			if !stuck && search.timely < search.width() { // the choice may have narrowed it
 				out.Requests = append(out.Requests, s.start(now, search, p))
 			}
 		}
@@ -181,6 +183,9 @@ func (s *Scheduler) expire(now time.Time) {
 func (s *Scheduler) leaveWindow(r *Request) {
 	s.inFlight[r.Search.class()] -= r.charge
 	r.Search.timely--
+	if r.preferred {
+		r.Search.copying--
+	}
 }
 
 // width is how many timely requests a search may have. From the second wave of late ones on, the
@@ -190,14 +195,14 @@ func (search *Search) width() int {
 	if search.Brief {
 		return lacking
 	}
-	if len(search.tiers) > 0 {
+	if len(search.tiers) > 0 && search.copying == 0 {
 		lacking = max(1, search.Parts-search.parts)
 	}
 	return lacking + 1<<min(max(search.waves-1, 0), 10) - 1
 }
 
 func (search *Search) exhausted() bool {
-	if search.timely > 0 || len(search.preferred) > 0 && search.Wait == 0 {
+	if search.timely > 0 || len(search.tiers) == 0 && search.Wait == 0 {
 		return false
 	}
 	left := slices.ContainsFunc(search.tiers, func(tier []*peer) bool { return len(tier) > 0 })
@@ -206,17 +211,20 @@ func (search *Search) exhausted() bool {
 
 // choose returns the peer to ask next, or nil if there is none now.
 func (s *Scheduler) choose(now time.Time, search *Search) *peer {
-	class := search.class()
-	search.preferred = slices.DeleteFunc(search.preferred, func(p *peer) bool { return search.asked[p] || !p.preferable(now) })
+	// A preferred peer that was passed over is asked as soon as it recovers, which may spare a rebuild.
+	waiting := search.copying > 0
 	for _, p := range search.preferred {
-		if p.hasRoom(now, class, s.window.bytes) {
-			return p
+		if !search.asked[p] && p.preferable(now) {
+			if p.hasRoom(now, search.class(), s.window.bytes) {
+				return p
+			}
+			waiting = true
 		}
 	}
+	if waiting {
+		return nil
+	}
 	if len(search.tiers) == 0 {
-		if len(search.preferred) > 0 || search.timely > 0 {
-			return nil
-		}
 		search.waves /= 2 // the preferred peers' lateness says less of the sources
 	}
 	busy := false // some source in good standing has a full share, and will soon have room
@@ -306,6 +314,10 @@ func (s *Scheduler) start(now time.Time, search *Search, p *peer) *Request {
 	p.held[class], p.used = load{p.held[class].requests + 1, p.held[class].bytes + r.charge}, now
 	search.open++
 	search.timely++
+	r.preferred = slices.Contains(search.preferred, p) && p.preferable(now)
+	if r.preferred {
+		search.copying++
+	}
 	search.strikeOff(p)
 	return r
 }
@@ -377,10 +389,10 @@ func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 		}
 	case outcome == Short:
 		p.avoid(now, shortPenalty)
-	case waited > max(w.patience(), 2*w.median): // if other dealers are as slow, the link is to blame
+	case waited > w.tolerance():
 		p.strike(now, waited)
 	case answered:
-		p.earned, p.strikes = p.earned+1, max(p.strikes-1, 0)
+		p.earned, p.strikes, p.served = p.earned+1, max(p.strikes-1, 0), now
 		p.lied = p.lied && !full
 	}
 }

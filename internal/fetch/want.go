@@ -48,7 +48,8 @@ type Want struct {
 	Wait time.Duration
 
 	// Preferred peers give the piece more cheaply than the others. They are asked first, in
-	// this order, and room in their shares is waited for. Those in bad standing are left out.
+	// this order, and room in their shares is waited for. Those in bad standing are passed
+	// over, and must also be among the others if the search is to be sure of asking them.
 	Preferred []committee.Node
 	// Sources are asked tier by tier, but those in bad standing after all tiers.
 	Sources [][]committee.Node

@@ -51,6 +51,15 @@ func (w *window) measuredPatience() time.Duration {
 	return min(max(minPatience, 4*w.median), maxPatience)
 }
 
+// tolerance is how long an answer may take before that is held against its sender. The link is to
+// blame if dealers are as slow, and may be if no dealer has been timed.
+func (w *window) tolerance() time.Duration {
+	if w.median == 0 {
+		return maxPatience
+	}
+	return max(w.patience(), 2*w.median)
+}
+
 // sample notes how long a dealer took. Only dealers count, because fewer than a third of them lie.
 // The latest to be asked are kept, and not the latest to answer, who would be the slowest.
 func (w *window) sample(s sample) {
