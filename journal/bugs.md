@@ -15,7 +15,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A padded proposal that was never checked held a round for 4.9 s | review | 621c5ff | `TestAnEmptyCitationHoldsUpNoRound` |
 | False notes, posted early, all fell due at one proposer | review | caa1c17 | `TestNotesThatFallDueTogetherCostAProposerLittle` |
 | Votes of far rounds were checked without limit, under the engine's lock | review | 8358fcb | `TestVotesOfFarRoundsAreCheckedRarely` |
-| A voting dealer on a slow link never caught up: it spent a round trip on each block's manifests (block 37 of about 70, 2 s of delay) | [`slow_dealer`](faults.md) | fab74a9 | `TestAVotingDealerGetsManifestsWithTheBlocksThatItMissed` |
+| A voting dealer on a slow link never caught up: it spent a round trip on each block's manifests (block 37 of about 70, 2 s of delay) | [`slow_dealer`](faults.md) | fab74a9 | `TestAVotingDealerFetchesTheManifestsOfMissedBlocksTogether` |
 | The same dealer asked one more node for each manifest every 40 ms, until it had asked them all | `slow_dealer` | 2f001fd, fab74a9 | `TestASlowAskerDoesNotAskEveryone` |
 | A standby waited on its slow or mute dealer for every column, and its gaps piled up | `siege` | fab74a9 | `TestAMuteMateIsNotAskedForEveryColumn` |
 | One mute dealer among those that a reader had named cost the read 3 s | `handover` | 2f001fd | `TestHasteSparesTheWaitForAMuteSource` |
@@ -55,7 +55,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | `sealed settle` printed `null` for the data of a junk trade, where base64 is promised | using the commands | 144f633 | `TestJunkHasEmptyData` |
 | Liars who refused one trade each time that it was sent again got its member throttled | [reading](throttling.md#a-trade-that-comes-again) | c61aa42 | `TestLiarsFrameNobodyByATradeThatIsSentAgain` |
 | A node with a slow disk never caught up: it synced each block, and its pulls multiplied | [a full disk, on many machines](catch-up.md#a-slow-return) | bd95ed9 | `TestMissedBlocksShareTheirSyncs`, `TestPullsThatWaitForTheDiskShareASync` |
-| A winner that lacked columns hurried for them too late to offer keys, and a sitting dealer not at all | the same | bd95ed9 | `TestADealerThatIsDrawnAgainHurriesForItsColumns` |
+| A winner that lacked columns hurried for them too late to offer keys, and a sitting dealer not at all | the same | bd95ed9 | `TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers` |
 | A dealer that lagged blamed honest gateways for a flood | the same | bd95ed9 | none |
 | Damage on a disk was mended, and never logged | review | bd95ed9 | `TestRunbook` |
 | Genesis and rosters were accepted with text after their end | review | abd2185 | `TestNothingMayFollowGenesis`, `TestNothingMayFollowARoster` |
@@ -79,8 +79,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A partition of a random part of `all` failed the run if a victim talked only to other victims | every kind of fault with every `who` | "Observe the cut at a quiet victim" | `TestFaults` (cut off most) |
 | A pause could be reported as not in effect: a thread started while the others were being looked at, or another fault was reviving the victim. Neither is known to be the case that was seen | reading; the first then once in 11,000 stops of a program that churns threads | the same | none |
 | A lying gateway could answer with millions of empty items: one response of 30 MiB took the TypeScript client 2.7 GB, and Go took 80 times a response's size. One error of 8 MiB kept a Go call computing for the 10 minutes that it was given | reading, and a hostile server | "Bound the fields of a gateway's response" | `TestALyingGatewayCannotFillAMembersMemory`, `gateway.test.ts` |
-| A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestAWinnerDoesNotWaitForTheGapsInHand` |
-| A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestARepairOverASlowLinkDoesNotAskEveryNode` |
+| A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers` |
+| A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestSilenceDoesNotOpenTheWindow` |
 | One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](../docs/verification.md) | 9db3830 | `TestOneGatewayCannotChooseACallsCode`, `failover.test.ts` |
 | While the others were out of reach, one gateway could still end a lookup or a following stream with `throttled`, `unknown_member` or `unauthenticated`. While they refused the member's token, it could deny a saved trade, or end a settlement early and without error | [reading that fix](refusals.md) | af9899d | the same |
 | A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
@@ -91,8 +91,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Standbys could keep dealers and gateways from a node's history, and have a slow one's link closed (the latter brought in by 879ba87) | reading | 0a9290d | `TestStandbysThatFloodHoldUpOnlyTheirLike`, `TestLiarsCannotHaveASlowReaderCutOff` |
 | A pool mate that kept redialling could leave any number of calls waiting on a repair | reading | 0a9290d | `TestCallsForARepairDoNotOutliveTheirLinks` |
 | A stranger such as `sealed log`, asking one call at a time, could be refused as overloaded just after a large reply | rehearsing the check of the promises | 0a9290d | `TestAStrangerThatAsksOneCallAtATimeIsNotRefused` |
-| **Partly open:** a node on a link of 1 MB/s never caught up, since its pulls overlapped until all timed out, and its repairs starved them | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | 0557069 to da21715, [with limits](catch-up.md#smaller-replies-and-no-longer-waits) | `TestANodeOnASlowLinkCatchesUp`, `TestACopyIsWaitedForAsLongAsDealersTake` |
-| Three that the attempts on it brought in: liars could keep a node on a good link behind for a minute; a winner missed its keys; liars could stall the ledger for over a minute | review; `TestADealerThatIsDrawnAgainHurriesForItsColumns`; `TestStorms` | b09cdbb, 5c26ff0 | those two |
+| **Partly open:** a node on a link of 1 MB/s never caught up, since its pulls overlapped until all timed out, and its repairs starved them | reading, and then [narrowing a link](catch-up.md#a-node-that-is-slow-itself) | 0557069 to da21715, [with limits](catch-up.md#smaller-replies-and-no-longer-waits) | `TestANodeOnASlowLinkCatchesUp`, `TestOnlyDealersCanRaiseThePatience` |
+| Three that the attempts on it brought in: liars could keep a node on a good link behind for a minute; a winner missed its keys; liars could stall the ledger for over a minute | review; `TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers`; `TestStorms` | b09cdbb, 5c26ff0 | those two |
 | With syncs of 3 to 5 s, erasure still took 25 s | [the check on one machine](erasure.md) | ebf0565 | `TestAnErasureWaitsForNoOtherWork` |
 | After a restart at the close of an epoch, old key shares waited for a slow save | review | adff2b6 | `TestKeySharesGoThoughTheirTermIsNeverOpened` |
 | The lab took a bit that its own cheater had flipped, at a seat with no key, for a link between two trades | [a trial run](checking.md#a-false-link) | 3a16aab | `TestOnlyOneFlippedBitIsPutDownToACheater` |

@@ -85,9 +85,9 @@ A lagging dealer is still avoided by its standbys, which then rebuild columns th
 
 ## A winner that still waited
 
-`TestADealerThatIsDrawnAgainHurriesForItsColumns` failed when `make test` was held to two cores, and then in 1 of 48 runs on crowded cores. The test was right. Gaps are filled a page at a time,
+The test of a dealer that is drawn again failed when `make test` was held to two cores, and then in 1 of 48 runs on crowded cores. The test was right. Gaps are filled a page at a time,
 and a draw released only those of the page in hand. If that held a few that nobody answered for, the winner waited out their 10 s, and the handover ended without its keys. Now it leaves them and starts
-a new page (a71d42f). `TestAWinnerDoesNotWaitForTheGapsInHand` sets the moment up: it failed 16 runs of 16 before, and none after.
+a new page (a71d42f). A second test set the moment up: it failed 16 runs of 16 before, and none after.
 
 ## Eight nodes that stayed behind
 
@@ -100,7 +100,7 @@ that comes by arithmetic to 3,000 columns a second for one machine, whether or n
 
 | Option | Outcome |
 |---|---|
-| Each wait of a repair is half as long again, as a manifest's already was | Kept (a71d42f). In `TestARepairOverASlowLinkDoesNotAskEveryNode` one repair asked all 27 others before, and at most 20 now. The cost is a few hundred milliseconds more when it meets silent dealers twice running. |
+| Each wait of a repair is half as long again, as a manifest's already was | Kept (a71d42f). In its test one repair asked all 27 others before, and at most 20 now. The cost is a few hundred milliseconds more when it meets silent dealers twice running. |
 | A pull gets longer after each that timed out | Not built. A partition looks the same, and the node would be slow to notice its end. |
 | A pull asks for less after one that timed out | Not built. At the peak one block is about half of a full reply already. |
 
@@ -188,7 +188,7 @@ A cell is the time until it had blocks and columns, in one run on a 32-core Xeon
 |---|---|
 | Ask for little whenever another pull is open (0557069) | Far better on a narrow link: 17 s at 1 MB/s, and 48 s at 500 KB/s. But a reader found it worse on **good** ones, with no liar. On a slow disk a one-block reply puts two pulls out of step, and each then costs a sync. On real nodes with 150 ms syncs and blocks weighed as at the peak, catching up took 16 to 20 s against 8. |
 | The same, only after proof (4a05bb3, da21715) | Kept. Of 198 simulated cases on good links, with disks, distance and liars, 194 gave the same times as before and none was much worse, if a cut link fails its calls in 4 s as a real one does. That simulator was the reader's, and was not kept. The 30,000 storms pass. |
-| End a small pull that another overtook, as a full one ends (not committed) | Two or three times as fast on a narrow link. But near liars that drip overtake every small reply, and kept a far node behind for good. So it goes on while it grows (`TestARivalEarnsItsBudget`). |
+| End a small pull that another overtook, as a full one ends (not committed) | Two or three times as fast on a narrow link. But near liars that drip overtake every small reply, and kept a far node behind for good. So it goes on while it grows. |
 | Leave columns until the blocks are in, and rebuild one at a time (not committed) | With 0557069, at 2,000 trades a second, it got a restarted standby level at 500 KB/s. But liars could have held columns back for a minute after a link healed. |
 | Hold back a rival while bytes arrive | Not built. One liar that trickles looks just like a narrow link. |
 | Close the link of a reply that is given up | Not built, for lack of time. It is the thing to try next: see the first limit. |
