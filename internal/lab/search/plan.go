@@ -131,23 +131,27 @@ func NewPlan(seed uint64, seats []int) Plan {
 		p.GatewayLiar = oneOf(names, liar.Names(liar.Gateway)...)
 	}
 
-	// Most halts need every honest dealer's vote, a batch that some of them lack, and liars that
-	// will not supply it. So the rules that bring this about are drawn far more often than others.
-	if r.IntN(2) == 0 {
-		p.Rules["node serves"] = Rule{Act: oneOf(r, Stall, Stall, Drop), Peers: Peers{Who: "all"}, Until: Never}
+	// Most halts need every honest dealer's vote, a batch that some of them lack, and liars that will not
+	// supply it. Each of these is drawn far more often than other rules, and a third of the plans have them all.
+	siege := r.IntN(3) == 0
+	included := func() bool { return r.IntN(3) == 0 || siege }
+	if included() {
+		p.Rules["node sends vote"] = Rule{Act: Drop, Peers: Peers{Who: "all"}, From: oneOf(r, Faults, Trading, Trading, Closed), Until: Never}
 	}
-	if r.IntN(2) == 0 {
-		p.Rules["node sends vote"] = Rule{Act: Drop, Peers: Peers{Who: "all"}, From: oneOf(r, Faults, Trading, Closed), Until: Never}
+	if included() {
+		p.Rules["node serves"] = Rule{Act: oneOf(r, Stall, Stall, Stall, Drop), Peers: Peers{Who: "all"}, Until: Never}
 	}
-	if r.IntN(3) > 0 {
-		shun := Rule{Act: oneOf(r, Drop, Stall, Stall), Peers: somePeers(r, "one", "f", "f"), Until: Never}
+	if included() {
+		shun := Rule{Act: oneOf(r, Drop, Stall, Stall), Peers: somePeers(r, "one", "f"), Until: Never}
 		p.Rules["gateway calls"] = shun
-		if r.IntN(2) == 0 {
+		if r.IntN(3) > 0 {
 			p.Rules["gateway sends"] = shun
 		}
 	}
-	for range oneOf(r, 0, 1, 1, 2) {
-		p.Feeds = append(p.Feeds, Feed{From: oneOf(r, Faults, Trading, Drawing, Keying, Dealing), EveryMs: oneOf(r, 30, 100, 300), Count: oneOf(r, 2, 10, 40)})
+	for range 2 {
+		if included() {
+			p.Feeds = append(p.Feeds, Feed{From: oneOf(r, Faults, Trading, Drawing, Keying, Dealing), EveryMs: oneOf(r, 30, 100, 300), Count: oneOf(r, 2, 10, 40, 40)})
+		}
 	}
 
 	for range oneOf(r, 0, 1, 2, 4) {
@@ -173,7 +177,7 @@ func NewPlan(seed uint64, seats []int) Plan {
 func somePeers(r *rand.Rand, who ...string) Peers {
 	p := Peers{Who: oneOf(r, who...)}
 	if p.Who != "all" {
-		p.VaryMs, p.Weakest = oneOf(r, 0, 0, 100, 1000), r.IntN(4) == 0
+		p.VaryMs, p.Weakest = oneOf(r, 0, 300, 1000), r.IntN(4) == 0
 	}
 	return p
 }
