@@ -26,6 +26,7 @@ type Fetcher struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	checking chan struct{} // a slot for each background answer that is being checked
+	copies   int           // see SetCopies
 
 	mu        sync.Mutex
 	scheduler *Scheduler
@@ -55,6 +56,7 @@ func (f *Fetcher) Close() {
 
 // Get returns once an answer has met the want. It fails with code.Unavailable if no peer could.
 func (f *Fetcher) Get(ctx context.Context, w Want, call Call) error {
+	w, call = f.withCopies(w, call)
 	var search *Search
 	done := make(chan error, 1)
 	f.with(func(s *Scheduler, _ time.Time) {

@@ -57,6 +57,8 @@ type Config struct {
 
 	// SegmentBytes is the size of each file of the history, or 0 for the default.
 	SegmentBytes uint32
+	// SourceCopies is for simulations of small committees: see [fetch.Fetcher.SetCopies].
+	SourceCopies int
 }
 
 // What lives in a node's directory, beside the secrets of package custody.
@@ -140,6 +142,7 @@ func newNode(self sign.PublicKey) *node {
 func Run(ctx context.Context, c Config) (err error) {
 	n := newNode(c.ID)
 	n.Config = c
+	n.fetcher.SetCopies(c.SourceCopies)
 	n.evidence = evidence.Folder{FS: c.FS, Dir: c.FS.PathJoin(c.Dir, EvidenceDir)}
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)

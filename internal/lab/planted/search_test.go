@@ -21,6 +21,81 @@ var quarry = []bug{
 	{"a lost trade", []edit{ // a new committee votes before it holds the last one's batches
 		{"internal/node/columns.go", "v.committeeHasSigned() || !n.store.MissingUpTo(v.Committee.First-1)", "true"},
 	}, []string{"settlement", "columns", "read"}},
+
+	// The next three are the halts of journal/stalls.md.
+	{"a withheld manifest", []edit{
+		searchInPublicOrder("Live", "40 * time.Millisecond", "time.Second"),
+	}, []string{"trade", "decree", "handover", "lapse", "first block"}},
+
+	{"a stalled repair", []edit{
+		searchInPublicOrder("Columns", "250 * time.Millisecond", "10 * time.Second"),
+	}, []string{"first block", "trade"}},
+
+	{"a replaced dealer is never asked", []edit{
+		{"internal/node/repair.go", "last := n.outgoing(v); last != nil", "last := n.outgoing(v); false"},
+		{"internal/node/repair.go", "seat, found := v.Committee.SeatOf(key)", "seat, found := 0, false"},
+	}, []string{"first block", "trade", "settlement"}},
+}
+
+// searchInPublicOrder brings back an earlier way to fetch, for one priority. It asks the dealers in a
+// ring that starts at a seat which anyone can work out. Each wait is half as long again as the last,
+// and the search ends at a fixed time, so the next one begins from the top.
+func searchInPublicOrder(priority, firstWait, limit string) edit {
+	const place = "w, call = f.withCopies(w, call)"
+	return edit{"internal/fetch/fetcher.go", place, place + `
+		if w.Priority == ` + priority + ` {
+			ctx, cancel := context.WithTimeout(ctx, ` + limit + `)
+			defer cancel()
+			var ring []committee.Node
+			for _, tier := range w.Sources {
+				if start := int(f.scheduler.self[1]) % len(tier); len(tier) > 1 {
+					start -= start % max(f.copies, 1)
+					ring = append(append(ring, tier[start:]...), tier[:start]...)
+				}
+			}
+			sources := append(append(append([]committee.Node(nil), w.Preferred...), ring...), w.Fallback...)
+			outcomes, open := make(chan Outcome, len(sources)), 0
+			ask := func(count int) {
+				for ; count > 0 && len(sources) > 0; count, sources, open = count-1, sources[1:], open+1 {
+					from := sources[0]
+					f.running.Go(func() {
+						check, err := call(ctx, from, w.Bytes)
+						switch {
+						case errors.Is(err, ErrNeedless):
+							outcomes <- Last
+						case err != nil:
+							outcomes <- Failed
+						default:
+							outcomes <- check()
+						}
+					})
+				}
+			}
+			wanted, wait := max(w.Parts, 1), ` + firstWait + `
+			hedge := time.NewTimer(wait)
+			for ask(wanted); open > 0; {
+				select {
+				case <-ctx.Done():
+					return ctx.Err()
+				case <-hedge.C:
+					wait += wait / 2
+					hedge.Reset(wait)
+					ask(max(wanted, 1))
+				case outcome := <-outcomes:
+					open--
+					switch outcome {
+					case Whole, Last:
+						return nil
+					case Part:
+						wanted--
+					}
+					if outcome != Part || open == 0 {
+						ask(1)
+					}
+				}
+			}
+			return code.Unavailable
+		}`}
 }
 
 func TestEveryQuarryHasItsPlace(t *testing.T) {

@@ -18,6 +18,8 @@ type Plan struct {
 	Pool  int // nodes for each seat
 	HopMs int // the longest delay between two hosts, one way
 
+	Scaled bool `json:",omitempty"` // f liars cost a search for data what 21 would
+
 	Liars         int  // in each committee; at most f
 	Adjacent      bool `json:",omitempty"` // their seats are in a row
 	LyingStandbys int  `json:",omitempty"` // in percent
@@ -113,7 +115,7 @@ func NewPlan(seed uint64, seats []int) Plan {
 	r := generator(seed, "plan")
 	p := Plan{
 		Seed: seed, Seats: oneOf(generator(seed, "seats"), seats...), Pool: oneOf(r, 1, 2, 3), HopMs: oneOf(r, 1, 5, 25),
-		Adjacent: r.IntN(2) == 0, LyingStandbys: oneOf(r, 0, 50, 100), Vanish: r.IntN(2) == 0,
+		Scaled: r.IntN(3) > 0, Adjacent: r.IntN(2) == 0, LyingStandbys: oneOf(r, 0, 50, 100), Vanish: r.IntN(2) == 0,
 		Density: map[string]int{
 			"node serves ": oneOf(r, 0, 20, 50, 80), "node hears ": oneOf(r, 0, 0, 20), "node sends ": oneOf(r, 0, 20, 50),
 			"node calls ": oneOf(r, 0, 0, 20), "gateway calls ": oneOf(r, 0, 0, 30), "gateway sends ": oneOf(r, 0, 30),
@@ -239,6 +241,7 @@ func (p Plan) Simpler() (plans []Plan) {
 	}
 	try(func(q *Plan) { q.LyingStandbys = 0 })
 	try(func(q *Plan) { q.Vanish = false })
+	try(func(q *Plan) { q.Scaled = false })
 	try(func(q *Plan) { q.Pool = 1 })
 	try(func(q *Plan) { q.HopMs = 1 })
 	return plans

@@ -85,7 +85,7 @@ func Try(t *testing.T, p Plan, h Hooks) {
 	tr := &trial{plan: p, hooks: h, rules: newRulebook(p)}
 	tr.view.Store(&view{StatusReply: &remote.StatusReply{Progress: new(remote.Progress)}, liars: make(map[sign.PublicKey]bool)})
 	sim.Run(t, sim.Options{
-		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Log: tr.log,
+		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Scaled: p.Scaled, Log: tr.log,
 		Latency: func(from, to netip.Addr) time.Duration {
 			return time.Duration(1+generator(p.Seed, from.String()+to.String()).Int64N(int64(ms(p.HopMs)/time.Microsecond))) * time.Microsecond
 		},

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -150,10 +151,14 @@ func (p *Process) serve(r *run) (err error) {
 			Network: network, Sockets: r.sockets, Service: r.mask.Service, Log: log, Seeds: p.Seeds,
 		})
 	}
+	var copies int
+	if c.options.Scaled {
+		copies = quorum.Size(quorum.MaxSeats).Faulty() / c.Genesis.Size().Faulty()
+	}
 	return node.Run(r.ctx, node.Config{
 		Genesis: c.Genesis, ID: p.Key, Dir: c.DataDir(p.Process), FS: r.disk,
 		KeyFile: c.KeyPath(p.Process), FoundingKey: c.FoundingKeyPath(p.Process), KeyFS: r.disk,
-		Network: network, Log: log, Seeds: p.Seeds,
+		Network: network, Log: log, Seeds: p.Seeds, SourceCopies: copies,
 	})
 }
 

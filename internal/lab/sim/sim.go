@@ -39,6 +39,9 @@ type Options struct {
 	Pool     int // nodes for each seat; 1
 	Gateways int // 1
 
+	// Scaled makes f liars cost a node's searches what 21 would in a committee of 64.
+	Scaled bool
+
 	// Latency is how long bytes take from one host to another; a millisecond.
 	Latency func(from, to netip.Addr) time.Duration
 	// Wrap stands between a process and its links, from each start of it until ctx ends.
