@@ -13,7 +13,7 @@ build:
 
 # Go's own summary comes last. To add a check, add its target to a line.
 test: lint
-	$(MAKE) -j $(call each,8) test-planted test-seeds test-console test-typescript test-arithmetic
+	$(MAKE) -j $(call each,8) test-planted test-seeds test-search test-console test-typescript test-arithmetic
 	$(MAKE) test-disks
 	$(MAKE) test-workloads
 	$(MAKE) test-go

@@ -53,6 +53,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [secrets-and-votes](secrets-and-votes.md) | Keeping vault shares through damage, telling a torn write from decay, and voting again after a lost record. |
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
+| [search](search.md) | A seeded search over whole clusters in simulated time: what it simulates, how liars are drawn, and how well a plan replays. |
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |

@@ -1,0 +1,70 @@
+# A seeded search for liars and faults
+
+Three independent reviews of 55a26c1 halted the ledger from inside the fault model, while the lab's scripted liars passed. A fourth built a prototype
+that drew its liars from a seed, and found three of those halts again in 44 s on ten cores. This entry is about making that a part of the project.
+[docs/search.md](../docs/search.md) says how to use it. The times of CPU are from an overloaded machine.
+
+## What is real
+
+The prototype had real nodes, a stand-in for the gateway and client, and a network that called handlers directly. The node's tests had a second such network.
+
+| Choice | Taken | Why |
+|---|---|---|
+| Links | The real ones, with TLS, over sockets in memory | Standing, redialling, probes and queues are where a restart goes wrong. Handshakes take 18% of a trial's CPU. The node's four tests of stalls moved onto it and cost no more (5.0 s against 5.5 s, e2dc0cc). |
+| Gateway and SDK | The real ones | A trial costs about 4 s of CPU where the review measured under 1 s, with no single cause in the profile. In return the search builds no batch and no certificate, and so came unchanged through new formats for both. |
+| The lying gateway | A real one, behind the same rules as a node | If it cannot reach a victim, the honest code certifies with a bare quorum by itself. |
+| CometBFT's log | A real file in `/dev/shm`, copied at the instant of a crash | The library opens it by its path, and has no setter. Patching it was not worth that. |
+| Disks | Instant | A node holds a mutex across a sync, and waiting for a mutex stops simulated time. A crash can still fall between any two writes, because the disk is copied from inside the write. |
+| One process for each trial | Yes | A panic or a deadlock is then one more outcome. A cluster that has broken a promise need not be stopped in good order. |
+
+## Liars that need no list of messages
+
+The prototype listed the kinds of message by hand. Here a rule is drawn from the seed and the kind's name when that kind is first seen, and the plan that a failure prints
+has them all written out. A new kind therefore changes no other rule of any seed. While the search was being written, four methods and a liar were added to the system, and it needed no edit for them.
+
+Independent draws were not enough. The withheld manifest needs liars that abstain, liars that stall, and a gateway that shuns one victim after another, all at once.
+Our estimate for that was one plan in 700. A third of the plans now have all three, and it was found within 22 seeds. That weight comes from knowing the attack,
+so finding the planted halts shows that the checks work, and less about attacks of another shape.
+
+Two wrong guesses cost time there. Keeping only the batch from a victim does nothing, since it fetches the manifest when the certificate comes. And a victim that is drawn afresh
+every 100 ms gets the batch on the gateway's next try.
+
+The lost trade needed a fault of its own. A new dealer fetches its columns within milliseconds, so it hardly matters whether it waits for them. The event `retire` makes
+repairs fail during a handover, and wipes every other node if the new committee signs all the same.
+
+## Limits that follow from the committee's size
+
+A search that gives up after seven silent peers is safe among 7 seats and fatal among 64. A trial at 64 seats takes 3 minutes and 4 GiB, so most must be small.
+
+| Option | Why not, or why |
+|---|---|
+| The prototype's: 21/f waits before each new source | It was written for one search loop, which is gone. |
+| Multiply the fetcher's waits by 21/f | Wrong in both directions, on paper. The present fetcher's cost grows with the logarithm of the stallers, and the old one's grew exponentially. |
+| **List each source 21/f times, under other keys** | Any algorithm then meets 21 stallers, each with its own share and standing. It is one call in `Fetcher.Get`. |
+
+Only the last was built. Two thirds of the plans use it. The turns of proposers, and the gateway's and the reader's searches, are not scaled.
+
+## Replay
+
+The prototype replayed exactly, by laying five files over Go's runtime. We do not. The product's own choices moved from `math/rand`'s global generator, which cannot be seeded,
+to package `random`, which `crypto/rand` seeds. A trial seeds that, and runs on one thread. We did not measure what the move is worth by itself.
+A plan names roles, such as "a dealer" or "f honest seats", so it keeps its meaning when a draw falls out differently.
+
+| Planted bug | Trials until found, from seed 1 | Of 10 replays, failed | With the same check |
+|---|---|---|---|
+| A fork: a fetched block's seal is not checked | 23 | 10 | 4; in the others a node stopped itself first |
+| A lost trade: a committee votes before it holds its columns | 57 | 9 | 9 |
+| A withheld manifest | 22 | 10 | 7 |
+| A stalled repair | 21 | 10 | 9 |
+| A replaced dealer is never asked | 16 | 7 | 7 |
+
+The counts include the trials that were under way on other cores. Each plan passed without its bug. The last three are [the halts of the reviews](stalls.md).
+The code that had them is gone, so the first two are planted as the old search, written out again in front of the new fetcher.
+
+## What it found
+
+Both failures on sound code were the search's own, and both times it had left the fault model.
+
+- Seeds 180 and 411 made a draw lapse. Standbys had lied as `boaster`, which locks a node out, and were then counted as honest winners. That liar now runs only in pools of one, where nobody turns honest.
+- Seeds 71 and 88 forked the ledger at its first blocks. The nodes destroyed their founding keys on the disk in memory, but read them from the real one. So founders that were wiped together founded the ledger again,
+  which is just what destroying that key prevents.
