@@ -49,6 +49,7 @@ var tricks = []attack{idler, locker, late, burn, hide, rehide, commit, last, dar
 type plot struct {
 	at       position
 	proposer int
+	level    uint8
 	trick    attack       // or "" in a turn that is not theirs
 	id       seal.BlockID // of their good block
 	offers   map[blockKind][]byte
@@ -78,7 +79,7 @@ func (s *sim) plot(v view) *plot {
 	if p := s.plots[at]; p != nil {
 		return p
 	}
-	p := &plot{at: at, proposer: h.proposer(round), offers: make(map[blockKind][]byte), signed: make(map[mark][]packet)}
+	p := &plot{at: at, proposer: h.proposer(round), level: v.round.turn.Level, offers: make(map[blockKind][]byte), signed: make(map[mark][]packet)}
 	s.plots[at] = p
 	var queue []int // the honest dealers, by their next turns
 	for r := range s.Seats {

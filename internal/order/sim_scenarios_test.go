@@ -83,15 +83,15 @@ func TestABusyCommitteeAdaptsBesideLockers(t *testing.T) {
 	}
 }
 
-// Every honest vote is needed, and one dealer is slower than any timeout of the first level.
+// Every honest vote is needed, and one dealer is slower than even the stretched timeouts.
 // The liars decide empty blocks in their turns, so no height lasts long. Batches must be ordered all the same.
 func TestTimeoutsGrowAcrossHeights(t *testing.T) {
 	t.Parallel()
 	for _, a := range []attack{late, rewind, locker} {
 		t.Run(string(a), func(t *testing.T) {
 			t.Parallel()
-			got := simulate(t, scenario{Seats: sized(7, 64), Seed: *firstSeed, Attack: a, Row: 1, SlowMs: 1000, Seconds: 2})
-			if got.Stalled || got.Level == 0 && a != locker { // lockers decide no block
+			got := simulate(t, scenario{Seats: sized(7, 64), Seed: *firstSeed, Attack: a, Row: 1, SlowMs: 1800, Seconds: 2})
+			if got.Stalled || got.Level == 0 {
 				t.Errorf("stalled: %v, at level %d", got.Stalled, got.Level)
 			}
 		})

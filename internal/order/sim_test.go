@@ -67,7 +67,7 @@ type outcome struct {
 	Longest time.Duration // that a batch waited until f+1 honest dealers had its block
 	Stalled bool          // some batch was never ordered
 	Lost    int           // rounds of honest proposers that the height went on past
-	Level   uint8         // the highest in any header
+	Level   uint8         // the highest of any round
 	Blocks  int
 	Crashes int
 	KBps    int // sent by one honest dealer
@@ -326,7 +326,7 @@ func (s *sim) report(firstBlock int, from, to time.Duration) outcome {
 	oldest := from // of the batches that are still waiting
 	for i := firstBlock; i < len(s.blocks) && len(s.commits[i]) >= s.size.Threshold() && oldest < to; i++ {
 		b := stampOf(s.blocks[i].Header)
-		got.Blocks, got.Level = got.Blocks+1, max(got.Level, b.turn.Level)
+		got.Blocks++
 		if cut := time.Duration(b.cut); cut > oldest {
 			got.Longest, oldest = max(got.Longest, s.commits[i][s.size.Faulty()]-oldest), cut
 		}
@@ -335,6 +335,7 @@ func (s *sim) report(firstBlock int, from, to time.Duration) outcome {
 		got.Longest, got.Stalled = max(got.Longest, s.now()-oldest), true
 	}
 	for at, p := range s.plots {
+		got.Level = max(got.Level, p.level)
 		wentOn := s.plots[position{at.height, at.round + 1, 0}] != nil
 		if wentOn && s.honest.Has(p.proposer) && int(at.height) > firstBlock && (int(at.height) > len(s.blocks) || at.round < s.blocks[at.height-1].Seal.Round) {
 			got.Lost++
