@@ -14,6 +14,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Ordering** | |
 | [engine-transport](engine-transport.md) | What to keep of CometBFT, and what to put around it. |
 | [silent-proposers](silent-proposers.md) | How long to wait for a proposer that does not propose. |
+| [liveness](liveness.md) | The rules that keep ordering live beside liars, and the fixed cost of a block. |
 | **Committees** | |
 | [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
 | [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |

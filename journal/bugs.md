@@ -204,3 +204,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Receipts, clients and a gateway's start grew by 13 KB with every epoch | an independent review | [committee-proofs](committee-proofs.md) | `TestNewcomersPayTheSameAtAnyAge`, `TestAVerifierKeepsFewCommittees` |
 | Two vouches of equal Lagrange weight could change places in a committee's certificate | a test vector, accepted now and then | [committee-proofs](committee-proofs.md) | `TestVouchesCannotChangePlaces` |
 | A new node or gateway could not join once every node of genesis had been replaced | an independent review | [committee-proofs](committee-proofs.md) | `TestSeedsLetNewcomersJoinWhenNoNodeOfGenesisIsLeft` |
+| 21 liars hid locks, and stopped ordering for minutes | an independent review of 55a26c1 | [liveness](liveness.md) | `TestNoLiarHoldsABatchForTwoSeconds` |
+| Liars' empty blocks kept the timeouts from growing, so one slow honest dealer starved all trades | an independent review of 55a26c1 | [liveness](liveness.md) | `TestTimeoutsGrowAcrossHeights` |
+| A block's ID depended on CometBFT's default parameters | an independent review of 55a26c1 | 2186952 | `TestBlockIDIsPinned` |
+| A dealer that restarted with one copy of its locked block never wrote the other again | ordering's simulator | 6c70d38 | `TestLocksHoldThroughCrashesBesideLiars` |
