@@ -70,6 +70,10 @@ We wanted no setting at all.
 
 Both missed the workload's 2 s, and we did not find the cause of the new rules' one gap of 2 s. A second run of them, with another draw and a log of each round, had a p99 of 514 ms.
 With 64 dealers on that machine, before the wait for votes stretched, the workload failed outright: a median of 10.7 s, and 4% of trades unanswered.
+After that change, at a load average of 105 to 165, it passed in its one run: a median of 406 ms, a worst window's p99 of 1,495 ms, and every trade saved. The load differed too, so the change may not be the only cause.
+
+That run's log of rounds shows a weakness that is still there. An honest proposer that must first get a liar's locked block decided is charged that time when it has its turn again, and on a busy machine
+what is left is sometimes too short. Not charging it would let a liar in a row have every turn twice.
 
 ## What CometBFT checks again (2186952)
 
