@@ -481,3 +481,11 @@ func TestTypeScriptPinsTheGatewaysKey(t *testing.T) {
 		t.Errorf("spoke to an impostor: %s", got.Message)
 	}
 }
+
+func TestTypeScriptFetchesACommitteeOnceForManyTrades(t *testing.T) {
+	s, ts := scripted(t, 4)
+	ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "burst", To: "bob", Body: body})
+	if got := s.good.count(committees); got != 1 {
+		t.Errorf("%d fetches for eight trades", got)
+	}
+}

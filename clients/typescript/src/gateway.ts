@@ -52,6 +52,7 @@ export class Gateway {
     };
     const { submit, lookup, committee, blocks, read, registry } = this.#client;
     return {
+      gateway: this.name,
       submit: call(submit),
       lookup: call(lookup),
       committee: call(committee),

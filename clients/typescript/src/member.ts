@@ -64,6 +64,7 @@ export class Member {
   readonly roster?: Roster;
   readonly #keys: Keys;
   readonly #verifier: Verifier;
+  readonly #fetching = new Map<string, Promise<unknown>>();
   readonly #grantMemory = new Memory();
   readonly #failover: Record<"saving" | "listing" | "reading", Failover>;
   readonly #gatewayCount: number;
@@ -247,14 +248,34 @@ export class Member {
 
   /** Learns the latest committee that a gateway knows, which must not be older than the pin. */
   async #follow(service: Service) {
-    const { committee } = await service.committee({ knownEpoch: BigInt(this.#verifier.latest.epoch) });
-    if (committee.length > 0) this.#checkpointing(() => this.#verifier.committees.advance(committee));
+    const known = this.#verifier.latest.epoch;
+    await this.#inTurn(service, 0, async () => {
+      if (this.#verifier.latest.epoch > known) return;
+      const { committee } = await service.committee({ knownEpoch: BigInt(known) });
+      if (committee.length > 0) this.#checkpointing(() => this.#verifier.committees.advance(committee));
+    });
+  }
+
+  /**
+   * Runs a fetch once the one that is under way for the same gateway and epoch has ended, so that calls which need
+   * a committee at the same time download it once. They cannot share one fetch, because it ends with its caller's signal.
+   */
+  async #inTurn<T>(service: Service, epoch: number, fetch: () => Promise<T>): Promise<T> {
+    const key = `${epoch} ${service.gateway}`;
+    const earlier = this.#fetching.get(key);
+    if (earlier) return earlier.then(fetch, fetch);
+    const fetched = fetch().finally(() => this.#fetching.delete(key));
+    this.#fetching.set(key, fetched);
+    return fetched;
   }
 
   /** Returns the committee of an epoch, from a gateway unless it is known. */
   async #committee(service: Service, epoch: number): Promise<Committee> {
-    const known = this.#verifier.committees.find(epoch);
-    if (known) return known;
+    const find = () => this.#verifier.committees.find(epoch);
+    return find() ?? this.#inTurn(service, epoch, async () => find() ?? this.#fetchCommittee(service, epoch));
+  }
+
+  async #fetchCommittee(service: Service, epoch: number): Promise<Committee> {
     const { committee } = await service.committee({ epoch: BigInt(epoch) });
     const learned = this.#checkpointing(() => this.#verifier.committees.learn(committee));
     ensure(learned.epoch === epoch, "bad_committee", `the committee of epoch ${learned.epoch} came in place of that of epoch ${epoch}`);

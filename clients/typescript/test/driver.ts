@@ -16,6 +16,8 @@ async function perform({ profile, patienceMs, verb, to, body, draft, id, receipt
       return { draft: encode(member.prepare(to, decode(body))) };
     case "submit":
       return { receipt: await member.submit(to, decode(body), options) };
+    case "burst":
+      return { receipt: (await Promise.all([...Array(8)].map(() => member.submit(to, decode(body), options))))[0] };
     case "save":
       return { receipt: await member.save(decode(draft), options) };
     case "lookup":
