@@ -72,6 +72,43 @@ func TestAPinnedMemberSendsNothingToACommitteeThatHasLeft(t *testing.T) {
 	}
 }
 
+// backdates is a gateway that has stolen the voting keys of epoch 1, and makes its receipts with them.
+func (s *site) backdates() vice {
+	return vice{receipt: func(genuine []byte) ([]byte, error) { return s.ForgeReceipt(1, genuine), nil }}
+}
+
+// Such a gateway need not save the trade at all, so a member that believed it would lose the trade.
+func TestAPinnedMemberTakesNoReceiptFromBeforeItsTradeWasMade(t *testing.T) {
+	s := newSite(t, 4)
+	early, err := s.as(readtest.Author).Prepare(counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.as(readtest.Author).Save(within(t, ample), early); err != nil {
+		t.Fatal(err)
+	}
+	s.Handover()
+	s.bad.set(s.backdates())
+	pinned := func() *client.Member {
+		return s.connect(t, client.Options{Roster: &client.Roster{Pin: new(s.Verifier.Pin())}}).Member(readtest.Author).Via("bad")
+	}
+	if r := submit(t, pinned()); r.Epoch != 2 {
+		t.Errorf("Submit took a receipt of epoch %d", r.Epoch)
+	}
+	outbox, err := pinned().Outbox(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r, err := outbox.Submit(within(t, ample), "first", counterparty, body); err != nil || r.Epoch != 2 {
+		t.Errorf("the outbox took the receipt %+v: %v", r, err)
+	}
+
+	s.bad.set(vice{})
+	if r, err := pinned().Save(within(t, ample), early); err != nil || r.Epoch != 1 {
+		t.Errorf("a draft that was saved before the pin got the receipt %+v: %v", r, err)
+	}
+}
+
 func TestACheckpointMovesThePinAndIsRebuiltIfDamaged(t *testing.T) {
 	s := newSite(t, 4)
 	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}

@@ -17,6 +17,9 @@ import (
 // its ID. It is safe for concurrent use.
 type Draft struct {
 	trade *share.Draft
+	// earliest is the epoch of the pin when the draft was made, or zero if it was read back from bytes.
+	// No earlier committee can have saved the trade, so only stolen keys make a receipt that says so.
+	earliest uint64
 
 	mu    sync.Mutex
 	scope share.Scope
@@ -29,7 +32,7 @@ func (m *Member) Prepare(to Address, body []byte) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{trade: trade}, nil
+	return &Draft{trade: trade, earliest: m.ledger.verifier.Pin().Epoch}, nil
 }
 
 // ID returns the ID that the trade has once it is saved.

@@ -74,6 +74,9 @@ func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body 
 	if s.Trade != o.summary(s.ID, to, body) {
 		return nil, code.Replayed.Errorf("the reference %q belongs to a different trade, %v; give each trade its own", reference, s.ID)
 	}
+	if s.ID == draft.ID() {
+		s.earliest = draft.earliest
+	}
 	return o.save(ctx, path, s)
 }
 
@@ -128,7 +131,7 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, erro
 	if err := disk.SyncDir(disk.OS, o.dir); err != nil {
 		return nil, fmt.Errorf("syncing the outbox: %w", err)
 	}
-	receipt, err := o.member.Save(ctx, &Draft{trade: s.Draft})
+	receipt, err := o.member.Save(ctx, &Draft{trade: s.Draft, earliest: s.earliest})
 	if err == nil {
 		// If this fails the draft stays, and saving it again gives the same receipt.
 		_ = o.dropDraft(path, s.ID)
@@ -184,6 +187,8 @@ type slip struct {
 	ID    ID
 	Trade digest.Hash
 	Draft *share.Draft // nil once saved
+
+	earliest uint64 // as in a client's Draft; it is not written to the file
 }
 
 // Code ends in a checksum of the rest. Without it a damaged draft would be saved as

@@ -66,6 +66,9 @@ func (m *Member) Save(ctx context.Context, d *Draft) (*Receipt, error) {
 			return nil, err
 		}
 		receipt, err := m.send(ctx, g, id, sp.encoded(d))
+		if err == nil && receipt.Epoch < d.earliest {
+			return nil, code.BadReceipt.Errorf("the receipt is of epoch %d, which ended before the trade was made", receipt.Epoch)
+		}
 		if errors.Is(err, code.StaleEpoch) {
 			err = m.ledger.moveOn(ctx, g, m.credential, sp.Scope().Epoch, err)
 		}

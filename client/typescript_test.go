@@ -473,6 +473,23 @@ func TestTypeScriptSettlesATradeInDoubt(t *testing.T) {
 	}
 }
 
+func TestTypeScriptTakesNoReceiptFromBeforeItsTradeWasMade(t *testing.T) {
+	s, ts := scripted(t, 4)
+	s.Handover()
+	submit := request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}
+	ts.expect("", submit) // which pins the member to epoch 2
+	var forged atomic.Bool
+	s.bad.set(vice{receipt: func(genuine []byte) ([]byte, error) {
+		if forged.Swap(true) {
+			return genuine, nil
+		}
+		return s.backdates().receipt(genuine)
+	}})
+	if r := ts.saves(s.Genesis, submit); r.Epoch != 2 {
+		t.Errorf("it took a receipt of epoch %d", r.Epoch)
+	}
+}
+
 func TestTypeScriptPinsTheGatewaysKey(t *testing.T) {
 	s, ts := scripted(t, 4)
 	s.bad.Key = sign.NewKey().Public()

@@ -208,3 +208,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | Liars' empty blocks kept the timeouts from growing, so one slow honest dealer starved all trades | an independent review of 55a26c1 | [liveness](liveness.md) | `TestTimeoutsGrowAcrossHeights` |
 | A block's ID depended on CometBFT's default parameters | an independent review of 55a26c1 | 2186952 | `TestBlockIDIsPinned` |
 | A dealer that restarted with one copy of its locked block never wrote the other again | ordering's simulator | 6c70d38 | `TestLocksHoldThroughCrashesBesideLiars` |
+| With 43 voting keys of any old epoch, a gateway could give a pinned member a false receipt for its new trade | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAPinnedMemberTakesNoReceiptFromBeforeItsTradeWasMade` |
+| A verifier that such keys had once fooled refused every true committee for ever | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAVerifierThatOldVotingKeysFooledRecovers` |
+| One lying node could add 2.7 KB of signatures to every receipt that came through a gateway | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestCommitteeProofVectors` |
+| Once re-sharings vouched, no test noticed if the ledger took a re-sharing of another secret | a planted bug | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAResharingMustBeOfItsDealersShares` |

@@ -317,6 +317,18 @@ func TestResharingOfHigherDegreeIsRefused(t *testing.T) {
 	m.refuses(m.dealer(0), r, "degree")
 }
 
+// One such re-sharing among the chosen would lose the vault key, and every trade with it.
+func TestAResharingMustBeOfItsDealersShares(t *testing.T) {
+	m := founded(t, 4, 1)
+	m.hold = func(_ *node, n *Note) bool { return n.Body.kind() == kindResharing }
+	m.call = true
+	m.untilPhase(Dealing)
+	own, others := m.shares(m.dealer(0)), m.shares(m.dealer(1))
+	for _, shares := range []*Pair{{Vault: others.Vault, Draw: own.Draw}, {Vault: own.Vault, Draw: others.Draw}} {
+		m.refuses(m.dealer(0), m.head().Reshare(0, shares, m.source), "other than its shares")
+	}
+}
+
 // One bad vouch among the chosen re-sharings would leave the next committee without a proof for ever.
 func TestAResharingMustVouchForTheSittingCommittee(t *testing.T) {
 	m := founded(t, 4, 1)

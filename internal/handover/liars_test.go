@@ -86,8 +86,8 @@ func (impostor) forge(m *sim, nd *node, n *Note) bool {
 	case *Partial:
 		body.Value = m.head().sitting.Draw[0]
 	case *Resharing:
-		sc := Scope{m.rules.Ledger, n.Epoch, n.Attempt}
-		n.Body = sc.reshare(n.Seat, &Pair{Vault: group.ScalarOf(7)}, m.blocks[nd.height].state.resharingKeys(), m.source)
+		// It vouches for what it deals, so that nothing but the comparison with its shares refuses it.
+		n.Body = m.blocks[nd.height].state.Reshare(n.Seat, &Pair{Vault: group.ScalarOf(7), Draw: group.ScalarOf(8)}, m.source)
 	}
 	return true
 }

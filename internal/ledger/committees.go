@@ -125,16 +125,15 @@ func (k *knownCommittees) add(c *ProvenCommittee) {
 
 // agrees checks that a verified summary can be of the same history as those that are known.
 // Only stolen keys make one that cannot, and this is where the pin defeats old ones.
+//
+// A later summary is not held to the pin's height. It rests on the chain key, whereas the pin may
+// rest on one committee's seal, and a thief of those keys must not shut out the truth for good.
 func (k *knownCommittees) agrees(s *committee.Summary) error {
 	if c := k.find(s.Epoch); c != nil && c.Proof != nil && c.Proof.Last().Next != *s {
 		return code.BadCommittee.Errorf("another committee of epoch %d is proven already", s.Epoch)
 	}
-	early, late := &k.pin, s
-	if s.Epoch < k.pin.Epoch {
-		early, late = late, early
-	}
-	inOrder := early.Epoch < late.Epoch && early.First < late.First && early.Version <= late.Version
-	if k.pin.Epoch == 0 || *s == k.pin || inOrder && s.ChainKey == k.pin.ChainKey {
+	earlier := s.Epoch < k.pin.Epoch && s.First < k.pin.First && s.Version <= k.pin.Version
+	if k.pin.Epoch == 0 || *s == k.pin || (earlier || s.Epoch > k.pin.Epoch) && s.ChainKey == k.pin.ChainKey {
 		return nil
 	}
 	return code.BadCommittee.Errorf("the committee of epoch %d is not of the history of the pinned one, of epoch %d", s.Epoch, k.pin.Epoch)

@@ -125,6 +125,10 @@ func (s *Step) verify(ledger digest.Hash, from *committee.Summary, keys []sign.P
 	if h.Next != next.Hash() || next.Epoch != from.Epoch+1 || next.First != h.Height+1 {
 		return code.BadCommittee.Errorf("block %d does not name this successor to epoch %d", h.Height, from.Epoch)
 	}
+	// Whoever learns a proof passes it on in every receipt, so a liar must not be able to pad it.
+	if len(s.Seal.Signatures) > quorum.Size(len(keys)).Quorum() {
+		return code.BadCommittee.Errorf("the step to epoch %d has more signatures than a quorum", next.Epoch)
+	}
 	if err := h.verify(seal.Chain{Ledger: ledger, Epoch: from.Epoch, Keys: keys}, from.First, &s.Seal); err != nil {
 		return code.BadCommittee.Errorf("the step to epoch %d: %v", next.Epoch, err)
 	}

@@ -137,6 +137,10 @@ func makeProofVectors(t *testing.T) proofVectors {
 	add("a quorum of old voting keys fools a verifier with no pin", "", byThief)
 	pinned("but not one pinned to the true successor", &thirdPin, code.BadCommittee, byThief)
 	pinned("nor one pinned later", &laterPin, code.StaleCommittee, byThief)
+	// A verifier that was fooled so must not be kept from the truth by a height that the thief chose.
+	fooled := first.Summary()
+	fooled.First, fooled.VotingKeys = 1<<50, digest.Hash{}
+	pinned("a committee that is certified after a false pin", &fooled, "", genuine)
 	pinned("the pinned committee", &thirdPin, "", genuine)
 	pinned("a committee after the pin", new(first.Summary()), "", genuine)
 	pinned("a true committee before the pin", &thirdPin, code.StaleCommittee, founding.Then(closed[1]))
@@ -155,6 +159,9 @@ func makeProofVectors(t *testing.T) proofVectors {
 	fake.Draw[0] = new(group.Point).BaseMul(&otherKey[0]).Encode()
 	add("impostors with a chain key of their own", code.BadCommittee, byImpostors(committeetest.Certify(l.State.Ledger, fake, otherKey)))
 	add("a step sealed by the retired committee", code.BadCommittee, by(second, closingBlock(l, second, firstKeys, cert, third)))
+	padded := by(second, closed[2])
+	padded.Proof.Handover.Seal = closed[2].Seal
+	add("a step with more votes than it needs", code.BadCommittee, padded)
 	add("a step a vote short", code.BadCommittee, by(second, closingBlock(l, second, secondKeys[:4], cert, third)))
 
 	tampered("a founding of another ledger", func(p *ledger.CommitteeProof) {
@@ -273,6 +280,31 @@ func TestAPinEndsTheEpochsBeforeIt(t *testing.T) {
 	}
 	if err := v.Header(&late, &seal); !errors.Is(err, code.BadBlock) {
 		t.Errorf("the thief's block: %v", err)
+	}
+}
+
+// The thief's committee claims to begin at a height that the ledger will never reach.
+func TestAVerifierThatOldVotingKeysFooledRecovers(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	retired, keys := l.Proven(1), cloneKeys(l.Signers())
+	l.Handover()
+	l.Leap(10)
+	stolen, _ := impostors(l.Proven(2).Committee)
+	stolen.First = 1 << 50
+	forged := retired.Then(closingBlock(l, retired.Committee, keys, l.Closing(1).Body.Certificate, stolen))
+	v := ledger.NewVerifier(l.Genesis)
+	if _, err := v.Advance(forged.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	sitting := l.State.Committee
+	if _, err := v.Advance(l.Proven(sitting.Epoch).Encode()); err != nil || v.Pin() != sitting.Summary() {
+		t.Fatalf("the true committee: %v", err)
+	}
+	if _, err := v.Advance(forged.Encode()); !errors.Is(err, code.StaleCommittee) {
+		t.Errorf("the thief's, again: %v", err)
+	}
+	if _, err := v.Learn(l.Proven(2).Encode()); err != nil {
+		t.Errorf("the one that the thief had displaced: %v", err)
 	}
 }
 

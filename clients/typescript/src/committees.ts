@@ -1,7 +1,7 @@
 // Committees and their proofs from genesis (docs/spec/ledger.md).
 
 import type { Genesis } from "./genesis.js";
-import { G, Hs, IDENTITY, lagrange, parseKey, parseScalar, threshold } from "./group.js";
+import { G, Hs, IDENTITY, lagrange, parseKey, parseScalar, quorum, threshold } from "./group.js";
 import { checkSeal, readSeal, type Seal } from "./seal.js";
 import { type Bytes, checking, decode, type Decoder, ensure, equal, H, join, list, range, u8, u32, u64 } from "./wire.js";
 
@@ -150,6 +150,7 @@ export function checkHeader(ledger: Bytes, by: Voters, { epoch, height, encoded 
 function checkStep(ledger: Bytes, from: Voters, { header, seal, next }: ReturnType<typeof readStep>) {
   const follows = next.epoch === from.epoch + 1 && next.first === header.height + 1;
   holds(follows && equal(header.next, H("committee", next.encoded)), `a forged successor to epoch ${from.epoch}`);
+  holds(seal.signatures.length <= quorum(from.keys.length), `the step to epoch ${next.epoch} has more signatures than a quorum`);
   checkHeader(ledger, from, header, seal);
 }
 
@@ -285,8 +286,8 @@ export class Committees {
     holds(!known || equal(known.encoded, s.encoded), `another committee of epoch ${s.epoch} is proven already`);
     const pin = this.#pin;
     if (!pin || equal(pin.encoded, s.encoded)) return s;
-    const [early, late] = s.epoch < pin.epoch ? [s, pin] : [pin, s];
-    const inOrder = early.epoch < late.epoch && early.first < late.first && early.version <= late.version;
+    // A later summary is not held to the pin's height, or a thief of one committee's voting keys could shut out the truth for good.
+    const inOrder = s.epoch > pin.epoch || (s.epoch < pin.epoch && s.first < pin.first && s.version <= pin.version);
     holds(inOrder && equal(s.chainKey, pin.chainKey), `the committee of epoch ${s.epoch} is not of the history of the pinned one`);
     return s;
   }

@@ -91,7 +91,7 @@ export class Member {
 
   /** Saves a new trade with a counterparty, given by address or by its name on the roster. */
   async submit(to: Address | string, body: Bytes, options?: CallOptions): Promise<Receipt> {
-    return this.save(this.prepare(to, body), options);
+    return this.#save(this.prepare(to, body), this.#verifier.committees.pinnedEpoch, options);
   }
 
   /** Signs a trade, with no network. Keep the draft until the receipt comes: it holds the trade in the clear. */
@@ -108,6 +108,11 @@ export class Member {
    * even for a refusal by all: a gateway that has seen the split can save it, whatever it says.
    */
   async save(encodedDraft: Bytes, options?: CallOptions): Promise<Receipt> {
+    return this.#save(encodedDraft, 0, options);
+  }
+
+  /** The draft was made in epoch earliest or later, so only stolen keys make a receipt of an epoch before that. */
+  async #save(encodedDraft: Bytes, earliest: number, options?: CallOptions): Promise<Receipt> {
     const kept = Uint8Array.from(encodedDraft); // the caller may reuse its buffer meanwhile
     const draft = parseDraft(this.#verifier.ledger, kept);
     const id = hex(tradeId(draft));
@@ -127,8 +132,10 @@ export class Member {
           ),
         );
       }
-      const { receipt } = await service.submit({ split: splits.get(epoch) });
-      return this.#receipt(service, id, receipt);
+      const response = await service.submit({ split: splits.get(epoch) });
+      const receipt = await this.#receipt(service, id, response.receipt);
+      ensure(receipt.epoch >= earliest, "bad_receipt", `the receipt is of epoch ${receipt.epoch}, which ended before the trade was made`);
+      return receipt;
     });
     return saving.catch((err: SealedError) => {
       throw new PendingError(err, id, kept);

@@ -173,7 +173,7 @@ func (w *World) append(b *Block) {
 	h.Epoch, h.Height, h.TimeMs, h.Previous, h.First = c.Epoch, tip.Height+1, uint64(time.Now().Add(-w.age).UnixMilli()), tip.Hash(), tip.End()
 	for _, e := range b.Body.Entries {
 		h.Entries, h.Trades = 1, e.Counted.Len()
-		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&e))}).Root()
+		h.EntriesRoot = rootOfOne(h.First, &e)
 	}
 	h.Body = digest.Of(digest.BlockBody, &b.Body)
 	h.Registry, w.records = w.record.Load().Digest(), append(w.records, w.record.Load())
@@ -304,6 +304,34 @@ func (w *World) Receipt(id share.ID) ([]byte, error) {
 		return nil, code.UnknownID.Errorf("no such trade")
 	}
 	return ledger.NewIssuer(w.chain.Scope(p.block.Header.Epoch), p.block.Block, 0, p.block.Manifest).Receipt(p.index), nil
+}
+
+// ForgeReceipt returns the receipt that a thief with the voting keys of an earlier epoch makes
+// from a true one. It puts the same trade into a block of that epoch which never was.
+func (w *World) ForgeReceipt(epoch uint64, genuine []byte) []byte {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	var r ledger.Receipt
+	w.must(wire.Unmarshal(genuine, &r))
+	scope, signers := w.chain.Scope(epoch), w.epochs[epoch].signers
+	m := &batch.Manifest{Header: r.Batch, Commitments: wire.Marshal(&r.Commitment)}
+	m.Epoch, m.Count, m.ManifestRoot = epoch, 1, m.Tree(scope).Root()
+	entry := ledger.Entry{Certificate: batch.Certificate{Epoch: epoch, Batch: m.Header.ID(scope.Ledger), Count: 1}}
+	entry.Counted.Set(0)
+	for seat, key := range signers {
+		entry.Certificate.Acks = append(entry.Certificate.Acks, batch.NewAck(scope, entry.Certificate.Batch, seat, nil, key))
+	}
+	closing := w.blocks[slices.IndexFunc(w.blocks, func(b *Block) bool { return b.Header.Closes() && b.Header.Epoch == epoch-1 })]
+	b := &ledger.Block{Header: r.Header, Body: ledger.Body{Entries: []ledger.Entry{entry}}}
+	h := &b.Header
+	h.Epoch, h.Height, h.Entries, h.EntriesRoot = epoch, closing.Body.Next.First, 1, rootOfOne(h.First, &entry)
+	b.Seal = sealtest.Sign(ledger.SealChain(scope.Ledger, closing.Body.Next), signers, h.Height, wire.Marshal(h), nil)
+	return ledger.NewIssuer(scope, b, 0, m).Receipt(0)
+}
+
+// rootOfOne returns the entries root of a block that has one entry.
+func rootOfOne(first uint64, e *ledger.Entry) digest.Hash {
+	return merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(first), wire.Marshal(e))}).Root()
 }
 
 // Blocks returns the ledger so far.
