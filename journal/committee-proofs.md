@@ -46,3 +46,26 @@ The TypeScript SDK took about 0.6 s of CPU for a receipt and 0.3 s for a committ
 
 Forging a committee took 43 voting keys of one epoch. Now 22 shares of the chain key from one epoch do too, and no pin stops them until that key can be replaced. Those 22 dealers could already read every trade.
 The [threat model](../docs/threat-model.md#what-it-takes-to-fool-a-client) has the cases.
+
+## Attacked independently
+
+Someone who had not written it attacked 80e1763. Nothing made a false committee or a false `too_old` with 21 liars in each committee. Four things broke, and each test below failed before its cure.
+
+- **A pin did not protect a trade's receipt.** Receipts from before the pin must verify, so a gateway with the 43 voting keys of any old epoch could drop a new trade and answer with a receipt of that epoch. Go and TypeScript both took it.
+  A draft now remembers the pin at its making (`TestAPinnedMemberTakesNoReceiptFromBeforeItsTradeWasMade`). Comparing the trade's birth with the block's time would cover drafts on disk too, but would refuse true receipts to a member whose clock is fast.
+- **One false committee shut out all true ones.** A later summary had to begin above the pin's height. A thief of 43 voting keys chose a height of 2⁵⁰, and the checkpoint would have kept it. That rule stopped nobody, since a certified
+  committee after a true pin meets it anyway, and a thief of the chain key picks any height. It is gone (`TestAVerifierThatOldVotingKeysFooledRecovers`).
+- **One lying node could pad a proof** with the other 21 true signatures of each seal. An honest gateway would relay it, and keep the founding step until it restarted. By arithmetic that takes the receipt above from 22,853 to 25,541 bytes, past its 24 KB.
+  A step must now have exactly a quorum.
+- **Vouches had blinded an old test.** The liar that re-shares another secret was now refused for lacking a vouch. With the comparison against its shares taken out, every test of the handover passed; at 63197bd one failed.
+  That liar now vouches, and `TestAResharingMustBeOfItsDealersShares` tries each key alone.
+
+The threat model also said too little, and now says more: a pin does not guard old receipts and blocks, gateways and commands have no pin, and the winners of a lapsed attempt can hold the chain key too.
+
+These held, by reading:
+
+- The re-sharings of a lapsed or retried attempt vouch for the sitting committee, so a certificate made from them is merely another true one.
+- Every seal, vouch and claim is bound to the ledger and the epoch. A stale proof is refused below the pin, and is otherwise true.
+- Go and TypeScript check the same things in a proof, and both verify signatures by ZIP-215.
+- A peer's `too_old` becomes `unavailable` on all four paths by which errors arrive: links, frames, Connect and TypeScript.
+- The walk of all handovers cannot be made to skip a step, since it ends at the first answer that is of the wrong epoch.
