@@ -77,17 +77,17 @@ func (t *trial) outage(r *rand.Rand, lasts time.Duration, victims ...*sim.Proces
 // may, unless a handover has yet to end.
 func (t *trial) wipe(r *rand.Rand, lasts time.Duration) {
 	p := t.victim(r)
-	p.Crash()
-	v := t.view.Load()
-	free := v.settled() && !slices.Contains(v.dealers, p)
-	if free || t.plan.Liars < quorum.Size(t.plan.Seats).Faulty() && t.wiped.CompareAndSwap(false, true) {
-		t.say("%s loses its disk, and is down for %v", p.Name, lasts)
-		p.Wipe()
-	} else {
-		t.say("%s is down for %v", p.Name, lasts)
-	}
+	wiped := p.WipeIf(func() bool {
+		return t.dispensable(p) || t.plan.Liars < quorum.Size(t.plan.Seats).Faulty() && t.wiped.CompareAndSwap(false, true)
+	})
+	t.say("%s is down for %v; its disk is lost: %v", p.Name, lasts, wiped)
 	time.Sleep(lasts)
 	p.Start()
+}
+
+func (t *trial) dispensable(p *sim.Process) bool {
+	v := t.view.Load()
+	return v.settled() && !slices.Contains(v.dealers, p)
 }
 
 func (t *trial) partition(r *rand.Rand, lasts time.Duration) {
@@ -151,7 +151,7 @@ func (t *trial) retire(r *rand.Rand, lasts time.Duration) {
 	for _, p := range t.Nodes() {
 		if !slices.Contains(dealers, p) {
 			all.Go(func() {
-				p.Wipe()
+				p.WipeIf(func() bool { return t.dispensable(p) })
 				p.Start()
 			})
 		}

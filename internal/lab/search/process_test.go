@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -94,23 +95,19 @@ func TestTrial(t *testing.T) {
 	search.Try(t, plan, hooks)
 }
 
-// watchForDeadlock ends a process in which neither simulated time nor work goes on. That is a
-// deadlock, or a goroutine that sleeps while it holds a mutex that another waits for.
+// watchForDeadlock ends a process in which simulated time stands still and no goroutine can run. That
+// is a deadlock, or a goroutine that sleeps while it holds a mutex that another waits for.
 func watchForDeadlock(heartbeats *atomic.Uint64) {
-	const patience = 30 // in seconds
-	work := func() time.Duration {
-		var usage syscall.Rusage
-		syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	for {
-		beats, worked := heartbeats.Load(), work()
-		for range patience {
-			time.Sleep(time.Second) // in steps, so that a process that was starved is not taken for idle
-		}
-		if heartbeats.Load() == beats && work()-worked < 50*time.Millisecond {
-			debug.SetTraceback("all")
-			panic("simulated time has stopped: look for a goroutine that waits for a mutex")
+	const patience = 20 // in looks, a second apart
+	busy := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for idle := 0; idle < patience; idle++ {
+		before := heartbeats.Load()
+		time.Sleep(time.Second)
+		metrics.Read(busy)
+		if heartbeats.Load() != before || busy[0].Value.Uint64() > 0 {
+			idle = 0
 		}
 	}
+	debug.SetTraceback("all")
+	panic("simulated time has stopped: look for a goroutine that waits for a mutex")
 }

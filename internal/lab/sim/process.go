@@ -187,6 +187,10 @@ func (p *Process) Crash() { p.CrashAmidWrites(0, 0, 0) }
 // not come. Each page and name that was not synced survives with the given chance.
 func (p *Process) CrashAmidWrites(changes int, patience time.Duration, survivingPercent int) {
 	defer p.lock()()
+	p.crash(changes, patience, survivingPercent)
+}
+
+func (p *Process) crash(changes int, patience time.Duration, survivingPercent int) {
 	r := p.running.Load()
 	if r == nil {
 		return
@@ -205,10 +209,17 @@ func (p *Process) CrashAmidWrites(changes int, patience time.Duration, surviving
 }
 
 // Wipe crashes the process and empties its data folder. Its key file lies elsewhere, and stays.
-func (p *Process) Wipe() {
-	p.Crash()
+func (p *Process) Wipe() { p.WipeIf(func() bool { return true }) }
+
+// WipeIf crashes the process, and empties its data folder only if a condition holds once it is down.
+func (p *Process) WipeIf(allowed func() bool) (wiped bool) {
 	defer p.lock()()
-	must(p.cluster.t, p.image.remove(p.cluster.DataDir(p.Process)))
+	p.crash(0, 0, 0)
+	wiped = allowed()
+	if wiped {
+		must(p.cluster.t, p.image.remove(p.cluster.DataDir(p.Process)))
+	}
+	return wiped
 }
 
 // A recorder notes a node's handlers for Probe.
