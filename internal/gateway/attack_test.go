@@ -51,7 +51,7 @@ func TestAnswersCountAgainstTheirReader(t *testing.T) {
 			t.Fatal("one member has the gateway hold over a gigabyte")
 		}
 	}
-	if !question(&other).hold(read.MaxAnswer) {
+	if !question(&other).hold(read.MaxAnswer) || v.preempted.Load() {
 		t.Error("it left no room for another")
 	}
 	if v.leave(); !question(&hog).hold(held) {

@@ -28,20 +28,28 @@ func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 	token := func(member int) string {
 		return strings.TrimPrefix(r.as(member).Authorization(m.audience, now), "Bearer ")
 	}
+	from := func(address int) string { return fmt.Sprintf("192.0.2.%d:1", address) }
 	enter := func(procedure, token string, address int) error {
-		_, err := d.enter(api.Call{Procedure: procedure, Token: token, From: fmt.Sprintf("192.0.2.%d:1", address)}, now)
+		_, err := d.enter(api.Call{Procedure: procedure, Token: token, From: from(address)}, now)
 		return err
 	}
 	// A token that proves nothing does no harm, and earns nothing.
 	outsiders := token(rigMembers)
 	r.must(enter(api.GatewayServiceCommitteeProcedure, outsiders, 0))
+	squatting := make(map[*account]bool)
 	for address := range 32 {
+		squatting[d.stranger(from(address))] = true
 		for _, procedure := range []string{api.GatewayServicePostProcedure, api.GatewayServiceCommitteeProcedure, api.GatewayServiceStatusProcedure} {
 			for enter(procedure, "", address) == nil {
 			}
 		}
 	}
-	r.must(enter(api.GatewayServiceCommitteeProcedure, outsiders, 99))
+	// Addresses share accounts by a secret hash, so the newcomer's must be one that holds nothing.
+	newcomer := 99
+	for squatting[d.stranger(from(newcomer))] {
+		newcomer++
+	}
+	r.must(enter(api.GatewayServiceCommitteeProcedure, outsiders, newcomer))
 	if taken := d.anonymous.Taken(); d.questions.Taken() != 0 || taken > strangerPlaces || taken < strangerPlaces*9/10 {
 		t.Fatalf("strangers hold %d places of their own and %d of members'", taken, d.questions.Taken())
 	}
