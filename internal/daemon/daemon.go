@@ -59,7 +59,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	if o.FS == nil {
 		o.FS = disk.OS
 	}
-	paceCollector(nodeGarbage)
+	paceCollector(nodeHeadroom)
 	relaxTimers()
 	return p.run(ctx, p.nodeReady, func() error {
 		return node.Run(ctx, node.Config{
@@ -97,7 +97,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	if err := p.checkGatewayKey(c.Roster); err != nil {
 		return err
 	}
-	paceCollector(gatewayGarbage)
+	paceCollector(gatewayHeadroom)
 	relaxTimers()
 	var browsers *gateway.Browsers
 	if b := c.Browsers; b != nil {
