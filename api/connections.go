@@ -118,6 +118,9 @@ type holder struct {
 // Each holder's connections are lined up, those that it would miss most first. A connection's
 // rank is the weight of the line up to itself, and the highest ranks go. So a holder loses
 // one only when it holds as much as any other, and among equals the longest idle goes.
+//
+// Addresses are cheap, so strangers are equal to members only within a quarter of the connections.
+// That quarter goes to the newest, among which are controllers that have yet to show a token.
 func (cs *Connections) trim() {
 	if cs.count.Load() <= cs.maxCount && cs.weight.Load() <= cs.maxWeight {
 		return
@@ -136,12 +139,18 @@ func (cs *Connections) trim() {
 		candidates = append(candidates, candidate{conn: c, worth: worth})
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.worth, a.worth) })
-	held := make(map[holder]int64)
+	held, strangers := make(map[holder]int64), int64(0)
 	for i, c := range candidates {
 		h, weight := c.standing()
-		held[h] += weight
 		// An honest connection may weigh this much for a moment, and should not go for that.
-		candidates[i].rank = max(held[h], idleWeight+httpWeight+writeWeight)
+		candidates[i].rank = held[h] + max(weight, idleWeight+httpWeight+writeWeight)
+		held[h] += weight
+		if c.member.Load() == nil {
+			strangers++
+			if strangers > cs.maxCount/4 && c.calls.Load() == 0 {
+				candidates[i].rank++
+			}
+		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 	for _, c := range slices.Backward(candidates) {

@@ -3,6 +3,7 @@ package api
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/internal/sign"
@@ -106,5 +107,43 @@ func TestBytesThatLeadToNoCallAreCharged(t *testing.T) {
 func TestConnectionsLeaveFilesForTheRest(t *testing.T) {
 	if most := NewConnections().maxCount; uint64(most) >= openFileLimit() {
 		t.Errorf("%d connections, with %d files", most, openFileLimit())
+	}
+}
+
+// Each attacker keeps few connections. The honest ones are older, and idle.
+func TestManySmallHoldersCannotPutOutIdleControllers(t *testing.T) {
+	for name, attack := range map[string]func(cs *Connections, i int){
+		"strangers with an address for each connection": func(cs *Connections, i int) { arrive(cs, 1000+i) },
+		"40 members": func(cs *Connections, i int) {
+			Call{conn: arrive(cs, 1000+i)}.Identify(&sign.PublicKey{1: 1 + byte(i%40)})
+		},
+	} {
+		cs := &Connections{maxCount: 512, maxWeight: maxWeight}
+		var honest []*conn
+		for i := range 200 {
+			honest = append(honest, arrive(cs, i))
+			Call{conn: honest[i]}.Identify(&sign.PublicKey{byte(i)})
+		}
+		for i := range 5000 {
+			attack(cs, i)
+		}
+		if kept := len(slices.DeleteFunc(honest, hungUp)); kept < 200 {
+			t.Errorf("%s put out %d of 200 controllers", name, 200-kept)
+		}
+	}
+}
+
+// A controller counts as a stranger until its handshake is over and it has made a call.
+func TestNewcomersHaveTimeToShowTheirTokens(t *testing.T) {
+	cs := &Connections{maxCount: 512, maxWeight: maxWeight}
+	for i := range 512 {
+		Call{conn: arrive(cs, i)}.Identify(&sign.PublicKey{byte(i), byte(i >> 8)})
+	}
+	var newcomers []*conn
+	for i := range 2000 {
+		newcomers = append(newcomers, arrive(cs, 1000+i))
+		if i >= 100 && hungUp(newcomers[i-100]) {
+			t.Fatalf("newcomer %d was put out within 100 arrivals", i-100)
+		}
 	}
 }

@@ -21,6 +21,18 @@ const (
 	maxRefusal = 8 << 10 // Connect takes time by the square of an error's details
 )
 
+// maxReceiptResponse has room for the largest receipt or proof of absence.
+const maxReceiptResponse = 64 << 10
+
+// responseLimit returns the most bytes that a client takes in answer to a procedure. A process
+// may have thousands of trades in flight, and a liar could hold back the last byte of each answer.
+func responseLimit(procedure string) int {
+	if procedure == GatewayServiceSubmitProcedure || procedure == GatewayServiceLookupProcedure {
+		return maxReceiptResponse
+	}
+	return MaxResponse
+}
+
 // cutRefusal bounds the body of an error, which is JSON and passes no codec.
 func cutRefusal(r *http.Response) {
 	if r.StatusCode != http.StatusOK {

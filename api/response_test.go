@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/sealed/api/internal/frames"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -92,5 +93,32 @@ func TestAClientKeepsNoUnknownFields(t *testing.T) {
 	}
 	if got := status.Seconds[0]; got.Unix != 7 || len(got.ProtoReflect().GetUnknown()) > 0 {
 		t.Errorf("second %d came with %d unknown bytes", got.Unix, len(got.ProtoReflect().GetUnknown()))
+	}
+}
+
+// A process may have thousands of trades in flight at a liar, which can answer them all at once. It
+// can also choose Connect for its client, so the bound must hold both ways.
+func TestAnAnswerToATradeIsNoLargerThanAReceipt(t *testing.T) {
+	for size, want := range map[int]code.Code{ledger.MaxReceiptBytes: "", 1 << 20: code.Unavailable} {
+		key, body := sign.NewKey(), protowire.AppendBytes([]byte{0x0a}, make([]byte, size))
+		liar := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/proto")
+			w.Write(body)
+		}))
+		liar.TLS, liar.EnableHTTP2 = pin.Server(key), true
+		if !overHTTP {
+			liar.TLS.NextProtos = []string{frames.Protocol}
+			liar.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){frames.Protocol: answerInFrames(body)}
+		}
+		liar.StartTLS()
+		client := NewClient(Audience{Gateway: key.Public()}, liar.Listener.Addr().String())
+		if _, err := client.Submit(t.Context(), nil, nil); code.Of(err) != want {
+			t.Errorf("a receipt of %d bytes: %v", size, err)
+		}
+		if _, err := client.Lookup(t.Context(), nil, nil, nil); code.Of(err) != want {
+			t.Errorf("a look-up's answer of %d bytes: %v", size, err)
+		}
+		client.Close()
+		liar.Close()
 	}
 }

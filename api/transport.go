@@ -121,7 +121,7 @@ func (t *transport) open(ctx context.Context, l *link) {
 		t.drop(l)
 		return
 	}
-	l.client = frames.NewClient(conn, MaxResponse, func() { t.drop(l) })
+	l.client = frames.NewClient(conn, func() { t.drop(l) })
 }
 
 func (t *transport) drop(l *link) {
@@ -159,10 +159,11 @@ func (t *transport) overHTTP() connect.Transport {
 			}
 			return conn, nil
 		},
-		ForceAttemptHTTP2:  true,
-		DisableCompression: true,
-		MaxConnsPerHost:    1,
-		IdleConnTimeout:    5 * time.Minute,
+		ForceAttemptHTTP2:      true,
+		DisableCompression:     true,
+		MaxConnsPerHost:        1,
+		MaxResponseHeaderBytes: maxRefusal,
+		IdleConnTimeout:        5 * time.Minute,
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize: 1 << 20,
 			SendPingTimeout:  10 * time.Second,
@@ -170,7 +171,10 @@ func (t *transport) overHTTP() connect.Transport {
 		},
 	})
 	t.http = connecthttp.NewTransport(t.pool, "https://"+t.address,
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(MaxResponse), connecthttp.WithCodecs(newWaryCodec()))
+		connecthttp.WithCompressors(), connecthttp.WithCodecs(newWaryCodec()),
+		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+			return []connecthttp.Option{connecthttp.WithReadMaxBytes(responseLimit(spec.Procedure))}
+		}))
 	return t.http
 }
 
@@ -194,7 +198,7 @@ func (c *framesCall) Send(request any) error {
 func (c *framesCall) Receive(response any) error {
 	info, _ := connect.CallInfoForClientContext(c.ctx)
 	token := strings.TrimPrefix(info.RequestHeader().Get("Authorization"), bearer)
-	err := c.link.client.Call(c.ctx, c.procedure, token, encoder(c.request), func(data []byte) error {
+	err := c.link.client.Call(c.ctx, c.procedure, token, responseLimit(c.procedure), encoder(c.request), func(data []byte) error {
 		return decodeResponse(data, response.(proto.Message))
 	})
 	if refusal, ok := err.(*code.Error); ok {

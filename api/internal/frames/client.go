@@ -27,11 +27,10 @@ var (
 
 // A Client is the calling end of one connection. It is safe for concurrent use.
 type Client struct {
-	conn      net.Conn
-	hangUp    func()
-	maxAnswer int
-	out       writer
-	watchdog  *time.Timer
+	conn     net.Conn
+	hangUp   func()
+	out      writer
+	watchdog *time.Timer
 
 	mu      sync.Mutex
 	calls   map[uint32]*call
@@ -45,16 +44,17 @@ type Client struct {
 // A call's fields belong to the goroutine that reads, until that has set done.
 type call struct {
 	wake    context.CancelFunc
+	limit   int // on the answer, in bytes
 	answer  []byte
 	scratch *scratch // that answer began in, if it did
 	err     error
 	done    bool // under the client's lock
 }
 
-// NewClient makes calls on conn, and takes answers of up to maxAnswer bytes. It calls
-// hangUp, which must close the connection, when that has failed or has long been idle.
-func NewClient(conn net.Conn, maxAnswer int, hangUp func()) *Client {
-	c := &Client{conn: conn, hangUp: hangUp, maxAnswer: maxAnswer, calls: make(map[uint32]*call)}
+// NewClient makes calls on conn. It calls hangUp, which must close the connection, when
+// that has failed or has long been idle.
+func NewClient(conn net.Conn, hangUp func()) *Client {
+	c := &Client{conn: conn, hangUp: hangUp, calls: make(map[uint32]*call)}
 	c.out = newWriter(conn, c.end)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -67,13 +67,14 @@ func NewClient(conn net.Conn, maxAnswer int, hangUp func()) *Client {
 func (c *Client) Close() { c.end(net.ErrClosed) }
 
 // Call returns the context's error, the server's refusal as a *code.Error, or what went wrong on the way.
-func (c *Client) Call(ctx context.Context, procedure, token string, encode Encoder, decode Decoder) error {
+// An answer of over maxAnswer bytes ends the connection.
+func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer int, encode Encoder, decode Decoder) error {
 	if len(procedure) > math.MaxUint8 || len(token) > math.MaxUint8 {
 		return errors.New("the procedure's name or the token is too long")
 	}
 	waiting, wake := context.WithCancel(ctx)
 	defer wake()
-	mine := &call{wake: wake}
+	mine := &call{wake: wake, limit: maxAnswer}
 	id, err := c.begin(mine)
 	if err != nil {
 		return err
@@ -165,7 +166,7 @@ func (c *Client) take(h header) error {
 	switch {
 	case h.kind == kindRefusal:
 		to.answer = nil
-	case len(to.answer)+size > c.maxAnswer:
+	case len(to.answer)+size > to.limit:
 		return errTooLarge
 	case to.answer == nil && size <= len(scratch{}):
 		to.scratch = scratches.Get().(*scratch)
@@ -173,7 +174,7 @@ func (c *Client) take(h header) error {
 	}
 	have := len(to.answer)
 	if have+size > cap(to.answer) {
-		to.answer = slices.Grow(to.answer, max(size, min(have, c.maxAnswer-have))) // append would grow by a quarter, and copy five times as much
+		to.answer = slices.Grow(to.answer, max(size, min(have, to.limit-have))) // append would grow by a quarter, and copy five times as much
 	}
 	to.answer = to.answer[:have+size]
 	if _, err := io.ReadFull(c.conn, to.answer[have:]); err != nil || h.kind == kindPart {

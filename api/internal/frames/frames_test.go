@@ -61,10 +61,10 @@ func dial(t *testing.T) (net.Conn, *atomic.Int32) {
 	return near, open
 }
 
-func clientOn(conn net.Conn) *Client { return NewClient(conn, 100*maxPart, func() { conn.Close() }) }
+func clientOn(conn net.Conn) *Client { return NewClient(conn, func() { conn.Close() }) }
 
 func ask(ctx context.Context, c *Client, procedure string, body []byte) (answer []byte, err error) {
-	err = c.Call(ctx, procedure, "token", bytesOf(body), func(b []byte) error { answer = slices.Clone(b); return nil })
+	err = c.Call(ctx, procedure, "token", 100*maxPart, bytesOf(body), func(b []byte) error { answer = slices.Clone(b); return nil })
 	return answer, err
 }
 
@@ -235,7 +235,7 @@ func TestADeadServerIsGivenUp(t *testing.T) {
 
 func TestAnAnswerIsBounded(t *testing.T) {
 	conn, _ := dial(t)
-	if _, err := ask(t.Context(), NewClient(conn, 99*maxPart, func() { conn.Close() }), "large", nil); err != errTooLarge {
+	if err := clientOn(conn).Call(t.Context(), "large", "token", 99*maxPart, bytesOf(nil), nil); err != errTooLarge {
 		t.Errorf("the call ended with %v", err)
 	}
 }
