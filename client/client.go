@@ -40,7 +40,8 @@ type Options struct {
 
 	// Patience is how long a gateway may stay silent before a call is also sent
 	// to another. The default is a second. One call in twenty may go sooner, once it
-	// has taken twice the usual time and half the Patience.
+	// has taken twice the usual time and half the Patience. A Ledger leaves a gateway
+	// that takes over half the Patience with more than one trade in a hundred.
 	Patience time.Duration
 
 	// Dial, if set, opens each connection to a gateway in place of TCP, for instance through
@@ -57,6 +58,7 @@ type Ledger struct {
 	options    Options
 	gateways   []*gateway
 	paces      [duties]*pace
+	affinity   affinity
 	verifier   *ledger.Verifier
 	reader     *read.Reader
 	checkpoint *checkpoint
@@ -186,7 +188,7 @@ func (m *Member) Address() Address { return m.keys.Address() }
 // Gateway returns the name of the gateway that the member keeps to while that one serves it
 // well. A process with many calls in flight spreads them over all gateways.
 func (m *Member) Gateway() string {
-	return cmp.Or(m.first, slices.MinFunc(m.ledger.gateways, byRank)).Name
+	return cmp.Or(m.first, slices.MinFunc(m.ledger.gateways, m.ledger.affinity.order())).Name
 }
 
 // Via returns a copy of m that tries the named gateway first, if there is one.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +26,9 @@ const (
 	spreadAbove = 16
 	// probeShare is the part of the Patience for which a probe of a Ledger's own gateway runs alone.
 	probeShare = 4
+	// furtherHedges is how many times longer a trade of a quiet Ledger waits for a third gateway than
+	// for the second. Two that are silent suggest that the ledger has stalled, and more copies would not help.
+	furtherHedges = 3
 )
 
 // errAgain ends an attempt that learned enough to be worth repeating at once.
@@ -83,6 +85,12 @@ type race struct {
 	overdue  time.Duration // by the pace when the call began
 	lanes    []lane        // in the order of preference
 	refused  time.Time     // when the first refusal came
+
+	// These are set for a trade of a Ledger that keeps to one gateway.
+	affinity   *affinity
+	began      time.Time
+	slowAfter  time.Duration // past which the trade counts against the first gateway
+	hedgeDelay time.Duration
 }
 
 // A lane is one gateway's part in a race.
@@ -142,6 +150,7 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 		select {
 		case o := <-outcomes:
 			if o.err == nil {
+				r.judge(time.Now())
 				r.won(o.lane, time.Now())
 				return o.value, nil
 			}
@@ -161,6 +170,7 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 		case <-ctx.Done():
 		}
 	}
+	r.judge(time.Now())
 	return none, fmt.Errorf("%w (%w)", r.excuse(), ctx.Err())
 }
 
@@ -175,7 +185,7 @@ func faulty(err error) bool {
 
 // newRace orders the gateways, with the shunned ones last.
 //
-// A Ledger with few calls in flight, as a controller's is, goes by their rank. So it needs one
+// A Ledger with few calls in flight, as a controller's is, goes by its affinity. So it needs one
 // connection, or two after a failure, and it comes back when its own gateway does.
 //
 // A busy one takes them at random. Of the first two, the one with fewer calls in flight leads: calls
@@ -193,7 +203,8 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	if busy {
 		random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
 	} else {
-		slices.SortFunc(r.lanes, func(a, b lane) int { return byRank(a.gateway, b.gateway) })
+		order := m.ledger.affinity.order()
+		slices.SortFunc(r.lanes, func(a, b lane) int { return order(a.gateway, b.gateway) })
 	}
 	fit := 0
 	for i := range r.lanes {
@@ -212,13 +223,28 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == m.first }); i > 0 {
 		r.lanes[0], r.lanes[i] = r.lanes[i], r.lanes[0]
 	}
+	if p.duty == saving && !busy && m.first == nil {
+		r.affinity, r.began, r.slowAfter = &m.ledger.affinity, now, r.patience/2
+		r.hedgeDelay = r.affinity.hedgeDelay(r.patience, now)
+		if r.lanes[0].probe {
+			r.slowAfter += r.patience / probeShare
+		}
+	}
 	return r
 }
 
-func byRank(a, b *gateway) int { return cmp.Compare(a.rank, b.rank) }
+// judge tells the affinity how long the call took, whichever gateway ended it and however.
+func (r *race) judge(now time.Time) {
+	if r.affinity != nil {
+		r.affinity.judge(r.lanes[0].gateway, now.Sub(r.began) > r.slowAfter, r.began, now)
+	}
+}
 
 // next returns the lane to start now, if any.
 func (r *race) next(now time.Time) *lane {
+	if now.Before(r.noHedgeBefore()) {
+		return nil
+	}
 	if l := r.pick(now, r.worthHedging); l != nil {
 		return l
 	}
@@ -226,6 +252,28 @@ func (r *race) next(now time.Time) *lane {
 		return l
 	}
 	return nil
+}
+
+// noHedgeBefore holds back the trade of a quiet Ledger. A busy one needs no such rule, because
+// its other calls show whether the next gateway is any quicker.
+func (r *race) noHedgeBefore() time.Time {
+	var latest time.Time
+	running := 0
+	for i := range r.lanes {
+		if l := &r.lanes[i]; l.running && !l.probe {
+			running++
+			if l.began.After(latest) {
+				latest = l.began
+			}
+		}
+	}
+	switch {
+	case r.affinity == nil || running == 0:
+		return time.Time{}
+	case running == 1:
+		return latest.Add(r.hedgeDelay)
+	}
+	return latest.Add(furtherHedges * r.patience)
 }
 
 // pick returns, of the lanes that may start and are worth it, the one that has waited longest.
@@ -280,8 +328,12 @@ func (r *race) pause(now time.Time) time.Duration {
 			// Ever less often: in a busy process, tens of thousands of calls may be overdue.
 			waited := now.Sub(l.began)
 			pause = min(pause, max(min(r.patience, r.overdue)-waited, waited/4))
-			if alone := r.patience/probeShare - waited; l.probe && alone > 0 {
-				pause = min(pause, alone)
+			alone := r.patience
+			if l.probe {
+				alone /= probeShare
+			}
+			if alone > waited {
+				pause = min(pause, alone-waited)
 			}
 		} else if l.resumeAt.After(now) {
 			pause = min(pause, l.resumeAt.Sub(now))
@@ -294,6 +346,9 @@ func (r *race) pause(now time.Time) time.Duration {
 // with other calls meanwhile is excused, unless it used up its favour.
 func (r *race) won(winner *lane, now time.Time) {
 	r.pace.succeeded(now.Sub(winner.began))
+	if r.affinity != nil {
+		r.affinity.succeeded(now.Sub(winner.began), now)
+	}
 	for i := range r.lanes {
 		l := &r.lanes[i]
 		if !l.running || !l.began.Before(winner.began) {

@@ -19,7 +19,7 @@ const (
 // A gateway is one of the Ledger's gateways, and what has been seen of it.
 type gateway struct {
 	Gateway
-	rank      uint64 // random, and the lowest is preferred: so all Ledgers together spread evenly
+	rank      uint64 // random, so that all Ledgers together spread evenly: see affinity
 	api       *api.Client
 	following singleflight.Group
 	health    [duties]health

@@ -27,8 +27,10 @@ type pace struct {
 	earned int // calls, towards hedges
 }
 
+// newPace starts with one hedge in hand and expects prompt answers. A controller that trades
+// twice a minute would take hours to learn that, and its gateway may fall silent sooner.
 func newPace(patience time.Duration) *pace {
-	return &pace{least: patience / 4, median: patience / 2}
+	return &pace{least: patience / 4, median: patience / 4, earned: callsPerHedge}
 }
 
 // succeeded notes how long a good answer took.

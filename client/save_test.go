@@ -128,6 +128,7 @@ func TestAHungGatewayIsShunned(t *testing.T) {
 	for s.ledger.Member(readtest.Author).Gateway() != "bad" {
 		s.ledger = s.connect(t, client.Options{})
 	}
+	s.ledger.NeverMoveOn()
 	submit(t, s.as(readtest.Author))
 	s.bad.set(hung)
 	submit(t, s.as(readtest.Author))

@@ -212,3 +212,8 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A verifier that such keys had once fooled refused every true committee for ever | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAVerifierThatOldVotingKeysFooledRecovers` |
 | One lying node could add 2.7 KB of signatures to every receipt that came through a gateway | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestCommitteeProofVectors` |
 | Once re-sharings vouched, no test noticed if the ledger took a re-sharing of another secret | a planted bug | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAResharingMustBeOfItsDealersShares` |
+| A lying gateway could make its controllers wait over a second for every trade, for ever | an independent attack | [frames](frames.md#attacked-independently) | `TestALyingGatewayCannotHoldItsControllers` |
+| Controllers sent each trade twice to an overloaded ledger, and six times to a stalled one | an independent attack | [frames](frames.md#attacked-independently) | `TestControllersAddLittleToASlowLedger` |
+| A controller waited 1.4 s for a gateway that had restarted and not yet found the dealers | an independent attack | [frames](frames.md#attacked-independently) | `TestControllersWaitUnderASecondWhenTheirGatewayFails` |
+| Strangers with many addresses could put out every idle controller's connection | an independent attack | [frames](frames.md#attacked-independently) | `TestManySmallHoldersCannotPutOutIdleControllers` |
+| A lying gateway could make a client hold 32 MiB for each trade in flight | an independent attack | [frames](frames.md#attacked-independently) | `TestAnAnswerToATradeIsNoLargerThanAReceipt` |

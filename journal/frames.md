@@ -89,3 +89,45 @@ Nearly half of the tokens' share is that growth, and most of the rest is each me
 
 - Growing a handler's stack once, at its start, gained nothing: stacks took 4.6% of the profile, against 4.2%, though in the third run above. It was dropped. Reusing goroutines, as the review's prototype did, was not tried.
 - In the third run the collector took 31% of the gateway, and two fifths of that was scanning the stacks of idle readers. Parking idle connections in the poller without a goroutine would cure that, and was not tried.
+
+## Attacked independently
+
+Someone who had not written this code attacked it. Each test below failed before its cure.
+
+| Attack | Before | Cure | Now |
+|---|---|---|---|
+| A lying gateway answers just before each hedge would win, or refuses just in time (`TestALyingGatewayCannotHoldItsControllers`) | All of 1,000 trades took 1.15 s. The controller never left | A controller scores its gateway, and moves on | At most 10 of 1,000 take over 0.8 s, for each of five lies at three rates |
+| The ledger stalls for 5 s (`TestControllersAddLittleToASlowLedger`) | A controller sent its trade to five or six gateways, and so opened as many connections | A third copy waits 3 s | Three copies |
+| The ledger is overloaded, at the 2 s that gateways aim for (the same test) | 100 trades were sent 200 to 217 times, which halves what an overloaded ledger saves | The last trade's delay puts off the next hedge | At most 110 |
+| The gateway falls silent, or returns and is slow to find the dealers (`TestControllersWaitUnderASecondWhenTheirGatewayFails`) | 1.63 s and 1.41 s. A plain kill and return took 0.63 s | A new Ledger starts with one hedge in hand | At most 0.93 s in 126 runs |
+| Strangers with an address for each connection, or 40 members with eleven connections each (`TestManySmallHoldersCannotPutOutIdleControllers`) | They put out 200 and 161 of 200 idle controllers, because the first eleven connections of any holder ranked alike | A second connection ranks behind every first, and strangers are equals only within a quarter | None |
+| A lying gateway answers trades with megabytes (`TestAnAnswerToATradeIsNoLargerThanAReceipt`) | A client took up to 32 MiB for each trade in flight | 64 KiB, by frames and by Connect, since the liar chooses which | Refused |
+
+The waits in the fourth row are of whole clusters in simulated time, with four dealers in sites 40 ms apart. The test itself has them 20 ms apart, for a wider margin. Work takes no time there, so it judges the logic and not the cost of 7,000 handshakes.
+
+The first four have one cause. The rules for hedging were made for a busy process, whose other calls show whether another gateway is quicker. A controller has no other calls, so to it every other gateway looked idle and well.
+
+| Option against a gateway that holds its controllers | Verdict |
+|---|---|
+| Try other gateways now and then, and keep to the quickest | A liar could gather controllers by being quick for a while, and each would need a connection to every gateway. Not built |
+| Ping beside a slow call | It tells a dead gateway from a slow ledger, but a liar answers pings. Not built |
+| Move on after slow trades, without comparing | Chosen. If the whole ledger or the controller's own link is slow, it costs a handshake a minute, and shows the controller to more gateways |
+
+**What held.** By reading: a downgrade needs the gateway's own key, a client that reads nothing stops its own connection only, an abort cannot disturb the next frame, and a watchdog ends a dead connection within 15 s.
+Over TCP, Go's keep-alives every 15 s should keep a NAT's entry alive. That was not tried on a real NAT.
+
+**What broke and stays so.** In a simulation of the room for questions alone, 600 members who each held 31 places ended all 20 calls for a page of blocks, which hold 32 for 100 ms. So did 1,000 with 20 places and 3,000 with 8. Reads of one trade all got through.
+With that many, a fair share is less than one page. The threat model says so.
+
+**Memory.** With real processes, 7 dealers, 2 gateways and uniform senders:
+
+| Run | A gateway | A standby | Waits |
+|---|---|---|---|
+| 14,000 controllers at 2,500 a second for 45 s, before these cures | 546 MB with 7,076 connections. Live: 132 MB of heap, about half of it TLS, and 32 MB of stacks | 163 MB | Worst p99 1.08 s, on a busy machine |
+| 15,000 at 3,333 a second for 60 s, with one gateway killed from the 20th second to the 40th | 671 MB with 14,991 open files | 193 MB | **Missed:** worst p99 17.9 s. All 199,363 were saved. The run queue was over 600, and the load fell behind from the 16th second, by up to 16 s |
+
+So a connection keeps about 15 KB, and most of the process is the collector's headroom of 256 MiB. That cap left out stacks, which Go counts towards its goal, and gave way to half the heap once 512 MiB were live.
+It now counts stacks, and holds up to a gigabyte. Neither run had that much live, nor 64 dealers.
+
+**Tests.** `TestStrangersTakeNoPlacesFromMembers` failed in 3 runs of 400, when its newcomer's address hashed to a squatter's account. It now picks an address that does not, and passed 2,000 runs.
+`TestAnswersCountAgainstTheirReader` could pass by ending the large reader's call, which it now rules out. `TestAHungGatewayIsShunned` keeps its Ledger from moving on, so that it still depends on shunning.

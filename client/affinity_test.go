@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+)
+
+// prompt is how long an honest gateway takes while the ledger is well.
+const prompt = 200 * time.Millisecond
+
+// A behaviour says how long a gateway takes over a controller's nth attempt, and how that ends.
+type behaviour func(gateway int, nth int64) (time.Duration, error)
+
+// controller makes one Ledger trade at a steady rate in simulated time, with six gateways that
+// it ranks from 0 up. It returns each trade's wait, and the attempts made at each gateway.
+func controller(t *testing.T, trades int, every time.Duration, behave behaviour) (waits []time.Duration, attempts [6]int) {
+	waits = make([]time.Duration, trades)
+	synctest.Test(t, func(t *testing.T) {
+		l := &Ledger{options: Options{Patience: time.Second}}
+		l.paces[saving] = newPace(time.Second)
+		for i := range attempts {
+			l.gateways = append(l.gateways, &gateway{Gateway: Gateway{Name: fmt.Sprint(i)}, rank: uint64(i)})
+		}
+		var made [len(attempts)]atomic.Int64
+		attempt := func(ctx context.Context, g *gateway) (none struct{}, _ error) {
+			delay, err := behave(int(g.rank), made[g.rank].Add(1))
+			select {
+			case <-time.After(delay):
+				return none, err
+			case <-ctx.Done():
+				return none, ctx.Err()
+			}
+		}
+		var calls sync.WaitGroup
+		for i := range trades {
+			calls.Go(func() {
+				began := time.Now()
+				if _, err := anyGateway(t.Context(), &Member{ledger: l}, policy{duty: saving}, attempt); err != nil {
+					t.Error(err)
+				}
+				waits[i] = time.Since(began)
+			})
+			time.Sleep(every)
+		}
+		calls.Wait()
+		for i := range made {
+			attempts[i] = int(made[i].Load())
+		}
+	})
+	return waits, attempts
+}
+
+func TestALyingGatewayCannotHoldItsControllers(t *testing.T) {
+	const ms = time.Millisecond
+	lies := map[string]func(nth int64) (time.Duration, error){
+		"answers just in time":         func(int64) (time.Duration, error) { return 950 * ms, nil },
+		"answers just before a hedge":  func(int64) (time.Duration, error) { return 1150 * ms, nil },
+		"refuses just in time":         func(int64) (time.Duration, error) { return 950 * ms, code.Overloaded },
+		"answers every other call":     func(nth int64) (time.Duration, error) { return prompt + time.Duration(nth%2)*time.Hour, nil },
+		"is a little slower each time": func(nth int64) (time.Duration, error) { return min(prompt+time.Duration(nth)*10*ms, 4900*ms), nil },
+	}
+	for name, lie := range lies {
+		for _, every := range []time.Duration{400 * ms, 2 * time.Second, 20 * time.Second} {
+			waits, _ := controller(t, 1000, every, func(gateway int, nth int64) (time.Duration, error) {
+				if gateway == 0 {
+					return lie(nth)
+				}
+				return prompt, nil
+			})
+			slow := 0
+			for _, wait := range waits {
+				if wait > 800*ms {
+					slow++
+				}
+			}
+			if slow > len(waits)/100 {
+				t.Errorf("a gateway that %s held up %d of %d trades, sent every %v; the last took %v", name, slow, len(waits), every, waits[len(waits)-1])
+			}
+		}
+	}
+}
+
+// The first liar refuses every call at once, so that the second is never the controller's own gateway.
+func TestTwoLyingGatewaysCannotHoldAController(t *testing.T) {
+	for _, refusal := range []error{code.Unavailable, code.Overloaded} {
+		waits, _ := controller(t, 30, 5*time.Second, func(gateway int, _ int64) (time.Duration, error) {
+			switch gateway {
+			case 0:
+				return 0, refusal
+			case 1:
+				return 950 * time.Millisecond, nil
+			}
+			return prompt, nil
+		})
+		if last := waits[len(waits)-1]; last != prompt {
+			t.Errorf("beside a liar that says %v, the last trade took %v", refusal, last)
+		}
+	}
+}
+
+// A controller sees only its own few calls, so a slow ledger looks to it like a slow gateway.
+// Every copy that it sends is dealt in full, by a ledger that has no time to spare.
+func TestControllersAddLittleToASlowLedger(t *testing.T) {
+	const warm = 400 // trades, which earn hedges
+	for name, c := range map[string]struct {
+		delay        time.Duration
+		trades, most int // and attempts at them
+	}{
+		"stalls":        {5 * time.Second, 1, 3},
+		"is overloaded": {2 * time.Second, 100, 110},
+	} {
+		for _, before := range []int{0, warm} {
+			var attempts atomic.Int64
+			controller(t, before+c.trades, 5*time.Second, func(int, int64) (time.Duration, error) {
+				if attempts.Add(1) <= int64(before) {
+					return prompt, nil
+				}
+				return c.delay, nil
+			})
+			if sent := int(attempts.Load()) - before; sent > c.most {
+				t.Errorf("after %d prompt trades the ledger %s, and %d more are sent %d times", before, name, c.trades, sent)
+			}
+		}
+	}
+}
+
+func TestAControllerStaysWithAGatewayThatIsSeldomSlow(t *testing.T) {
+	_, attempts := controller(t, 2000, time.Second, func(_ int, nth int64) (time.Duration, error) {
+		if nth%120 == 0 {
+			return 600 * time.Millisecond, nil
+		}
+		return prompt, nil
+	})
+	if attempts[0] != 2000 || attempts[2] > 0 {
+		t.Errorf("attempts by gateway: %v", attempts)
+	}
+}
+
+// NeverMoveOn keeps the Ledger to its first gateway, so that a test sees the effect of shunning alone.
+func (l *Ledger) NeverMoveOn() { l.affinity.moved = time.Now().Add(24 * time.Hour) }
