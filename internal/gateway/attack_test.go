@@ -5,8 +5,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/pin"
@@ -16,21 +20,30 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
+// The calls pass the gate but no connection. Under the race detector, carrying all these answers
+// takes 20 s of CPU, and holds up the other tests in the process.
 func TestLiarsCannotFillAGatewayWithAnswers(t *testing.T) {
 	r := newRig(t, 64)
 	r.until(r.client, "epoch 1 sits", func(s *api.StatusResponse) bool { return s.Epoch == 1 })
 	r.set(bloated, seats(0, 21)...)
 	request := &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 64}
+	g := r.gateway.Load()
+	token := strings.TrimPrefix(r.as(0).Authorization(g.members.audience, time.Now()), "Bearer ")
 	for request.Avoid != 1<<64-1 {
-		answers, err := r.client.Read(r.ctx, r.as(0), request)
-		if r.must(err); len(answers) == 0 {
+		var response *api.ReadResponse
+		r.must(g.gate(r.ctx, api.Call{Procedure: api.GatewayServiceReadProcedure, Token: token}, func(ctx context.Context) (err error) {
+			response, err = g.Read(ctx, request)
+			return err
+		}))
+		answers := response.Answers
+		if len(answers) == 0 {
 			t.Fatalf("no answers, with only the seats %b avoided", request.Avoid)
 		}
 		size := 0
 		for _, a := range answers {
 			size, request.Avoid = size+len(a.Answer), request.Avoid|1<<a.Seat
 		}
-		if size > 3*remote.Read.MaxReply {
+		if size > 3*remote.Read.MaxReply || proto.Size(response) > api.MaxResponse {
 			t.Fatalf("the gateway gathered %d MiB for one call", size>>20)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +34,8 @@ type rig struct {
 	members  []*share.Keys
 	verifier *ledger.Verifier
 	client   *api.Client
-	address  string // of the last gateway started
+	address  string                  // of the last gateway started
+	gateway  atomic.Pointer[gateway] // likewise
 }
 
 const rigMembers = 40
@@ -89,8 +91,12 @@ func (r *rig) startGatewayOn(network peer.Network) *api.Client {
 	r.address = listener.Addr().String()
 	key := sign.NewKey()
 	var running sync.WaitGroup
+	note := func(service api.GatewayServiceHandler) api.GatewayServiceHandler {
+		r.gateway.Store(service.(*gateway))
+		return service
+	}
 	running.Go(func() {
-		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: network}, listener); err != nil {
+		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: network, Service: note}, listener); err != nil {
 			r.t.Error(err)
 		}
 	})
