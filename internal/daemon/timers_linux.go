@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"syscall"
-	"tidewater.example/sealed/internal/knob"
 	"time"
 )
 
@@ -13,5 +12,5 @@ const timerSlack = time.Millisecond
 // Go's monitor thread wakes every 20 µs, which costs a dealer more than checking signatures does.
 // Nothing here is timed that finely. A build with cgo cannot reach the monitor, and stays as it is.
 func relaxTimers() {
-	syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(knob.Int("SLACK", 1000)*1000), 0)
+	syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack.Nanoseconds()), 0)
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"sync"
-	"tidewater.example/sealed/internal/knob"
 	"time"
 
 	"tidewater.example/sealed/internal/read"
@@ -32,7 +31,7 @@ type queryList struct {
 // read returns a dealer's encoded answer. A query about a recent block goes in a list. Any other
 // could make the dealer wait for its disk or for a block, and so hold up the rest of the list.
 func (e *epoch) read(ctx context.Context, from remote.Node, q *read.Query, encoded []byte) ([]byte, error) {
-	if knob.Lists > 0 && q.Listable() && q.Epoch == e.scope.Epoch && e.g.recent.has(q.Height) {
+	if q.Listable() && q.Epoch == e.scope.Epoch && e.g.recent.has(q.Height) {
 		seat, _ := e.committee.SeatOf(from.Addr.Key)
 		list, index := e.enlist(e.dealers[seat], q)
 		select {

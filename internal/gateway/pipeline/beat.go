@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"slices"
-	"tidewater.example/sealed/internal/knob"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -33,10 +32,6 @@ func (b *beat) after(now time.Time) time.Time {
 
 // observe takes the time from a beat to the block that ordered its batches.
 func (b *beat) observe(took time.Duration) {
-	if knob.Beat > 0 {
-		b.period = time.Duration(knob.Beat) * time.Millisecond
-		return
-	}
 	if b.quickest == 0 || took < b.quickest {
 		b.quickest = took
 	}

@@ -7,7 +7,6 @@ package pipeline
 import (
 	"cmp"
 	"slices"
-	"tidewater.example/sealed/internal/knob"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
@@ -50,7 +49,7 @@ func (p *Pipeline[T]) chooseReserve(trades int, now time.Time) (reserve quorum.S
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(owed[b], owed[a]) })
 	size := p.scope.Size.Faulty() * 6 / 7
 	if p.beat.period > batch.ShortestBeat {
-		size = knob.Int("RESERVE", 20)
+		size = p.scope.Size.Faulty() - 1
 	}
 	for _, seat := range seats[:size] {
 		reserve.Add(seat)
