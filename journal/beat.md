@@ -1,0 +1,82 @@
+# One beat for batches and blocks
+
+Gateways cut a batch 100 ms after their last one, and dealers made a block 200 ms after theirs. An independent review of 55a26c1 measured that these two timers were over half of the median wait,
+and that a quarter of the CPU was a fixed cost for each block and batch. A common beat, a reserve that is always on, light deliveries, reads in lists and timer slack are that review's ideas.
+How the beat stretches, and that the gateway chooses the reserve, are not. [The specification](../docs/spec/batches.md#the-beat) has the rules.
+
+All runs here had 64 dealers, two gateways and the load on one 32-core EPYC without AVX-512 IFMA. Its host was at times starved, the figures move by about 5% from run to run, and each run was made once.
+The options were switched by the commit "Switch the beat, the reserve, lists and timer slack by the environment", which the next one removes.
+
+## The result
+
+The whole of `peak.json`, with settlement and without taps, alternating. The later build, 5618a50, also has the frames and the new engine rules, so the gain is not the beat's alone.
+
+| Build | Offered a second | p50 ms | Worst window's p99 ms | CPU a trade, ms: dealers + gateways + clients | Blocks | Core-seconds lost to the host |
+|---|---|---|---|---|---|---|
+| 55a26c1 | 3,200 | 8,518 | 12,864 | 5.6 + 1.0 + 2.0 | 231 | 397 |
+| 5618a50 | 5,000 | 3,437 | 16,276 | 3.5 + 0.5 + 1.8 | 219 | 249, with the next workload |
+| 55a26c1 | 2,800 | 465 | 1,043 | 6.1 + 0.9 + 1.7 | 314 | 202 |
+| 5618a50 | 4,600 | 595 | 1,123 | 3.4 + 0.4 + 1.7 | 210 | 105, likewise |
+| 55a26c1 | **2,400** | 335 | **855** | 7.3 + 1.0 + 1.7 | 331 | 137 |
+| 5618a50 | **4,200** | 542 | **809** | 3.6 + 0.5 + 1.7 | 214 | 122, likewise |
+
+So the rate held rose 1.75 times, and the rate just missed 1.64 times. That is one run each on a starved host, and not the three of three that the target asks for. No run was made with real clients or on many machines.
+
+At 20 trades a second the median fell from 186 to 106 ms, and the worst p99 from 342 to 220 ms. **Under load on one machine the median is not halved**: the beat stretches, and spends latency on throughput.
+
+| Faults, with 5618a50 | Offered | p50 ms | Worst p99 ms | Limit |
+|---|---|---|---|---|
+| `complaint_storm` | 2,000 | 487 | 744 | 1,000 |
+| `dead_third` | 2,000 | 233 | 891 | 2,000 |
+| `siege`, with taps | 1,500 | 392 | 1,489 | 2,000 |
+
+Every trade was saved in all these runs, and no check found a violation.
+
+## When to cut and when to propose
+
+| Design | Verdict |
+|---|---|
+| Cut when a block arrives, with no clock | Not built. One batch at a time makes p99 twice the whole path, which we put at over 450 ms across three sites. |
+| A fixed beat of 100 ms, as in the review | At 5,000 a second dealers took 5.6 ms a trade, against 5.1 before and 3.7 with a beat that stretches. It collapses sooner than two timers did. |
+| A fixed beat of 400 ms | At 6,000 a second, 3.33 ms against 3.39: nothing, and four times the wait when there is room. |
+| Stretch by the time to a quorum of acks, as the old gap did | Not built. That time grows with distance and with the batch, so far dealers would stretch it for nothing. |
+| Gateways stretch, and blocks follow any certificate | The first build. In overload, certificates that missed their block made 117 blocks where there were about 65 beats. |
+| **The same, and offers name the beat** | 96 blocks in the same run, and 3.0 a second over a whole `peak`, ramp included. Chosen. |
+
+The beat has three steps so that gateways which disagree still cut together. There is no 800 ms, since a trade would then wait over a second.
+The decision to propose lies in `HasWork`, so the engine knows nothing of beats, and its timeouts start after the wait.
+
+## The reserve, lists and timers
+
+These runs are 22 s long and overloaded, which flatters nothing but hides latency. Compare only within a row.
+
+| Option | Dealers' ms a trade, and bytes a share | Verdict |
+|---|---|---|
+| No reserve; 18 seats | 4.11, 540; 3.76, 465 | Kept. |
+| 18 seats; 20 seats | 3.45, 447; 3.39, 438 | 20 while the beat is stretched. One spare ack is too few when latency matters. |
+| Call up after twice the time of the first f + 1 acks; after three times | 467 B; 438 B | The bytes show that about a sixth of the batches were called up for nothing. Three times. |
+| Reads singly; in lists | 3.61; 3.76, and later 3.50; 3.39 | **Within the noise here**, where a read's two multiplications outweigh its call. The review measured 0.1 ms on a Xeon with IFMA, which is why lists stay. |
+| Timer slack of 0.05; 0.5 ms, and in another pair 0.5; 2 ms | 4.22; 3.74, and 3.76; 3.50 | 1 ms. Go's monitor thread had been 7.5% of a dealer. |
+| All of a block's certificates in one sum | Not built | Checking them is 1.9% of the machine, and one sum would save a third of that, by the review's figures. |
+| One sync for the history and the key shares | Not built | They are two files, so that key shares can be destroyed. All syncs are under 4% of a dealer. |
+
+The dealers used to choose the reserve themselves, and so all had to be sent everything. A gateway knows who is slow, and a light delivery is about 205 bytes a share in place of 540.
+
+## What it costs
+
+- A ledger with a trickle of trades makes ten blocks a second, not five. At 20 trades a second the dealers took 9.4 cores, against 8.5 before. Over two thirds of that is votes and their links. Blocks take twice the disk at such rates.
+- A lone trade waits for the beat, 50 ms on average, where it used to go at once. A small committee has the same beat as a large one.
+- With the beat stretched, an empty block from a censor costs up to 300 ms, and a read waits up to 133 ms for its list.
+- A lying gateway can now draw a block every 60 ms, not every 200.
+- Only 44 to 46 dealers hold the key shares of most batches, even when CPU is plentiful. Readers always preferred the 43 in the certificate.
+- A lying dealer can switch the reserve off by refusing shares together with three others, as before.
+
+## Where the CPU goes now
+
+At 6,000 a second, by `perf`: dealers' unsealing 35%, controllers' splits 15%, readers 12%, dealers' answers 5%, votes and links 13%, gateways 7%. Two thirds of the machine is thus work for each trade, and most of that is curve arithmetic.
+
+## For 100,000 a second
+
+None of this has run at that rate. The store's cache now holds the last 16 blocks, from 6 to 72 MB, and the IDs in memory follow the traffic likewise. 192 batches stay decrypted, not 32.
+Letting a checkpoint queue broke the bound on memory that `TestStartingAndMemoryDoNotGrowWithHistory` holds, so it is done only past 6,500 trades a block. A batch still holds 1,024 trades:
+the rule that half a batch stays behind keeps the last one of a beat between 512 and that. A gateway still remembers only 2¹⁸ trades, which is 2.6 s there, and reads of older ones go singly.
