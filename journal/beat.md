@@ -20,7 +20,7 @@ The whole of `peak.json`, with settlement and without taps, alternating. The lat
 | 55a26c1 | **2,400** | 335 | **855** | 7.3 + 1.0 + 1.7 | 331 | 137 |
 | 5618a50 | **4,200** | 542 | **809** | 3.6 + 0.5 + 1.7 | 214 | 122, likewise |
 
-So the rate held rose 1.75 times, and the rate just missed 1.64 times. That is one run each on a starved host, and not the three of three that the target asks for. No run was made with real clients or on many machines.
+So the rate held rose 1.75 times, and the rate just missed 1.64 times. That is one run each on a starved host, and not the three of three that the target asks for. None of these runs had real clients.
 
 At 20 trades a second the median fell from 186 to 106 ms, and the worst p99 from 342 to 220 ms. **Under load on one machine the median is not halved**: the beat stretches, and spends latency on throughput.
 
@@ -45,6 +45,10 @@ Every trade was saved in all these runs, and no check found a violation.
 
 The beat has three steps so that gateways which disagree still cut together. There is no 800 ms, since a trade would then wait over a second.
 The decision to propose lies in `HasWork`, so the engine knows nothing of beats, and its timeouts start after the wait.
+
+**The first rule for stretching was wrong on many machines.** It took any delay beyond the epoch's quickest for a queue. But a longer beat makes larger batches, which take longer with no queue at all.
+With 7122334, 600 nodes and 40,000 real clients at 20,000 a second, the beat went to 400 ms on machines that were 25 to 60% busy and stayed there: p50 601 ms and worst p99 1,364, against 254 and 654 for 55a26c1 with shared clients.
+One machine could not show this, since CPU was truly short there, and the test's model had no time that grows with the batch.
 
 ## The reserve, lists and timers
 
