@@ -120,7 +120,7 @@ func measure(t *testing.T, c *devnet.Cluster) map[figure]float64 {
 			break // the grace of the last epoch is over
 		}
 	}
-	ofDealer, ofGateway := metrics(t, dealer), metrics(t, gateway)
+	ofDealer, ofGateway := numbers(get(t, dealer, "/metrics"), " "), numbers(get(t, gateway, "/metrics"), " ")
 	var own runtime.MemStats
 	runtime.GC()
 	runtime.GC()
@@ -128,24 +128,32 @@ func measure(t *testing.T, c *devnet.Cluster) map[figure]float64 {
 	kept, err := os.Stat(filepath.Join(c.ProfileDir("m0"), "checkpoint"))
 	must(t, err)
 	return map[figure]float64{
-		nodeHeap: ofDealer["go_memstats_heap_alloc_bytes"] / 1024, nodeGoroutines: ofDealer["go_goroutines"], nodeOpen: ofDealer["process_open_fds"],
+		nodeHeap: liveHeapKB(t, dealer), nodeGoroutines: ofDealer["go_goroutines"], nodeOpen: ofDealer["process_open_fds"],
 		nodeOpenFiles: openFiles(t, c, dealer), nodeFiles: files(t, c.DataDir(dealer)),
-		gatewayHeap: ofGateway["go_memstats_heap_alloc_bytes"] / 1024, gatewayOpen: ofGateway["process_open_fds"],
+		gatewayHeap: liveHeapKB(t, gateway), gatewayOpen: ofGateway["process_open_fds"],
 		memberHeap: float64(own.HeapAlloc) / 1024, checkpoint: float64(kept.Size()),
 	}
 }
 
-// metrics returns a process's metrics after two collections, of which the second empties its pools.
-func metrics(t *testing.T, p devnet.Process) map[string]float64 {
-	var text []byte
-	for _, path := range []string{"/debug/pprof/heap?gc=1", "/debug/pprof/heap?gc=1", "/metrics"} {
-		response, err := http.Get(p.LocalMonitor() + path)
-		must(t, err)
-		text, err = io.ReadAll(response.Body)
-		must(t, err)
-		response.Body.Close()
+func get(t *testing.T, p devnet.Process, path string) string {
+	response, err := http.Get(p.LocalMonitor() + path)
+	must(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	must(t, err)
+	return string(text)
+}
+
+// liveHeapKB returns a process's heap after two collections, of which the second empties its pools.
+// The metrics would not do: by then the heap also holds the garbage of writing the profile.
+func liveHeapKB(t *testing.T, p devnet.Process) float64 {
+	const path = "/debug/pprof/heap?gc=1&debug=1"
+	get(t, p, path)
+	live := numbers(get(t, p, path), " = ")["# HeapAlloc"]
+	if live == 0 {
+		t.Fatal("the heap's profile does not give its size")
 	}
-	return numbers(string(text), " ")
+	return live / 1024
 }
 
 // numbers parses the lines that are a name, a separator and a number.
