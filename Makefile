@@ -93,7 +93,7 @@ test-age:
 	go test -count 1 -v ./internal/lab/aging -run OldLedger -epochs 3000
 	go test -count 1 -v ./internal/lab/aging -run Newcomers -cost-table
 
-# Nothing grows through 1,000 real handovers. It takes about half an hour, and `make test` runs 8.
+# Nothing grows through 1,000 real handovers. It takes about 15 minutes, and `make test` runs 8.
 test-flat:
 	go test -count 1 -v -timeout 2h ./internal/lab/aging -run NothingGrows -handovers 1000
 

@@ -1,0 +1,43 @@
+# Old ledgers, and what grew with age
+
+An independent review of 55a26c1 noted that no test used an old ledger, and that three of its findings needed one. This entry is about making one quickly, and about nodes.
+[committee-proofs](committee-proofs.md) is about members and gateways. All runs were on a machine that other work kept overloaded, so times are rough and bytes are exact.
+
+## Making an old ledger
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Run the cluster with short rounds | 1.5 s a handover at first, and 0.75 s with shorter blocks | Right for finding leaks, and too slow for every change. |
+| Real handovers with no network or engine, written to the nodes' disks | 11 ms an epoch at 4 dealers, so 32 s for 3,000 | `aging.Age` (7fd82f3). A node with an empty disk then fetched and checked all 3,000, and was audited, in 17 s. |
+| Closing blocks alone, linked by hash and signed on demand | 5.5 s for 175,000 epochs at 64 dealers (0fbee24) | Given up when closing blocks gained a certificate: linking them would take 22 proofs for each epoch in advance. |
+| The same, not linked | 2 s for any age, nearly all of it three real handovers | `ledgertest.Old` (7fe95a8). Any epoch can be proven, but no node can walk through it. |
+
+`Age` calls each round by decree. Letting rounds fall due by back-dated blocks works only for a ledger that has never run, and the more useful test saves trades first, ages the ledger, and reads them again.
+
+## A start read the whole of a quiet ledger
+
+The store made a checkpoint after 128 MiB or 2^18 trades, and a start reads from the last but one. A test already showed that this is bounded. But on a quiet ledger the bound is thousands of epochs away.
+
+| Epochs, at 4 dealers | 10 | 100 | 1,000 | 2,000 | 3,000 |
+|---|---|---|---|---|---|
+| Read by a start, before 3ecd5bf | 0.3 MB | 2.5 MB | 25 MB | 49 MB | 75 MB |
+| Its time | | 34 ms | 175 ms | 281 ms | 514 ms |
+
+- We first had the node ask for a checkpoint ten seconds after each handover. On aged disks a start then read 18 to 37 KB at every age. But it needed a goroutine and a method, and made the state of every test's disk depend on timing.
+- Instead a closing block now counts as an eighth of the work between two checkpoints. That is three lines, and a start reads at most 16 epochs, which is 0.3 to 0.5 MB here.
+- Pebble's manifest gains an entry at each checkpoint, and is read whole at a start. It is now rewritten at 32 KB, not at 128 MB. The store's fault tests also pass when it is rewritten as often as Pebble will.
+
+This has a price. Each checkpoint that has IDs to hand over adds one table to the index, however few they are, and Pebble never merges those. That is at most 4,400 more tables a year, of which 64 are open at once.
+Writing a few IDs through the memtable would avoid it, but that table would span all older IDs, and its compaction could rewrite them all.
+
+## A thousand handovers
+
+[The figures](../docs/performance.md#a-thousand-handovers) are of `make test-flat`. We found no leak in a node: two fine heap profiles, 154 handovers apart, differed by 7 KB. Its heap rises at first, while the store's cache and the cache of decoded keys fill.
+
+Before members and gateways were bounded (ec68013), the same test showed both growing. From 250 to 750 handovers the member's checkpoint went from 387 KB to 1,159 KB, its heap from 4.9 to 6.3 MB, and the gateway's from 7.9 to 9.1 MB.
+
+**The first way of measuring was wrong.** A full run at ec68013 failed, with a node's heap 14% larger after 1,000 handovers than after 250, and we suspected the store's cache. The test forced a collection by asking for a heap profile, and then read the heap's size from the metrics.
+That included the garbage of writing the profile, which grows with the number of stacks that the process has ever sampled. One node gave 12.7 MB that way, and 8.3 MB by the size that the profile itself records before it is written. The test now uses that, with the same limit of 10%.
+
+**The reading at a restart varies,** between 324 and 510 KB in that run. Counted file by file after about 800 handovers, a start read 395 KB of log and 51 KB of index tables before it returned. The replay had set off a checkpoint, whose compaction went on to read 295 KB more in the background.
+The test's figure catches a varying part of that. The compaction grows by about 440 bytes an epoch, and the node does not wait for it.
