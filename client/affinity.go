@@ -46,8 +46,8 @@ func (a *affinity) order() func(x, y *gateway) int {
 	return func(x, y *gateway) int { return cmp.Compare(x.rank-origin, y.rank-origin) }
 }
 
-// judge scores the gateway that a trade went to first, and leaves it if that is due.
-func (a *affinity) judge(first *gateway, slow bool, began, now time.Time) {
+// judge scores the gateway that a trade went to first, and reports whether the Ledger has now left it.
+func (a *affinity) judge(first *gateway, slow bool, began, now time.Time) (left bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
@@ -56,9 +56,11 @@ func (a *affinity) judge(first *gateway, slow bool, began, now time.Time) {
 		a.score = max(a.score-1, 0)
 	case a.score+slowWeight > leaveAbove && now.Sub(a.moved) >= minStay:
 		a.origin, a.score, a.moved = first.rank+1, 0, now
+		return true
 	default:
 		a.score = min(a.score+slowWeight, leaveAbove)
 	}
+	return false
 }
 
 // succeeded notes how long the attempt took that saved a trade.

@@ -235,8 +235,15 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 
 // judge tells the affinity how long the call took, whichever gateway ended it and however.
 func (r *race) judge(now time.Time) {
-	if r.affinity != nil {
-		r.affinity.judge(r.lanes[0].gateway, now.Sub(r.began) > r.slowAfter, r.began, now)
+	first := r.lanes[0].gateway
+	if r.affinity == nil || len(r.lanes) == 1 {
+		return
+	}
+	left := r.affinity.judge(first, now.Sub(r.began) > r.slowAfter, r.began, now)
+	if left && first.api != nil {
+		// On a slow ledger every controller moves on, and gateways could not hold all the
+		// connections left behind. The wait lets the calls that are still there end.
+		time.AfterFunc(r.favour(), first.api.Close)
 	}
 }
 

@@ -111,7 +111,7 @@ The first four have one cause. The rules for hedging were made for a busy proces
 |---|---|
 | Try other gateways now and then, and keep to the quickest | A liar could gather controllers by being quick for a while, and each would need a connection to every gateway. Not built |
 | Ping beside a slow call | It tells a dead gateway from a slow ledger, but a liar answers pings. Not built |
-| Move on after slow trades, without comparing | Chosen. If the whole ledger or the controller's own link is slow, it costs a handshake a minute, and shows the controller to more gateways |
+| Move on after slow trades, without comparing | Chosen. If the whole ledger or the controller's own link is slow, it costs a handshake a minute, and shows the controller to more gateways. At first the old connection stayed open, so that a slow ledger would have filled every gateway (`TestAControllerThatMovesOnLeavesNoConnectionBehind`) |
 
 **What held.** By reading: a downgrade needs the gateway's own key, a client that reads nothing stops its own connection only, an abort cannot disturb the next frame, and a watchdog ends a dead connection within 15 s.
 Over TCP, Go's keep-alives every 15 s should keep a NAT's entry alive. That was not tried on a real NAT.

@@ -97,3 +97,34 @@ func TestControllersWaitUnderASecondWhenTheirGatewayFails(t *testing.T) {
 		}
 	})
 }
+
+// Every gateway is slow for a controller on a slow link, as for all controllers when the ledger is.
+// If each kept the connections that it has left, every gateway would have more than it can hold.
+func TestAControllerThatMovesOnLeavesNoConnectionBehind(t *testing.T) {
+	latency := func(from, to netip.Addr) time.Duration {
+		if from == MembersHost || to == MembersHost {
+			return 300 * time.Millisecond
+		}
+		return time.Millisecond
+	}
+	Run(t, Options{Seats: 4, Gateways: 4, Latency: latency}, func(t *testing.T, c *Cluster) {
+		for _, p := range slices.Concat(c.Nodes(), c.Gateways) {
+			p.Start()
+		}
+		time.Sleep(10 * time.Second)
+		seed, err := c.Seed()
+		must(t, err)
+		m, homes := c.Client().Member(seed.Members(1)[0]), make(map[string]bool)
+		for range 15 {
+			homes[m.Gateway()] = true
+			_, err := m.WithTimeout(time.Minute).Submit(t.Context(), m.Address(), []byte("trade"))
+			must(t, err)
+			time.Sleep(12 * time.Second)
+		}
+		c.members.mu.Lock()
+		defer c.members.mu.Unlock()
+		if open := len(c.members.open); len(homes) < 3 || open > 2 {
+			t.Errorf("the controller kept to %d gateways in turn, and has %d connections", len(homes), open)
+		}
+	})
+}
