@@ -42,5 +42,5 @@ That included the garbage of writing the profile, which grows with the number of
 **The reading at a restart varies,** between 324 and 510 KB in that run. Counted file by file after about 800 handovers, a start read 395 KB of log and 51 KB of index tables before it returned. The replay had set off a checkpoint, whose compaction went on to read 295 KB more in the background.
 The test's figure catches a varying part of that. The compaction grows by about 440 bytes an epoch, and the node does not wait for it.
 
-**Open files miss the target.** At 9918951 a node's open files rose from 27 to 34 between 250 and 750 handovers, which is more than `make test-flat` allows. The added ones were the small tables of IDs described above, which Pebble keeps open
+**Open files miss the target.** At 9918951 a node's open files rose from 27 to 41 between 250 and 1,000 handovers, so `make test-flat` fails. The added ones were the small tables of IDs described above, which Pebble keeps open
 up to its limit of 64. So the count is bounded, and not flat. In the run at ec68013 it stayed at 22. The cure is to merge small tables of IDs, or to keep a few IDs in the checkpoint itself. Neither is done, and the test's limit is unchanged.
