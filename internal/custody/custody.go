@@ -164,10 +164,11 @@ func (k *Keeper) retire(ctx context.Context, host Host) error {
 	}
 }
 
-// drive steps the participant after every block and a few times a second.
+// drive steps the participant after every block and a few times a second. For a standby between
+// handovers it is once a second, since waking up is a large part of what a standby costs.
 func (k *Keeper) drive(ctx context.Context, host Host) error {
-	tick := time.NewTicker(stepEvery)
-	defer tick.Stop()
+	seconds := time.NewTicker(time.Second)
+	defer seconds.Stop()
 	var mended time.Time
 	for {
 		changed := host.Changed()
@@ -181,11 +182,15 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 		if err != nil {
 			return err
 		}
+		tick := seconds.C
+		if _, seated := s.Committee.SeatOf(k.ID); seated || s.Handover.Status().Phase != handover.Idle {
+			tick = time.After(stepEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
-		case <-tick.C:
+		case <-tick:
 		case w := <-k.whispers:
 			if err := k.receive(host, s, w); err != nil {
 				return err

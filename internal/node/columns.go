@@ -34,7 +34,8 @@ func (n *node) fillColumns() {
 	var decrees uint64
 	var inHand sync.Map
 	slots := make(chan struct{}, fillPage)
-	reported := time.Now()
+	reported, seconds := time.Now(), time.NewTicker(time.Second)
+	defer seconds.Stop()
 	for n.ctx.Err() == nil {
 		changed, v := n.changed.next(), n.now()
 		marks = append(marks, mark{time.Now(), v.Tip.Height})
@@ -49,8 +50,9 @@ func (n *node) fillColumns() {
 			decrees = v.Decrees
 			n.backlog.Wake()
 		}
-		passed := 0
+		passed, open := 0, false
 		for gap := range n.gaps {
+			open = true
 			if gap.Height > ripe || v.seat < 0 || n.ctx.Err() != nil {
 				break
 			}
@@ -76,9 +78,13 @@ func (n *node) fillColumns() {
 		}
 		n.backlog.EndSweep()
 		follow.Sleep(n.ctx, time.Duration(passed/fillPage)*fillPause/10) // many lost batches must not keep a core busy
+		again := seconds.C // waking up is a large part of what a standby costs
+		if open {
+			again = time.After(fillPause)
+		}
 		select {
 		case <-changed:
-		case <-time.After(fillPause):
+		case <-again:
 		case <-n.ctx.Done():
 		}
 	}

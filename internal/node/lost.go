@@ -67,12 +67,14 @@ func (n *node) noteFailure(gap store.Gap, cause error) {
 
 // watchHoles keeps n.holes up to date. It does not wait on a search, which can take seconds.
 func (n *node) watchHoles() {
+	seconds := time.NewTicker(time.Second)
+	defer seconds.Stop()
 	for n.ctx.Err() == nil {
 		changed := n.changed.next()
 		n.takeStock()
 		select {
 		case <-changed:
-		case <-time.After(time.Second):
+		case <-seconds.C:
 		case <-n.ctx.Done():
 		}
 	}

@@ -53,7 +53,7 @@ func (s *Store) Append(b *ledger.Block) error {
 	if err != nil {
 		return err
 	}
-	record := encode(blocks.at(height), b, 0)
+	record := encode(blocks.at(height), b, (1+len(b.Body.Entries))*4<<10)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
