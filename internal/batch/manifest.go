@@ -38,6 +38,9 @@ const (
 	maxDepth  = 6            // of a tree over the seats
 )
 
+// ManifestSize is about the size of the encoded manifest of so many trades.
+func ManifestSize(trades int) int { return trades*share.CommitmentSize + 3<<10 }
+
 // An ID is the hash of a batch's header.
 type ID = digest.Hash
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -9,6 +10,8 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
@@ -21,7 +24,7 @@ const (
 	fetchTimeout  = 5 * time.Second
 	fetchHedge    = 300 * time.Millisecond
 
-	// manifestsAtOnce is how many of a block's manifests are fetched together. A reply need
+	// manifestsAtOnce is how many of an old block's manifests are fetched together. A reply need
 	// not hold them all, and a hundred round trips in turn would outlast fetchPage's deadline.
 	manifestsAtOnce = 8
 )
@@ -124,13 +127,10 @@ func (g *gateway) complete(k *kept) {
 	ctx, cancel := context.WithTimeout(k.ctx, fetchTimeout)
 	defer cancel()
 	var fetches errgroup.Group
-	fetches.SetLimit(manifestsAtOnce)
 	for i := range k.entries {
 		if entry := &k.entries[i]; entry.manifest == nil {
 			fetches.Go(func() (err error) {
-				entry.manifest, err = first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (*batch.Manifest, error) {
-					return from.Manifest(ctx, k.scope, k.block.Body.Entries[i].Certificate.Batch)
-				})
+				entry.manifest, err = g.fetchManifest(ctx, k, &k.block.Body.Entries[i].Certificate)
 				if err == nil {
 					g.recent.index(entry)
 				}
@@ -141,6 +141,27 @@ func (g *gateway) complete(k *kept) {
 	if err := fetches.Wait(); err != nil && k.ctx.Err() == nil {
 		g.Log.Debug("a block's manifests are out of reach", "height", k.block.Header.Height, "error", err)
 	}
+}
+
+func (g *gateway) fetchManifest(ctx context.Context, k *kept, c *batch.Certificate) (*batch.Manifest, error) {
+	sitting := g.sitting.Load().committee
+	g.fetcher.SetCommittee(sitting)
+	var found atomic.Pointer[batch.Manifest]
+	want := fetch.Want{Priority: fetch.Manifests, Height: k.block.Header.Height, Bytes: batch.ManifestSize(c.Count), Sources: [][]committee.Node{sitting.Nodes()}}
+	err := g.fetcher.Get(ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+		m, err := remote.At(g.Network, from).UncheckedManifest(ctx, c.Batch)
+		return func() fetch.Outcome {
+			if remote.CheckManifest(k.scope, c.Batch, m) != nil {
+				return fetch.False
+			}
+			found.Store(m)
+			return fetch.Whole
+		}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found.Load(), nil
 }
 
 // fetchPage gets older blocks from a dealer. The member will check them too, but

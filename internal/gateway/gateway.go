@@ -24,11 +24,13 @@ import (
 	"tidewater.example/sealed/internal/attest/challenges"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/stall"
 )
@@ -56,6 +58,7 @@ type gateway struct {
 	members     *members
 	door        *door
 	connections *api.Connections
+	fetcher     *fetch.Fetcher
 	recent      *recent
 	metrics     *metrics
 	posts       posts
@@ -90,7 +93,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	}
 	g := &gateway{
 		Config: c, verifier: ledger.NewVerifier(c.Genesis),
-		recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
+		fetcher: fetch.New(c.Key.Public(), random.New()), recent: newRecent(), metrics: newMetrics(c.Metrics), started: make(chan struct{}),
 		challenges: challenges.NewBatcher[*attest.TipProof](), connections: api.NewConnections(),
 	}
 	g.members = &members{genesis: c.Genesis, path: c.Roster, log: c.Log, audience: api.Audience{Ledger: g.verifier.Ledger(), Gateway: c.Key.Public()}}
@@ -100,6 +103,7 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
+	defer g.fetcher.Close()
 	defer g.running.Wait()
 	defer cancel()
 	g.running.Go(func() {

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -228,14 +227,12 @@ func (n *node) attach(reply *remote.BlocksReply, id batch.ID, withColumn bool) i
 }
 
 func attachmentWeight(a *remote.Attachment) int {
-	size := manifestWeight(a.Manifest.Count)
+	size := batch.ManifestSize(a.Manifest.Count)
 	for _, column := range a.Columns {
 		size += len(column.Pieces)
 	}
 	return size
 }
-
-func manifestWeight(trades int) int { return trades*share.CommitmentSize + 3<<10 }
 
 var errNotHeld = code.Unavailable.Errorf("this node does not hold that")
 
