@@ -24,7 +24,7 @@ type peer struct {
 	committee.Node
 	held     [2]load   // by class, late requests included
 	late     int       // open requests that are late
-	earned   int       // answers in time since the last that was not
+	earned   int       // answers in time since its last penalty
 	lied     bool      // its last answer of any size was false, so it is asked for little
 	strikes  int       // each doubles the next penalty, and each answer in time takes one away
 	avoided  time.Time // until when it is asked last
@@ -44,7 +44,7 @@ func (p *peer) inGoodStanding(now time.Time) bool { return p.late == 0 && !now.B
 // requests may still answer others, so it can always be tried after probeEvery.
 func (p *peer) hasRoom(now time.Time, class, window int) bool {
 	held := p.held[class]
-	if p.earned > 0 { // it has answered since it was last late
+	if p.earned > 0 { // it has answered since its last penalty
 		held.requests -= p.late
 	}
 	return held.requests < sureRequests+p.earned && held.bytes < window/2 || p.late > 0 && now.Sub(p.used) >= probeEvery

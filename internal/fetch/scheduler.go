@@ -55,7 +55,7 @@ type Request struct {
 	wave      int
 	late      bool
 	preferred bool
-	pressing  bool // the window was at least half full, so a larger one would have been used
+	pressing  bool // the window was well used, so a larger one might be
 }
 
 // Output is what the driver should do now.
@@ -169,7 +169,7 @@ func (s *Scheduler) expire(now time.Time) {
 			return false
 		}
 		s.leaveWindow(r)
-		r.late, r.peer.earned = true, 0
+		r.late = true
 		r.peer.late++
 		r.Search.waves = max(r.Search.waves, r.wave+1)
 		silence = silence || r.Search.Priority != Live && r.began.After(s.heard)
@@ -310,7 +310,7 @@ func (s *Scheduler) start(now time.Time, search *Search, p *peer) *Request {
 	}
 	class := search.class()
 	s.timely, s.inFlight[class] = append(s.timely, r), s.inFlight[class]+r.charge
-	r.pressing = search.Bytes == 0 || s.inFlight[class] >= s.window.bytes/2
+	r.pressing = search.Bytes == 0 || s.inFlight[class] >= s.window.bytes/4
 	p.held[class], p.used = load{p.held[class].requests + 1, p.held[class].bytes + r.charge}, now
 	search.open++
 	search.timely++
@@ -331,7 +331,7 @@ func (s *Scheduler) Size() int {
 			others, bytes = others+1, bytes+max(search.Bytes, minCharge)
 		}
 	}
-	return min(s.window.bytes/2, 2*s.window.bytes/(others+1))
+	return min(maxSize, s.window.bytes/2, 2*s.window.bytes/(others+1))
 }
 
 // Arrived reports that an answer is here. Until it has been checked it keeps its place in the

@@ -9,7 +9,8 @@ import (
 
 const (
 	minWindow = 64 << 10
-	maxWindow = 4 << 20
+	maxWindow = 16 << 20
+	maxSize   = 2 << 20 // of an answer that can be cut to any size
 	// minCharge is what the smallest request counts for, which bounds the number of open calls.
 	minCharge = 1 << 10
 
@@ -36,6 +37,11 @@ type window struct {
 	floor   time.Duration // how long an answer took with the smallest window
 	rebased int           // how often floor has changed; each time the peers' quickest answers are forgotten
 	backOff time.Duration // the patience after requests that met only silence
+
+	last, jitter time.Duration // the time of the last answer, and the mean change from one to the next (RFC 3550)
+	rate         float64       // of verified bytes, a second
+	counting     time.Time     // since when counted has been added up
+	counted      int
 }
 
 type sample struct {
@@ -48,7 +54,7 @@ type sample struct {
 func (w *window) patience() time.Duration { return max(w.measuredPatience(), w.backOff) }
 
 func (w *window) measuredPatience() time.Duration {
-	return min(max(minPatience, 4*w.median), maxPatience)
+	return min(max(minPatience, 6*w.median), maxPatience)
 }
 
 // tolerance is how long an answer may take before that is held against its sender. The link is to
@@ -96,22 +102,37 @@ func (w *window) silence() {
 // sender's own quickest answer, so that a distant peer does not pass for a full link, and a near
 // liar cannot make the others look slow.
 func (w *window) adjust(r *Request, took time.Duration) {
-	p := r.peer
-	gain := w.gain(p, took)
-	if gain <= 0 && r.window == minWindow { // the delay is not of this node's making
-		w.floor = took
+	w.count(r.arrived, r.Bytes)
+	p, base := r.peer, w.floor
+	known := p.rebased == w.rebased && p.quickest > 0
+	if known {
+		base = max(base, p.quickest)
+	}
+	// A queue delays successive answers alike, and a busy machine does not. So jitter widens the target.
+	if took < maxPatience {
+		w.jitter += ((took - w.last).Abs() - w.jitter) / 16
+		w.last = took
+	}
+	target := max(queueTarget, base/2, min(queueTarget+2*w.jitter, maxPatience*2/5-base))
+	gain := min(max(-0.5, 1-float64(took-base)/float64(target)), 1)
+	switch {
+	case gain <= 0 && r.window == minWindow: // the delay is not of this node's making
+		w.floor, gain = took, 1
 		w.rebased++
-		gain = 1
+	case !known: // it may just be further away than whoever set the floor
+		gain = max(gain, 0)
 	}
-	if !w.knows(p) {
-		gain = max(gain, 0) // it may just be further away than whoever set the floor
-	}
-	if !w.knows(p) || took < p.quickest {
+	w.floor -= max(w.floor-took, 0) / 64
+	if p.rebased != w.rebased || !known || took < p.quickest {
 		p.quickest, p.rebased = max(took, 1), w.rebased
 	}
+
+	// On a busy machine answers are delayed whatever the window. So delay alone does not take it
+	// below what keeps up the recent rate, as in TCP Westwood.
+	least := min(w.bytes, max(minWindow, int(w.rate*(base+target).Seconds())))
 	switch {
 	case took > maxPatience*3/4:
-		gain = -0.5
+		gain, least = -0.5, minWindow
 	case gain > 0 && !r.pressing:
 		return
 	}
@@ -119,16 +140,14 @@ func (w *window) adjust(r *Request, took time.Duration) {
 	if r.Search.Bytes == 0 {
 		step *= 2 // such a request takes at most half of the window
 	}
-	w.bytes = min(max(minWindow, w.bytes+int(gain*float64(min(step, w.bytes)))), maxWindow)
+	w.bytes = min(max(least, w.bytes+int(gain*float64(min(step, w.bytes)))), maxWindow)
 }
 
-// gain is 1 for an answer that did not queue, 0 at the target, and at least -0.5.
-func (w *window) gain(p *peer, took time.Duration) float64 {
-	base := w.floor
-	if w.knows(p) {
-		base = p.quickest
+// count keeps rate at the best of the last few seconds.
+func (w *window) count(now time.Time, bytes int) {
+	if span := now.Sub(w.counting); span >= time.Second {
+		w.rate = max(w.rate*0.9/span.Seconds(), float64(w.counted)/span.Seconds())
+		w.counting, w.counted = now, 0
 	}
-	return min(max(-0.5, 1-float64(took-base)/float64(max(queueTarget, base/2))), 1)
+	w.counted += bytes
 }
-
-func (w *window) knows(p *peer) bool { return p.rebased == w.rebased && p.quickest > 0 }

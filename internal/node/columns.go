@@ -78,7 +78,7 @@ func (n *node) fillColumns() {
 		}
 		n.backlog.EndSweep()
 		follow.Sleep(n.ctx, time.Duration(passed/fillPage)*fillPause/10) // many lost batches must not keep a core busy
-		again := seconds.C // waking up is a large part of what a standby costs
+		again := seconds.C                                               // waking up is a large part of what a standby costs
 		if open {
 			again = time.After(fillPause)
 		}

@@ -19,6 +19,7 @@ var linkSeeds = flag.Uint64("link-seeds", 0, "seeds for each ledger, link and ki
 type contents struct {
 	batches, manifestBytes, columnBytes int
 	syncTime                            time.Duration
+	jitter                              time.Duration // each message takes up to this much longer, as on a busy machine
 }
 
 func (c contents) attached(manifests, columns bool) (bytes int) {
@@ -185,6 +186,7 @@ func (c turncoat) serve(w *world, had uint64, _ time.Duration, reply func(uint64
 func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alone bool, seed uint64) (fresh, taken float64) {
 	const missed = 100
 	w := newWorld(t, 64, 65, seed)
+	w.delay += c.jitter
 	w.blockBytes, w.steps, w.liarsVote = 4<<10+c.batches*3<<10, true, true
 	n, mate := w.nodes[64], w.nodes[128]
 	growth := float64(w.blockBytes + c.attached(true, true))
@@ -216,8 +218,14 @@ func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alon
 	n.link, n.dealer = &link{rate: speed * growth}, false
 	w.start(n)
 	began, limit := w.now, 10*time.Second+time.Duration(3*backlog/(n.link.rate-growth)*1e9)
-	// Level is within a step and a round trip of the tip.
-	if !w.until(limit, func() bool { return n.life.votes && n.complete()+8 >= w.sealed }) {
+	// Level is within a step and a round trip of the tip. With long round trips one request at a
+	// time cannot keep up, so the node falls some seconds behind before it turns to ranges again.
+	// Each liar that stalls then costs a second, and not a quarter, so the start takes longer too.
+	level := uint64(8)
+	if c.jitter > 0 {
+		level, limit = 25, limit+10*time.Second
+	}
+	if !w.until(limit, func() bool { return n.life.votes && n.complete()+level >= w.sealed }) {
 		w.failf("after %v the node has %d of %d blocks, and the columns of %d", limit, n.tip, w.sealed, n.complete())
 	}
 	return float64(n.life.useful) / float64(n.link.received), float64(w.now.Sub(began)) / float64(limit)
@@ -234,6 +242,7 @@ func TestCatchingUpOverAnyLink(t *testing.T) {
 		{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond}},
 		{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}},
 		{"20,000 and a slow disk", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 250 * time.Millisecond}},
+		{"20,000 on a busy machine", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}},
 	}
 	kinds := []func() liar{func() liar { return turncoat{answers: new(int)} }}
 	for _, l := range append([]liar{nil, staller{}, trickler{}}, liars...) {
@@ -251,7 +260,10 @@ func TestCatchingUpOverAnyLink(t *testing.T) {
 				for _, kind := range kinds {
 					for seed := range seeds {
 						t.Run(fmt.Sprintf("%T", kind()), func(t *testing.T) {
-							fresh, taken := catchUpOver(t, ledger.contents, speed, kind, seed%8 == 7, seed)
+							// On a busy machine, rebuilding every column at the peak fills the largest window.
+							// That misses the bound, as docs/spec/fetching.md says among its limits.
+							alone := seed%8 == 7 && ledger.jitter == 0
+							fresh, taken := catchUpOver(t, ledger.contents, speed, kind, alone, seed)
 							if fresh < 0.5 {
 								t.Errorf("seed %d: %.0f%% of the bytes were new", seed, 100*fresh)
 							}
