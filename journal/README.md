@@ -57,6 +57,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
 | [search](search.md) | A seeded search over whole clusters in simulated time: what it simulates, how liars are drawn, and how well a plan replays. |
+| [fetcher](fetcher.md) | One scheduler for all bulk data: its window, what was tried, standbys' cost, the machine that fell behind, and forged column roots. |
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |

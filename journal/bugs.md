@@ -16,7 +16,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | False notes, posted early, all fell due at one proposer | review | caa1c17 | `TestNotesThatFallDueTogetherCostAProposerLittle` |
 | Votes of far rounds were checked without limit, under the engine's lock | review | 8358fcb | `TestVotesOfFarRoundsAreCheckedRarely` |
 | A voting dealer on a slow link never caught up: it spent a round trip on each block's manifests (block 37 of about 70, 2 s of delay) | [`slow_dealer`](faults.md) | fab74a9 | `TestAVotingDealerFetchesTheManifestsOfMissedBlocksTogether` |
-| The same dealer asked one more node for each manifest every 40 ms, until it had asked them all | `slow_dealer` | 2f001fd, fab74a9 | `TestASlowAskerDoesNotAskEveryone` |
+| The same dealer asked one more node for each manifest every 40 ms, until it had asked them all | `slow_dealer` | 2f001fd, fab74a9 | `TestSilenceDoesNotOpenTheWindow` |
 | A standby waited on its slow or mute dealer for every column, and its gaps piled up | `siege` | fab74a9 | `TestAMuteMateIsNotAskedForEveryColumn` |
 | One mute dealer among those that a reader had named cost the read 3 s | `handover` | 2f001fd | `TestHasteSparesTheWaitForAMuteSource` |
 | After the grace, mute ex-dealers cost each read 6 s before it turned to the vault | the `dripper` liar | 5ef0b51 | `TestReadAfterTheGrace` |
@@ -217,3 +217,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A controller waited 1.4 s for a gateway that had restarted and not yet found the dealers | an independent attack | [frames](frames.md#attacked-independently) | `TestControllersWaitUnderASecondWhenTheirGatewayFails` |
 | Strangers with many addresses could put out every idle controller's connection | an independent attack | [frames](frames.md#attacked-independently) | `TestManySmallHoldersCannotPutOutIdleControllers` |
 | A lying gateway could make a client hold 32 MiB for each trade in flight | an independent attack | [frames](frames.md#attacked-independently) | `TestAnAnswerToATradeIsNoLargerThanAReceipt` |
+| A node on a slow link, or short of CPU, asked for the same bytes again and again, and fell further behind | review, and a check on VMs | aa192cd | `TestCatchingUpOverAnyLink`, `TestNearLiarsAfterASlowSpell`, `TestAnswersThatWaitToBeCheckedBringNoMoreRequests` |
+| A gateway's forged column roots cost the nodes 100 times its own traffic, without end | review | aa192cd | `TestAGatewayThatForgesRootsIsRefusedByAll` |
+| A liar's reply with attachments and no block counted as full, and would have divided by zero (brought in by aa192cd) | reading | 5618a50 | `TestAPaddedReplyIsNotFull` |
+| The lab's checker could read three logs that all lacked the last blocks, and report saved trades as missing | standbys' steps | aa192cd | `TestFaults` |

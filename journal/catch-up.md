@@ -1,5 +1,7 @@
 # One history, and one way to catch up
 
+The budgets, lags and hedges below have since been replaced by [one fetcher](fetcher.md).
+
 ## The problem
 
 CometBFT comes with a block store, a state store and a block sync of its own. A node here also needs manifests and columns, which the engine never sees, and 536 of the 600 nodes

@@ -1,7 +1,7 @@
 # Searches that liars could stall
 
 An independent review of 55a26c1 halted the ledger twice in one way. A vote waited on a search that asked nodes in a public order, slowed down exponentially,
-gave up at a fixed time, and began again from the top. These are the small cures. One fetcher for everything is to replace them, and must pass the same tests.
+gave up at a fixed time, and began again from the top. These are the small cures. [One fetcher](fetcher.md) has since replaced them, and passes the same attacks.
 
 The tests run real nodes in simulated time, with 1 ms each way (`internal/node/mesh_test.go`). They use the smallest committee in which each attack works,
 and `-stall-seats 64` gives the full size. Each figure is from one run. At 64 seats, with 21 liars, a block with withheld manifests took 1.0 s,

@@ -65,7 +65,7 @@ The scripts, seeds, times and limits were unchanged. Every trade was saved, ever
      and used 431 s of CPU against 225 to 318. A drawn node skips the usual queue for repairs, and draws came every 18 to 34 s. They also fetched over 9,000 false columns in the run, since a liar is avoided for only 5 s.
    - *What began it* is not known. They were fetching columns from the first handover on, when the lab restarted one of them, and ever more from the partition on. Its host took 117 s of CPU from it, but took more from three VMs of that ledger that kept up.
      In `rot`, the two VMs that lost the most (371 and 300 s) also rebuilt the most columns, and their slowest node needed 25 s.
-   - At 803cff0 the slowest node caught up in 18 s. Dealers have since come to ask for columns in a random order, and one run cannot say whether that matters. It resembles [the eight nodes that stayed behind](catch-up.md#eight-nodes-that-stayed-behind), except that these recovered. It has no fix.
+   - At 803cff0 the slowest node caught up in 18 s. Dealers have since come to ask for columns in a random order, and one run cannot say whether that matters. It resembles [the eight nodes that stayed behind](catch-up.md#eight-nodes-that-stayed-behind), except that these recovered. [The fetcher](fetcher.md#the-machine-that-fell-behind) has a later look at its cause.
 3. **The lab found retired secrets and replaced keys in `liars`, which is a defect of the scripts.** They copy the disks without making sure that the ledger is at rest. Three refreshes ran from 213 to 244 s, as the eight came back; the logs do not say who asked for them.
    So the lab held copies from epoch 9 against a ledger in epoch 12, and called the sitting dealers' secrets retired. On copies taken at rest it found no violation. Those hold the record of the whole run, in which the slowest erasure took 11.4 s.
 4. **The blackout in `liars` missed the re-sharing, which is also a defect of the scripts.** They wait 6 s for it to begin, and that round was still waiting for its last winners' keys. So 15 of the 16 VMs were frozen in the phase before, which the script calls "outside a handover".

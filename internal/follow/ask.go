@@ -17,12 +17,6 @@ type Search struct {
 	Width   int           // how many good answers it should take
 	Hedge   time.Duration // how long to wait before bringing in more sources
 
-	// BackOff makes each wait half as long again. Without it, an asker whose own
-	// link is slow brings in every source, and so makes that link slower.
-	BackOff bool
-	// Widen brings in at least 2, 4, 8 and so on sources after the successive waits. Otherwise
-	// a search that lacks one answer brings in one, and each source that stalls costs a whole wait.
-	Widen bool
 	// Hasty gives up on stragglers once no source is left to bring in, some have
 	// been of use, and a whole wait has passed in silence.
 	Hasty bool
@@ -41,7 +35,7 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result, len(s.Sources))
-	next, waiting, wanted, least := 0, 0, s.Width, 1
+	next, waiting, wanted := 0, 0, s.Width
 	start := func(n int) {
 		for ; n > 0 && next < len(s.Sources); n-- {
 			from := s.Sources[next]
@@ -65,14 +59,8 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 			if s.Hasty && spent && silent && wanted < s.Width {
 				return code.Unavailable.Errorf("%d of %d nodes are silent", waiting, len(s.Sources))
 			}
-			if silent = spent; s.BackOff {
-				s.Hedge += s.Hedge / 2
-				hedge.Reset(s.Hedge)
-			}
-			if s.Widen {
-				least = min(2*least, len(s.Sources))
-			}
-			start(max(least, wanted))
+			silent = spent
+			start(max(1, wanted))
 		case r := <-results:
 			waiting, silent = waiting-1, false
 			useful, enough := take(r.from, r.answer, r.err)

@@ -28,18 +28,6 @@ func search(s Search, delays ...time.Duration) (int32, time.Duration) {
 	return asked.Load(), time.Since(began)
 }
 
-func TestASlowAskerDoesNotAskEveryone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		delays := make([]time.Duration, 64)
-		for i := range delays {
-			delays[i] = 2 * time.Second
-		}
-		if asked, _ := search(Search{Width: 1, Hedge: 40 * time.Millisecond, BackOff: true}, delays...); asked > 10 {
-			t.Errorf("%d sources were asked for one answer", asked)
-		}
-	})
-}
-
 func TestHasteSparesTheWaitForAMuteSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := Search{Width: 2, Hedge: time.Second, Hasty: true}
