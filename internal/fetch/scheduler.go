@@ -35,9 +35,10 @@ type Search struct {
 	asked     map[*peer]bool
 	parts     int // received
 	open      int
-	timely    int // of those
-	copying   int // of those, the ones to preferred peers
-	waves     int // how often its latest requests have become late
+	timely    int      // of those
+	copying   int      // of those, the ones to preferred peers
+	copy      *Request // the latest to a preferred peer, while it is open
+	waves     int      // how often its latest requests have become late
 	over      bool
 }
 
@@ -221,7 +222,9 @@ func (s *Scheduler) choose(now time.Time, search *Search) *peer {
 			waiting = true
 		}
 	}
-	if waiting {
+	// A copy that is a little late will mostly still come. One part meanwhile shows how slow dealers are.
+	probing := search.Parts > 1 && search.parts+search.timely > 0 && search.copy != nil && now.Sub(search.copy.began) < maxPatience
+	if waiting || probing {
 		return nil
 	}
 	if len(search.tiers) == 0 {
@@ -317,6 +320,7 @@ func (s *Scheduler) start(now time.Time, search *Search, p *peer) *Request {
 	r.preferred = slices.Contains(search.preferred, p) && p.preferable(now)
 	if r.preferred {
 		search.copying++
+		search.copy = r
 	}
 	search.strikeOff(p)
 	return r
@@ -349,6 +353,9 @@ func (s *Scheduler) Done(now time.Time, r *Request, outcome Outcome) (ended bool
 	}
 	p.held[class] = load{p.held[class].requests - 1, p.held[class].bytes - r.charge}
 	search.open--
+	if search.copy == r {
+		search.copy = nil
+	}
 	s.judge(now, r, outcome)
 	if outcome == Part {
 		search.parts++
