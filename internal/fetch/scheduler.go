@@ -13,6 +13,10 @@ import (
 // Timeout is how long the driver keeps a request open, beyond its want's Wait.
 const Timeout = 10 * time.Second
 
+// warmWeight is how much likelier background work is to ask a peer that has lately served it. A new
+// link costs a handshake, which on a full link makes its first request late.
+const warmWeight = 256
+
 // A Scheduler decides which requests a process makes. Its driver calls Step after every other
 // call, and at the time that Step names. It is not safe for concurrent use.
 type Scheduler struct {
@@ -263,15 +267,19 @@ func (s *Scheduler) draw(now time.Time, search *Search, tier int, good bool) (dr
 		}
 		search.tiers = append(search.tiers, s.candidates(search, nodes))
 	}
-	count := 0
+	total := 0
 	for _, p := range search.tiers[tier] {
 		if search.favours(now, p) != good {
 			continue
 		}
 		some = true
 		if p.hasRoom(now, search.class(), s.window.bytes) {
-			count++
-			if s.random.IntN(count) == 0 {
+			weight := 1
+			if search.Priority != Live && now.Sub(p.served) < sampleLife {
+				weight = warmWeight
+			}
+			total += weight
+			if s.random.IntN(total) < weight {
 				drawn = p
 			}
 		}
