@@ -32,25 +32,30 @@ The constants were tuned on the same simulator that now tests them, so it is wea
 
 ## Results
 
-`make test-seeds` runs four ledgers, four link speeds, eight kinds of liar and none, and eight seeds. SIMRESULT
+`make test-seeds` runs four ledgers, four link speeds, eight kinds of liar and none, and eight seeds. In the worst of those runs 64% of the bytes were new, and the slowest took 57% of the time allowed.
 
 The ledger on a busy machine goes beyond what was asked, and has looser terms: 10 s more, and level means within 5 s. Its case with no pool mate misses them, and is left out of the test and stated as a limit.
 
 `make test-narrow` has real nodes miss 20 s at 500 trades a second. It has no liars. Each cell is the time until blocks and columns were in, and the bytes taken in, in one run on a heavily shared machine.
 
-| Link, and who returns | da21715, before | aa192cd, 4.0 MB behind | 7b0a35e, 3.5 MB behind | NARROWHEAD |
+| Link, and who returns | da21715, before | aa192cd, 4.0 MB behind | 7b0a35e, 3.5 MB behind | The final rules, 3.8 MB behind, two nodes each |
 |---|---|---|---|---|
-| 250 KB/s, a restarted standby | Not in 200 s | 36 s, 8.7 MB | 22 s, 5.2 MB | NARROW0 |
-| 250 KB/s, a paused standby | | 84 s, 20.9 MB | 20 s, 5.0 MB | NARROW1 |
-| 250 KB/s, a restarted dealer | | 36 s, 8.9 MB | 23 s, 5.7 MB | NARROW2 |
-| 1 MB/s, a restarted standby | 114 s | 13 s, 11.8 MB | 7 s, 4.3 MB | NARROW3 |
-| 1 MB/s, a paused standby | 45 s | 26 s, 25.3 MB | 6 s, 3.9 MB | NARROW4 |
-| 1 MB/s, a restarted dealer | 100 s | 8 s, 6.1 MB | 7 s, 4.8 MB | NARROW5 |
+| 250 KB/s, a restarted standby | Not in 200 s | 36 s, 8.7 MB | 22 s, 5.2 MB | 21 s, 4.8 MB; 30 s, 7.2 MB |
+| 250 KB/s, a paused standby | | 84 s, 20.9 MB | 20 s, 5.0 MB |  |
+| 250 KB/s, a restarted dealer | | 36 s, 8.9 MB | 23 s, 5.7 MB | 34 s, 8.1 MB; **70 s, 17.5 MB** |
+| 1 MB/s, a restarted standby | 114 s | 13 s, 11.8 MB | 7 s, 4.3 MB |  |
+| 1 MB/s, a paused standby | 45 s | 26 s, 25.3 MB | 6 s, 3.9 MB |  |
+| 1 MB/s, a restarted dealer | 100 s | 8 s, 6.1 MB | 7 s, 4.8 MB | 7 s, 4.8 MB; 8 s, 4.9 MB |
 
 The simulator has no lost packets and no pauses. On a real link one late copy sent every waiting column to a rebuild, at 22 times the bytes, and a paused node blamed its dealer for its own pause.
 A pool mate is now kept while it answers most requests in time, is passed over for at most 2 s, and is asked again in the middle of a rebuild.
 
-**It is more code, not less.** Without comments and blank lines, the node's fetching files and `catchup` had 1,433 lines. They now have 1,398, and `fetch` adds 673.
+**At 250 KB/s the target is met only in some runs, so `make test-narrow` can fail.** It allows about 56 s, and twice the backlog in bytes. Three more runs tried the rules in between. Over all
+builds since 7b0a35e, 20 nodes returned at that speed: 17 were in time, and 10 took in at most twice their backlog. At 1 MB/s all 18 were in time, and 13 were within the bytes.
+The queue there holds only 30 KB, so we guess that TCP's own timeouts make honest answers later than the patience of 1 s. When that hits the only pool mate, columns are rebuilt that could have been copied.
+Asking for one part only while a copy is a little late, and preferring peers that already have a link, came from these runs. There are too few of them to show that either helps.
+
+**It is more code, not less.** Without comments and blank lines, the node's fetching files and `catchup` had 1,433 lines. They now have 1,398, and `fetch` adds about 690.
 Budgets, lags, hedges and the second mode for repairs are gone. The queue of blocks, the ranges and the window are new.
 
 ## Standbys
