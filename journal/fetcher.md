@@ -51,7 +51,7 @@ The simulator has no lost packets and no pauses. On a real link one late copy se
 A pool mate is now kept while it answers most requests in time, is passed over for at most 2 s, and is asked again in the middle of a rebuild.
 
 **At 250 KB/s the target is met only in some runs, so `make test-narrow` can fail.** It allows about 56 s, and twice the backlog in bytes. Three more runs tried the rules in between. Over all
-builds since 7b0a35e, 20 nodes returned at that speed: 17 were in time, and 10 took in at most twice their backlog. At 1 MB/s all 18 were in time, and 13 were within the bytes.
+builds since 7b0a35e, 22 nodes returned at that speed: 19 were in time, and 11 took in at most twice their backlog. At 1 MB/s all 18 were in time, and 13 were within the bytes.
 The queue there holds only 30 KB, so we guess that TCP's own timeouts make honest answers later than the patience of 1 s. When that hits the only pool mate, columns are rebuilt that could have been copied.
 Asking for one part only while a copy is a little late, and preferring peers that already have a link, came from these runs. There are too few of them to show that either helps.
 
