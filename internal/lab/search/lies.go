@@ -131,9 +131,11 @@ func (l lie) alter(data []byte) []byte {
 }
 
 // lieTo returns what a process does with a message to or from another. Liars tell each other the truth.
-func (t *trial) lieTo(self *sim.Process, other sign.PublicKey, verb string, m peer.Method, data []byte) lie {
+func (f filter) lieTo(other sign.PublicKey, verb string, m peer.Method, data []byte) lie {
+	t, self := f.trial, f.self
 	v := t.view.Load()
-	if t.lost(other, m) {
+	// A process that has lost power runs on for a moment. Liars must not learn, and replay, what it never saved.
+	if f.ctx.Err() != nil || t.lost(other, m) {
 		return lie{Rule: Rule{Act: Drop}}
 	}
 	if !v.liars[self.Key] || v.liars[other] {
@@ -190,7 +192,7 @@ type filter struct {
 }
 
 func (f filter) Send(to peer.Addr, m peer.Method, message []byte) {
-	switch l := f.trial.lieTo(f.self, to.Key, "sends", m, message); {
+	switch l := f.lieTo(to.Key, "sends", m, message); {
 	case l.lose():
 	case l.Act == Delay:
 		time.AfterFunc(ms(l.DelayMs), func() { f.Network.Send(to, m, message) })
@@ -200,7 +202,7 @@ func (f filter) Send(to peer.Addr, m peer.Method, message []byte) {
 }
 
 func (f filter) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	l := f.trial.lieTo(f.self, to.Key, "calls", m, request)
+	l := f.lieTo(to.Key, "calls", m, request)
 	if l.Act == Refuse {
 		l.Act = Drop // an excuse would only deceive the liar's own honest code
 	}
@@ -215,7 +217,7 @@ func (f filter) Handle(m peer.Method, h peer.Handler) {
 		if m.MaxReply == 0 {
 			return f.hear(ctx, from, m, h, data)
 		}
-		l := f.trial.lieTo(f.self, from.Key, "serves", m, data)
+		l := f.lieTo(from.Key, "serves", m, data)
 		if err := l.wait(ctx); err != nil {
 			return nil, err
 		}
@@ -226,7 +228,7 @@ func (f filter) Handle(m peer.Method, h peer.Handler) {
 
 // hear takes a message that has no answer. It never waits, which would hold up the link's other kinds.
 func (f filter) hear(ctx context.Context, from peer.Caller, m peer.Method, h peer.Handler, data []byte) ([]byte, error) {
-	switch l := f.trial.lieTo(f.self, from.Key, "hears", m, data); {
+	switch l := f.lieTo(from.Key, "hears", m, data); {
 	case l.lose():
 	case l.Act == Delay:
 		time.AfterFunc(ms(l.DelayMs), func() { h(f.ctx, from, data) })

@@ -273,8 +273,8 @@ func (t *trial) fail(check, format string, args ...any) {
 	}
 	for _, p := range v.honestDealers() {
 		if s := p.Status(); !s.Voting || !s.Dealing || !s.Vault || s.Missing > 0 || s.Height+2 < v.Height {
-			lines = append(lines, fmt.Sprintf("%s: up %v, votes %v, takes shares %v, has a vault share %v, lacks %d columns, at block %d",
-				p.Name, p.Up(), s.Voting, s.Dealing, s.Vault, s.Missing, s.Height))
+			lines = append(lines, fmt.Sprintf("%s: up %v, caught up %v, locked out %v, votes %v, takes shares %v, has a vault share %v, lacks %d columns, at block %d",
+				p.Name, p.Up(), s.CaughtUp, s.LockedOut, s.Voting, s.Dealing, s.Vault, s.Missing, s.Height))
 		}
 	}
 	t.end(check, strings.Join(lines, "\n"))
