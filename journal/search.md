@@ -63,8 +63,17 @@ The code that had them is gone, so the first two are planted as the old search, 
 
 ## What it found
 
-Both failures on sound code were the search's own, and both times it had left the fault model.
+About 3,500 seeds at 4 to 10 seats, 110 at 13 to 22 and two at 64 were tried while it was built. That is about five hours of CPU, and they found no bug in the product.
+There were three kinds of failure, and in each the search had left the fault model.
 
 - Seeds 180 and 411 made a draw lapse. Standbys had lied as `boaster`, which locks a node out, and were then counted as honest winners. That liar now runs only in pools of one, where nobody turns honest.
 - Seeds 71 and 88 forked the ledger at its first blocks. The nodes destroyed their founding keys on the disk in memory, but read them from the real one. So founders that were wiped together founded the ledger again,
   which is just what destroying that key prevents.
+- Seed 437010000338 locked a winner out, so that its committee never signed. A simulated node runs on for a moment after its power fails. It signed a rekey that never reached its disk,
+  and although its links were closed, the liars recorded that note and replayed it. The plan failed in 5 of 47 runs, and in none of 363 once a dead process could tell the liars nothing.
+
+The slowest steps that pass take 10 to 21 s. We read one such trial, seed 28. Repairs had failed for 12 s, and the new dealers' searches began again only after 9 s more.
+That fits the 10 s for which a search stays open for a liar that stalls. The wait of 21 s, in seed 625264000265, did not come back in three runs, and is not explained.
+
+With [the cure for a late winner](late-and-early.md) taken out, 173 seeds found nothing. We suppose that liars can no longer make a winner late on a timely network, which is the only time that a lapse counts.
+Hidden locks were not planted.
