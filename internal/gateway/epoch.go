@@ -269,6 +269,9 @@ func (e *epoch) ordered(k *kept) {
 			if own.manifest = e.pipeline.Manifest(entry.Certificate.Batch); own.manifest != nil {
 				e.g.recent.index(own)
 			}
+			if timing, own := e.pipeline.Timing(entry.Certificate.Batch); own {
+				e.g.metrics.stages(timing)
+			}
 			e.pipeline.Ordered(&entry.Certificate, func(index int, t *ticket) {
 				if entry.Counted.Has(index) {
 					e.finish(t, place{own, index}, nil)

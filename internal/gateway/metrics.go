@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/pipeline"
 	"tidewater.example/sealed/internal/ledger"
 )
 
@@ -25,6 +26,8 @@ type metrics struct {
 	certificates, convictions               prometheus.Counter
 	unsaved, window, throttled, dealersUp   prometheus.Gauge
 	height, epoch, blockTime, ready, roster prometheus.Gauge
+
+	stageSeconds *prometheus.HistogramVec
 
 	readWindow, connections, beat prometheus.Gauge
 	callUps                       prometheus.Counter
@@ -59,19 +62,22 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		beat:          gauge("beat_seconds", "Time between two cuts of batches."),
 		convictions:   counters("convictions_total", "Times that a member's refusals were too many for chance.").WithLabelValues(),
 		saveSeconds:   histogram("save_seconds", "From a trade's arrival to its receipt.", prometheus.ExponentialBuckets(1.0/64, 2, 12)),
-		batchTrades:   histogram("batch_trades", "Trades in a batch.", prometheus.ExponentialBuckets(1, 2, 11)),
-		unsaved:       gauge("unsaved", "Places taken by unsaved trades."),
-		window:        gauge("window", "Places for unsaved trades."),
-		readWindow:    gauge("read_window", "Places for reads of single trades."),
-		connections:   gauge("connections", "Open connections of members and strangers."),
-		throttled:     gauge("throttled_members", "Members turned away for bad shares."),
-		dealersUp:     gauge("dealers_up", "Dealers within reach."),
-		ready:         gauge("ready", "Whether a quorum of dealers that have keys is within reach."),
-		roster:        gauge("roster", "Number of the roster in force."),
-		height:        gauge("height", "Height of the latest block."),
-		epoch:         gauge("epoch", "Epoch of the latest block."),
-		blockTime:     gauge("block_timestamp_seconds", "Time of the latest block."),
-		minute:        minute{delays: hdrhistogram.New(1, time.Hour.Milliseconds(), 2)},
+		stageSeconds: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: prefix + "stage_seconds", Help: "What a batch spends in each stage.", Buckets: prometheus.ExponentialBuckets(1.0/256, 2, 12),
+		}, []string{"stage"}),
+		batchTrades: histogram("batch_trades", "Trades in a batch.", prometheus.ExponentialBuckets(1, 2, 11)),
+		unsaved:     gauge("unsaved", "Places taken by unsaved trades."),
+		window:      gauge("window", "Places for unsaved trades."),
+		readWindow:  gauge("read_window", "Places for reads of single trades."),
+		connections: gauge("connections", "Open connections of members and strangers."),
+		throttled:   gauge("throttled_members", "Members turned away for bad shares."),
+		dealersUp:   gauge("dealers_up", "Dealers within reach."),
+		ready:       gauge("ready", "Whether a quorum of dealers that have keys is within reach."),
+		roster:      gauge("roster", "Number of the roster in force."),
+		height:      gauge("height", "Height of the latest block."),
+		epoch:       gauge("epoch", "Epoch of the latest block."),
+		blockTime:   gauge("block_timestamp_seconds", "Time of the latest block."),
+		minute:      minute{delays: hdrhistogram.New(1, time.Hour.Milliseconds(), 2)},
 	}
 }
 
@@ -103,6 +109,13 @@ func (m *metrics) ordered(delay time.Duration) {
 	m.minute.mu.Lock()
 	defer m.minute.mu.Unlock()
 	m.minute.delays.RecordValue(delay.Milliseconds())
+}
+
+// stages takes the times of a batch that a block has just ordered.
+func (m *metrics) stages(t pipeline.Timing) {
+	m.stageSeconds.WithLabelValues("build").Observe(max(t.Sent.Sub(t.Beat), 0).Seconds())
+	m.stageSeconds.WithLabelValues("acks").Observe(t.Acked.Sub(t.Sent).Seconds())
+	m.stageSeconds.WithLabelValues("block").Observe(time.Since(t.Acked).Seconds())
 }
 
 func (m *metrics) block(b *ledger.Block) {

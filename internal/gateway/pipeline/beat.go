@@ -7,8 +7,11 @@ import (
 	"tidewater.example/sealed/internal/batch"
 )
 
-// beatSamples is how many blocks the beat is judged by.
-const beatSamples = 6
+// How many blocks it takes to lengthen the beat, and to shorten it again.
+const (
+	blocksToStretch = 6
+	blocksToShrink  = 16
+)
 
 // A beat tells a gateway when to cut its batches: at the multiples of a period on the wall
 // clock. Gateways thus cut together without talking to each other, and one block orders the
@@ -18,6 +21,9 @@ const beatSamples = 6
 // while batches queue for CPU, and halves when they no longer do. As in CoDel, the sign of a
 // standing queue is that even the quickest recent batch was slow. Distance is therefore
 // no reason to stretch, and neither are the turns of dead or lying proposers.
+//
+// A busy gateway takes up to a period to build and send a period's trades, and a longer period
+// would only make that worse. So only a delay of well over a period counts as a queue.
 type beat struct {
 	period   time.Duration
 	quickest time.Duration   // from a beat to the block that ordered it, in this epoch
@@ -35,16 +41,14 @@ func (b *beat) observe(took time.Duration) {
 	if b.quickest == 0 || took < b.quickest {
 		b.quickest = took
 	}
-	b.samples = append(b.samples[max(0, len(b.samples)+1-beatSamples):], took)
-	if len(b.samples) < beatSamples {
-		return
-	}
-	sorted := slices.Sorted(slices.Values(b.samples))
-	least, median := sorted[0]-b.quickest, sorted[beatSamples/2]-b.quickest
+	b.samples = append(b.samples[max(0, len(b.samples)+1-blocksToShrink):], took)
+	count := len(b.samples)
+	queueing := count >= blocksToStretch && slices.Min(b.samples[count-blocksToStretch:])-b.quickest > b.period*3/2
+	flowing := count == blocksToShrink && slices.Sorted(slices.Values(b.samples))[count/2]-b.quickest < b.period*5/4
 	switch {
-	case least > b.period/2 && b.period < batch.LongestBeat:
+	case queueing && b.period < batch.LongestBeat:
 		b.period, b.samples = 2*b.period, nil
-	case median < b.period/4 && b.period > batch.ShortestBeat:
+	case flowing && !queueing && b.period > batch.ShortestBeat:
 		b.period, b.samples = b.period/2, nil
 	}
 }

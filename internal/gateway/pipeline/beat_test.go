@@ -38,7 +38,7 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 	}{
 		"near dealers":               {[]time.Duration{50 * ms, 70 * ms}, batch.ShortestBeat},
 		"a third of proposers stall": {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, batch.ShortestBeat},
-		"busy dealers":               {[]time.Duration{120 * ms, 140 * ms}, 2 * batch.ShortestBeat},
+		"busy dealers":               {[]time.Duration{310 * ms, 330 * ms}, 2 * batch.ShortestBeat},
 		"overworked dealers":         {[]time.Duration{5 * time.Second}, batch.LongestBeat},
 	} {
 		// Far dealers add the same delay to every block.
@@ -51,7 +51,7 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 			if b.period != c.want {
 				t.Errorf("%s, %v away: the beat is %v, want %v", name, distance, b.period, c.want)
 			}
-			for range 2 * beatSamples {
+			for range 2 * blocksToShrink {
 				b.observe(distance + 60*ms)
 			}
 			if b.period != batch.ShortestBeat {
@@ -61,10 +61,26 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 	}
 }
 
+// On 600 nodes a gateway took about as long to send a batch as its trades had taken to gather.
+// It mistook that for a queue, and each longer beat then confirmed the mistake.
+func TestTheBeatIsShortestWhenDelayFollowsTheSizeOfBatches(t *testing.T) {
+	for _, start := range []time.Duration{batch.ShortestBeat, batch.LongestBeat} {
+		const idle = 25 * time.Millisecond
+		b := beat{period: start}
+		b.observe(idle)
+		for range 100 {
+			b.observe(idle + b.period)
+		}
+		if b.period != batch.ShortestBeat {
+			t.Errorf("from %v the beat went to %v", start, b.period)
+		}
+	}
+}
+
 func TestSlowBlocksMakeFewerBatches(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 4), 1)
 	s.orders = func() (time.Duration, bool) {
-		return time.Duration(min(len(s.batches), 10)) * 30 * time.Millisecond, true
+		return time.Duration(min(len(s.batches), 10)) * 80 * time.Millisecond, true
 	}
 	s.load(100, 10*time.Second)
 	s.run()

@@ -1,9 +1,23 @@
 package pipeline
 
 import (
+	"time"
+
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/quorum"
 )
+
+// A Timing is when a batch's beat came, when it was built, and when a quorum had answered.
+type Timing struct{ Beat, Sent, Acked time.Time }
+
+// Timing returns that of a batch in flight that a quorum has answered.
+func (p *Pipeline[T]) Timing(id batch.ID) (t Timing, exists bool) {
+	f := p.flight(id)
+	if f == nil || f.acked.IsZero() {
+		return Timing{}, false
+	}
+	return Timing{Beat: f.beat, Sent: f.sent, Acked: f.acked}, true
+}
 
 // OldestUncertified returns the oldest batch whose unsaved trades have no certificate,
 // and the seats that have acknowledged it.
