@@ -106,7 +106,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
 			Genesis: p.genesis, Key: key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
-			Sockets: o.Sockets, Service: o.Service, Browsers: browsers, Seeds: c.Seeds,
+			Sockets: o.Sockets, Service: o.Service, Browsers: browsers, Seeds: c.Seeds, MachineBusy: machineBusy(),
 		})
 	})
 }

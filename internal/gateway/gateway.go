@@ -50,6 +50,9 @@ type Config struct {
 	Metrics  *prometheus.Registry
 	Sockets  peer.Sockets                                              // to listen with
 	Service  func(api.GatewayServiceHandler) api.GatewayServiceHandler // stands between members and the gateway
+
+	// MachineBusy is asked once a second whether the machine is short of CPU.
+	MachineBusy func() bool
 }
 
 type gateway struct {
@@ -206,6 +209,10 @@ func (g *gateway) keepHouse(ctx context.Context) {
 			g.metrics.throttled.Set(float64(g.door.sweep(now)))
 			g.metrics.connections.Set(float64(g.connections.Count()))
 			g.members.refresh()
+			if e := g.sitting.Load(); e != nil && g.MachineBusy != nil {
+				busy := g.MachineBusy()
+				e.update(func() { e.pipeline.SetMachineBusy(busy) })
+			}
 		}
 	}
 }

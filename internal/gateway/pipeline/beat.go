@@ -23,11 +23,14 @@ const (
 // no reason to stretch, and neither are the turns of dead or lying proposers.
 //
 // A busy gateway takes up to a period to build and send a period's trades, and a longer period
-// would only make that worse. So only a delay of well over a period counts as a queue.
+// would only make that worse. So only a delay of well over a period counts as a queue, unless
+// the gateway can see that CPU is short on its own machine, which dealers may share.
 type beat struct {
 	period   time.Duration
 	quickest time.Duration   // from a beat to the block that ordered it, in this epoch
 	samples  []time.Duration // the same for the latest blocks, at this period
+
+	machineBusy bool
 }
 
 // after returns the first beat that is later than now.
@@ -42,9 +45,13 @@ func (b *beat) observe(took time.Duration) {
 		b.quickest = took
 	}
 	b.samples = append(b.samples[max(0, len(b.samples)+1-blocksToShrink):], took)
+	stretchOver, shrinkUnder := b.period*3/2, b.period*5/4
+	if b.machineBusy {
+		stretchOver, shrinkUnder = b.period/2, b.period/4
+	}
 	count := len(b.samples)
-	queueing := count >= blocksToStretch && slices.Min(b.samples[count-blocksToStretch:])-b.quickest > b.period*3/2
-	flowing := count == blocksToShrink && slices.Sorted(slices.Values(b.samples))[count/2]-b.quickest < b.period*5/4
+	queueing := count >= blocksToStretch && slices.Min(b.samples[count-blocksToStretch:])-b.quickest > stretchOver
+	flowing := count == blocksToShrink && slices.Sorted(slices.Values(b.samples))[count/2]-b.quickest < shrinkUnder
 	switch {
 	case queueing && b.period < batch.LongestBeat:
 		b.period, b.samples = 2*b.period, nil

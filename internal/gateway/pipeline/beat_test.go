@@ -77,6 +77,19 @@ func TestTheBeatIsShortestWhenDelayFollowsTheSizeOfBatches(t *testing.T) {
 	}
 }
 
+func TestABusyMachineStretchesTheBeatSooner(t *testing.T) {
+	for busy, want := range map[bool]time.Duration{false: batch.ShortestBeat, true: 2 * batch.ShortestBeat} {
+		b := beat{period: batch.ShortestBeat, machineBusy: busy}
+		b.observe(50 * time.Millisecond)
+		for range 40 {
+			b.observe(130 * time.Millisecond)
+		}
+		if b.period != want {
+			t.Errorf("where busy is %v, the beat is %v", busy, b.period)
+		}
+	}
+}
+
 func TestSlowBlocksMakeFewerBatches(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 4), 1)
 	s.orders = func() (time.Duration, bool) {

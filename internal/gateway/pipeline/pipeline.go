@@ -118,6 +118,9 @@ func (p *Pipeline[T]) Add(t Trade[T], now time.Time) (step bool) {
 // SetCrowded says whether members are being turned away for want of capacity.
 func (p *Pipeline[T]) SetCrowded(crowded bool) { p.crowded = crowded }
 
+// SetMachineBusy says whether the gateway's own machine is short of CPU.
+func (p *Pipeline[T]) SetMachineBusy(busy bool) { p.beat.machineBusy = busy }
+
 // Slow reports whether the dealers are behind with their acks. That is the first
 // sign of an overload, seconds before any trade is saved late.
 func (p *Pipeline[T]) Slow() bool { return p.slow }

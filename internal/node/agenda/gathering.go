@@ -83,13 +83,15 @@ func (g *Gathering) Wait(now time.Time) time.Duration {
 	for gateway := range uncertified {
 		awaited = awaited || !certified[gateway]
 	}
-	// The gap is less than a beat, so that blocks which have fallen behind it catch up.
-	due := g.proposed.Add(beat * 3 / 4)
-	if first.After(due) {
-		due = first
-	}
+	gathered := first
 	if awaited {
-		due = due.Add(beat / 2)
+		gathered = first.Add(beat / 2)
+	}
+	// The gap is less than a beat, so that blocks which have fallen behind it catch up. It runs
+	// beside the gathering, since at a high rate some batch is always on its way.
+	due := g.proposed.Add(beat * 3 / 4)
+	if gathered.After(due) {
+		due = gathered
 	}
 	return max(due.Sub(now), 0)
 }

@@ -73,3 +73,15 @@ func TestALyingGatewayDelaysABlockByHalfABeat(t *testing.T) {
 		}
 	}
 }
+
+// The two waits used to add up, so a busy ledger made eight blocks for every ten beats.
+func TestBlocksKeepUpWithTheBeatWhileBatchesAreAlwaysOnTheirWay(t *testing.T) {
+	var g Gathering
+	g.Proposed(at(0))
+	g.Delivered(batch.ID{1}, sign.PublicKey{1}, at(0))
+	g.Delivered(batch.ID{2}, sign.PublicKey{2}, at(0))
+	g.Certified(batch.ID{1}, sign.PublicKey{1}, batch.ShortestBeat, at(10))
+	if wait := g.Wait(at(100)); wait != 0 {
+		t.Errorf("a beat after the last block, the next waits %v more", wait)
+	}
+}

@@ -1,0 +1,25 @@
+package daemon
+
+import "github.com/prometheus/procfs"
+
+// machineBusy returns a function that reports whether the machine's processors were idle for
+// under a third of the time since its last call. Where the system does not say, they never are.
+func machineBusy() func() bool {
+	var lastIdle, lastTotal float64
+	return func() bool {
+		proc, err := procfs.NewDefaultFS()
+		if err != nil {
+			return false
+		}
+		stat, err := proc.Stat()
+		if err != nil {
+			return false
+		}
+		cpu := stat.CPUTotal
+		idle := cpu.Idle + cpu.Iowait
+		total := idle + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		busy := lastTotal > 0 && 3*(idle-lastIdle) < total-lastTotal
+		lastIdle, lastTotal = idle, total
+		return busy
+	}
+}
