@@ -91,6 +91,19 @@ func columns(b *batch.Batch, seats quorum.Seats) (cols []batch.Column) {
 	return cols
 }
 
+func TestDeliveriesMadeTogetherAreThoseMadeAlone(t *testing.T) {
+	for _, n := range []quorum.Size{4, 13, 64} {
+		w := newWorld(t, n)
+		_, trades := w.trades(9, 2048, 1, 5000)
+		b, seats := w.build(trades), slices.Collect(n.All().Each())[1:]
+		for k, data := range b.Deliveries(seats) {
+			if !bytes.Equal(data, wire.Marshal(w.delivery(b, seats[k]))) {
+				t.Errorf("of %d seats, the delivery of seat %d differs", n, seats[k])
+			}
+		}
+	}
+}
+
 func TestSaveAndRebuild(t *testing.T) {
 	for _, n := range []quorum.Size{4, 5, 7, 13, 64} {
 		for _, count := range []int{1, 8, 19} {

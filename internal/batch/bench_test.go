@@ -39,8 +39,8 @@ func BenchmarkBuild(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				built, _ := batch.Build(w.Scope, gateway, trades)
-				for seat := range 64 {
-					built.Delivery(seat)
+				for seats := range slices.Chunk(slices.Collect(w.Scope.Size.All().Each()), 8) {
+					built.Deliveries(seats)
 				}
 			}
 			perTrade(b, len(trades))

@@ -2,7 +2,6 @@ package batch
 
 import (
 	"crypto/rand"
-	"sync"
 
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/erasure"
@@ -116,11 +115,16 @@ func Assemble(scope share.Scope, gateway sign.PublicKey, trades []*Prepared) *Ba
 
 	size := m.ColumnSize()
 	for seat := range n {
-		pieces, responses := make([]byte, 0, size), make([]byte, 0, 32*count)
-		for _, p := range trades {
-			pieces, responses = append(pieces, p.pieces[seat]...), append(responses, p.responses[seat][:]...)
+		b.Columns[seat], b.responses[seat] = Column{Seat: seat, Pieces: make([]byte, 0, size)}, make([]byte, 32*count)
+	}
+	// The trades are the outer loop, so that each comes from memory once, and not once for every seat.
+	for i, p := range trades {
+		for seat := range n {
+			b.Columns[seat].Pieces = append(b.Columns[seat].Pieces, p.pieces[seat]...)
+			*(*[32]byte)(b.responses[seat][32*i:]) = p.responses[seat]
 		}
-		b.Columns[seat], b.responses[seat] = Column{Seat: seat, Pieces: pieces}, responses
+	}
+	for seat := range n {
 		m.ColumnRoots[seat] = m.ColumnTree(&b.Columns[seat]).Root()
 	}
 	return b
@@ -165,32 +169,44 @@ func proofDigest(seed digest.Hash, combined group.Poly) digest.Hash {
 	return digest.Sum(digest.BatchProof, seed[:], coefficients)
 }
 
-// gathered is room for the parts of a delivery that are picked out of each trade.
-type gathered struct {
-	sealed [32 * MaxTrades]byte
-	paths  [32 * maxDepth * MaxTrades]byte
+// Delivery returns the encoding of a seat's Delivery, made afresh.
+func (b *Batch) Delivery(seat int) []byte { return b.Deliveries([]int{seat})[0] }
+
+// Deliveries returns the encoded Delivery of each of some seats. That costs less than one seat at
+// a time, because the trades have left the processor's cache by now, and each is fetched only once.
+func (b *Batch) Deliveries(seats []int) [][]byte {
+	encoded, gaps := make([][]byte, len(seats)), make([]gaps, len(seats))
+	for k, seat := range seats {
+		encoded[k], gaps[k] = b.outline(seat)
+	}
+	for _, p := range b.Trades {
+		for k, seat := range seats {
+			gap := &gaps[k]
+			gap.sealed = append(gap.sealed, p.Split.Sealed[seat][:]...)
+			gap.paths = p.tree.AppendPathBytes(gap.paths, seat)
+		}
+	}
+	return encoded
 }
 
-var scratches = sync.Pool{New: func() any { return new(gathered) }}
+// gaps are the places in an encoded delivery for the parts that are picked out of each trade.
+// Both slices start empty, and appending to them fills the encoding.
+type gaps struct{ sealed, paths []byte }
 
-// Delivery returns the encoding of a seat's Delivery, made afresh.
-func (b *Batch) Delivery(seat int) []byte {
+// outline encodes all of a seat's delivery but its gaps.
+func (b *Batch) outline(seat int) ([]byte, gaps) {
 	d := Delivery{
 		Manifest: *b.Manifest, Column: b.Columns[seat],
 		Ts: b.ts, Zeros: b.zeros, Responses: b.responses[seat], ResponsesPath: b.seats.Path(seat), Combined: b.combined,
 	}
-	count, depth := len(b.Trades), len(d.ResponsesPath)
-	scratch := scratches.Get().(*gathered)
-	defer scratches.Put(scratch)
-	d.Sealed, d.Paths = scratch.sealed[:0], scratch.paths[:0]
-	path := make(merkle.Path, 0, maxDepth)
-	for _, p := range b.Trades {
-		d.Sealed = append(d.Sealed, p.Split.Sealed[seat][:]...)
-		path = p.tree.AppendPath(path[:0], seat)
-		for k := range path {
-			d.Paths = append(d.Paths, path[k][:]...)
-		}
-	}
-	size := len(d.Manifest.Commitments) + len(d.Column.Pieces) + (4+depth)*32*count + 4<<10
-	return wire.Append(make([]byte, 0, size), &d)
+	sealedSize := 32 * len(b.Trades)
+	pathsSize := sealedSize * len(d.ResponsesPath)
+	size := len(d.Manifest.Commitments) + len(d.Column.Pieces) + 4*sealedSize + pathsSize + 4<<10
+	var sealedAt, pathsAt int
+	encoded := wire.Append(make([]byte, 0, size), wire.Func(func(c *wire.Codec) {
+		d.codeHead(c)
+		sealedAt, pathsAt = c.Gap(sealedSize), c.Gap(pathsSize)
+		d.codeTail(c)
+	}))
+	return encoded, gaps{encoded[sealedAt:sealedAt], encoded[pathsAt:pathsAt]}
 }

@@ -30,13 +30,22 @@ type Delivery struct {
 }
 
 func (d *Delivery) Code(c *wire.Codec) {
+	d.codeHead(c)
+	c.Bytes(&d.Sealed, MaxTrades*32)
+	c.Bytes(&d.Paths, MaxTrades*maxDepth*32)
+	d.codeTail(c)
+}
+
+func (d *Delivery) codeHead(c *wire.Codec) {
 	c.Version(1)
 	d.Manifest.Code(c)
 	d.Column.Code(c)
-	for _, items := range [...]*[]byte{&d.Ts, &d.Zeros, &d.Responses, &d.Sealed} {
+	for _, items := range [...]*[]byte{&d.Ts, &d.Zeros, &d.Responses} {
 		c.Bytes(items, MaxTrades*32)
 	}
-	c.Bytes(&d.Paths, MaxTrades*maxDepth*32)
+}
+
+func (d *Delivery) codeTail(c *wire.Codec) {
 	d.ResponsesPath.Code(c)
 	wire.List(c, (*[]group.Scalar)(&d.Combined), quorum.MaxSeats)
 }

@@ -238,6 +238,10 @@ func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
 	}
 }
 
+// seatsEncodedTogether is a compromise: neighbouring seats share most of each trade's Merkle path,
+// but a group is encoded on one core, and none of it is sent until all is ready.
+const seatsEncodedTogether = 8
+
 // deliver sends some seats their shares of a batch, and has their answers reach the pipeline.
 // It returns when all are encoded, so that a slow dealer keeps only its own part of the batch alive.
 func (e *epoch) deliver(s *shipment, b *batch.Batch, seats quorum.Seats) {
@@ -254,8 +258,12 @@ func (e *epoch) deliver(s *shipment, b *batch.Batch, seats quorum.Seats) {
 		})
 	}
 	var encoding sync.WaitGroup
-	for seat := range seats.Each() {
-		encoding.Go(func() { send(seat, b.Delivery(seat)) })
+	for group := range slices.Chunk(slices.Collect(seats.Each()), seatsEncodedTogether) {
+		encoding.Go(func() {
+			for k, delivery := range b.Deliveries(group) {
+				send(group[k], delivery)
+			}
+		})
 	}
 	encoding.Wait()
 }

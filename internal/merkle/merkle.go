@@ -45,10 +45,8 @@ func (t Tree) Root() digest.Hash {
 type Path []digest.Hash
 
 // Path returns the path of a leaf.
-func (t Tree) Path(index int) Path { return t.AppendPath(make(Path, 0, len(t)-1), index) }
-
-// AppendPath appends the path of a leaf to p.
-func (t Tree) AppendPath(p Path, index int) Path {
+func (t Tree) Path(index int) Path {
+	p := make(Path, 0, len(t)-1)
 	for _, level := range t {
 		if sibling := index ^ 1; sibling < len(level) {
 			p = append(p, level[sibling])
@@ -56,6 +54,17 @@ func (t Tree) AppendPath(p Path, index int) Path {
 		index /= 2
 	}
 	return p
+}
+
+// AppendPathBytes appends the hashes of a leaf's path end to end, as [Roots] takes them.
+func (t Tree) AppendPathBytes(b []byte, index int) []byte {
+	for _, level := range t {
+		if sibling := index ^ 1; sibling < len(level) {
+			b = append(b, level[sibling][:]...)
+		}
+		index /= 2
+	}
+	return b
 }
 
 // Root returns the root that p leads to from the index-th of count leaves, or

@@ -11,10 +11,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // A Value lists its fields to a Codec.
 type Value interface{ Code(*Codec) }
+
+// A Func is a Value whose fields are listed by a function.
+type Func func(*Codec)
+
+func (f Func) Code(c *Codec) { f(c) }
 
 // ErrMalformed is wrapped by every decoding error.
 var ErrMalformed = errors.New("malformed message")
@@ -161,6 +167,15 @@ func (c *Codec) Bytes(v *[]byte, limit int) {
 	} else if in, ok := c.take(n); ok {
 		*v = in
 	}
+}
+
+// Gap encodes a string of size bytes, as Bytes would, but leaves its contents to the caller.
+// It returns their offset in the finished buffer. Gap is not for decoding.
+func (c *Codec) Gap(size int) (offset int) {
+	c.Int(&size, size)
+	offset = len(c.buf)
+	c.buf = slices.Grow(c.buf, size)[:offset+size]
+	return offset
 }
 
 // String codes text of at most limit bytes.
