@@ -33,11 +33,7 @@ func Prepare(scope share.Scope, s *share.Split) (*Prepared, error) {
 		Split: s, Digest: s.Commitment.Digest(scope),
 		pieces: pieces, tree: tree, responses: make([][32]byte, scope.Size),
 	}
-	values := make([]group.Scalar, scope.Size)
-	s.Proof.AtSeats(values)
-	for seat := range values {
-		p.responses[seat] = values[seat].Bytes()
-	}
+	s.Proof.EncodedAtSeats(p.responses)
 	return p, nil
 }
 

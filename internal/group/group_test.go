@@ -85,7 +85,13 @@ func FuzzPoly(f *testing.F) {
 		shares := make([]Scalar, quorum.MaxSeats+2)
 		poly.AtSeats(shares)
 		poly.AtSeats(shares[:quorum.MaxSeats]) // only this one can take the short way
+		encoded := make([][32]byte, len(shares))
+		poly.EncodedAtSeats(encoded)
+		poly.EncodedAtSeats(encoded[:quorum.MaxSeats])
 		for seat := range shares {
+			if encoded[seat] != shares[seat].Bytes() {
+				t.Fatalf("wrong encoded share for seat %d", seat)
+			}
 			var want Scalar
 			for _, c := range slices.Backward(poly) {
 				want.MulAdd(&want, new(ScalarOf(uint64(seat+1))), &c)

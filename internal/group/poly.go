@@ -31,9 +31,21 @@ const (
 
 // AtSeats sets out[i] to the value at i+1.
 func (f Poly) AtSeats(out []Scalar) {
-	if len(f) > maxSmallTerms || len(out) > maxSmallX {
-		for i := range out {
-			out[i] = f.At(i + 1)
+	f.eachValue(len(out), func(i int, value [32]byte) { must(out[i].v.SetCanonicalBytes(value[:])) })
+}
+
+// EncodedAtSeats sets out[i] to the encoding of the value at i+1. It is for values that are only
+// hashed or sent, and saves converting each to a Scalar and back.
+func (f Poly) EncodedAtSeats(out [][32]byte) {
+	f.eachValue(len(out), func(i int, value [32]byte) { out[i] = value })
+}
+
+// eachValue passes on the encoded value at i+1, for each i below count.
+func (f Poly) eachValue(count int, use func(i int, value [32]byte)) {
+	if len(f) > maxSmallTerms || count > maxSmallX {
+		for i := range count {
+			y := f.At(i + 1)
+			use(i, y.Bytes())
 		}
 		return
 	}
@@ -44,8 +56,8 @@ func (f Poly) AtSeats(out []Scalar) {
 			terms[i][k] = binary.LittleEndian.Uint64(b[8*k:])
 		}
 	}
-	for i := range out {
-		out[i].setWide(horner(terms[:len(f)], uint64(i+1)))
+	for i := range count {
+		use(i, reduce(horner(terms[:len(f)], uint64(i+1))))
 	}
 }
 
@@ -74,9 +86,9 @@ func mulAdd(a, b, c, d uint64) (hi, lo uint64) {
 	return hi, lo
 }
 
-// setWide reduces a number below 2^379. The order is 2^252 + δ with δ < 2^125, so
+// reduce encodes a number below 2^379 as a scalar. The order is 2^252 + δ with δ < 2^125, so
 // high·2^252 + low is low - high·δ, to which the order is added at most once.
-func (s *Scalar) setWide(w [6]uint64) {
+func reduce(w [6]uint64) (b [32]byte) {
 	order := [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 	high0, high1 := w[3]>>60|w[4]<<4, w[4]>>60|w[5]<<4
 	w[3] &= 1<<60 - 1
@@ -90,13 +102,12 @@ func (s *Scalar) setWide(w [6]uint64) {
 	for k := range excess {
 		w[k], borrow = bits.Sub64(w[k], excess[k], borrow)
 	}
-	var b [32]byte
 	carry = 0
 	for k := range order {
 		w[k], carry = bits.Add64(w[k], order[k]&-borrow, carry)
 		binary.LittleEndian.PutUint64(b[8*k:], w[k])
 	}
-	must(s.v.SetCanonicalBytes(b[:]))
+	return b
 }
 
 // inverses holds 1/k for k up to the last seat's x.
