@@ -97,6 +97,15 @@ func TestAProcessWithItsOwnMachineGetsNoSettings(t *testing.T) {
 	}
 }
 
+func TestStandbysTakeNoThreadsFromADealer(t *testing.T) {
+	c := idle(t, Options{Dealers: 4, Nodes: 36, Hosts: []string{"a", "b", "c", "d"}, GatewayHosts: []string{"e", "f"}})
+	for _, p := range c.Processes {
+		if env := c.tuning(p); len(env) > 0 {
+			t.Errorf("%s gets %q", p.Name, env)
+		}
+	}
+}
+
 func TestClustersMadeAtOnceShareNoPort(t *testing.T) {
 	var taken sync.Map
 	var wg sync.WaitGroup

@@ -103,8 +103,13 @@ func (c *Cluster) neighbours(p Process) int {
 	return len(c.Where(func(q Process) bool { return q.Host == p.Host }))
 }
 
-// busy is how many processes on p's machine may be dealers at once.
-func (c *Cluster) busy(p Process) int { return min(c.neighbours(p), int(c.Genesis.Size())) }
+// busy is how many dealers p's machine holds on average, rounded up, and at least 1. Standbys
+// do not count: they take little, and a dealer that left them a share would open its batches one at a time.
+func (c *Cluster) busy(p Process) int {
+	all := len(c.Nodes())
+	here := len(c.Where(func(q Process) bool { return !q.IsGateway() && q.Host == p.Host }))
+	return max(1, (here*int(c.Genesis.Size())+all-1)/all)
+}
 
 // swarm is how many processes on one machine make its memory scarce.
 const swarm = 200
