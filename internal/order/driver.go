@@ -117,9 +117,9 @@ func (d *driver) start() error {
 	d.files.synced()
 	record := d.signer.remembered()
 	var locked *machine.Block
-	var polka *votes
+	var polkas []*votes
 	if record.lock.height == h.number {
-		locked, polka = d.spare.read(d.rules, record.lock)
+		locked, polkas = d.spare.find(d.rules, record.lock)
 	}
 	var spare *spare
 	d.update(func(now time.Time) {
@@ -135,7 +135,7 @@ func (d *driver) start() error {
 		for _, b := range history.Blocks {
 			h.blocks[b.ID] = b
 		}
-		if locked != nil {
+		for _, polka := range polkas {
 			h.addVotes(d.cfg.Seat, polka)
 			h.addBlock(locked)
 		}
@@ -143,11 +143,12 @@ func (d *driver) start() error {
 			spare = h.spare(record.lock.round, record.lock.block)
 		}
 	})
-	// One of the two copies of the lock's block may be gone, and the log does not get its own back.
+	// The spare may have been damaged, and the log's copy be the only one.
 	if spare != nil {
-		if err := d.spare.replace(spare); err != nil {
+		if err := d.spare.write(spare); err != nil {
 			return err
 		}
+		d.spare.keep()
 	}
 	for _, m := range record.votes {
 		if m.height == h.number {
@@ -293,17 +294,20 @@ func (d *driver) Vote(kind seal.Kind, round int, id seal.BlockID) {
 	if pointless {
 		return
 	}
+	if spare != nil {
+		if err := d.spare.write(spare); err != nil {
+			d.Fail(fmt.Errorf("keeping a spare copy of the locked block: %w", err))
+			return
+		}
+	}
 	signature, err := d.signer.vote(kind, d.h.number, round, id)
 	if !d.signed(err) {
 		return
 	}
+	if spare != nil {
+		d.spare.keep()
+	}
 	d.cast(kind, round, id, signature)
-	if spare == nil {
-		return
-	}
-	if err := d.spare.write(spare); err != nil {
-		d.Fail(err)
-	}
 }
 
 // Waiting implements machine.Host.

@@ -10,8 +10,8 @@ import (
 	"tidewater.example/sealed/internal/disk"
 )
 
-// files names what the engine keeps: for each epoch a signing record, and a log and a
-// spare copy of the locked block that each height writes over.
+// files names what the engine keeps: for each epoch a signing record, and a log and two
+// files for spare copies of locked blocks, which later heights write over.
 type files struct {
 	fs    disk.FS
 	dir   string
@@ -31,7 +31,9 @@ func (f files) record() string { return f.fs.PathJoin(f.dir, fmt.Sprintf(recordN
 
 func (f files) recordFile() recordFile { return recordFile{f.fs, f.record(), f.epoch} }
 
-func (f files) locked() string { return f.fs.PathJoin(f.dir, fmt.Sprintf(lockedName, f.epoch)) }
+func (f files) locked(i int) string {
+	return f.fs.PathJoin(f.dir, fmt.Sprintf(lockedName+"-%d", f.epoch, i))
+}
 
 func (f files) consent(height uint64) string {
 	return f.fs.PathJoin(f.dir, fmt.Sprintf(consentName, height))

@@ -128,7 +128,7 @@ type Engine struct {
 	files  files
 	signer *signer
 	log    machine.Log
-	spare  spareFile
+	spare  spareFiles
 	// forgotten copies that field of the record, so that reading it waits for no sync.
 	forgotten uint64
 

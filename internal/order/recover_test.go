@@ -284,7 +284,8 @@ func TestALockedBlockOutlivesEveryLog(t *testing.T) {
 }
 
 // In the test above, the dealers repeat their last prevotes from their signing records, which
-// restores the polka. Here all have prevoted again since, so the polka is lost with the logs.
+// restores the polka. Here all have prevoted again since, so the polka is lost with the logs, and only
+// the spare copies have it.
 func TestALockedBlockIsProposedAgainWithoutItsPolka(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)

@@ -41,6 +41,8 @@ const (
 	oust   attack = "oust"   // hoard, but only the next honest proposer is shown the seal
 	replay attack = "replay" // hoard in every turn, and show the seal as late in the next turn as will give that turn again
 	rewind attack = "rewind" // their blocks claim the turn of round 0, to hide the turns that were missed since
+	quick  attack = "quick"  // a valid proposal comes at once, so that no dealer stretches its timeouts
+	anchor attack = "anchor" // one dealer locks early in each height, and later liars propose junk, so that an old turn is decided
 )
 
 var tricks = []attack{idler, locker, late, burn, hide, rehide, commit, last, dark, early, hurry, strand, lag, hoard, oust, replay, rewind}
@@ -99,12 +101,17 @@ func (s *sim) plot(v view) *plot {
 	}
 
 	var locked quorum.Seats
+	anchored := h.proposer(round+1) != p.next || p.next == s.laggard // or the lock would not be passed on
 	for r := range round {
 		locked |= s.lockedIn(h.number, r)
+		if old := s.plots[position{h.number, r, 0}]; old != nil && old.trick == anchor {
+			anchored = anchored || s.lockedIn(h.number, r) != 0
+		}
 	}
 	p.trick = s.chooseTrick(locked != 0, s.honest.Has(h.proposer(round+1)))
 	for _, seat := range slices.Backward(queue) {
-		if (p.group|s.liars).Len() >= s.size.Quorum() || locked.Has(seat) || p.trick == lag && seat == p.victim {
+		if (p.group|s.liars).Len() >= s.size.Quorum() || locked.Has(seat) || p.trick == lag && seat == p.victim ||
+			p.trick == anchor && (anchored || seat == s.laggard) {
 			continue
 		}
 		if p.group == 0 && p.trick != locker && p.trick != lag {
@@ -270,8 +277,15 @@ func (t target) play() {
 		}
 		t.vote(seal.Prevote, none)
 		t.vote(seal.Precommit, none)
-	case late, rewind:
-		if t.trick == rewind || ending(t.round.deadline, checking) {
+	case anchor:
+		t.split(junkBlock)
+		if isVictim && inGroup {
+			t.vote(seal.Prevote, t.id)
+		}
+		t.vote(seal.Prevote, none)
+		t.vote(seal.Precommit, none)
+	case late, rewind, quick:
+		if t.trick != late || ending(t.round.deadline, checking) {
 			t.offer(goodBlock)
 			t.vote(seal.Prevote, t.id)
 			t.vote(seal.Precommit, t.id)

@@ -55,6 +55,9 @@ type scenario struct {
 	LinkMs  int  // the delay one way, beside the 1 to 5 ms that each message takes
 	NoiseMs int  // each message takes a random part of this longer
 	SlowMs  int  // added to all that one honest dealer sends
+	DeafMs  int  // added to all that honest dealers send to it
+	Outage  int  // seconds for which that dealer is cut off first; batches arrive after them
+	OneBusy bool // that dealer alone has work, as when a gateway shows its certificates to no other
 	Heavy   int  // multiplies the App's times
 	Jitter  bool // each call to the App takes a random part of that
 
@@ -187,6 +190,9 @@ func (s *sim) run() outcome {
 	for s.now() < s.began+time.Duration(s.Chaos)*time.Second && !s.t.Failed() {
 		s.tick(true)
 	}
+	for s.isCutOff(s.laggard) && !s.t.Failed() {
+		s.tick(false)
+	}
 	s.mu.Lock()
 	from, firstBlock := s.now(), len(s.blocks)
 	s.mu.Unlock()
@@ -276,18 +282,22 @@ func (s *sim) beginFaults() {
 		}
 		s.honest.Remove(seat)
 	}
+	s.laggard = slices.Collect(s.honest.Each())[0]
 	s.mu.Unlock()
 	for seat := range (s.liars | s.dead).Each() {
 		s.seats[seat].stop()
 	}
-	s.laggard = slices.Collect(s.honest.Each())[0]
+}
+
+func (s *sim) isCutOff(seat int) bool {
+	return s.began > 0 && seat == s.laggard && s.now() < s.began+time.Duration(s.Outage)*time.Second
 }
 
 func (s *sim) route(m packet, chaos bool) {
 	if s.began > 0 && s.honest.Has(m.from) && !s.dead.Has(m.to) {
 		s.sent += len(m.data)
 	}
-	if (s.liars | s.dead).Has(m.to) || chaos && s.random.IntN(5) == 0 {
+	if (s.liars | s.dead).Has(m.to) || s.isCutOff(m.from) || s.isCutOff(m.to) || chaos && s.random.IntN(5) == 0 {
 		return
 	}
 	delay := max(s.LinkMs, 1) + 1 + s.random.IntN(5)
@@ -301,6 +311,8 @@ func (s *sim) route(m packet, chaos bool) {
 		delay += 1000
 	case s.began > 0 && m.from == s.laggard:
 		delay += s.SlowMs
+	case s.began > 0 && m.to == s.laggard:
+		delay += s.DeafMs
 	}
 	due := max(s.now()+time.Duration(delay)*ms, s.lastDue[m.from][m.to]) // links keep order
 	s.lastDue[m.from][m.to] = due
@@ -350,10 +362,30 @@ func (p *simSeat) start() {
 	cfg := Config{Chain: p.chain, First: 1, Seat: p.seat, Key: p.keys[p.seat], Turns: p.turns, Dir: p.folder(), FS: p.mem,
 		Interval: simInterval, App: p, Network: p, Random: rand.NewPCG(p.random.Uint64(), 0)}
 	cfg.Tip = p.tip()
+	if p.Chaos > 0 {
+		cfg.FS = disktest.Intercept(p.mem, p.checkSpare)
+	}
 	e, err := Start(cfg)
 	check(p.t, err)
 	p.engine.Store(e)
 	synctest.Wait()
+}
+
+// checkSpare takes one step of the disk, and looks at what a loss of power would then leave.
+// A lock at the height being decided must come with its block and its polka.
+func (p *simSeat) checkSpare(_, _ string, do func() error) error {
+	err := do()
+	p.mu.Lock()
+	seed, decided := p.jitter.Uint64(), uint64(p.height)
+	p.mu.Unlock()
+	left := spareFiles{files: files{p.mem.Tear(50, seed), p.folder(), p.chain.Epoch}}
+	signed, _ := left.recordFile().read()
+	if signed.lock.height > decided {
+		if block, _ := left.find(p.engine.Load().rules, signed.lock); block == nil {
+			p.t.Errorf("seat %d would have no spare for its lock at %+v", p.seat, signed.lock.position)
+		}
+	}
+	return err
 }
 
 func (p *simSeat) tip() *Decided {
@@ -374,14 +406,12 @@ func (p *simSeat) stop() {
 	}
 }
 
-// crash restarts the dealer at once, after the loss of its power or of its log. A dealer that
-// loses both as it locks has no copy of its block, and counts as faulty until the height ends.
+// crash cuts the power and restarts the dealer at once.
 func (p *simSeat) crash(loseLog bool) {
 	p.stop()
+	p.mem = p.mem.Crash()
 	if loseLog {
 		check(p.t, os.RemoveAll(p.folder()))
-	} else {
-		p.mem = p.mem.Crash()
 	}
 	p.crashes++
 	p.start()
@@ -462,7 +492,11 @@ func (p *simSeat) store(d Decided) {
 	}
 }
 
-func (*simSeat) HasWork() bool { return true }
+func (p *simSeat) HasWork() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.OneBusy || p.began == 0 || p.seat == p.laggard
+}
 
 func (p *simSeat) Up(seat int) bool {
 	p.mu.Lock()

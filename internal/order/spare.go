@@ -14,6 +14,7 @@ import (
 // A spare is a copy of the block that a dealer is locked on, with the polka that locked it.
 // Locked dealers vote for no other block, and the rest vote for an old block only if they
 // see its polka. So the height could never be decided if damage took these from every log.
+// The spare is durable before the lock is, so a dealer always has two copies of what it is locked on.
 type spare struct {
 	polka votes
 	content
@@ -33,62 +34,78 @@ func (h *height) spare(round int, id seal.BlockID) *spare {
 	return &spare{*polka.all(), content{block.Header, block.Body}}
 }
 
-// A spareFile holds the length of the last spare, that spare, and then whatever is left of
-// longer ones. It needs no checksum, because the block's ID and the polka's signatures are checked.
-type spareFile struct {
+// spareFiles are two files that take turns to hold a spare, so that a write which is torn
+// cannot harm the spare of the lock in the signing record. Each holds the length of a spare,
+// that spare, and then whatever is left of longer ones. They need no checksum, because the
+// block's ID and the polka's signatures are checked.
+type spareFiles struct {
 	files
-	file   disk.File // nil until the first write
+	open   [2]disk.File // each nil until its first write
+	free   int          // the one that the lock does not need
 	buffer []byte
 }
 
-func (f *spareFile) encode(s *spare) []byte {
+// write makes s durable in the free file.
+func (f *spareFiles) write(s *spare) error {
+	if f.open[f.free] == nil {
+		file, err := f.fs.Create(f.locked(f.free), disk.Category)
+		if err != nil {
+			return err
+		}
+		f.open[f.free] = file
+		if err := disk.SyncDir(f.fs, f.dir); err != nil {
+			return err
+		}
+	}
 	f.buffer = wire.Append(append(f.buffer[:0], 0, 0, 0, 0), s)
 	binary.BigEndian.PutUint32(f.buffer, uint32(len(f.buffer)-4))
-	return f.buffer
-}
-
-// write puts s over the last spare, and waits for no sync.
-func (f *spareFile) write(s *spare) (err error) {
-	if f.file == nil {
-		f.file, err = f.fs.Create(f.locked(), disk.Category)
+	if _, err := f.open[f.free].WriteAt(f.buffer, 0); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = f.file.WriteAt(f.encode(s), 0)
-	}
-	return err
+	return f.open[f.free].SyncData()
 }
 
-// replace writes s durably.
-func (f *spareFile) replace(s *spare) error {
-	f.close()
-	return disk.ReplaceRaw(f.fs, f.locked(), f.encode(s))
-}
+// keep protects the spare that was last written, because it is now the lock's.
+func (f *spareFiles) keep() { f.free = 1 - f.free }
 
-// close has no error to report, since nothing that write wrote is counted on.
-func (f *spareFile) close() {
-	if f.file != nil {
-		_ = f.file.Close()
-		f.file = nil
+// close has no error to report, since every write has been synced.
+func (f *spareFiles) close() {
+	for _, file := range f.open {
+		if file != nil {
+			_ = file.Close()
+		}
 	}
 }
 
-// read returns the spare's block and its unchecked polka, or nil if it is not the block of this lock.
-func (f *spareFile) read(rules *machine.Rules, lock mark) (*machine.Block, *votes) {
-	file, err := f.fs.Open(f.locked())
+// find returns the block of a lock with each unchecked copy of its polka, and protects a file
+// that holds them. It returns nil if neither file does.
+func (f *spareFiles) find(rules *machine.Rules, lock mark) (block *machine.Block, polkas []*votes) {
+	for i := range f.open {
+		s := f.read(i)
+		if s == nil || s.polka.round != lock.round {
+			continue
+		}
+		if b := rules.Block(lock.height, s.header, s.body); b.ID == lock.block {
+			block, polkas, f.free = b, append(polkas, &s.polka), 1-i
+		}
+	}
+	return block, polkas
+}
+
+// read returns the spare in one of the files, or nil if that is missing or damaged.
+func (f *spareFiles) read(i int) *spare {
+	file, err := f.fs.Open(f.locked(i))
 	if err != nil {
-		return nil, nil
+		return nil
 	}
 	data, err := io.ReadAll(file)
 	if errors.Join(err, file.Close()) != nil || len(data) < 4 {
-		return nil, nil
+		return nil
 	}
 	length, data := uint64(binary.BigEndian.Uint32(data)), data[4:]
 	var s spare
 	if length > uint64(len(data)) || wire.Unmarshal(data[:length], &s) != nil {
-		return nil, nil
+		return nil
 	}
-	if b := rules.Block(lock.height, s.header, s.body); b.ID == lock.block {
-		return b, &s.polka
-	}
-	return nil, nil
+	return &s
 }
