@@ -221,3 +221,6 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A gateway's forged column roots cost the nodes 100 times its own traffic, without end | review | aa192cd | `TestAGatewayThatForgesRootsIsRefusedByAll` |
 | A liar's reply with attachments and no block counted as full, and would have divided by zero (brought in by aa192cd) | reading | 5618a50 | `TestAPaddedReplyIsNotFull` |
 | The lab's checker could read three logs that all lacked the last blocks, and report saved trades as missing | standbys' steps | aa192cd | `TestFaults` |
+| A dealer that lost power and its log just after it locked could halt ordering for good, beside f liars | ordering's simulator | [liveness](liveness.md#attacked-independently) | `TestLocksHoldThroughCrashesBesideLiars` |
+| By having old blocks decided, liars made the timeouts climb anew at each height | an independent attack | [liveness](liveness.md#attacked-independently) | `TestOldBlocksDoNotHoldTheTimeoutsDown` |
+| A test of a damaged signing record waited in vain if one sync took over 220 ms | a run on an overloaded disk | [liveness](liveness.md#attacked-independently) | `TestRotOneBitAndADealerSignsTwice` |

@@ -55,8 +55,8 @@ We wanted no setting at all.
   The fastest dealers left each round before the slowest had precommitted, seals came up to 12 rounds late, and the level rose only after half a lap. In the simulator, stretching both (c0492e1)
   cut the lost rounds from 12 to 4 with votes of up to 150 ms, and from 5 to 1 with 60 ms. The longest wait went from 4.4 to 3.7 s and from 1.6 to 1.9 s, and with 300 ms from 7.7 to 10.1 s.
 - **We thought that two copies of a locked block were enough.** The simulator halted in 19 of 200 seeds when it cut a dealer's power as it locked, and also removed its log. One part was a bug:
-  a lost copy was never written again, so two single faults in a row did the same (6c70d38). The other is now a stated limit, since the cure is one more sync on every block,
-  and the simulator does one harm at a time. It then halted in none of the 200.
+  a lost copy was never written again, so two single faults in a row did the same (6c70d38). The other we first called a limit, since the cure is one more sync on every block,
+  and we made the simulator do one harm at a time. That was wrong, and is [undone](#attacked-independently).
 - **The test of growing timeouts did not need them to grow at 64 seats,** because the stretch covered its slow dealer. That dealer is now 1.8 s slow, not 1 s.
 
 ## On real processes
@@ -68,7 +68,7 @@ We wanted no setting at all.
 | Old rules (bd432d4) | 1,657 ms | 6,942 ms | 62 | 26,995 |
 | New rules | 174 ms | 2,150 ms | 270 | 8,638 |
 
-Both missed the workload's 2 s, and we did not find the cause of the new rules' one gap of 2 s. A second run of them, with another draw and a log of each round, had a p99 of 514 ms.
+Both missed the workload's 2 s, and we did not find the cause of the new rules' one gap of 2 s ([a likely one](#attacked-independently) was found later). A second run of them, with another draw and a log of each round, had a p99 of 514 ms.
 With 64 dealers on that machine, before the wait for votes stretched, the workload failed outright: a median of 10.7 s, and 4% of trades unanswered.
 After that change, at a load average of 105 to 165, it passed in its one run: a median of 406 ms, a worst window's p99 of 1,495 ms, and every trade saved. The load differed too, so the change may not be the only cause.
 
@@ -98,3 +98,43 @@ starting an instance 7%, syncs 8%, and the collector 9%. No signature is checked
 **Not built: sending round 0's votes through the proposer.** Links over TLS cost as much as all the rest, and an independent review measured a gain of 0.21 core-seconds a block.
 But it adds two hops, 40 ms across three sites, and there is no setting to turn it off there. It also takes away the direct votes from which a dealer learns who is silent, who holds a block,
 and who voted twice. When CPU is short there are 2.5 blocks a second, so it would free half a core to one core of 32. It is the next thing to try if that matters.
+
+## Attacked independently
+
+Someone who had not written this part read it against CometBFT's source, and added liars and faults to the simulator. Figures are simulated time.
+
+**Broke, and cured:**
+
+| Attack | Before | Cure | After |
+|---|---|---|---|
+| A dealer loses power as it locks, and its log is lost too. The test had been narrowed to one of these harms a crash. | With both again, 13 of 200 seeds halted for good. Damage is likeliest at a loss of power, and the dealer is back and honest, so it is not one of the f. | The spare copy is synced before the signing record takes the lock. Two files take turns, so a torn write cannot harm the last lock's copy. It costs a fifth sync a block in the engine, before the precommit. | 0 of 200. `TestLocksHoldThroughCrashesBesideLiars` also tears the disk after every write and sync, and requires a spare for the lock that is left. |
+| `anchor`: beside one slow dealer, liars get a block locked early in each height. When the timeouts have grown enough, that old block is decided, and its header takes the level back down. | The climb was repeated for each faulty turn, so the stall grew with n²: 68 s at 16 seats and 171 s at 31, where other liars cost 17 and 29 s. | A dealer keeps its own count of missed turns while turns are being repeated. | 16 and 28 s, and 62 s at 64 seats. `TestOldBlocksDoNotHoldTheTimeoutsDown`. |
+
+Merely carrying the last height's level forward was considered, and not built: liars would end each height just before the next rise. Against the count that was built, they can still choose
+where to end each height. By a rough estimate that gains them a factor of three, and no simulated liar does it.
+
+**Broke, and now stated as limits:**
+
+- **Liars can cancel the stretch** with one quick block in six rounds (`quick`). A dealer that is 400 ms slow then costs 13 s at 64 seats, and not the 3 s of the table above.
+- **One honest dealer's outage beside liars raises the level,** and they use up the longer timeouts while it falls. After 30 s of it, at 16 seats, the level was 4 and a batch waited 7.2 s.
+  They cannot keep it up (`TestLiarsCannotKeepTheTimeoutsUp`).
+- **A proposer without work has half of P,** because it is woken only by a Status. The argument had left that out. With work at one dealer alone, a row of three `late` liars held a batch for 2.4 s.
+  With 80 ms to compose and to check as well, 1 to 6 honest turns were lost in 20 s and batches waited up to 4 s, but the level did not rise.
+
+**The gap of 2,150 ms** cannot be traced, since that run kept no log of rounds. The simulator gives such gaps with no defect, though. With its 16 seats and 5 lockers, over 40 s and four seeds each:
+
+| Votes take up to | Work takes up to | Longest wait | Honest turns lost |
+|---|---|---|---|
+| 35 ms | 50 ms | 1.1 to 1.5 s | 5 to 9 |
+| 85 ms | 100 ms | 2.2 to 3.2 s | 3 to 6 |
+
+Five lockers make every honest vote necessary, so a machine with five times more work than cores is outside the bounds from which the 2 s follow.
+
+    go test ./internal/order -run Scenario -v -scenario '[{"Seats":16,"Seed":1,"Attack":"locker","NoiseMs":80,"Heavy":20,"Jitter":true,"Seconds":40}]'
+
+**Held.** No run had a fork, a double vote or a vote against a lock. These were checked by reading only: records of an earlier height in the reused log are dropped by their height, wherever they lie;
+a stale spare cannot match the lock's ID, which covers the height; a height keeps one early proposal a seat, 42 MB from 21 liars, and a relayed block only if it has a quorum;
+and a lying gateway can delay a dealer's `HasWork` by at most 0.5 s, which the first Status ends.
+
+**A flaky test.** `TestRotOneBitAndADealerSignsTwice` needs a lone dealer to prevote for its own block. When a sync took over 220 ms it prevoted for none, and the test waited in vain.
+It now makes clusters until it has that starting point, and checks all that it did before.

@@ -54,18 +54,29 @@ func (d *dealer) rotLog() {
 	}
 }
 
+// prevotingAlone returns the one running dealer of a new cluster, once it has prevoted for its own block.
+// On a slow disk its wait for that block may end first. It then never leaves the round, and another cluster is made.
+func prevotingAlone(t *testing.T) (d *dealer) {
+	eventually(t, "a dealer has prevoted for its own block", func() bool {
+		c := newCluster(t, 4)
+		c.turns = []int{0, 1, 2, 3}
+		d = c.dealers[0]
+		d.start()
+		s := d.engine.Load().signer
+		eventually(t, "it has prevoted", func() bool { return s.remembered().votes[0].height == firstHeight })
+		return !s.remembered().votes[0].block.IsZero()
+	})
+	return d
+}
+
 // The dealer proposes and prevotes alone. If it forgot that, it would draft another block.
 func TestRotOneBitAndADealerSignsTwice(t *testing.T) {
 	t.Parallel()
 	for name, harm := range recordHarms {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 4)
-			c.turns = []int{0, 1, 2, 3}
-			d := c.dealers[0]
-			d.start()
-			s := d.engine.Load().signer
-			eventually(t, "it has prevoted", func() bool { return !s.remembered().votes[0].block.IsZero() })
+			d := prevotingAlone(t)
+			c, s := d.c, d.engine.Load().signer
 			d.loseLogs()
 			harm(d, s.slot)
 

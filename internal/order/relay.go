@@ -5,9 +5,10 @@ package order
 // locks, and the rest need only to leave a round or a height together, which it can tell them.
 
 import (
+	"time"
+
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/seal"
-	"time"
 )
 
 // towards returns where a relay goes: to a proposer, or from the proposer to everyone.

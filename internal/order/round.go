@@ -53,10 +53,14 @@ type round struct {
 
 // enter follows the machine into a round.
 func (d *driver) enter(number int, now time.Time) {
-	if last := d.round; last != nil && !last.spent && now.Sub(last.due) >= last.timeouts.proposal {
-		d.pacer.observe(now.Sub(last.due))
+	if last := d.round; last != nil && !last.spent {
+		d.pacer.witness(last.turn, turn.Turn.AfterMiss, d.size)
+		if now.Sub(last.due) >= last.timeouts.proposal {
+			d.pacer.observe(now.Sub(last.due))
+		}
 	}
 	t := d.h.turn(number)
+	d.pacer.begin(number, t)
 	r := &round{number: number, proposer: d.h.proposer(number), turn: t, timeouts: d.pacer.timeouts(t), due: later(now, d.pacer.dueAt)}
 	// A block that is decided late sends the count of turns back to its own. Faulty seats could
 	// hold a seal back to have their later turns twice, so no turn is waited for in full again.
@@ -91,6 +95,7 @@ func (d *driver) finish(decided *Decided, now time.Time, out *effects) {
 		if d.mayShorten(r) && !r.spent {
 			d.pacer.reached, d.pacer.waited = r.turn.Number, r.waitedBefore+max(0, now.Sub(r.due))
 		}
+		d.pacer.witness(d.cfg.App.Turn(decided.Header), turn.Turn.AfterBlock, d.size)
 		d.announce(r, decided, now, out)
 		// A dealer that missed the proposal is late, and the others have had their pause.
 		var proposed time.Time

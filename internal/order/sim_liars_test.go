@@ -51,7 +51,6 @@ var tricks = []attack{idler, locker, late, burn, hide, rehide, commit, last, dar
 type plot struct {
 	at       position
 	proposer int
-	level    uint8
 	trick    attack       // or "" in a turn that is not theirs
 	id       seal.BlockID // of their good block
 	offers   map[blockKind][]byte
@@ -81,7 +80,7 @@ func (s *sim) plot(v view) *plot {
 	if p := s.plots[at]; p != nil {
 		return p
 	}
-	p := &plot{at: at, proposer: h.proposer(round), level: v.round.turn.Level, offers: make(map[blockKind][]byte), signed: make(map[mark][]packet)}
+	p := &plot{at: at, proposer: h.proposer(round), offers: make(map[blockKind][]byte), signed: make(map[mark][]packet)}
 	s.plots[at] = p
 	var queue []int // the honest dealers, by their next turns
 	for r := range s.Seats {
@@ -153,13 +152,14 @@ type view struct {
 	engine *Engine
 	h      *height // nil if the engine is in no round
 	round  round
+	level  uint8
 }
 
 func viewOf(e *Engine) view {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if d := e.driver; d != nil && d.h == e.current && d.round != nil {
-		return view{e, d.h, *d.round}
+		return view{e, d.h, *d.round, e.pacer.level(d.round.turn)}
 	}
 	return view{engine: e}
 }
@@ -174,6 +174,7 @@ func (s *sim) lie() {
 		if v.h == nil {
 			continue
 		}
+		s.level, s.highestLevel = v.level, max(s.highestLevel, v.level)
 		t := target{s, s.plot(v), v, seat, views}
 		if s.Attack != mute {
 			t.showHoardedSeal()

@@ -98,6 +98,27 @@ func TestTimeoutsGrowAcrossHeights(t *testing.T) {
 	}
 }
 
+// Each height ends with a block of one of its first turns, so the headers count few of the turns
+// that were missed. The timeouts must grow as fast as ever: two rises take a lap of missed turns.
+func TestOldBlocksDoNotHoldTheTimeoutsDown(t *testing.T) {
+	t.Parallel()
+	seats := sized(13, 64)
+	got := simulate(t, scenario{Seats: seats, Seed: *firstSeed, Attack: anchor, Row: 1, SlowMs: 1800, Seconds: 1})
+	if got.Stalled || got.Lost > seats {
+		t.Errorf("%d honest proposers lost their round; stalled: %v", got.Lost, got.Stalled)
+	}
+}
+
+// While one honest dealer is cut off, the liars can fail every round and so raise the timeouts.
+// They cannot keep them up once it is back.
+func TestLiarsCannotKeepTheTimeoutsUp(t *testing.T) {
+	t.Parallel()
+	got := simulate(t, scenario{Seats: sized(4, 16), Seed: *firstSeed, Attack: late, Row: 1, Outage: sized(2, 30), Seconds: sized(8, 150)})
+	if got.Stalled || got.Level == 0 || got.LastLevel > 0 {
+		t.Errorf("the level rose to %d and ended at %d; stalled: %v", got.Level, got.LastLevel, got.Stalled)
+	}
+}
+
 // Messages are lost and delayed, and dealers lose power and their logs, most often just after
 // they lock. No dealer may vote against its lock, and ordering must resume afterwards.
 func TestLocksHoldThroughCrashesBesideLiars(t *testing.T) {

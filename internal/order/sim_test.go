@@ -67,13 +67,14 @@ type scenario struct {
 
 // An outcome is what a run measured once any chaos had ended.
 type outcome struct {
-	Longest time.Duration // that a batch waited until f+1 honest dealers had its block
-	Stalled bool          // some batch was never ordered
-	Lost    int           // rounds of honest proposers that the height went on past
-	Level   uint8         // the highest of any round
-	Blocks  int
-	Crashes int
-	KBps    int // sent by one honest dealer
+	Longest   time.Duration // that a batch waited until f+1 honest dealers had its block
+	Stalled   bool          // some batch was never ordered
+	Lost      int           // rounds of honest proposers that the height went on past
+	Level     uint8         // the highest of any round
+	LastLevel uint8
+	Blocks    int
+	Crashes   int
+	KBps      int // sent by one honest dealer
 }
 
 // A stamp is the header of a simulated block.
@@ -129,6 +130,8 @@ type sim struct {
 	plots    map[position]*plot
 	sent     int
 	crashes  int
+
+	level, highestLevel uint8
 
 	mu      sync.Mutex
 	began   time.Duration // when the faults did, or 0
@@ -334,7 +337,7 @@ func (s *sim) orderedUntil() time.Duration {
 func (s *sim) report(firstBlock int, from, to time.Duration) outcome {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	got := outcome{Crashes: s.crashes, KBps: s.sent / s.honest.Len() / int(1+(s.now()-s.began).Milliseconds())}
+	got := outcome{Level: s.highestLevel, LastLevel: s.level, Crashes: s.crashes, KBps: s.sent / s.honest.Len() / int(1+(s.now()-s.began).Milliseconds())}
 	oldest := from // of the batches that are still waiting
 	for i := firstBlock; i < len(s.blocks) && len(s.commits[i]) >= s.size.Threshold() && oldest < to; i++ {
 		b := stampOf(s.blocks[i].Header)
@@ -347,7 +350,6 @@ func (s *sim) report(firstBlock int, from, to time.Duration) outcome {
 		got.Longest, got.Stalled = max(got.Longest, s.now()-oldest), true
 	}
 	for at, p := range s.plots {
-		got.Level = max(got.Level, p.level)
 		wentOn := s.plots[position{at.height, at.round + 1, 0}] != nil
 		if wentOn && s.honest.Has(p.proposer) && int(at.height) > firstBlock && (int(at.height) > len(s.blocks) || at.round < s.blocks[at.height-1].Seal.Round) {
 			got.Lost++

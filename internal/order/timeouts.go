@@ -27,7 +27,7 @@ const (
 	recentRounds = 6
 	// slowMargin is how many times the fastest of those rounds it then waits for a proposal.
 	slowMargin = 3
-	// maxStretch bounds that. From level 2 on, every dealer therefore has the same timeouts.
+	// maxStretch bounds that. From level 2 on, the level alone therefore sets the timeouts.
 	maxStretch = 4
 
 	// silentAfter is the number of rounds without a vote that make a seat silent.
@@ -62,6 +62,12 @@ type pacer struct {
 	reached uint64
 	waited  time.Duration
 
+	// witnessed counts the missed turns as the headers do, but does not go back when an old block is
+	// decided. Otherwise faulty seats could have the same turns missed again and again, and the
+	// timeouts would grow only by the few that each header adds. furthest is the latest turn begun.
+	witnessed turn.Turn
+	furthest  uint64
+
 	// recent holds the lengths of the last rounds that decided or ran out of time, oldest first.
 	recent [recentRounds]time.Duration
 
@@ -78,8 +84,25 @@ type pacer struct {
 func (p *pacer) timeouts(t turn.Turn) timeouts {
 	const proposal, votes = 2*delayBound + 2*workBound, 2 * delayBound
 	stretch := min(slowMargin*slices.Min(p.recent[:]).Seconds()/proposal.Seconds(), maxStretch)
-	factor := max(stretch, float64(int(1)<<min(t.Level, turn.MaxLevel)))
+	factor := max(stretch, float64(int(1)<<min(p.level(t), turn.MaxLevel)))
 	return timeouts{time.Duration(factor * float64(proposal)), time.Duration(factor * float64(votes))}
+}
+
+// level returns how many times a turn's timeouts are doubled.
+func (p *pacer) level(t turn.Turn) uint8 { return max(t.Level, p.witnessed.Level) }
+
+// begin notes that a round has begun. Unless a height begins by repeating turns, its header's count stands.
+func (p *pacer) begin(round int, t turn.Turn) {
+	if round == 0 && t.Number >= p.furthest {
+		p.witnessed = t
+	}
+	p.furthest = max(p.furthest, t.Number)
+}
+
+// witness counts the end of a turn, which is [turn.Turn.AfterBlock] or [turn.Turn.AfterMiss].
+func (p *pacer) witness(t turn.Turn, end func(turn.Turn, quorum.Size) turn.Turn, n quorum.Size) {
+	p.witnessed.Number = t.Number
+	p.witnessed = end(p.witnessed, n)
 }
 
 func (p *pacer) observe(length time.Duration) {

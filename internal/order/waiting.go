@@ -28,7 +28,7 @@ type Wait struct {
 	Proposer int
 	// From holds the seats whose proposal or vote is missing, or that have the missing block.
 	From quorum.Seats
-	// Level is how often the round's timeouts have been doubled, by rule of the committee.
+	// Level is how often the round's timeouts have been doubled, because turns were missed.
 	Level int
 	// Timeout is this dealer's wait for the round's proposal.
 	Timeout time.Duration
@@ -40,7 +40,7 @@ func (e *Engine) Waiting() Wait {
 	defer e.mu.Unlock()
 	h, d := e.current, e.driver
 	t := h.turn(h.round)
-	w := Wait{Height: h.number, Round: h.round, Proposer: h.proposer(h.round), Level: int(t.Level), Timeout: e.pacer.timeouts(t).proposal}
+	w := Wait{Height: h.number, Round: h.round, Proposer: h.proposer(h.round), Level: int(e.pacer.level(t)), Timeout: e.pacer.timeouts(t).proposal}
 	unheard := func(kind seal.Kind) quorum.Seats {
 		t := h.tally(kind, h.round)
 		return e.size.All() &^ (t.seats | t.waiting)

@@ -33,6 +33,10 @@ var orderingFlaws = []flaw{
 	{"missed turns are forgotten at each height", []edit{
 		{"internal/order/order.go", "h.firstTurn = e.cfg.App.Turn(e.tip.Header).AfterBlock(e.size)", "h.firstTurn.Number = e.cfg.App.Turn(e.tip.Header).Number + 1"},
 	}, "order.TestTimeoutsGrowAcrossHeights"},
+	{"turns that are missed again are not counted", []edit{{"internal/order/timeouts.go", "max(t.Level, p.witnessed.Level)", "t.Level"}}, "order.TestOldBlocksDoNotHoldTheTimeoutsDown"},
+	{"the timeouts never shrink", []edit{{"internal/turn/turn.go", "max(t.Level, 1)-1, 0", "t.Level, 0"}}, "order.TestLiarsCannotKeepTheTimeoutsUp"},
+	{"a spare copy is not synced", []edit{{"internal/order/spare.go", "f.open[f.free].SyncData()", "nil"}}, "order.TestLocksHoldThroughCrashesBesideLiars"},
+	{"a lock's spare copy is written over", []edit{{"internal/order/spare.go", "{ f.free = 1 - f.free }", "{}"}}, "order.TestLocksHoldThroughCrashesBesideLiars"},
 	{"a header may hold any turn", []edit{{driverGo, "d.cfg.App.Turn(block.Header) == r.turn", "true"}}, "order.TestTimeoutsGrowAcrossHeights"},
 }
 
