@@ -50,6 +50,30 @@ The decision to propose lies in `HasWork`, so the engine knows nothing of beats,
 With 7122334, 600 nodes and 40,000 real clients at 20,000 a second, the beat went to 400 ms on machines that were 25 to 60% busy and stayed there: p50 601 ms and worst p99 1,364, against 254 and 654 for 55a26c1 with shared clients.
 One machine could not show this, since CPU was truly short there, and the test's model had no time that grows with the batch.
 
+### The rule that replaced it
+
+Our first cure counted only a delay of over one and a half beats as a queue. That frees the beat on many machines, but on one it leaves the beat short until a long queue has formed.
+No rule on delay alone separates the two cases: a batch took about 0.8 of a 400 ms beat on the full machine, and about 1.0 on VMs that were half idle.
+So the gateway also looks at its own machine, and uses the first rule's limits while that is over two thirds busy.
+
+The whole of `peak` on the EPYC, one run each, with the rule switched by the environment in a scratch build:
+
+| Rule | At 4,400 a second: p50, worst p99, CPU a trade, blocks | At 5,000 |
+|---|---|---|
+| The first (7122334) | 564 ms, 1,544 ms, 5.50 ms, 218 | 681 ms, 3,918 ms, 5.39 ms, 216 |
+| Long delays only ("Stretch the beat only for a delay…") | 447 ms, 2,638 ms, 6.35 ms, 469 | 585 ms, 4,530 ms, 5.67 ms, 334 |
+| **Either, by how busy the machine is** | 538 ms, 1,098 ms, 5.66 ms, 225 | 634 ms, 1,478 ms, 5.43 ms, 230 |
+
+The first and the last act alike on a full machine, so the gap between them is mostly noise from the host. All six missed 1 s.
+Dealers that are short of CPU on machines of their own get only the slower rule. Having them report it in their acks would be better, and is not built.
+Liars cannot use the new signal, short of loading the gateway's machine.
+
+The same runs on VMs showed a second fault. A block waited three quarters of a beat after the last, *and then* half a beat for batches on their way. At a high rate some batch always is,
+so there were eight blocks for ten beats. The two waits now run side by side.
+
+We also profiled a dealer's opening of a batch, to see whether the review's fixed-length hashes were worth a new format. Three quarters of its 12 µs a share is curve arithmetic,
+and hashes are under a tenth, so we left the format alone.
+
 ## The reserve, lists and timers
 
 These runs are 22 s long and overloaded, which flatters nothing but hides latency. Compare only within a row.
