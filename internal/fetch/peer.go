@@ -32,6 +32,7 @@ type peer struct {
 	quickest time.Duration
 	rebased  int       // see window
 	served   time.Time // when it last answered in time
+	slow     time.Time // when it last took slowAnswer or longer
 	used     time.Time
 }
 

@@ -24,6 +24,7 @@ type Scheduler struct {
 	random   *rand.Rand
 	dealers  *committee.Committee
 	window   window
+	bypass   bypass
 	peers    map[sign.PublicKey]*peer
 	searches []*Search  // by priority and height
 	timely   []*Request // open and not yet late: these fill the window
@@ -147,6 +148,7 @@ func (s *Scheduler) Step(now time.Time) (out Output) {
 		}
 	}
 	s.searches = slices.DeleteFunc(s.searches, func(search *Search) bool { return search.over })
+	s.bypass.step(now, slices.ContainsFunc(s.searches, (*Search).waits))
 	for _, r := range s.timely {
 		if due := s.deadline(r); r.arrived.IsZero() && (out.Next.IsZero() || due.Before(out.Next)) {
 			out.Next = due
@@ -219,7 +221,7 @@ func (s *Scheduler) choose(now time.Time, search *Search) *peer {
 	// A preferred peer that was passed over is asked as soon as it recovers, which may spare a rebuild.
 	waiting := search.copying > 0
 	for _, p := range search.preferred {
-		if !search.asked[p] && p.preferable(now) {
+		if !search.asked[p] && s.prefers(now, search, p) {
 			if p.hasRoom(now, search.class(), s.window.bytes) {
 				return p
 			}
@@ -325,7 +327,7 @@ func (s *Scheduler) start(now time.Time, search *Search, p *peer) *Request {
 	p.held[class], p.used = load{p.held[class].requests + 1, p.held[class].bytes + r.charge}, now
 	search.open++
 	search.timely++
-	r.preferred = slices.Contains(search.preferred, p) && p.preferable(now)
+	r.preferred = slices.Contains(search.preferred, p) && s.prefers(now, search, p)
 	if r.preferred {
 		search.copying++
 		search.copy = r
@@ -377,6 +379,7 @@ func (s *Scheduler) Done(now time.Time, r *Request, outcome Outcome) (ended bool
 func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 	p, w, answered := r.peer, &s.window, !r.arrived.IsZero()
 	took := cmp.Or(r.arrived, now).Sub(r.began)
+	s.bypass.note(now, r, outcome, took)
 	full := outcome == Part || outcome == Whole
 	if answered && (full || outcome == Last && r.Search.Wait == 0) {
 		if s.isDealer(p.Key) {

@@ -11,6 +11,7 @@
 //   - A priority decides which want gets the next room, and never how much room there is.
 //   - A late request leaves the window, and another peer is asked in its place. It is not
 //     cancelled, because its bytes would cross the link anyway and may still be of use.
+//   - A preferred peer is waited for only while that gains more than doing without it (bypass.go).
 //   - A search asks each source once, draws the next at random, and has no deadline. So liars
 //     can neither place themselves first nor make it start again.
 //
