@@ -28,23 +28,26 @@ type queryList struct {
 	err     error
 }
 
-// read returns a dealer's encoded answer. A query about a recent block goes in a list. Any other
+// listable reports whether a query goes in a list. Only those about recent blocks do. Any other
 // could make the dealer wait for its disk or for a block, and so hold up the rest of the list.
-func (e *epoch) read(ctx context.Context, from remote.Node, q *read.Query, encoded []byte) ([]byte, error) {
-	if q.Listable() && q.Epoch == e.scope.Epoch && e.g.recent.has(q.Height) {
-		seat, _ := e.committee.SeatOf(from.Addr.Key)
-		list, index := e.enlist(e.dealers[seat], q)
-		select {
-		case <-list.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if list.err != nil {
-			return nil, list.err
-		}
-		if answer := list.answers[index]; answer != nil {
-			return wire.Marshal(answer), nil
-		}
+func (e *epoch) listable(q *read.Query) bool {
+	return q.Listable() && q.Epoch == e.scope.Epoch && e.g.recent.has(q.Height)
+}
+
+// readListed returns a dealer's encoded answer. A query that the dealer leaves out is put again by itself.
+func (e *epoch) readListed(ctx context.Context, from remote.Node, q *read.Query, encoded []byte) ([]byte, error) {
+	seat, _ := e.committee.SeatOf(from.Addr.Key)
+	list, index := e.enlist(e.dealers[seat], q)
+	select {
+	case <-list.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if list.err != nil {
+		return nil, list.err
+	}
+	if answer := list.answers[index]; answer != nil {
+		return wire.Marshal(answer), nil
 	}
 	return from.Read(ctx, encoded)
 }

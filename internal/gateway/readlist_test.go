@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"context"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/quorum"
@@ -46,4 +49,22 @@ func TestListedReadsGetTheirOwnAnswers(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+// A list is sent whether or not its readers still wait. If a read gave up its place when its caller
+// left, one member could send and cancel reads without end, and the dealers would work on them all.
+func TestAListedReadKeepsItsPlaceWhenItsCallerLeaves(t *testing.T) {
+	r := newRig(t, 4)
+	r.trade(0)
+	g, q := r.gateway.Load(), read.Query{Epoch: 1, Height: 1, Trades: []int{0}, Secret: read.KeyShares, Text: read.Pieces}
+	token := strings.TrimPrefix(r.as(0).Authorization(g.members.audience, time.Now()), "Bearer ")
+	r.must(g.gate(r.ctx, api.Call{Procedure: api.GatewayServiceReadProcedure, Token: token}, func(ctx context.Context) error {
+		left, leave := context.WithCancel(ctx)
+		leave()
+		response, err := g.Read(left, &api.ReadRequest{Query: wire.Marshal(&q), Want: 1})
+		if err == nil && len(response.Answers) == 0 {
+			t.Error("the read ended before any dealer had answered it")
+		}
+		return err
+	}))
 }

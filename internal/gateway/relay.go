@@ -226,6 +226,12 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (_ *api.ReadResp
 	}
 	defer func() { done(err) }()
 
+	// A listed query cannot be taken back. Its read therefore runs on when the caller leaves, and
+	// keeps its place, or a member could give the dealers any amount of work by cancelling.
+	listed := e.listable(&q)
+	if listed {
+		ctx = context.WithoutCancel(ctx)
+	}
 	// The reader may have left few seats to choose from. If one is mute, it had better hear so soon.
 	wait, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -233,7 +239,12 @@ func (g *gateway) Read(ctx context.Context, r *api.ReadRequest) (_ *api.ReadResp
 	busy := busyCount{size: e.scope.Size}
 	left := 0 // ex-dealers that have destroyed their keys: a threshold includes an honest one
 	follow.Ask(wait, follow.Search{Sources: sources, Width: int(r.Want), Hedge: e.hedge(readHedge), Hasty: true},
-		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) { return e.read(ctx, from, &q, r.Query) }),
+		timed(e, func(ctx context.Context, from remote.Node) ([]byte, error) {
+			if listed {
+				return e.readListed(ctx, from, &q, r.Query)
+			}
+			return from.Read(ctx, r.Query)
+		}),
 		func(from remote.Node, answer []byte, err error) (useful, enough bool) {
 			if errors.Is(err, code.StaleEpoch) && asked != e.committee {
 				left++
