@@ -204,10 +204,11 @@ for (const { name, pin, committee, epoch, refusal } of committees.proofs) {
   });
 }
 
-// A check takes a tenth of a second here, so this changes a sample. Every field has 4 bytes or more, and most have 32.
+// A check takes a tenth of a second here, so this changes a sample, and `make test-typescript-every-byte` changes all.
 test("the bytes of a committee and its proof matter", () => {
   const { encoded } = verifier.latest;
-  for (let at = 0; at < encoded!.length; at += 29) {
+  const stride = process.env.SEALED_EVERY_BYTE ? 1 : 29;
+  for (let at = 0; at < encoded!.length; at += stride) {
     const changed = encoded!.with(at, encoded![at] ^ 1);
     assert.throws(() => new Committees(parseGenesis(genesis)).learn(changed), { code: "bad_committee" }, `byte ${at}`);
     assert.throws(() => new Committees(parseGenesis(genesis)).learn(encoded!.subarray(0, at)), { code: "bad_committee" }, `${at} bytes`);

@@ -35,6 +35,10 @@ type Plan struct {
 	// It is by the kind's beginning. The plan of an Outcome has those rules, and no Density.
 	Density map[string]int `json:",omitempty"`
 
+	// Burst makes each trade into so many of 2 KB at once, which their counterparty reads as soon as they are saved.
+	// Only then does a batch have a reserve, are reads put in lists, and is a forged root worth an accusation.
+	Burst int `json:",omitempty"`
+
 	Feeds  []Feed  `json:",omitempty"`
 	Events []Event `json:",omitempty"`
 	Vanish bool    `json:",omitempty"` // once the last committee has signed, all other nodes stop for good
@@ -239,6 +243,7 @@ func (p Plan) Simpler() (plans []Plan) {
 	for i := range p.Feeds {
 		try(func(q *Plan) { q.Feeds = slices.Delete(q.Feeds, i, i+1) })
 	}
+	try(func(q *Plan) { q.Burst = 0 })
 	try(func(q *Plan) { q.LyingStandbys = 0 })
 	try(func(q *Plan) { q.Vanish = false })
 	try(func(q *Plan) { q.Scaled = false })

@@ -24,6 +24,7 @@ import (
 var (
 	seedsFlag = flag.String("seeds", "1-4", "the seeds to try: one, a range such as 1-100, or \"new\" for endless ones from a random start")
 	seatsFlag = flag.String("seats", "4,7,10", "the sizes of committee that a seed draws from")
+	burst     = flag.Int("burst", 0, "make each trade into so many at once; from 16 on, batches have a reserve")
 	timeLimit = flag.Duration("for", 0, "begin no trial after this long")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many trials run at once, each on one core")
 	stopAt    = flag.String("until", "", "stop at the first failure of one of these checks, separated by commas, or of \"any\"")
@@ -78,7 +79,11 @@ func plans(t *testing.T) iter.Seq[search.Plan] {
 		t.Fatalf("-seats %q is not a list of numbers", *seatsFlag)
 	}
 	first, last := seedRange(t)
-	draw := func(seed uint64) search.Plan { return search.NewPlan(seed, seats) }
+	draw := func(seed uint64) search.Plan {
+		p := search.NewPlan(seed, seats)
+		p.Burst = *burst
+		return p
+	}
 	if *planFlag != "" {
 		var p search.Plan
 		if err := json.Unmarshal([]byte(*planFlag), &p); err != nil {

@@ -28,24 +28,53 @@ func (t *trial) member(i int, l *client.Ledger) *client.Member {
 	return l.Member(t.seed.Keys(devnet.MemberName(i)))
 }
 
+// save saves one trade within the limit, or else saves and reads the plan's burst.
 func (t *trial) save(m *client.Member, limit time.Duration) error {
+	if t.plan.Burst == 0 {
+		_, err := t.saveOne(m, limit, 0)
+		return err
+	}
+	var burst errgroup.Group
+	for range t.plan.Burst {
+		burst.Go(func() error {
+			s, err := t.saveOne(m, limit, 1950)
+			if err != nil {
+				return err
+			}
+			return t.read(t.counterparty(), s, limit)
+		})
+	}
+	return burst.Wait()
+}
+
+func (t *trial) saveOne(m *client.Member, limit time.Duration, padding int) (saved, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
-	body := fmt.Appendf(nil, "trade %d: 40 kWh at 0.21", t.drafts.Add(1))
+	body := fmt.Appendf(nil, "trade %d: 40 kWh at 0.21%*s", t.drafts.Add(1), padding, "")
 	receipt, err := m.Submit(ctx, t.seed.Keys(devnet.MemberName(counterparty)).Address(), body)
 	if err != nil {
-		return err
+		return saved{}, err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.saved = append(t.saved, saved{receipt, body})
-	return nil
+	return saved{receipt, body}, nil
+}
+
+// counterparty returns the member that reads bursts. It asks both gateways.
+func (t *trial) counterparty() *client.Member {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.reader == nil {
+		t.reader = t.member(counterparty, t.Client())
+	}
+	return t.reader
 }
 
 func (t *trial) feed(f Feed) {
 	m := t.member(1, t.Client(t.lyingGateway()))
 	t.within(time.Hour, func(*view) bool { return t.stage() >= f.From })
-	for i := 0; i < f.Count && t.stage() < Signed; i++ {
+	for i := 0; i < f.Count && t.stage() < Signed; i += 1 + t.plan.Burst/2 { // bursts are fewer, for CPU's sake
 		go t.save(m, 5*time.Second)
 		time.Sleep(ms(f.EveryMs))
 	}
@@ -87,7 +116,7 @@ func (t *trial) checkTrades() {
 		var reads errgroup.Group
 		reads.SetLimit(8)
 		for _, s := range all {
-			reads.Go(func() error { return t.read(reader, s) })
+			reads.Go(func() error { return t.read(reader, s, Bound) })
 		}
 		return reads.Wait()
 	})
@@ -118,8 +147,8 @@ func (t *trial) settle(all []saved) error {
 	return fmt.Errorf("the stream ended with %d receipts to go", len(unseen))
 }
 
-func (t *trial) read(m *client.Member, s saved) error {
-	ctx, cancel := context.WithTimeout(t.Context(), Bound)
+func (t *trial) read(m *client.Member, s saved, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	trade, err := m.ReadReceipt(ctx, s.receipt)
 	if err != nil {

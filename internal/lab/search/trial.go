@@ -76,6 +76,7 @@ type trial struct {
 
 	mu      sync.Mutex
 	saved   []saved
+	reader  *client.Member // see counterparty
 	outcome Outcome
 }
 
