@@ -9,8 +9,8 @@ import (
 
 // backlogAfter has a ledger make 20 full batches a second for two minutes, and returns how many columns the
 // node then lacks, and how many requests went to other seats. The first three peers are its pool mates.
-// Each of the others answers in 10 ms, or stalls if it is one of 20 more liars.
-func backlogAfter(missed int, mateTakes func(b *bench, r *Request) time.Duration) (lacking, parts int) {
+// Each of the others answers in 10 ms, but 20 more liars take as long as othersTake.
+func backlogAfter(missed int, othersTake time.Duration, mateTakes func(b *bench, r *Request) time.Duration) (lacking, parts int) {
 	const mates, inHand = 3, 21 // as many rebuilds as a node has memory for
 	b := newBench(66, 0)
 	got, made, done := make(map[*Search]int), missed, 0
@@ -23,7 +23,7 @@ func backlogAfter(missed int, mateTakes func(b *bench, r *Request) time.Duration
 		}
 		b.run(50*time.Millisecond, func(r *Request) Outcome {
 			switch from := index(r.From); {
-			case from < mates && b.now.Sub(r.began) < mateTakes(b, r), from >= mates && from < mates+20:
+			case from < mates && b.now.Sub(r.began) < mateTakes(b, r), from >= mates && from < mates+20 && b.now.Sub(r.began) < othersTake:
 				return silence
 			case r.Search.over:
 				return Last
@@ -60,14 +60,16 @@ func TestMatesThatAnswerJustInTimeCannotStarveANode(t *testing.T) {
 			return drips(b, r)
 		},
 	} {
-		if lacking, _ := backlogAfter(1000, takes); lacking > 300 {
-			t.Errorf("%s: the node lacks %d of 3,400 columns", name, lacking)
+		for _, othersTake := range []time.Duration{time.Hour, justInTime} {
+			if lacking, _ := backlogAfter(1000, othersTake, takes); lacking > 300 {
+				t.Errorf("%s, and other liars take %v: the node lacks %d of 3,400 columns", name, othersTake, lacking)
+			}
 		}
 	}
 }
 
 func TestADistantMateIsSeldomBypassed(t *testing.T) {
-	lacking, parts := backlogAfter(5000, func(*bench, *Request) time.Duration { return 100 * time.Millisecond })
+	lacking, parts := backlogAfter(5000, time.Hour, func(*bench, *Request) time.Duration { return 100 * time.Millisecond })
 	if rebuilt := parts / 22; lacking > 20 || rebuilt > 7400/20 {
 		t.Errorf("of 7,400 columns the node lacks %d, and rebuilt %d", lacking, rebuilt)
 	}
