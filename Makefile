@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -57,6 +57,7 @@ test-narrow: build
 test-search:
 	go test -count 1 ./internal/lab/sim
 	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -seeds 1-64 -workers $(call each,2)
+	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -seeds 101-116 -seats 7,10 -burst 20 -workers $(call each,2)
 
 # The same on new seeds, for as long as one likes: make search FOR=8h ARGS='-seats 22 -shrink'
 FOR = 10m
@@ -78,6 +79,11 @@ test-typescript:
 	cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test
 	go vet -tags typescript ./client
 	go test -tags typescript -count 1 -run TypeScript ./client
+
+# test-typescript changes every 29th byte of a committee and its proof. This changes each, in about two minutes.
+test-typescript-every-byte:
+	cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm run build
+	cd clients/typescript && SEALED_EVERY_BYTE=1 node --test --test-name-pattern 'bytes of a committee' dist/test/vectors.test.js
 
 # The lab must catch each of the bugs that this plants in the system.
 test-planted:

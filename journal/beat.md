@@ -108,3 +108,13 @@ At 6,000 a second, by `perf`: dealers' unsealing 35%, controllers' splits 15%, r
 None of this has run at that rate. The store's cache now holds the last 16 blocks, from 6 to 72 MB, and the IDs in memory follow the traffic likewise. 192 batches stay decrypted, not 32.
 Letting a checkpoint queue broke the bound on memory that `TestStartingAndMemoryDoNotGrowWithHistory` holds, so it is done only past 6,500 trades a block. A batch still holds 1,024 trades:
 the rule that half a batch stays behind keeps the last one of a beat between 512 and that. A gateway still remembers only 2¹⁸ trades, which is 2.6 s there, and reads of older ones go singly.
+
+## Attacked independently
+
+- **Cancelled reads broke the gateway's limit.** A query that is put singly is cancelled at the dealer when its caller leaves. A listed one was still sent, while its place at the gateway was freed at once.
+  Such a read now runs to its end. Dropping the query before its list goes would not do, since a member can cancel just after that.
+- **Late liars make every batch call up its reserve,** because the choice of the reserve forgets who was late as soon as they answer. The cost is bounded, and [stated](../docs/spec/batches.md#the-reserve).
+  Remembering who was late would not end it, since liars that are prompt for a while push honest stragglers into the reserve in their place. We did not build that.
+- **The seeded search had never made a batch with a reserve.** With the call-up taken out, 16 seeds passed, and two of them failed once trades came in bursts of 20.
+  With it left in, 228 trials with bursts on 7 and 10 seats checked 68,592 receipts, and broke no promise.
+- By reading only: a list tells a dealer nothing that single queries do not, a bad query spoils no other in its list, and a lying gateway can raise a store's cache only to its ceiling of 72 MB.

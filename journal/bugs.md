@@ -224,3 +224,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A dealer that lost power and its log just after it locked could halt ordering for good, beside f liars | ordering's simulator | [liveness](liveness.md#attacked-independently) | `TestLocksHoldThroughCrashesBesideLiars` |
 | By having old blocks decided, liars made the timeouts climb anew at each height | an independent attack | [liveness](liveness.md#attacked-independently) | `TestOldBlocksDoNotHoldTheTimeoutsDown` |
 | A test of a damaged signing record waited in vain if one sync took over 220 ms | a run on an overloaded disk | [liveness](liveness.md#attacked-independently) | `TestRotOneBitAndADealerSignsTwice` |
+| A pool mate that answered just in time starved its pool of columns | an independent attack | [fetcher](fetcher.md#attacked-independently) | `TestMatesThatAnswerJustInTimeCannotStarveANode` |
+| A member that cancelled its reads gave the dealers work which no limit counted | an independent attack | [beat](beat.md#attacked-independently) | `TestAListedReadKeepsItsPlaceWhenItsCallerLeaves` |

@@ -99,3 +99,28 @@ The review worked out that a gateway which forges 21 roots makes 197 nodes keep 
 | The victim shows its 22 columns to the dealers, who then refuse the gateway | Taken. It costs nothing until somebody forges. |
 
 The ratio is unchanged for the few seconds before the proof spreads. Forgeries under 16 KiB are left alone, since they cost less than the batch itself. The lab's `junk_roots` forges only such batches, so it goes on lying.
+
+## Attacked independently
+
+**What broke: a pool mate that drips.** The specification listed it as a limit, but it could halt the ledger. A mate answers at once when the window is at its smallest, and after 230 ms otherwise. It is never late,
+and its slow answers look like a full link. In the scheduler's test, three such mates gave 13 columns a second of a ledger that made 20, and a backlog of 1,000 grew to 1,839 in two minutes.
+A dealer that lacks columns cannot vote for its committee's first block, and 21 liars are the mates of 21 pools. We showed the starvation, and did not run the halt on whole nodes.
+Our first liar was quick at fixed intervals, and failed: the window opened all the same.
+
+| Cure | Verdict |
+|---|---|
+| Compare the mate's delay with the dealers' | A standby times no other dealer, and an honest mate may be far away. Not built. |
+| Rebuild whenever a vote waits | By then the backlog is a whole round's. Not built. |
+| Rebuild beside the copying | One column in flight fills the smallest window, so there is no room. Not built. |
+| Try both ways, and keep to the one that gains more | Taken (`fetch/bypass.go`). It judges by results, so a liar escapes it only by serving. The backlog is gone in the same test. |
+
+The trials cost an honest slow link something. Over the 1,152 runs of `TestCatchingUpOverAnyLink`, the slowest took 67% of the time allowed, against 57%. The least share of new bytes stayed at 64%.
+
+**What held.** By reading only: liars cannot have an honest gateway refused, because an accusation needs an ordered batch, whose honest signers checked its sender, and t columns that decode against a root.
+What a node remembers of accusations is bounded by the gateways and nodes that the ledger has listed. Every block of a run has its own seal checked. Replies that come early are at most four.
+Seeds only add sources. `catchup`'s tests also pass with drippers that take 9 s, and with tricklers that take 205 ms.
+
+**Left as it is.** A liar that overstates its height may keep a standby asking for ranges of blocks, in place of following in steps, until one range finds nobody. We did not measure that.
+
+**Tests that had become less strict.** `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` passes with the wait for a pool mate taken out. The tests of a dealer that is drawn again, and of a node's rebuild over a slow link, had been deleted.
+`mates_test.go` has all three, and each fails with its bug planted. The old test that f liars cannot raise the waits has no equal: three of the last five dealers can raise the patience, and only its ceiling bounds that.

@@ -115,7 +115,8 @@ func TestARepairOverASlowLinkDoesNotAskEveryNode(t *testing.T) {
 		for range network.called.Range {
 			asked++
 		}
-		if bytes := asked * manifest.ColumnSize(); asked < 4 || bytes > 15*(64<<10) {
+		// A request may start while the smallest window has any room.
+		if bytes := asked * manifest.ColumnSize(); asked < 4 || bytes > 15*(64<<10+manifest.ColumnSize()) {
 			t.Errorf("in 15 s one repair asked %d nodes for %d KB", asked, bytes>>10)
 		}
 	})

@@ -68,3 +68,29 @@ func TestForgedAcksDoNotDismissTheReserve(t *testing.T) {
 		t.Errorf("%d of %d trades were saved, with %d call-ups", len(s.waits), s.trades, s.callUps)
 	}
 }
+
+// The liars answer just after the reserve is called up, so they owe nothing when the next one is chosen.
+func TestLateLiarsCostABatchAtMostFourTrips(t *testing.T) {
+	const trip, batches = 10 * time.Millisecond, 10
+	w := sharetest.New(t, 64)
+	slowest := func(liarsTake time.Duration) (time.Duration, int) {
+		s := newSim(t, w, 1)
+		s.answer = func(seat int) (time.Duration, bool) {
+			if seat < 21 {
+				return liarsTake, true
+			}
+			return trip, true
+		}
+		s.load(200, batches*batch.ShortestBeat)
+		s.run()
+		if len(s.waits) != s.trades {
+			t.Fatalf("%d of %d trades were saved", len(s.waits), s.trades)
+		}
+		return slices.Max(s.waits), s.callUps
+	}
+	usual, _ := slowest(trip)
+	attacked, callUps := slowest(5*trip + reserveSlack)
+	if callUps < batches/2 || attacked > usual+3*trip+reserveSlack {
+		t.Errorf("with %d call-ups the slowest trade took %v, against %v", callUps, attacked, usual)
+	}
+}
