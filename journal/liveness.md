@@ -138,3 +138,6 @@ and a lying gateway can delay a dealer's `HasWork` by at most 0.5 s, which the f
 
 **A flaky test.** `TestRotOneBitAndADealerSignsTwice` needs a lone dealer to prevote for its own block. When a sync took over 220 ms it prevoted for none, and the test waited in vain.
 It now makes clusters until it has that starting point, and checks all that it did before.
+
+**A planted flaw was caught only by luck.** Without the announcement of a late seal, `replay` took 1.85 to 2.01 s in runs of one seed, against a limit of 2 s. `oust` now has a limit of 1.645 s:
+it took 1.61 s in each of 170 runs, and takes 1.67 s without the rule. With the rule, `replay` took 1.61 to 1.91 s in 200 runs.

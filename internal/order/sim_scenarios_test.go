@@ -27,7 +27,7 @@ func sized(small, full int) int {
 func TestNoLiarHoldsABatchForTwoSeconds(t *testing.T) {
 	t.Parallel()
 	// These limits are tighter, each to hold a rule that buys only speed to its gain.
-	limits := map[attack]time.Duration{dead: 200 * ms, mute: 600 * ms, locker: time.Second, dark: 350 * ms, commit: 1750 * ms}
+	limits := map[attack]time.Duration{dead: 200 * ms, mute: 600 * ms, locker: time.Second, dark: 350 * ms, commit: 1750 * ms, oust: 1645 * ms}
 	for _, a := range append([]attack{dead, mute, siege, mix}, tricks...) {
 		t.Run(string(a), func(t *testing.T) {
 			t.Parallel()
