@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/share"
@@ -120,5 +121,46 @@ func TestABirthThatOutlastsCheckpointsIsAnsweredFromMemory(t *testing.T) {
 	}
 	if must(t, x.retire(x.cold())); x.weight() > 0 {
 		t.Fatal("a birth that is over stays in memory")
+	}
+}
+
+// tablesAfter makes checkpoints that each hand over the IDs of a new birth. It returns how
+// many tables the index has once it is at rest, and how many times it has compacted.
+func tablesAfter(t *testing.T, checkpoints, idsEach int) (tables, compactions int64) {
+	s, all := openTiny(t, disktest.NewMem()), make([]share.ID, checkpoints*idsEach)
+	author{make: func(id *share.ID, n int) { born(id, 220_000_000+n/idsEach) }}.fill(newRandom(1), all, 0)
+	checkpoint := func() {
+		must(t, s.ids.retire(s.ids.cold()))
+		for s.index.db.Metrics().Compact.NumInProgress > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for from := 0; from < len(all); from += idsEach {
+		s.ids.add(all[from:from+idsEach], uint64(from+1))
+		checkpoint()
+	}
+	checkpoint()
+	right := 0
+	must(t, s.ids.find(all, func(i int, position uint64) {
+		if position == uint64(i+1) {
+			right++
+		}
+	}))
+	if right != len(all) {
+		t.Errorf("%d of %d IDs are at their positions", right, len(all))
+	}
+	metrics := s.index.db.Metrics()
+	return metrics.Total().TablesCount, metrics.Compact.Count
+}
+
+func TestAQuietLedgerLeavesFewTablesOfIDs(t *testing.T) {
+	if tables, _ := tablesAfter(t, 200, 8); tables > 3 {
+		t.Errorf("200 checkpoints of 8 IDs leave %d tables", tables)
+	}
+}
+
+func TestABusyLedgersTablesOfIDsAreNeverRewritten(t *testing.T) {
+	if _, compactions := tablesAfter(t, 6, leastTableIDs); compactions > 0 {
+		t.Errorf("the index was compacted %d times", compactions)
 	}
 }
