@@ -48,6 +48,9 @@ func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 	newcomer := 99
 	for squatting[d.stranger(from(newcomer))] {
 		newcomer++
+		if newcomer > 120 {
+			t.Fatal("32 addresses hold the accounts of all the others")
+		}
 	}
 	r.must(enter(api.GatewayServiceCommitteeProcedure, outsiders, newcomer))
 	if taken := d.anonymous.Taken(); d.questions.Taken() != 0 || taken > strangerPlaces || taken < strangerPlaces*9/10 {

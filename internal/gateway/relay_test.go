@@ -19,8 +19,9 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-func TestLookup(t *testing.T) {
-	r := newRig(t, 64)
+func TestLookup(t *testing.T) { simulate(t, 64, testLookup) }
+
+func testLookup(t *testing.T, r *rig) {
 	id, position := r.trade(0)
 	r.trade(0)
 	r.handOver()

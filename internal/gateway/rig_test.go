@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
@@ -36,6 +38,8 @@ type rig struct {
 	client   *api.Client
 	address  string                  // of the last gateway started
 	gateway  atomic.Pointer[gateway] // likewise
+	// simulated says that the rig runs in simulated time, and so uses no sockets.
+	simulated bool
 }
 
 const rigMembers = 40
@@ -46,8 +50,10 @@ var overHTTP bool
 func TestMain(m *testing.M) { apitest.BothWays(m, &overHTTP) }
 
 // connect returns a client that takes the way in which is being tested.
-func connect(a api.Audience, address string) *api.Client {
-	c := api.NewClient(a, address)
+func connect(a api.Audience, address string) *api.Client { return connectOver(nil, a, address) }
+
+func connectOver(dial pin.Dialer, a api.Audience, address string) *api.Client {
+	c := api.NewClientOver(dial, a, address)
 	if overHTTP {
 		c.WithoutFrames()
 	}
@@ -61,9 +67,25 @@ func newRig(t *testing.T, n quorum.Size) *rig {
 	return r
 }
 
+// simulate runs a test in simulated time, where no timeout passes because the machine is slow.
+func simulate(t *testing.T, n quorum.Size, test func(*testing.T, *rig)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := buildRig(t, n)
+		r.simulated = true
+		r.writeRoster(1, r.members[:rigMembers], r.authority)
+		r.client = r.startGateway()
+		test(t, r)
+	})
+}
+
 // newIdleRig returns a rig that has no roster and no gateway yet.
 func newIdleRig(t *testing.T, n quorum.Size) *rig {
 	t.Parallel()
+	return buildRig(t, n)
+}
+
+func buildRig(t *testing.T, n quorum.Size) *rig {
 	r := &rig{fakeDealers: newFakeDealers(t, n), t: t, roster: filepath.Join(t.TempDir(), "roster.json")}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
@@ -85,9 +107,53 @@ func (r *rig) writeRoster(number uint64, members []*share.Keys, signer *sign.Pri
 
 func (r *rig) startGateway() *api.Client { return r.startGatewayOn(r.fakeDealers) }
 
-func (r *rig) startGatewayOn(network peer.Network) *api.Client {
+// listen returns a listener for a gateway, and how to reach it. A nil dialer uses sockets.
+func (r *rig) listen() (net.Listener, pin.Dialer) {
+	if r.simulated {
+		p := &pipes{accepted: make(chan net.Conn)}
+		p.open, p.close = context.WithCancel(r.ctx)
+		return p, p.dial
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(err)
+	return listener, nil
+}
+
+// pipes is a listener whose connections are in memory.
+type pipes struct {
+	accepted chan net.Conn
+	open     context.Context
+	close    context.CancelFunc
+}
+
+func (p *pipes) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
+
+func (p *pipes) Close() error {
+	p.close()
+	return nil
+}
+
+func (p *pipes) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.accepted:
+		return conn, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *pipes) dial(context.Context, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	select {
+	case p.accepted <- far:
+		return near, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (r *rig) startGatewayOn(network peer.Network) *api.Client {
+	listener, dial := r.listen()
 	r.address = listener.Addr().String()
 	key := sign.NewKey()
 	var running sync.WaitGroup
@@ -100,7 +166,7 @@ func (r *rig) startGatewayOn(network peer.Network) *api.Client {
 			r.t.Error(err)
 		}
 	})
-	c := connect(api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
+	c := connectOver(dial, api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
 	r.t.Cleanup(func() { running.Wait(); c.Close() })
 	r.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
 	return c
@@ -159,12 +225,18 @@ type outcome func() (uint64, error)
 
 // submit starts a submission through a gateway.
 func (r *rig) submit(c *api.Client, member int, s *share.Split) outcome {
-	wait := sync.OnceValues(func() (uint64, error) {
+	var position uint64
+	var failure error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
 		receipt, err := c.Submit(r.ctx, r.as(member), wire.Marshal(s))
-		return r.position(s.Commitment.ID(), receipt, err)
-	})
-	go wait()
-	return wait
+		position, failure = r.position(s.Commitment.ID(), receipt, err)
+	}()
+	return func() (uint64, error) {
+		<-done
+		return position, failure
+	}
 }
 
 func (r *rig) lookup(c *api.Client, id share.ID) (uint64, error) {
