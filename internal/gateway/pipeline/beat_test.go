@@ -35,15 +35,24 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 	for name, c := range map[string]struct {
 		took []time.Duration // repeated
 		want time.Duration
+		// The gateway's machine is short of CPU.
+		machineBusy bool
 	}{
-		"near dealers":               {[]time.Duration{50 * ms, 70 * ms}, batch.ShortestBeat},
-		"a third of proposers stall": {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, batch.ShortestBeat},
-		"busy dealers":               {[]time.Duration{310 * ms, 330 * ms}, 2 * batch.ShortestBeat},
-		"overworked dealers":         {[]time.Duration{5 * time.Second}, batch.LongestBeat},
+		"near dealers":               {[]time.Duration{50 * ms, 70 * ms}, batch.ShortestBeat, false},
+		"a third of proposers stall": {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, batch.ShortestBeat, false},
+		"busy dealers":               {[]time.Duration{310 * ms, 330 * ms}, 2 * batch.ShortestBeat, false},
+		"overworked dealers":         {[]time.Duration{5 * time.Second}, batch.LongestBeat, false},
+		"just under a queue":         {[]time.Duration{190 * ms, 200 * ms}, batch.ShortestBeat, false},
+		"just a queue":               {[]time.Duration{210 * ms, 220 * ms}, 2 * batch.ShortestBeat, false},
+
+		"a busy machine, near dealers":       {[]time.Duration{50 * ms, 70 * ms}, batch.ShortestBeat, true},
+		"a busy machine, proposers stall":    {[]time.Duration{900 * ms, 500 * ms, 300 * ms, 60 * ms}, batch.ShortestBeat, true},
+		"a busy machine, busy dealers":       {[]time.Duration{120 * ms, 140 * ms}, 2 * batch.ShortestBeat, true},
+		"a busy machine, overworked dealers": {[]time.Duration{5 * time.Second}, batch.LongestBeat, true},
 	} {
 		// Far dealers add the same delay to every block.
 		for _, distance := range []time.Duration{0, 300 * ms} {
-			b := beat{period: batch.ShortestBeat}
+			b := beat{period: batch.ShortestBeat, machineBusy: c.machineBusy}
 			b.observe(distance + 50*ms)
 			for _, took := range slices.Repeat(c.took, 20) {
 				b.observe(distance + took)
@@ -51,7 +60,7 @@ func TestTheBeatStretchesOnlyForAStandingQueue(t *testing.T) {
 			if b.period != c.want {
 				t.Errorf("%s, %v away: the beat is %v, want %v", name, distance, b.period, c.want)
 			}
-			for range 2 * blocksToShrink {
+			for range 32 {
 				b.observe(distance + 60*ms)
 			}
 			if b.period != batch.ShortestBeat {
@@ -91,13 +100,16 @@ func TestABusyMachineStretchesTheBeatSooner(t *testing.T) {
 }
 
 func TestSlowBlocksMakeFewerBatches(t *testing.T) {
-	s := newSim(t, sharetest.New(t, 4), 1)
-	s.orders = func() (time.Duration, bool) {
-		return time.Duration(min(len(s.batches), 10)) * 80 * time.Millisecond, true
-	}
-	s.load(100, 10*time.Second)
-	s.run()
-	if len(s.batches) > 40 || s.p.Beat() != batch.LongestBeat {
-		t.Errorf("%d batches in 10 s, and the beat is %v", len(s.batches), s.p.Beat())
+	for machineBusy, step := range map[bool]time.Duration{false: 80 * time.Millisecond, true: 30 * time.Millisecond} {
+		s := newSim(t, sharetest.New(t, 4), 1)
+		s.p.SetMachineBusy(machineBusy)
+		s.orders = func() (time.Duration, bool) {
+			return time.Duration(min(len(s.batches), 10)) * step, true
+		}
+		s.load(100, 10*time.Second)
+		s.run()
+		if len(s.batches) > 40 || s.p.Beat() != batch.LongestBeat {
+			t.Errorf("where busy is %v: %d batches in 10 s, and the beat is %v", machineBusy, len(s.batches), s.p.Beat())
+		}
 	}
 }
