@@ -118,7 +118,23 @@ func (s *sight) hearSurvey(survey *status.Survey, began time.Time) bool {
 	}
 	changed := survey.Registry.Decrees > s.decrees
 	s.decrees, s.registry = survey.Registry.Decrees, &survey.Registry.Registry
+	if changed {
+		s.forgetReplaced()
+	}
 	return changed
+}
+
+// forgetReplaced drops what was heard from nodes and gateways that the ledger no longer lists.
+func (s *sight) forgetReplaced() {
+	listed := make(map[sign.PublicKey]bool)
+	for _, n := range s.nodes() {
+		listed[n.Key] = true
+	}
+	for _, g := range s.registry.Gateways {
+		listed[g.Key] = true
+	}
+	maps.DeleteFunc(s.accounts, func(key sign.PublicKey, _ account) bool { return !listed[key] })
+	maps.DeleteFunc(s.gateways, func(key sign.PublicKey, _ *api.StatusResponse) bool { return !listed[key] })
 }
 
 // recent reports whether what is proven is also known to be the ledger's present state.

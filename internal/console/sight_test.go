@@ -70,6 +70,23 @@ func TestAProvenDecreeChangesWhoIsAsked(t *testing.T) {
 	}
 }
 
+func TestReplacedProcessesAreForgotten(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	for _, n := range s.nodes() {
+		s.hearNode(n.Key, account{})
+	}
+	for _, g := range s.registry.Gateways {
+		s.hearGateway(g.Key, nil, noon)
+	}
+	survey := &status.Survey{Registry: &ledger.RegistryRecord{Decrees: 1, Registry: *s.genesis.Registry.Clone()}}
+	survey.Registry.Gateways, survey.Registry.Pools[0] = survey.Registry.Gateways[1:], nil
+	s.hearSurvey(survey, noon)
+	// The first seat's dealer sits until the round ends.
+	if len(s.accounts) != 13 || len(s.gateways) != 2 {
+		t.Errorf("it remembers %d nodes and %d gateways", len(s.accounts), len(s.gateways))
+	}
+}
+
 func TestDealersThatAreBehindDoNotReportTheHandover(t *testing.T) {
 	s := newSight(layOut(t).Genesis)
 	s.prove(100, true)
