@@ -111,7 +111,7 @@ func (r *rig) startGateway() *api.Client { return r.startGatewayOn(r.fakeDealers
 func (r *rig) listen() (net.Listener, pin.Dialer) {
 	if r.simulated {
 		p := &pipes{accepted: make(chan net.Conn)}
-		p.open, p.close = context.WithCancel(r.ctx)
+		p.open, p.close = context.WithCancel(context.Background())
 		return p, p.dial
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
