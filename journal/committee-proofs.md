@@ -33,7 +33,8 @@ A compact threshold signature would be smaller than our 2.3 KB: FROST needs two 
 `make test-age` prints the [table](../docs/performance.md#what-newcomers-pay). The nodes in it are scripted; the gateway, the SDK and every signature are real.
 
 A receipt of a full batch in a full block takes 22,853 bytes with 43 acks, and 24,302 with 64. If every ack also refuses shares up to the batch's end, it takes 32,494: the block's entry covers the acks, so none can be left out.
-The TypeScript SDK took about 0.6 s of CPU for a receipt and 0.3 s for a committee, on a machine that was several times overloaded. It has no batch verification, and is far from the 10 ms that Go meets.
+The TypeScript SDK takes 255 ms of CPU for a receipt when it checks signatures in JavaScript, as it must in a browser. Under Node it tries the platform's Ed25519 first, and takes 75 ms (best of ten, on an overloaded machine).
+Parsing genesis takes 45 ms more. The 22 vouches still run in JavaScript, so it is far from the 10 ms that Go meets. WebCrypto was not used, since every check would have to become asynchronous.
 
 ## Wrong guesses
 

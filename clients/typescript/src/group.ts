@@ -51,8 +51,25 @@ export function lagrange(seats: number[]): bigint[] {
   });
 }
 
-/** Ed25519 by the rules of ZIP-215, which the dealers use too. */
-export const verify = (key: Bytes, message: Bytes, signature: Bytes) => ed25519.verify(signature, message, key, { zip215: true });
+/** The platform's own cryptography. Browsers have none that can be called without waiting. */
+const native = globalThis.process?.getBuiltinModule?.("node:crypto");
+
+function verifiesNatively(key: Bytes, message: Bytes, signature: Bytes): boolean {
+  if (!native) return false;
+  try {
+    const jwk = { kty: "OKP", crv: "Ed25519", x: Buffer.from(key).toString("base64url") };
+    return native.verify(null, message, { format: "jwk", key: jwk }, signature);
+  } catch {
+    return false;
+  }
+}
+
+/**
+ * Ed25519 by the rules of ZIP-215, which the dealers use too. The platform is many times faster, but its rules are
+ * stricter: ZIP-215 accepts all that it accepts, and a little more. So only its refusals are checked again.
+ */
+export const verify = (key: Bytes, message: Bytes, signature: Bytes) =>
+  verifiesNatively(key, message, signature) || ed25519.verify(signature, message, key, { zip215: true });
 
 /** Whether only the owner of an Ed25519 key can sign for it. Under ZIP-215 anyone can sign for a point of small order. */
 export function soundSigningKey(key: Bytes): boolean {
