@@ -27,8 +27,7 @@ The store made a checkpoint after 128 MiB or 2^18 trades, and a start reads from
 - Instead a closing block now counts as an eighth of the work between two checkpoints. That is three lines, and a start reads at most 16 epochs, which is 0.3 to 0.5 MB here.
 - Pebble's manifest gains an entry at each checkpoint, and is read whole at a start. It is now rewritten at 32 KB, not at 128 MB. The store's fault tests also pass when it is rewritten as often as Pebble will.
 
-This has a price. Each checkpoint that has IDs to hand over adds one table to the index, however few they are, and Pebble never merges those. That is at most 4,400 more tables a year, of which 64 are open at once.
-Writing a few IDs through the memtable would avoid it, but that table would span all older IDs, and its compaction could rewrite them all.
+This had a price: each checkpoint added one table to the index, however few its IDs. [The last section](#small-tables-of-ids) has the cure.
 
 ## A thousand handovers
 
@@ -42,5 +41,23 @@ That included the garbage of writing the profile, which grows with the number of
 **The reading at a restart varies,** between 324 and 510 KB in that run. Counted file by file after about 800 handovers, a start read 395 KB of log and 51 KB of index tables before it returned. The replay had set off a checkpoint, whose compaction went on to read 295 KB more in the background.
 The test's figure catches a varying part of that. The compaction grows by about 440 bytes an epoch, and the node does not wait for it.
 
-**Open files miss the target.** At 9918951 a node's open files rose from 27 to 41 between 250 and 1,000 handovers, so `make test-flat` fails. The added ones were the small tables of IDs described above, which Pebble keeps open
-up to its limit of 64. So the count is bounded, and not flat. In the run at ec68013 it stayed at 22. The cure is to merge small tables of IDs, or to keep a few IDs in the checkpoint itself. Neither is done, and the test's limit is unchanged.
+The change of measure was checked by someone who had not made it, by reading. The limit is still a tenth, now of a smaller base, and Go records that size straight after the collection, so any live leak is in it. It is as strict.
+
+## Small tables of IDs
+
+At 9918951 a node's open files rose from 27 to 41 between 250 and 1,000 handovers, and `make test-flat` failed. Pebble merges only tables that overlap, and tables of IDs follow each other in the order of birth.
+So a quiet ledger gained up to 4,400 tiny tables a year, and kept up to 64 of them open. Only the chosen option was built; the others were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| Write a few IDs through the memtable | Its table would span all older IDs, and compacting it could rewrite them all. |
+| Keep a few IDs in the checkpoint | A second place to look, a new format, and more to read at a start. |
+| Replace the small tables with one, by Pebble's `IngestAndExcise` | Excising ignores readers' sequence numbers, so a look-up at that moment might miss a saved ID. |
+| Compact the range by hand | One ID with a false birth would make a checkpoint wait for the whole history to be rewritten. |
+| Repeat the previous table's last entry in the next small table | **Chosen.** The tables overlap, and Pebble merges them in the background. Nothing is ever deleted by us, and no format changes. |
+
+Repeating the last entry, not the first, means that a false birth widens only one more table. Linking stops at 2^14 IDs, so a busy ledger pays nothing (`TestABusyLedgersTablesOfIDsAreNeverRewritten`).
+A restart forgets the link, which costs one table.
+
+**Tables still grow with trades.** At 20,000 trades a second a checkpoint adds a table at least every 13 s, which by arithmetic is 2.4 million in a year of unbroken peak. At most 64 are open, but Pebble holds a record of each in memory
+and reads them all at a start. This is not measured, and `make test-flat` is too quiet to see it. It ends only when old history, with its IDs, can be dropped.

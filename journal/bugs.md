@@ -226,3 +226,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A test of a damaged signing record waited in vain if one sync took over 220 ms | a run on an overloaded disk | [liveness](liveness.md#attacked-independently) | `TestRotOneBitAndADealerSignsTwice` |
 | A pool mate that answered just in time starved its pool of columns | an independent attack | [fetcher](fetcher.md#attacked-independently) | `TestMatesThatAnswerJustInTimeCannotStarveANode` |
 | A member that cancelled its reads gave the dealers work which no limit counted | an independent attack | [beat](beat.md#attacked-independently) | `TestAListedReadKeepsItsPlaceWhenItsCallerLeaves` |
+| A quiet ledger left a tiny table of IDs at each checkpoint, and a node's open files grew with them | `make test-flat` | [age](age.md#small-tables-of-ids) | `TestAQuietLedgerLeavesFewTablesOfIDs` |
+| The console remembered every node and gateway that had ever been replaced | reading | `forgetReplaced` | `TestReplacedProcessesAreForgotten` |
