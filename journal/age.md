@@ -61,3 +61,9 @@ A restart forgets the link, which costs one table.
 
 **Tables still grow with trades.** At 20,000 trades a second a checkpoint adds a table at least every 13 s, which by arithmetic is 2.4 million in a year of unbroken peak. At most 64 are open, but Pebble holds a record of each in memory
 and reads them all at a start. This is not measured, and `make test-flat` is too quiet to see it. It ends only when old history, with its IDs, can be dropped.
+
+## The tests of disks after this change
+
+The first run failed while other work saturated the disk: eight clusters took over a minute for their first block. The second, in memory, failed in the four trials of `TestABitInEveryFile` that run under load.
+The store was not the cause. The test wanted every standby level with a busy ledger at one instant, and since aa192cd standbys [follow in steps of a second](../docs/spec/fetching.md). They were up to five trades behind.
+Under load a standby must now hold every trade that was confirmed a second earlier. Dealers must still be level, and so must standbys once the load stops, as it does at the end of each trial.

@@ -193,8 +193,17 @@ func (c *cluster) waitFit(nodes ...devnet.Process) {
 }
 
 func (c *cluster) unfit(nodes ...devnet.Process) error {
+	// While trades come in, a standby's copy may be a second old (docs/spec/fetching.md).
+	busy, earlier := c.saving.Load(), len(c.trades())
+	if busy {
+		time.Sleep(time.Second)
+	}
 	for i, s := range c.Statuses(context.Background(), nodes) {
-		fit := s != nil && s.CaughtUp && s.Trades >= uint64(len(c.trades())) && s.Missing == 0 && (!s.Dealer || s.Voting && s.Vault)
+		due := len(c.trades())
+		if busy && s != nil && !s.Dealer {
+			due = earlier
+		}
+		fit := s != nil && s.CaughtUp && s.Trades >= uint64(due) && s.Missing == 0 && (!s.Dealer || s.Voting && s.Vault)
 		if !fit {
 			return fmt.Errorf("%s is not fit: %+v", nodes[i].Name, s)
 		}
