@@ -228,3 +228,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A member that cancelled its reads gave the dealers work which no limit counted | an independent attack | [beat](beat.md#attacked-independently) | `TestAListedReadKeepsItsPlaceWhenItsCallerLeaves` |
 | A quiet ledger left a tiny table of IDs at each checkpoint, and a node's open files grew with them | `make test-flat` | [age](age.md#small-tables-of-ids) | `TestAQuietLedgerLeavesFewTablesOfIDs` |
 | The console remembered every node and gateway that had ever been replaced | reading | `forgetReplaced` | `TestReplacedProcessesAreForgotten` |
+| One false height kept a standby polling the dealers for good | an independent attack | [fetcher](fetcher.md#attacked-independently) | `TestAFalseHeightDoesNotKeepAStandbyPolling` |

@@ -116,11 +116,12 @@ Our first liar was quick at fixed intervals, and failed: the window opened all t
 
 The trials cost an honest slow link something. Over the 1,152 runs of `TestCatchingUpOverAnyLink`, the slowest took 67% of the time allowed, against 57%. The least share of new bytes stayed at 64%.
 
+**What else broke: one false height.** After one full reply that claimed a height far ahead, a standby polled the dealers for the rest of a simulated two minutes, with two calls open at all times, and took 600 blocks in 600 steps against 120.
+The look-ahead ended only when a search failed, and on a busy ledger the block is sealed before all dealers have been asked. It now also ends once f + 1 dealers have said that they have nothing more.
+
 **What held.** By reading only: liars cannot have an honest gateway refused, because an accusation needs an ordered batch, whose honest signers checked its sender, and t columns that decode against a root.
 What a node remembers of accusations is bounded by the gateways and nodes that the ledger has listed. Every block of a run has its own seal checked. Replies that come early are at most four.
 Seeds only add sources. `catchup`'s tests also pass with drippers that take 9 s, and with tricklers that take 205 ms.
-
-**Left as it is.** A liar that overstates its height may keep a standby asking for ranges of blocks, in place of following in steps, until one range finds nobody. We did not measure that.
 
 **Tests that had become less strict.** `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` passes with the wait for a pool mate taken out. The tests of a dealer that is drawn again, and of a node's rebuild over a slow link, had been deleted.
 `mates_test.go` has all three, and each fails with its bug planted. The old test that f liars cannot raise the waits has no equal: three of the last five dealers can raise the patience, and only its ceiling bounds that.

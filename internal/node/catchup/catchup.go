@@ -178,6 +178,9 @@ func (p *Planner) Step(now time.Time, v View) Output {
 
 // Replied reports an answer to a pull, and returns what the fetcher should make of it.
 func (p *Planner) Replied(now time.Time, pull Pull, from committee.Node, r Reply) fetch.Outcome {
+	if pull.kind == ranged && !r.ClaimsAhead {
+		p.ranges.ends[from.Key] = r.Tip
+	}
 	switch {
 	case r.ClaimsAhead && !r.Full:
 		return fetch.Short

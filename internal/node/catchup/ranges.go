@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/fetch"
+	"tidewater.example/sealed/internal/sign"
 )
 
 const (
@@ -22,6 +23,11 @@ type ranges struct {
 	goal       uint64         // the leader's height, by its own word
 	blockBytes int            // on average, in that reply
 	asked      []span         // by height
+
+	// ends has the height of each source that had nothing beyond its reply to a range.
+	// Once those are over f dealers the goal is settled, and no reply to a range raises it.
+	ends    map[sign.PublicKey]uint64
+	settled bool
 }
 
 type span struct {
@@ -37,12 +43,17 @@ func (p *Planner) stepRanges(now time.Time, v View) {
 	if !g.active(v) || v.Full {
 		return
 	}
+	dealers := v.Sources
+	if dealers == nil {
+		dealers = v.Committee.Nodes()
+	}
+	g.settle(dealers, v.Committee.Size().Threshold())
+	if !g.active(v) {
+		return
+	}
 	p.Hint(now, g.leader)
 	count := min(max(v.Size/g.blockBytes, 1), maxRangeBlocks)
-	sources := append(slices.Clip(v.Sources), g.leader)
-	if v.Sources == nil {
-		sources = append(v.Committee.Nodes(), g.leader)
-	}
+	sources := append(slices.Clip(dealers), g.leader)
 	// A gap at the head is always filled, because the held ranges wait for it.
 	for first, i := v.Fetched+1, 0; first <= g.goal; i++ {
 		end := first + uint64(count)
@@ -61,13 +72,31 @@ func (p *Planner) stepRanges(now time.Time, v View) {
 	}
 }
 
+// settle lowers the goal once an honest dealer must be among those that have nothing more. A search
+// that fails would not do: on a busy ledger the next block is sealed before all dealers have been asked.
+func (g *ranges) settle(dealers []committee.Node, threshold int) {
+	count, highest := 0, uint64(0)
+	for _, dealer := range dealers {
+		if height, ended := g.ends[dealer.Key]; ended {
+			count, highest = count+1, max(highest, height)
+		}
+	}
+	if count >= threshold && !g.settled {
+		g.goal, g.settled = min(g.goal, highest), true
+	}
+}
+
 func (g *ranges) replied(pull Pull, from committee.Node, r Reply) {
 	if i := g.find(pull); r.Early && i >= 0 {
 		g.asked[i].held, g.asked[i].end = true, pull.Height+uint64(r.Blocks)
 	}
-	if !r.Early && r.ClaimsAhead {
-		g.leader, g.goal, g.blockBytes = from, r.Tip, max(r.Bytes/r.Blocks, 1)
+	if r.Early || !r.ClaimsAhead || pull.kind == ranged && g.settled {
+		return
 	}
+	if pull.kind != ranged {
+		g.ends, g.settled = make(map[sign.PublicKey]uint64), false
+	}
+	g.leader, g.goal, g.blockBytes = from, r.Tip, max(r.Bytes/r.Blocks, 1)
 }
 
 func (g *ranges) ended(pull Pull, met bool) {
