@@ -23,8 +23,6 @@ const (
 	blockInterval = 60 * time.Millisecond
 )
 
-var errMovedOn = errors.New("the ledger is not at that height")
-
 // engine returns the one that votes in the sitting epoch, or nil.
 func (n *node) engine() *order.Engine {
 	if t := n.term(n.now().Committee.Epoch); t != nil {
@@ -117,7 +115,7 @@ func (t *term) compose(height uint64, proposal func(*ledger.State) ledger.Propos
 	defer n.extending.Unlock()
 	v := n.now()
 	if v.Committee != t.committee || v.Tip.Height+1 != height {
-		return nil, nil, errMovedOn
+		return nil, nil, order.ErrMovedOn
 	}
 	b, after, err := v.Compose(n.withCounted(proposal(v.State), height), n.store)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -39,6 +40,7 @@ type cluster struct {
 	dealers  []*dealer // one for each seat, then any twins
 	interval time.Duration
 	bodySize int
+	log      *slog.Logger
 	measured bool // real disks, and no checks that would count as the engines' work
 
 	goal  atomic.Uint64 // there is work up to this height
@@ -227,7 +229,7 @@ func (c *cluster) accuse(proof *evidence.DoubleVote) {
 
 func (d *dealer) config() Config {
 	cfg := Config{Chain: d.c.chain, First: firstHeight, Seat: d.seat, Key: d.c.keys[d.seat], Turns: d.c.turns,
-		Dir: d.dir, FS: observed{d.mem, d}, Interval: d.c.interval, App: d, Network: d, DoubleVote: d.c.accuse}
+		Dir: d.dir, FS: observed{d.mem, d}, Interval: d.c.interval, App: d, Network: d, DoubleVote: d.c.accuse, Log: d.c.log}
 	if d.c.measured {
 		cfg.FS = disk.OS
 	}

@@ -235,7 +235,7 @@ func (d *driver) check(ctx context.Context, r *round, block *machine.Block) {
 	if err != nil && ctx.Err() != nil {
 		return
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrMovedOn) {
 		d.cfg.Log.Warn("refused a proposed block", "height", d.h.number, "round", r.number, "seat", r.proposer, "error", err)
 	}
 	d.update(func(time.Time) {

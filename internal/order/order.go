@@ -152,6 +152,10 @@ type Engine struct {
 	heldAtTip [quorum.MaxSeats]digest.Hash // what height.holds was at the tip's height
 }
 
+// ErrMovedOn is an App's answer when its ledger has passed the height in question, as
+// when the block has come from a peer. It says nothing against the proposer.
+var ErrMovedOn = errors.New("the ledger is not at that height")
+
 var errStopped = errors.New("stopped")
 
 // Start resumes ordering after the tip. Since its process began, the caller must have

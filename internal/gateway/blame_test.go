@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// An outrunDealer answers a look-up, and the question is withdrawn when it is asked for the committee.
+type outrunDealer struct {
+	peer.Network
+	receipt  []byte
+	withdraw context.CancelFunc
+}
+
+func (d outrunDealer) Call(ctx context.Context, _ peer.Addr, m peer.Method, _ []byte) ([]byte, error) {
+	if m == remote.Lookup {
+		return d.receipt, nil
+	}
+	d.withdraw()
+	return nil, ctx.Err()
+}
+
+// A gateway that has just started must fetch the committee of an old receipt. It asks
+// several dealers, and withdraws its other questions when the first has answered.
+func TestADealerIsNotBlamedForAWithdrawnQuestion(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	b := l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
+	m := l.Manifests[b.Body.Entries[0].Certificate.Batch]
+	receipt := ledger.NewIssuer(l.State.Scope(b.Header.Epoch), b, 0, m).Receipt(0)
+
+	blamed := func(receipt []byte) bool {
+		var log strings.Builder
+		g := &gateway{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, verifier: ledger.NewVerifier(l.Genesis)}
+		ctx, withdraw := context.WithCancel(t.Context())
+		defer withdraw()
+		dealer := remote.Node{Name: "n7", Network: outrunDealer{receipt: receipt, withdraw: withdraw}}
+		if _, err := g.receiptFrom(ctx, dealer, m.ID(0)); err == nil {
+			t.Fatal("an unchecked receipt was accepted")
+		}
+		return strings.Contains(log.String(), "sender=n7")
+	}
+	if blamed(receipt) {
+		t.Error("the log blames a dealer whose receipt is true")
+	}
+	if !blamed(receipt[:len(receipt)-1]) {
+		t.Error("the log does not name a dealer whose receipt is cut short")
+	}
+}
