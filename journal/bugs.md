@@ -229,3 +229,5 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A quiet ledger left a tiny table of IDs at each checkpoint, and a node's open files grew with them | `make test-flat` | [age](age.md#small-tables-of-ids) | `TestAQuietLedgerLeavesFewTablesOfIDs` |
 | The console remembered every node and gateway that had ever been replaced | reading | `forgetReplaced` | `TestReplacedProcessesAreForgotten` |
 | One false height kept a standby polling the dealers for good | an independent attack | [fetcher](fetcher.md#attacked-independently) | `TestAFalseHeightDoesNotKeepAStandbyPolling` |
+| A restarted gateway's log blamed honest dealers when it had withdrawn its own question | [faults on VMs](vm-check.md) | `receiptFrom` | `TestADealerIsNotBlamedForAWithdrawnQuestion` |
+| A dealer's log blamed an honest proposer when its ledger had passed that height | [faults on VMs](vm-check.md) | `order.ErrMovedOn` | `TestAProposerIsNotBlamedWhenTheLedgerHasMovedOn` |

@@ -1,7 +1,7 @@
 # Checking node keys and recovery on separate machines
 
 Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. Someone who wrote none of them ran them on VMs.
-[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the last, by a third, took 35.
+[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the one after, by a third, took 35. Those of 06281e3, by a fourth, took 44.
 
 ## Two ledgers under one timetable (803cff0)
 
@@ -117,3 +117,52 @@ A likely cause is that a node signs no rekey while its last is pending, so the w
 The hosts were quieter: they took at most 37 s of CPU from a VM of that ledger, where the VM that fell behind had lost 117 s.
 
 A slow restart put every fault from the pause on about 1.6 s late. In `rot`, 29 nodes again blamed the disk for flipped bits.
+
+## The timetable after ordering, fetching and the gateway were rebuilt (06281e3)
+
+Since b0394ac the rules of ordering, the fetcher, the gateways' beat and reserve, the members' transport and the proofs of committees had all been replaced. Someone who wrote none of them played the same timetable once.
+Two flags keep it the same test under the lab's new defaults: `layout --whole-pools` and `check --unmetered`. No seed, workload, time or limit changed. [The reports](../docs/reports/verification/vms/06281e3) are kept.
+
+**`rot` passed. `liars` broke no promise and failed, for the same reason as at b0394ac.** The round of 118 s was still waiting for winners' keys at 124 s, when the scripts freeze the nodes in any case.
+After the restart it went on with 61 of 64 winners. We left the script and its verdict as they were, and added the blackout below.
+
+| Single runs, on different VMs | `liars`, b0394ac | `liars`, 06281e3 | `rot`, b0394ac | `rot`, 06281e3 |
+|---|---|---|---|---|
+| Median wait | 411 ms | 289 ms | 381 ms | 261 ms |
+| Slowest trade | 15.6 s | 16.2 s | 28.6 s | 21.0 s |
+| Saving resumed after the blackout | 7 s | 4 s | 9 s | 6 s |
+| Slowest round of rekeys | 55 s | 41 s | 77 s | 32 s |
+
+The list of promises lacked the new parts, and gave two promises the tag P24. The version is now under P28, and P31 to P35 are new. The timetable was not made for them, so this is all that it shows:
+
+| Promise | What was seen |
+|---|---|
+| The version (P28) | It stayed at 1, and no log has `too_old`. No upgrade was tried. |
+| Proofs of committees and pins (P30) | All 559 receipts of the outside members verified offline, and none with a changed position did. Their committee's proof took 7,240 characters in epoch 1, and 17,500 in every later epoch. `sealed committee` agreed with `sealed handovers` on the four epochs that we compared in each ledger, and `sealed audit` passed on one node of each. A member saved a trade with a damaged checkpoint, and with that of epoch 1. |
+| Ordering (P31) | No fork. With 11 liars and no other fault, from 3 to 15 s, no second's p99 was over 0.8 s. The workload predates `locker`. |
+| Frames (P32) | The load used the SDK's default transport, beside two lying gateways, and no read failed. Its controllers share clients, so keeping to one gateway was not tried. |
+| The beat and the reserve (P33) | Every position had 43 acks, and every honest ack in `liars` was backed on disk, with 32 nodes down as well. |
+| The fetcher (P34) | No node was behind or short of columns at the end. The links were wide. |
+| Waits in the log (P35) | In the further blackout all eight gateways logged their wait for acks after 10 s. When the load of `liars` ended, its dealers waited up to 60 s for certificates, and named only the two lying gateways. |
+
+**The logs blamed honest nodes in two ways.** We held every line that begins `refused` against the list of liars. 13,790 named a liar and its lie, and 55 reported no lie at all:
+
+- 54 said `refused a receipt`, with `context canceled`. A gateway that has just restarted must fetch an old receipt's committee, and it took the withdrawal of its own question for the dealer's fault.
+- One said `refused a proposed block`, because the dealer's ledger had already passed that height.
+
+Neither changed an answer, but an operator who follows `sender` would have accused the wrong utility. Both are fixed, after this run.
+
+### A further blackout, during the re-sharing
+
+No check had cut all power in a re-sharing since 803cff0. So both ledgers, with their liars and their history, took 50 s more of the same mix under new seeds. A round was called at 8 s.
+Each VM froze its nodes 0.1 s after one of them began to re-share, with no deadline, and all 32 did so at 10 or 11 s. Nodes and gateways lost power at 27 s, and started again at 31 s.
+
+Both handovers finished by 36 s. All 199,836 new honest trades were saved, the slowest after 32 s, and all 661,176 earlier positions were still there. The 19,750 reads were right, the honest nodes had one order,
+and `sealed settle` rebuilt every position. The outside members' 559 trades passed every check again.
+
+**The lab's check of this run failed twice, through the checker's mistakes.** The run was not repeated, and both verdicts are kept.
+
+1. We had started no settlement beside the load, and had not told the check who was lying. It reported every trade as unsettled, and the liars as honest processes that misbehaved.
+2. Told both, it found two trades on each ledger that nobody had sent. Their positions are those of the two that we had just saved by hand, to try the checkpoints. It also said that the lies had not been applied, since their records were those of the first run.
+
+So this run did not compare settlement during the load with what was sent, and it did not look at disks, erasure or secrecy.
