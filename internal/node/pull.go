@@ -69,6 +69,12 @@ func (q *blockQueue) head(tip ledger.Chain) (_ ledger.Chain, full bool) {
 	return tip, q.bytes >= maxQueued || tip.Committee.Supported() != nil
 }
 
+func (q *blockQueue) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.blocks) == 0
+}
+
 // push adds a checked run of blocks that follows head, and returns them.
 func (q *blockQueue) push(head ledger.Chain, run []ledger.Block) (added []*queuedBlock) {
 	q.mu.Lock()
@@ -112,6 +118,10 @@ func (n *node) addFetched() {
 		if run := n.queue.pop(n.now().Tip.Height); len(run) > 0 {
 			n.addRun(run)
 			continue
+		}
+		// The manifests of queued blocks have yet to be read, and so has the history of a node that is to serve reads.
+		if n.queue.empty() && !n.now().dealsOrWon(n.self) {
+			n.store.Evict()
 		}
 		select {
 		case <-ready:

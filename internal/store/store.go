@@ -97,6 +97,13 @@ func (s *Store) Sync() error {
 	return s.fault.set(s.log.Sync())
 }
 
+// recentBytes is how much of the log Evict leaves in the page cache: about three seconds at 20,000 trades a second.
+const recentBytes = 16 << 20
+
+// Evict drops all but the most recent records from the page cache. It is for a node that nobody reads
+// from. Its writes then reuse the same memory, which in a virtual machine costs far less than new memory.
+func (s *Store) Evict() { s.log.Evict(recentBytes) }
+
 // Failed is closed when the store has stopped for good. Some of its writes
 // happen in the background, so a node should watch this as well as its calls.
 func (s *Store) Failed() <-chan struct{} { return s.fault.done }

@@ -35,6 +35,7 @@ type Log struct {
 	next    Place     // where the next byte goes
 	end     Place     // just past the last of the user's records
 	synced  Place
+	evicted Place // how far Evict has got
 	label   Label
 	err     error
 }
