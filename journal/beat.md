@@ -118,3 +118,33 @@ the rule that half a batch stays behind keeps the last one of a beat between 512
 - **The seeded search had never made a batch with a reserve.** With the call-up taken out, 16 seeds passed, and two of them failed once trades came in bursts of 20.
   With it left in, 228 trials with bursts on 7 and 10 seats checked 68,592 receipts, and broke no promise.
 - By reading only: a list tells a dealer nothing that single queries do not, a bad query spoils no other in its list, and a lying gateway can raise a store's cache only to its ceiling of 72 MB.
+
+## A second look at the profiles
+
+These are the profiles of the run of 7122334 above, with 600 nodes on 64 four-core machines, and one `perf` record of 64 dealers on one overloaded machine at 1,500 trades a second.
+
+**A dealer opened one batch at a time.** A batch took about 100 ms to its quorum of acks, with a round trip of 3 ms. We first suspected the disk that nine nodes share.
+But the lab divided a machine's cores as if all nine were dealers, and gave each `GOMAXPROCS=2`. A dealer keeps one thread for votes, so the six batches of a beat, which arrive together, were opened in turn.
+At a fifth of a core, that is 80 ms of a 400 ms beat. The profile gave it away by a fractional worker of the collector, which Go does not start with four threads.
+The lab now divides the cores by the dealers that a machine holds on average. Runs on one machine are unchanged, and a deployment never had this limit.
+With 7 dealers, six gateways and 12,000 trades a second on a quiet 32-core EPYC, in two alternating pairs of 12 s, the median was 146 and 156 ms with two threads, and 115 and 111 ms with four.
+The dealers took 382 and 408 µs a trade, against 437 and 417. The run with 600 nodes was not repeated for this entry.
+
+**A third of a standby's CPU was `pwrite`**, at about 3.7 ns a byte. A log that only grows fills the page cache with memory that a virtual machine has never touched, and we take the cost to be its host's supplying each page.
+Standbys now drop all but the last 16 MiB from the cache, so their writes reuse the same pages. A program that appends and syncs 460 MB took 2.94 ns a byte to write on a fresh virtual machine, and 0.55 and 0.58 with the dropping included.
+On a machine that had been busy for hours it was 0.52 against 0.70, so there the advice is a small loss. The effect on a whole standby has not been measured. Dealers keep their cache, since they serve reads from it.
+
+| Option | Measured | Verdict |
+|---|---|---|
+| Gather each trade's columns and paths once for many seats, and encode deliveries in place | `BenchmarkBuild`, 1,024 trades, two alternating runs on a busy machine: 134 and 126 µs a trade before, 110 and 82 after | Kept. |
+| Evaluate the proof at the seats straight to bytes | Not measured alone. By the profile, about 1% of a gateway | Kept. The same in a reader's redo would save up to 9% of settlement, which is 0.2% of one machine, and needs a second copy of the dealing. |
+| Profile-guided compilation, from the five roles' profiles | User time of five benchmarks of splitting, preparing, building and opening, three runs each: every difference within the noise of about 15% | Dropped. The hot code is assembly. |
+| Reuse the buffers of deliveries | Not built. They are a third of a gateway's garbage | A link may still be writing a delivery when a lying dealer replies to it, so this needs links to say when they are done. |
+| Preallocate the log | Not built | Only blocks that were written before skip the file system's journal. That would double the writes, and CometBFT's log is opened for appending. |
+| Fewer writes and wake-ups for votes | Not built. Writing to links is 11% of the one machine, and reading their headers 6% | Links already share a write among all waiting frames. A dealer's two votes are a round trip apart, so only fewer messages would help. |
+| Encode a page once for eight standbys | Not built. Serving them is 5% of a dealer | Each standby asks at its own moment, so their pages differ. |
+
+CometBFT formats its set of votes for a debugging line at every vote, whether or not that line is logged. That is 1.3% of the one machine, and out of reach without changing it.
+
+One run of `peak` at 4,400 a second on the EPYC, sampled ten times a second, collapsed to a median of 5.8 s. Its host took 10 to 22% of the cores for 25 s, and the load itself ran late from the twelfth second.
+All 64 dealers wrote their first table of IDs in the same second, the sixtieth. So checkpoints do not explain the earlier delays, but nothing spreads them over time either.
