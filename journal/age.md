@@ -57,7 +57,10 @@ So a quiet ledger gained up to 4,400 tiny tables a year, and kept up to 64 of th
 | Repeat the previous table's last entry in the next small table | **Chosen.** The tables overlap, and Pebble merges them in the background. Nothing is ever deleted by us, and no format changes. |
 
 Repeating the last entry, not the first, means that a false birth widens only one more table. Linking stops at 2^14 IDs, so a busy ledger pays nothing (`TestABusyLedgersTablesOfIDsAreNeverRewritten`).
-A restart forgets the link, which costs one table.
+A restart forgets the link, which costs one table. In `TestAQuietLedgerLeavesFewTablesOfIDs`, 200 checkpoints left 200 tables before, and at most 3 now.
+
+`make test-flat` then passed unchanged, with 22 open files throughout. A first run was stopped after 95 handovers, since other work had saturated the disk, and the second kept its files in memory.
+The reading at a restart came close to its limit of 698 KB, with 671 KB after 750 handovers, though only the last figure is judged.
 
 **Tables still grow with trades.** At 20,000 trades a second a checkpoint adds a table at least every 13 s, which by arithmetic is 2.4 million in a year of unbroken peak. At most 64 are open, but Pebble holds a record of each in memory
 and reads them all at a start. This is not measured, and `make test-flat` is too quiet to see it. It ends only when old history, with its IDs, can be dropped.
