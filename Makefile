@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
+.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -13,7 +13,7 @@ build:
 
 # Go's own summary comes last. To add a check, add its target to a line.
 test: lint
-	$(MAKE) -j $(call each,8) test-planted test-seeds test-search test-console test-typescript test-arithmetic
+	$(MAKE) -j $(call each,8) test-planted test-seeds test-search test-simulated test-console test-typescript test-arithmetic
 	$(MAKE) test-disks
 	$(MAKE) test-workloads
 	$(MAKE) test-go
@@ -32,8 +32,6 @@ lint:
 test-go:
 	go test -C tools -count 1 ./...
 	go test -count 1 ./internal/store
-	go test -count 1 ./internal/node -run 'WithheldManifests|StallItsCommit|StalledRepairs|WaitsForAndFromWhom'
-	go test -count 1 ./internal/lab/aging -run Newcomers
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
 	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \
@@ -53,9 +51,15 @@ test-narrow: build
 		bin,250,standby,killed bin,250,standby,paused bin,250,dealer,killed bin,1000,standby,killed bin,1000,standby,paused bin,1000,dealer,killed; \
 	status=$$?; rm -rf $$d; exit $$status
 
+# The tests that run whole clusters in simulated time cannot run under the race detector, so test-go
+# leaves them out. They are found by their build tag, so that a new one cannot be forgotten.
+UNRACED = $(shell grep -rl --include='*_test.go' --exclude-dir=search '^//go:build !race' api client cmd internal)
+test-simulated:
+	go test -count 1 -timeout 30m $(sort $(addprefix ./,$(dir $(UNRACED)))) \
+		-run "^($$(sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' $(UNRACED) | paste -s -d '|' -))$$"
+
 # Whole clusters in simulated time, under liars and faults that fixed seeds draw.
 test-search:
-	go test -count 1 ./internal/lab/sim
 	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -seeds 1-64 -workers $(call each,2)
 	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -seeds 101-116 -seats 7,10 -burst 20 -workers $(call each,2)
 
