@@ -231,3 +231,7 @@ One line for each bug that was found in code that had been thought finished. Lin
 | One false height kept a standby polling the dealers for good | an independent attack | [fetcher](fetcher.md#attacked-independently) | `TestAFalseHeightDoesNotKeepAStandbyPolling` |
 | A restarted gateway's log blamed honest dealers when it had withdrawn its own question | [faults on VMs](vm-check.md) | `receiptFrom` | `TestADealerIsNotBlamedForAWithdrawnQuestion` |
 | A dealer's log blamed an honest proposer when its ledger had passed that height | [faults on VMs](vm-check.md) | `order.ErrMovedOn` | `TestAProposerIsNotBlamedWhenTheLedgerHasMovedOn` |
+| The lab blamed a committee that had not yet begun to vote for leaving strangers' reads unconfirmed | a run on a stalled disk | [checking](checking.md#three-checks-that-depended-on-luck) | `TestFaults` |
+| The lab called a restarted node locked out, when only its own link had yet to redial | repeated runs | [checking](checking.md#three-checks-that-depended-on-luck) | `TestTheChecksWaitForLinksToARestartedNode` |
+| A planted ack before its column's sync went unseen in 2 runs of 10 | repeated runs | [checking](checking.md#three-checks-that-depended-on-luck) | `TestEveryBugIsCaught` |
+| No target ran `TestAGatewayThatForgesRootsIsRefusedByAll` | listing the build tags | [checking](checking.md#three-checks-that-depended-on-luck) | `make test-simulated` |

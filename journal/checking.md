@@ -172,3 +172,23 @@ Twelve test functions of 55a26c1 are gone. They are named here without their pre
 | `MoreColumnsReplaceFewer` | `TestAThresholdOfColumnsIsKeptWhole`. Only a change of pools replaced columns. |
 | `OnlyALaterCommitteesBlockRetiresAnEpoch`, `TheTipIsReadFromTheLog` | `TestOnlyItsClosingBlockRetiresAnEpoch`, `TestTheSittingEpochIsReadFromTheLog` |
 | `ADeadlineFromAnEarlierBuildIsReadAndIgnored` | Nothing. That format is no longer read. |
+
+## Three checks that depended on luck
+
+These came to light when all of `make test` was first run on the rebuilt ordering, fetching and batching (c40b064). None was a fault of the ledger.
+
+**Strangers and a late refresh.** `TestFaults/roll_back_a_disk` failed once on an overloaded machine: four dealers of four withheld a trade from a stranger, and fewer than three were sure.
+We feared a halt of the new fetcher. But saving had stopped about a second *before* the fault, and a dealer with a rolled-back disk has no keys to answer with until its refresh, so the four were the refreshed committee.
+A dealer is sure of nothing until it votes, which takes several syncs. On that machine's disk we saw 3 and 5 s between sitting and voting, and the SDK gives up after 5. With the data in memory, 24 runs had no pause over 1.5 s.
+The failed run's logs are gone, so the stalled disk is an inference. With a delay of 10 s planted before that committee votes, the old check fails with the same words.
+
+The check now asks again, within the 30 s that it always allowed a read, but only if the committee has sealed no block of the checked order. It passes with that delay, and still fails if the committee never votes.
+We did not excuse `unconfirmed` after every lost disk, which would have hidden a halt.
+
+**An ack before its column is synced.** Each block syncs the columns before it, and a block now follows its batches at once. So the planted bug shows only if the power fails in between, and it went unseen in 2 runs of 10.
+It has a trial of its own now, in which three dealers of seven are paused two seconds before the power fails. Acks go on and blocks do not. It was caught in 18 runs of 18, each time by 96 acks or more, where there had often been four.
+
+**A link that has yet to redial.** One run in six of that trial, with no bug, reported two nodes as locked out. They had restarted a second before the end, and served blocks on one lane while the lab's other lane
+still repeated "connection refused". The same error could have hidden the highest tip. The checks now begin when each node answers on both lanes, or after a minute.
+
+The Makefile also named the tests under `!race` by hand, and had missed one. `make test-simulated` finds them by their tag.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
@@ -111,14 +112,29 @@ func highestTip(ctx context.Context, nodes []remote.Node) uint64 {
 		asking.Go(func() error {
 			call, cancel := context.WithTimeout(ctx, catchUp)
 			defer cancel()
-			if s, err := node.Status(call, remote.StatusRequest{}); err == nil {
-				heights[i] = s.Height
-			}
+			heights[i] = awaitTip(call, node)
 			return nil
 		})
 	}
 	asking.Wait()
 	return slices.Max(heights)
+}
+
+// awaitTip returns a node's height once it answers on both lanes that the checks use, or 0 if it never
+// does. After a restart near the end of a run, a lane repeats its last failure until it has dialled again.
+func awaitTip(ctx context.Context, node remote.Node) uint64 {
+	for {
+		status, err := node.Status(ctx, remote.StatusRequest{})
+		if err == nil {
+			_, err = node.Blocks(ctx, remote.BlocksRequest{Height: status.Height + 1})
+		}
+		if err == nil {
+			return status.Height
+		}
+		if code.Of(err) != code.Unavailable || !follow.Sleep(ctx, 100*time.Millisecond) {
+			return 0
+		}
+	}
 }
 
 func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {

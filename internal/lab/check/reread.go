@@ -111,7 +111,7 @@ func (r *Readers) reread(ctx context.Context, h *history.History, t *history.Tra
 	for stranger == t.From || stranger == t.To {
 		stranger++
 	}
-	switch _, err := r.Ledger.Member(r.Members[stranger]).ReadReceipt(ctx, receipt); {
+	switch err := r.readAsStranger(ctx, r.Ledger.Member(r.Members[stranger]), receipt, o); {
 	case err == nil:
 		f.Add(leakedRead, "%x, by controller %d", t.ID, stranger)
 	case code.Of(err) == code.NotAuthorized:
@@ -127,6 +127,24 @@ func (r *Readers) reread(ctx context.Context, h *history.History, t *history.Tra
 			splitter, err := author.Splitter(context.WithoutCancel(ctx))
 			return err == nil && splitter.Scope().Epoch > receipt.Epoch
 		})
+	}
+}
+
+// readAsStranger returns how a stranger's read ends. A refresh may follow the last fault, and its
+// committee can refuse nobody until it votes, which on a slow disk takes longer than the SDK waits.
+// So the read is repeated, within the patience, while it is unconfirmed by a committee that has sealed
+// no block of the order. From any other committee, that answer is final.
+func (r *Readers) readAsStranger(ctx context.Context, stranger *client.Member, receipt *client.Receipt, o *Order) error {
+	lastSealed := o.Sealed[len(o.Sealed)-1].Header.Epoch
+	for {
+		_, err := stranger.ReadReceipt(ctx, receipt)
+		if code.Of(err) != code.Unconfirmed || r.NoQuorum {
+			return err
+		}
+		splitter, failed := stranger.Splitter(ctx)
+		if failed != nil || splitter.Scope().Epoch <= lastSealed {
+			return err
+		}
 	}
 }
 

@@ -14,10 +14,6 @@ var bugs = []bug{
 		{"internal/store/keyshares.go", "return k.log.Sync()", "return nil"},
 	}, []string{"P2: an ack is not backed"}},
 
-	{"ack before the column is synced", []edit{
-		{"internal/node/deliver.go", "synced <- n.store.Sync()", "synced <- nil"},
-	}, []string{"P2: an ack is not backed"}},
-
 	{"one ack short of a quorum", []edit{
 		{"internal/batch/certificate.go", "len(t.Acks) < n.Quorum()", "len(t.Acks) < n.Quorum()-1"},
 		{"internal/batch/certificate.go", "len(t.Acks) - n.Quorum()", "len(t.Acks) - n.Quorum() + 1"},
@@ -140,6 +136,12 @@ var bugs = []bug{
 			list, err := r.gateway.api.Read(`},
 	}, []string{"P11: a node saw who a member is"}},
 }
+
+// unsyncedColumn needs a trial in which ordering has stopped when the power fails. Each block syncs
+// the columns before it, so in the usual trial the bug shows only if the power fails between two.
+var unsyncedColumn = bug{"ack before the column is synced", []edit{
+	{"internal/node/deliver.go", "synced <- n.store.Sync()", "synced <- nil"},
+}, []string{"P2: an ack is not backed"}}
 
 // longGrace needs a trial of its own, since the usual one's loss of power ends every grace.
 var longGrace = bug{"the grace is too long", []edit{

@@ -65,7 +65,7 @@ func run(t *testing.T, trial string, edits []edit) (r report, passed bool) {
 }
 
 func TestEveryBugHasItsPlace(t *testing.T) {
-	for _, b := range append(bugs, longGrace, keysInGrace, idleStandbys, noRatchet, earlyErasure) {
+	for _, b := range append(bugs, unsyncedColumn, longGrace, keysInGrace, idleStandbys, noRatchet, earlyErasure) {
 		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
 	}
 }
@@ -86,6 +86,8 @@ func TestEveryBugIsCaught(t *testing.T) {
 	for _, b := range bugs {
 		b.isCaught(t, "trial")
 	}
+	passes(t, "stalled", "acks_on_disk_at_a_restart")
+	unsyncedColumn.isCaught(t, "stalled")
 	longGrace.isCaught(t, "calm")
 	keysInGrace.isCaught(t, "calm")
 	idleStandbys.isCaught(t, "calm")
