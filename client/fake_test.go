@@ -93,7 +93,7 @@ func newSite(t testing.TB, n quorum.Size) *site {
 }
 
 func (s *site) connect(t testing.TB, o client.Options) *client.Ledger {
-	o.Gateways, o.Patience = []client.Gateway{s.bad.Gateway, s.good.Gateway}, patience
+	o.Gateways, o.Patience = []client.Gateway{s.bad.Gateway, s.good.Gateway}, cmp.Or(o.Patience, patience)
 	l, err := client.Connect(s.Genesis, o)
 	if err != nil {
 		t.Fatal(err)

@@ -212,7 +212,8 @@ func TestACrowdedOutMemberSendsOneTradeForAll(t *testing.T) {
 	s.bad.set(full)
 	s.good.set(full)
 	var firstSetbacks, laterSetbacks atomic.Int32
-	m := s.as(readtest.Author)
+	// A hedge beside a slow attempt could be refused many times before the other gateway has answered.
+	m := s.connect(t, client.Options{Patience: ample}).Member(readtest.Author).Via("bad")
 	first := m.OnSetback(func(string, error) { firstSetbacks.Add(1) })
 	later := m.OnSetback(func(string, error) { laterSetbacks.Add(1) })
 	var saves sync.WaitGroup

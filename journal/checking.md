@@ -191,4 +191,10 @@ It has a trial of its own now, in which three dealers of seven are paused two se
 **A link that has yet to redial.** One run in six of that trial, with no bug, reported two nodes as locked out. They had restarted a second before the end, and served blocks on one lane while the lab's other lane
 still repeated "connection refused". The same error could have hidden the highest tip. The checks now begin when each node answers on both lanes, or after a minute.
 
+Two unit tests failed in the same run because they assumed a speed. `TestLiarsCannotFillAGatewayWithAnswers` needed large answers within a real deadline, and now runs in simulated time.
+`TestACrowdedOutMemberSendsOneTradeForAll` took four refusals to mean that both gateways had refused, which is false once a slow attempt is hedged. Its client no longer hedges. Neither test's assertions changed.
+
+**The workloads need the disk to themselves.** Beside other tests on the same disk, `siege` sealed 29 and 36 blocks and failed, and every cluster on the machine stood still for a minute.
+With its data in memory, and as little CPU to spare, it sealed 538 and passed. That is why `make test` runs that stage alone.
+
 The Makefile also named the tests under `!race` by hand, and had missed one. `make test-simulated` finds them by their tag.

@@ -77,3 +77,18 @@ That fits the 10 s for which a search stays open for a liar that stalls. The wai
 
 With [the cure for a late winner](late-and-early.md) taken out, 173 seeds found nothing. We suppose that liars can no longer make a winner late on a timely network, which is the only time that a lapse counts.
 Hidden locks were not planted.
+
+## Checked independently
+
+A reader who did not write the search went over the three changes to its fault model. None hides a bug that a check would otherwise have caught.
+
+| Change | Verdict | What is no longer tried |
+|---|---|---|
+| `boaster` runs only in pools of one | Right: a node that is locked out counts among the faulty. | False heights from standbys that later win a seat. `TestLiars` has a boasting standby. |
+| A founding key that is gone from the simulated disk is removed from the real one | Right, and a key whose removal was not durable still survives. | A restart with a key that is overwritten but not yet removed, since the node reads the real file. |
+| A process without power tells the liars nothing | Right: the context ends before the disk is copied, so a note that was sent before it was saved is still recorded. | Nothing. |
+
+The search does not check that an honest node is never locked out. It notices that only if a committee then fails to sign. The lab checks it after every run.
+
+Seed 28 was run again, and waited 17 s for a trade after its repairs had failed. That fits the [fetcher's rules](../docs/spec/fetching.md): a search asks each peer once, and ends only when a staller's request is
+given up after 10 s. Honest peers that failed during the fault are not asked again until then. It costs time, and is not cured. Seed 625264000265 waited under 2 s.

@@ -22,8 +22,10 @@ import (
 
 // The calls pass the gate but no connection. Under the race detector, carrying all these answers
 // takes 20 s of CPU, and holds up the other tests in the process.
-func TestLiarsCannotFillAGatewayWithAnswers(t *testing.T) {
-	r := newRig(t, 64)
+// Time is simulated, so that a slow machine cannot make the answers miss the gateway's deadline.
+func TestLiarsCannotFillAGatewayWithAnswers(t *testing.T) { simulate(t, 64, fillWithAnswers) }
+
+func fillWithAnswers(t *testing.T, r *rig) {
 	r.until(r.client, "epoch 1 sits", func(s *api.StatusResponse) bool { return s.Epoch == 1 })
 	r.set(bloated, seats(0, 21)...)
 	request := &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 64}
