@@ -235,3 +235,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | The lab called a restarted node locked out, when only its own link had yet to redial | repeated runs | [checking](checking.md#three-checks-that-depended-on-luck) | `TestTheChecksWaitForLinksToARestartedNode` |
 | A planted ack before its column's sync went unseen in 2 runs of 10 | repeated runs | [checking](checking.md#three-checks-that-depended-on-luck) | `TestEveryBugIsCaught` |
 | No target ran `TestAGatewayThatForgesRootsIsRefusedByAll` | listing the build tags | [checking](checking.md#three-checks-that-depended-on-luck) | `make test-simulated` |
+| `TestScatteredNotes` took a node's tip for the block of a decree, and could damage a later block that no restart reads. The two differed 29 times in 96 | a whole run of CI | [checking](checking.md#three-checks-that-depended-on-luck) | `TestScatteredNotes` |

@@ -194,7 +194,9 @@ still repeated "connection refused". The same error could have hidden the highes
 Two unit tests failed in the same run because they assumed a speed. `TestLiarsCannotFillAGatewayWithAnswers` needed large answers within a real deadline, and now runs in simulated time.
 `TestACrowdedOutMemberSendsOneTradeForAll` took four refusals to mean that both gateways had refused, which is false once a slow attempt is hedged. Its client no longer hedges. Neither test's assertions changed.
 
+`TestScatteredNotes` waited in vain for a node to mend a block that it had no reason to read. The test meant to damage a decree's block, but took the tip, and blocks of other notes now follow within its 200 ms of polling. It now finds the block that holds the decree.
+
 **The workloads need the disk to themselves.** Beside other tests on the same disk, `siege` sealed 29 and 36 blocks and failed, and every cluster on the machine stood still for a minute.
-With its data in memory, and as little CPU to spare, it sealed 538 and passed. That is why `make test` runs that stage alone.
+With its data in memory, and as little CPU to spare, it sealed 538 and passed, as it did on a disk that it shared only with `blackout`. That is why `make test` runs that stage alone.
 
 The Makefile also named the tests under `!race` by hand, and had missed one. `make test-simulated` finds them by their tag.

@@ -192,7 +192,7 @@ func TestScatteredNotes(t *testing.T) {
 	}
 }
 
-// issueGrant has the authority issue a grant on an idle ledger, and returns its block.
+// issueGrant has the authority issue a grant, and returns the block that holds it.
 func (c *cluster) issueGrant() (height uint64) {
 	c.t.Helper()
 	witness := c.Nodes()[0]
@@ -208,7 +208,14 @@ func (c *cluster) issueGrant() (height uint64) {
 		}
 		return fmt.Errorf("decree %d is not ordered: %v", number, c.Decree(c.within(patience), decree))
 	})
-	return height
+	// Other notes may have made later blocks, which no restart needs to read.
+	for ; ; height-- {
+		reply, err := c.Remote(witness).Blocks(c.within(patience), remote.BlocksRequest{Height: height})
+		c.must(err)
+		if slices.ContainsFunc(reply.Blocks[0].Body.Notes, func(n ledger.Note) bool { return n.Decree != nil && n.Decree.Number == number }) {
+			return height
+		}
+	}
 }
 
 // The hole takes in the block that closed an epoch, which names the committee whose
