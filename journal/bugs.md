@@ -236,3 +236,4 @@ One line for each bug that was found in code that had been thought finished. Lin
 | A planted ack before its column's sync went unseen in 2 runs of 10 | repeated runs | [checking](checking.md#three-checks-that-depended-on-luck) | `TestEveryBugIsCaught` |
 | No target ran `TestAGatewayThatForgesRootsIsRefusedByAll` | listing the build tags | [checking](checking.md#three-checks-that-depended-on-luck) | `make test-simulated` |
 | `TestScatteredNotes` took a node's tip for the block of a decree, and could damage a later block that no restart reads. The two differed 29 times in 96 | a whole run of CI | [checking](checking.md#three-checks-that-depended-on-luck) | `TestScatteredNotes` |
+| After an outage, a batch waited twice its length again for mute liars before it called up its reserve, and the gateway took no trades meanwhile | the seeded search | [search](search.md#an-hour-on-32-cores) | `TestAnOutageDoesNotPutOffTheReserve` |

@@ -92,3 +92,12 @@ The search does not check that an honest node is never locked out. It notices th
 
 Seed 28 was run again, and waited 17 s for a trade after its repairs had failed. That fits the [fetcher's rules](../docs/spec/fetching.md): a search asks each peer once, and ends only when a staller's request is
 given up after 10 s. Honest peers that failed during the fault are not asked again until then. It costs time, and is not cured. Seed 625264000265 waited under 2 s.
+
+## An hour on 32 cores
+
+We ran cf89601 on new seeds for 16 minutes on 128 cores, which is 33 core-hours: 29,529 trials, of which 1,094 had 13 to 22 seats and 6,859 had bursts. One failed.
+
+Seed 196867001288, with bursts, saved no trade for a minute after the network had healed. Its plan failed again in 7 of 16 runs. The new `waiting` lines named the cause: the honest gateway
+lacked acks from three mute liars and from two honest seats, which were its reserve. A gateway waits for stragglers twice as long as the first f + 1 acks took, and those had taken the whole outage.
+Two such batches then kept it from cutting any other. An independent attack on the reserve had missed this. The wait is now at most 2 s, and the plan passed 48 runs of 48.
+We did not repeat the hour after that cure.

@@ -18,6 +18,8 @@ const (
 	leastForReserve = 16
 	// reserveSlack is added to the wait for stragglers, for when dealers are very quick.
 	reserveSlack = 30 * time.Millisecond
+	// maxStraggling bounds that wait. Acks that took longer tell of an outage, and not of the work.
+	maxStraggling = 2 * slowAck
 	// afterRefusals is how long all seats are asked at once, after refusals have made
 	// a batch need its reserve. Cheats and liars seldom stop at one batch.
 	afterRefusals = 5 * time.Second
@@ -73,7 +75,7 @@ func (p *Pipeline[T]) reviewReserve(f *flight[T], now time.Time) {
 	// The first f+1 acks include an honest dealer's, and so show how long the work takes now.
 	// A fixed wait would call up every reserve just when CPU is shortest.
 	if f.callUp.IsZero() && acked.Len() >= n.Threshold() {
-		f.callUp = now.Add(2*now.Sub(f.sent) + reserveSlack)
+		f.callUp = now.Add(min(2*now.Sub(f.sent), maxStraggling) + reserveSlack)
 	}
 	asked := acked | f.tally.Waiting()&^f.reserve
 	short := asked.Len() < n.Quorum()

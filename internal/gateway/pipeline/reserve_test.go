@@ -94,3 +94,24 @@ func TestLateLiarsCostABatchAtMostFourTrips(t *testing.T) {
 		t.Errorf("with %d call-ups the slowest trade took %v, against %v", callUps, attacked, usual)
 	}
 }
+
+// The seeded search found this: the wait for stragglers grew with an outage, so that beside
+// mute liars a minute's outage stopped the gateway for two minutes more.
+func TestAnOutageDoesNotPutOffTheReserve(t *testing.T) {
+	const outage = 30 * time.Second
+	s := newSim(t, sharetest.New(t, 64), 1)
+	s.answer = func(seat int) (time.Duration, bool) {
+		switch {
+		case seat < 21:
+			return time.Hour, true
+		case s.callUps == 0:
+			return outage, true
+		}
+		return time.Millisecond, true
+	}
+	s.load(200, batch.ShortestBeat)
+	s.run()
+	if len(s.waits) != s.trades || slices.Max(s.waits) > outage+maxStraggling+time.Second {
+		t.Errorf("%d of %d trades were saved, in %v", len(s.waits), s.trades, s.waits)
+	}
+}
