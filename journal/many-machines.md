@@ -1,7 +1,7 @@
 # 20,000 a second on separate machines
 
-The set-up is that of [docs/performance.md](../docs/performance.md): 64 four-core VMs for the nodes, and eight-core ones for six gateways, the load and settlement.
-They share hosts with strangers, and their traffic goes through tunnels that use their own cores. Every run is listed there, with its report.
+The first set-up had shared clients, and one seat's whole pool on each machine: 64 four-core VMs for the nodes, and eight-core ones for six gateways, the load and settlement.
+They share hosts with strangers, and their traffic goes through tunnels that use their own cores. [docs/performance.md](../docs/performance.md#every-run) lists every run, with its report.
 
 The plain peak held at the first try (9c3c074, p99 of 813 ms), with each dealer using under one core. So did 600 nodes through two handovers. All the trouble
 was under attack, and none of it had shown on one machine at a twentieth of the rate.
@@ -59,4 +59,87 @@ the runs that broke, up to a fifth of a dealer's time went to index look-ups whi
 of 8 s, and a bucket was dropped two checkpoints after it began. A checkpoint comes every 262,144 trades. So past 33,000 a second a bucket could be dropped while its trades were still coming, and each
 of those then cost a search on disk. A stall made that worse, since waiting trades keep their birth.
 
-A bucket now stays while it is growing (5af7e85). We could not repeat the search on that commit, so whether this was the whole cause is open. Some of those VMs also lost over a core to their hosts.
+A bucket now stays while it is growing (5af7e85). We could not repeat the search on that commit, so whether this was the whole cause is not known. Some of those VMs also lost over a core to their hosts.
+
+## 100,000 a second
+
+With the beat, frames and the new rules of ordering (f420614), the whole of `peak` held at five times its rate at the first try: p50 238 ms, worst p99 718, and no gap in saving over 148 ms.
+It had 64 dealers, 20 gateways and 24 load machines, all of eight cores. The stalls above did not return. Such a run costs about 150 core-hours, so we made one, and did not look for the rate that breaks.
+
+| Process | Cores used | Its profile |
+|---|---|---|
+| A dealer | 1.5 | Opening deliveries 49%, system calls 12%, reads 7% |
+| A gateway | 1.7 | Members' tokens 19%, TLS writes 13%, checking splits 8% |
+| Settlement | 6.1 | Opening shares 80%, of which two thirds is making the split again to check it |
+
+A batch held 518 trades, and spent 15 ms being built, 52 waiting for acks and 99 waiting for its block, on average. That is no longer than at a fifth of the rate on smaller machines.
+Three gateways ended with a stretched beat, and probably set the p99. Their trades took 314 to 423 ms on average, against about 215 at most others, and the slowest of them had lost 42% of its CPU to its host.
+
+**The one limit that we met is settlement,** which one process follows at 45,000 trades a second. It ended 75 s behind, and rebuilt every trade.
+By arithmetic, 200,000 a second needs twice the gateways, and settlement split over five machines. Dealers' VMs would be about 70% busy, and a block would hold 40 of its 256 certificates.
+A gateway remembers 2¹⁸ trades, which would then be 1.3 s, so most reads would go singly. We expect trouble there first, and none of this has been run.
+
+## A real grid
+
+The runs above flatter in two ways: 40,000 controllers shared a few connections, and a seat's standbys sat beside their dealer, so their traffic never crossed the network.
+The grid has neither favour. Its dealers send 129 KB a trade, where those with no standbys send 5.
+
+### The first runs
+
+The first (7122334) had p50 601 ms and a worst p99 of 1,364, because [the beat stuck at 400 ms](beat.md#the-rule-that-replaced-it). Six runs of 30 s then tried options, in a scratch build with the rule of "Stretch the beat only for a delay…".
+Times are in ms, and the stages are ranges of the gateways' means.
+
+| Trial | Option | p50 | Worst p99 | Acks | Block |
+|---|---|---|---|---|---|
+| a, c | None. Building took 9 to 18 | 394, 329 | 1,010, 917 | 93–158 | 125–149 |
+| b | Batches cut at 180 trades, and the page cache dropped behind the log | 357 | 827 | 72–80 | 188 |
+| d | The beat fixed at 100 ms, and shorter waits for a block | 327 | 1,016 | 104–118 | 154–159 |
+| e | As d, with cubic in place of BBR | 314 | 832 | no change | no change |
+| f | As d, with no reserve | 404 | 1,301 | | 218–233 |
+
+None of these options was kept. Only f differs from the rest by more than a and c, which are the same build, differ from each other, and hosts took up to 44% of some VMs' CPU.
+Under load a round trip took 2.7 ms (p99 16 to 26), a VM sent at most 6.3 Gbit/s, and a dealer's commit took 12 ms.
+**We had been tuning around a fault of the lab.** It counted standbys as dealers when it shared out a machine's cores, so in all seven runs a dealer had two threads and opened a beat's six batches in turn. 4eb2cae cured that.
+
+### The peak
+
+The stages are means over all gateways, from `sealed_gateway_stage_seconds`.
+
+| Run | Commit | p50 | Worst p99 | Median second's p99 | Build, acks, block | Beats at the end |
+|---|---|---|---|---|---|---|
+| One site | cf89601 | 231 | 818 | 338 | 10, 69, 89 | all 100 |
+| One site, a gateway killed | cf89601 | 216 | 539 | 304 | 10, 63, 76 | all 100 |
+| Three sites | cf89601 | 375 | 1,006 | 854 | 12, 102, 174 | one at 400 |
+| Three sites | 3dd8c11 | 437 | 1,025 | 712 | 12, 125, 202 | one at 400, two at 200 |
+
+The targets were 300 ms in one site and 500 in three, and both are missed. The worst p99 is also higher than the 654 ms of 55a26c1 with shared clients and whole pools, and we did not run that code on this grid.
+
+- **The mean is too near the target.** The stages and the wait for a beat come to 218 ms in one site, so even a quiet second's p99 is about 300.
+- **Spells set the worst window.** In all four runs they came near seconds 27, 40, 53 and 65. A node makes a checkpoint every 262,144 trades, which is every 13 s, and all 600 do so at the same block. We suspect that, and have not tested it. Staggering them is the first thing to try.
+- **Gateways stretch their beat on machines that are under half busy.** In the first run across sites, the one that did so had lost 41% of its CPU to its host, and the p99 doubled from second 37 on. We took that for the whole cause, and left stolen time out of the measure (3dd8c11).
+  The second run was no better. Its hosts were busier, and the three gateways that stretched were the three that had lost 18 to 24%. So the rule still stretches where CPU is stolen, and we doubt that a longer beat helps there.
+- **CPU is 4.67 ms a trade, against a target of 2.5.** Each of 536 standbys spends only 3.8 µs, half of it to check and keep what it fetches, but together that is 2.02 ms. Dealers take 2.05, and 41% of the one that we profiled went on opening deliveries.
+  With no standbys and five times the rate, dealers and gateways take 1.82 ms.
+
+### Three fault workloads miss their limits
+
+Each ran once, and we changed nothing in them. No run broke a promise of safety or halted. None of the three is cured.
+
+| Run | p50, worst p99 | Longest gap | Acks, block | Attempts turned away as overloaded | A gateway's open files, MB |
+|---|---|---|---|---|---|
+| `peak`, to compare | 231, 818 | 514 | 69, 89 | 0 | 9,621, 778 |
+| `two_handovers` (3dd8c11) | 929, 5,252 | 2,335 | 284, 447 | 172,942 | 19,707, 1,707 |
+| `lockers` (cf89601) | 1,666, 6,458 | 2,678 | 229, 848 | 465,234 | 19,720, 1,565 |
+| `siege` (cf89601) | 4,382, never | 4,208 | 519, 1,716 | 3,209,822 | 19,858, 1,757 |
+
+**They share one shape.** A delay makes real clients send again through other gateways, which shared clients did over connections that they already had. In each run a gateway came close to its limit of 20,000 open files.
+The one that we profiled went from 1.8 cores to between 2.6 and 5.0, with 27 to 38% of that in the garbage collector, and 15% in TLS handshakes under `siege`. The dealers that we profiled used 0.4 to 1.1 cores.
+We think that this feedback is what keeps the waits long, but no run isolates it. More gateways, and clients that open fewer connections to a slow ledger, are what we would try first.
+
+- **`two_handovers`** is worse than it was: it gave 874 and 1,320 ms with shared clients and whole pools. Each pause was 1.2 to 1.3 s, and the median took about 20 s to come down after the first. It also reads old trades, and its median reached 500 ms before any handover.
+- **`lockers`** passes on one machine at a low rate. Here the five dealers that we sampled ended with their timeouts doubled twice, so a liar's turn cost four times as much.
+  Beside 21 lockers every honest vote is needed, and the busiest VMs were over 80% busy, so honest rounds probably ran out of time. We kept no log of rounds.
+- **`siege`** was overloaded from second 11, before its first fault at 20, so cheaters and reads of old trades were enough. A batch needed 2.2 certificates. It saved about 20,000 a second at best, never cleared its backlog, and left 70,039 of 2,312,740 trades unanswered.
+  Settlement ended 113 s behind. With shared clients, earlier code saved them all, at a p99 of 10 s.
+
+`complaint_storm` and `burst` were not run on the grid.
