@@ -69,7 +69,7 @@ Dealers that are short of CPU on machines of their own get only the slower rule.
 Liars cannot use the new signal, short of loading the gateway's machine.
 
 At first, time stolen by the hypervisor counted as busy. In a run of cf89601 across three sites, one gateway's VM was 36% busy and lost 41% to its host, so its beat stayed at 400 ms
-and set the run's p99. Stolen time is now left out.
+and set the run's p99. Stolen time is now left out. That did not cure it: in a second run three gateways, with 18 to 24% stolen, ended on a longer beat, and p99 was no better.
 
 The same runs on VMs showed a second fault. A block waited three quarters of a beat after the last, *and then* half a beat for batches on their way. At a high rate some batch always is,
 so there were eight blocks for ten beats. The two waits now run side by side.
