@@ -200,3 +200,7 @@ Two unit tests failed in the same run because they assumed a speed. `TestLiarsCa
 With its data in memory, and as little CPU to spare, it sealed 538 and passed, as it did on a disk that it shared only with `blackout`. That is why `make test` runs that stage alone.
 
 The Makefile also named the tests under `!race` by hand, and had missed one. `make test-simulated` finds them by their tag.
+
+A second whole run failed in `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd`. It takes four trades from two of the three dealers that hold them, which is one fault more than
+four dealers tolerate. It had passed only when the standbys, restarted 0.4 s before, had already copied their columns. It now waits for them first. An independent reader confirmed
+the cause from the logs, and that the test is as strict: no standby runs while it checks the victim. The whole package then passed eight runs of eight.

@@ -48,10 +48,14 @@ func TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd(t *testi
 	victim, liar, laggard := dealers[0], dealers[1], dealers[2]
 	c.blackout()
 	rollBack := c.backUp(c.DataDir(liar))
-	c.start(slices.DeleteFunc(slices.Clone(c.Processes), func(p devnet.Process) bool { return p == laggard })...)
+	isLaggard := func(p devnet.Process) bool { return p == laggard }
+	c.start(slices.DeleteFunc(slices.Clone(c.Processes), isLaggard)...)
 	for range 4 {
 		c.save(1, 100)
 	}
+	// Two of the three dealers that hold these trades are about to lose them, which is one more
+	// than the ledger promises to survive. So the standbys must have their copies first.
+	c.waitFit(slices.DeleteFunc(slices.Clone(c.Nodes()), isLaggard)...)
 	c.kill(c.Processes...)
 	rollBack()
 	c.must(os.RemoveAll(filepath.Join(c.DataDir(victim), "history")))
