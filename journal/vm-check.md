@@ -1,7 +1,7 @@
 # Checking node keys and recovery on separate machines
 
 Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. Someone who wrote none of them ran them on VMs.
-[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the one after, by a third, took 35. Those of 06281e3, by a fourth, took 44.
+[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the one after, by a third, took 35. Those of 06281e3, by a fourth, took 44, and those of 256fedf, by a fifth, 41.
 
 ## Two ledgers under one timetable (803cff0)
 
@@ -166,3 +166,40 @@ and `sealed settle` rebuilt every position. The outside members' 559 trades pass
 2. Told both, it found two trades on each ledger that nobody had sent. Their positions are those of the two that we had just saved by hand, to try the checkpoints. It also said that the lies had not been applied, since their records were those of the first run.
 
 So this run did not compare settlement during the load with what was sent, and it did not look at disks, erasure or secrecy.
+
+## The timetable after the last fixes (256fedf)
+
+**One step was replaced before the run.** The blackout of `liars` had missed the re-sharing in three checks, through no fault of the system. In the logs of 06281e3, a called round reached its re-sharing in under 2 s if every winner offered keys promptly,
+and in 6 to 9.3 s otherwise. The scripts waited 6 s. Three cures were weighed:
+
+| Cure | Verdict |
+|---|---|
+| Let the freeze wait until the power fails | It gains 2 s, which is too little. |
+| Move the blackout later | It shifts the last round and the times of P18, in both ledgers. |
+| Call that round of `liars` at 112 s instead of 118, or as soon after as the revocation of 110 s is ordered | Chosen. The freeze keeps its deadline, and all 16 VMs must still be frozen in a re-sharing. |
+
+That is no milder: the round comes sooner after 32 nodes have restarted, and the ledger may stay frozen for longer. No other seed, time, rate or limit changed. The check of the further blackout was mended too:
+it had put all machines' records of the lies into one, of which the lab reads only the first. The checker wrote both changes. A second reader checked them before the run, and found nothing milder.
+
+**Both runs passed, and so did the further blackout on both ledgers.** Each was played once, and [the reports](../docs/reports/verification/vms/256fedf) are kept.
+
+**The re-sharing that the blackout struck was not the one that we expected.** In `liars`, round 5 closed only at 105 s, and a refresh followed it. The round that we called at about 114 s waited behind that refresh.
+All 16 VMs froze within 0.3 s of the start of the refresh's re-sharing, at 117.4 s. It closed at 136 s, after the restart, and round 6 at 143 s. The criterion has always been any re-sharing, and the old script would have caught this one too.
+So this run does not show that the earlier call cures the miss. The further blackout did strike a draw's re-sharing, on all 32 VMs, but its check does not look at disks or secrecy.
+
+| Single runs, on different VMs | `liars`, 06281e3 | `liars`, 256fedf | `rot`, 06281e3 | `rot`, 256fedf |
+|---|---|---|---|---|
+| Median wait | 289 ms | 347 ms | 261 ms | 318 ms |
+| Slowest trade | 16.2 s | 32.6 s | 21.0 s | 20.6 s |
+| Saving resumed after the partition | 2 s | 3 s | 2 s | 3 s |
+| Saving resumed after the blackout | 4 s | 6 s | 6 s | 6 s |
+| Slowest round of rekeys | 41 s | 43 s | 32 s | 46 s |
+
+`liars` was frozen 6.6 s longer than before, which explains only part of its slowest trade. Both medians rose by a fifth. The hosts took up to 20% of the load's machines in their busiest windows, and we did not measure the nodes' machines, so these runs neither blame nor clear the code.
+
+In the further blackout both handovers finished at 36 s, 5 s after the restart. All 199,836 new honest trades were saved, the slowest after 38 s, and all 658,199 earlier positions were still there. The 19,750 reads were right.
+
+**The logs no longer blame honest nodes.** All 22,892 lines that begin `refused` name a liar. `sealed audit` passed on one node of each ledger, and `sealed committee` agreed with `sealed handovers` on every epoch.
+A member again saved a trade with a damaged checkpoint, and with that of epoch 1. In `rot`, 25 nodes still logged that the disk cannot read some records, though bits were only flipped.
+
+The list of promises covered the requirements, but lacked four promises of the guides: an untrusted assembler of genesis with a fair draw of the founders (P36), the audit (P37), and, under P38, no hidden debts and the agreement of the two clients. Each already had tests.
