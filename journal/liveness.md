@@ -75,6 +75,25 @@ After that change, at a load average of 105 to 165, it passed in its one run: a 
 That run's log of rounds shows a weakness that is still there. An honest proposer that must first get a liar's locked block decided is charged that time when it has its turn again, and on a busy machine
 what is left is sometimes too short. Not charging it would let a liar in a row have every turn twice.
 
+### At full size, on a machine with nothing else to do
+
+    sealed-lab run --workload workloads/lockers.json --dealers 64 --scale 0.05 --json     # add --seed N for a new seed
+
+This is the whole workload with taps: 64 dealers, 21 lockers from second 15, and 1,000 trades a second, on a 32-core EPYC without AVX-512. These are all the runs, in order.
+Steal is the share of the cores' time that the host gave to other tenants.
+
+| Rules | Seed | Saved | p50 | Worst window's p99 (limit 2,000 ms) | Slowest trade | Longest gap between blocks | Lies told | Steal |
+|---|---|---|---|---|---|---|---|---|
+| Old (bd432d4, with the liar of 189aeaf) | 21 | **34,493 of 65,300** | | **never** | | about a minute | | 7.5% |
+| New (abb1c63) | 21 | all 65,300 | 290 ms | 1,161 ms | 1,288 ms | 968 ms | 9,403 | 0.1% |
+| New | 7121 | all 65,549 | 337 ms | 1,324 ms | 1,530 ms | 1,012 ms | 8,215 | 1.5% |
+| New | 9342 | all 65,546 | 321 ms | 1,198 ms | 1,359 ms | 681 ms | 8,633 | 0.7% |
+
+The new rules passed all three times, with no violation. Before the lockers begin, each second's p99 is 200 to 300 ms, and afterwards mostly 500 to 700.
+
+Under the old rules saving stopped at 31,212 trades, which is about second 36 of the load, and none was saved until after second 95. We stopped that run after 190 s, during its checks,
+so its figures are from the load's log and it has no report. Its host was also the busiest of the four. That is unlikely to explain a halt: 55a26c1 saved every trade at three times the rate [with 16% of steal](one-machine.md#against-55a26c1).
+
 ## What CometBFT checks again (2186952)
 
 These follow an independent review of the engines on offer. Its keys used to accept every signature. They now look it up among those that passed our batch check, and verify any other.
