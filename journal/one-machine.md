@@ -1,9 +1,11 @@
 # The whole cluster on one machine
 
+The latest figure is 4,000 trades a second on an EPYC, [about 1.5 times that of 55a26c1](#against-55a26c1). The sections before that one describe the first tuning.
+
 The aim was at least 5,000 trades a second at a p99 of 1 s, and if possible 20,000, with 64 dealers, the gateways and the load on 32 cores.
 **On a Xeon with AVX-512 IFMA we reached 5,000 in three runs and 6,000 in one, against the [baseline](baseline.md)'s 1,800. On an EPYC without it, 3,200 against 1,400. 20,000 is missed.**
 
-The Xeon was free of other work only at the very end, for [nine runs](../docs/performance.md#on-one-machine). All the tuning was on the EPYC, a virtual machine with
+The Xeon was free of other work only at the very end, for [twelve runs](#earlier-builds). All the tuning was on the EPYC, a virtual machine with
 32 cores and AVX2, and all figures here are from it unless they say Xeon.
 
 ## The comparison
@@ -114,3 +116,72 @@ held. That was an estimate, and the Xeon then bore it out: 6,000 held, and 7,000
 20,000 needs a design with no curve operation for each share. A controller would agree a key with each dealer once, and pad its key shares with hashes. But the
 dealer must find that key without linking two trades, which takes one-time tokens issued blindly in advance: the same work, moved to quiet hours. The Schnorr check would have to go to
 one succinct proof for each batch. Gateways would take many trades in one call, and votes would go to one collector and not to all 63.
+
+## Earlier builds
+
+These are all the runs on the Xeon, in order, with the machine otherwise idle. The baseline's limit lies between 1,800 and 2,500, and that of d4d9393 between 6,000 and 7,000: about three times as much.
+
+| Run | Commit | Offered a second | Saved | p50 | Worst p99 | CPU a trade, all processes |
+|---|---|---|---|---|---|---|
+| 1 | d4d9393 | 5,000 | all | 258 ms | 499 ms | 4.8 ms |
+| 2 | baseline | 1,800 | all | 296 ms | 502 ms | 14.7 ms |
+| 3 | d4d9393 | 5,000 | all | 254 ms | 503 ms | 4.8 ms |
+| 4 | baseline | 1,800 | all | 262 ms | 459 ms | 14.4 ms |
+| 5 | d4d9393 | 5,000 | all | 295 ms | 829 ms | 5.0 ms |
+| 6 | baseline | 1,800 | all | 321 ms | 553 ms | 15.3 ms |
+| 7 | d4d9393 | 7,000 | all | 1,208 ms | 4,428 ms | 3.9 ms |
+| 8 | d4d9393 | 6,000 | all | 296 ms | 793 ms | 4.3 ms |
+| 9 | baseline | 2,500 | all | 695 ms | 6,501 ms | 12.5 ms |
+| 10 | 9db3830 | 5,000 | all | 250 ms | 463 ms | 4.8 ms |
+| 11 | baseline | 1,800 | all | 295 ms | 510 ms | 14.8 ms |
+| 12 | 9db3830 | 5,000 | all | 268 ms | 480 ms | 4.9 ms |
+
+On the EPYC, at 3,200 a second (`--scale 0.16`), three alternating runs each saved every trade. The worst p99 was 2,283, 736 and 629 ms at 00ff582, and 957, 651 and 656 ms at dd06471, with the same CPU a trade.
+The first pair's host kept the cores waiting for 109 and 54 s in all, and the others' for under 16 s.
+Three more pairs gave 2,026, 666 and 800 ms at dd06471, and 1,066, 622 and 954 ms at 3a16aab, again with the same CPU a trade. So that rate is at the edge: three of these twelve runs missed. Their reports were not kept.
+With standbys (`--nodes 128 --scale 0.12`, 2,400 a second), the change to catching up made no difference that three pairs could show: 1,260, 597 and 657 ms at a35b596, and 657, 732 and 674 ms at a16ef77, with CPU within 1% in the median.
+
+With two other cores busy, 5be602e and d4d9393 gave 781 and 745 ms at 5,000, in one run each. There is no report of those two.
+
+## Against 55a26c1
+
+The aim was 1.75 times the rate that 55a26c1 holds, in three alternating runs of three, after [the beat](beat.md) and [frames](frames.md). **We reached about 1.5.**
+
+    CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+    bin/sealed-lab run --workload workloads/peak.json --nodes 64 --no-taps --scale X --json
+
+These are all the runs of the comparison, in order, on the EPYC. Runs 1 to 6, 7 to 12, 13 to 16 and 17 each had a fresh machine. Steal is from `/proc/stat`, over the whole run.
+Every trade was saved and settled, no read failed, and no check found a violation. We kept the figures but not the reports.
+
+| Run | Commit | Offered a second | p50, ms | p99, ms | Worst p99, ms | CPU a trade, µs: dealers | Gateways | Clients | Blocks | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 55a26c1 | 3,000 | 9,890 | 21,113 | 25,326 | 5,897 | 999 | 2,145 | 230 | 16.3 |
+| 2 | cf89601 | 4,400 | 587 | 1,015 | 1,132 | 3,570 | 423 | 1,733 | 215 | 4.1 |
+| 3 | 55a26c1 | 3,000 | 486 | 1,141 | 1,622 | 5,761 | 864 | 1,700 | 315 | 7.2 |
+| 4 | cf89601 | 4,400 | 559 | 845 | 1,001 | 3,563 | 434 | 1,733 | 216 | 3.3 |
+| 5 | 55a26c1 | 3,000 | 368 | 704 | **960** | 6,029 | 893 | 1,656 | 329 | 1.8 |
+| 6 | cf89601 | 4,400 | 534 | 894 | 1,048 | 3,552 | 422 | 1,701 | 237 | 1.0 |
+| 7 | 55a26c1 | 2,700 | 316 | 751 | 1,037 | 6,759 | 947 | 1,724 | 334 | 0.6 |
+| 8 | cf89601 | 4,000 | 471 | 739 | **799** | 3,808 | 429 | 1,656 | 276 | 0.8 |
+| 9 | 55a26c1 | 2,700 | 287 | 504 | **591** | 6,509 | 945 | 1,616 | 337 | 0.6 |
+| 10 | cf89601 | 4,000 | 432 | 748 | **866** | 3,839 | 407 | 1,606 | 297 | 0.1 |
+| 11 | 55a26c1 | 2,700 | 286 | 465 | **545** | 6,636 | 956 | 1,615 | 338 | 0.3 |
+| 12 | cf89601 | 4,000 | 391 | 697 | **727** | 3,841 | 401 | 1,580 | 307 | 0.0 |
+| 13 | 55a26c1 | 2,200 | 277 | 560 | **722** | 8,042 | 1,087 | 1,743 | 338 | 1.2 |
+| 14 | 256fedf | 2,200 | 170 | 340 | **412** | 8,168 | 617 | 1,659 | 659 | 0.3 |
+| 15 | 256fedf, `--real-clients` | 3,000 | 500 | 905 | 1,141 | 4,557 | 809 | 3,587 | 226 | 0.0 |
+| 16 | 256fedf, `--real-clients` | 4,000 | 787 | 1,621 | 1,861 | 3,750 | 722 | 3,182 | 223 | 0.0 |
+| 17 | 256fedf, `--real-clients` | 2,400 | 1,046 | 4,038 | 4,737 | 5,890 | 1,096 | 4,139 | 222 | 6.4 |
+
+**Our first guess was too high for both builds,** so we lowered both rates by a tenth. 55a26c1 still missed once at 2,700, in the first run on its machine, so the rate that it holds three times of three was not found.
+We compare with 2,700 all the same: its other two runs had room, and it has held 3,200 in two runs of three on a quiet host. [The single pair that gave 1.75](beat.md#the-result) had a starved host, and three pairs did not bear it out.
+
+**What limits it is the wait, before the cores.** At 4,400 the machine was about 75% busy in its busiest window. The beat is then mostly at 400 ms, and an ordinary second has a p99 of 700 to 800 ms.
+So one spell of two to four seconds at 1.0 to 1.3 s fails the run. Each of the three runs had one or two, at different times, and we did not find their cause. [The beat's entry](beat.md#where-the-cpu-goes-now) has the profile.
+
+**The saving in CPU comes with the longer beat.** At 2,200 a second the new build makes twice the blocks, and its dealers cost what the old ones did. Only the gateways are cheaper there, by 43%.
+
+**Real clients double the clients' CPU,** and four gateways in place of two nearly double theirs. The machine was 88% busy at 3,000 a second and 96% at 4,000.
+Run 17 was meant to find a rate that holds. It was the first on a fresh machine with a busy host, and its load sent up to 2 s late. That may explain its miss, but we did not repeat it.
+
+**The fault workloads** each ran once on such a machine, and [all passed](../docs/performance.md#faults-on-one-machine). `siege` has the least room. Its worst seconds are just before its second change of epoch.
