@@ -35,7 +35,7 @@ test-go:
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
 	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \
-	go test -count 1 -race -timeout 30m -p $(call each,4) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$ -e /lab/rot$$); rest=$$?; \
+	go test -count 1 -race -timeout 30m -p $(call each,8) $$(go list ./... | grep -v -e /cmd/ -e /internal/store$$ -e /lab/rot$$); rest=$$?; \
 	wait $$store && exit $$rest
 
 # Handovers and catch-up in simulation, with more seeds. It takes the CPU that others leave.

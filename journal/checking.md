@@ -204,3 +204,8 @@ The Makefile also named the tests under `!race` by hand, and had missed one. `ma
 A second whole run failed in `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd`. It takes four trades from two of the three dealers that hold them, which is one fault more than
 four dealers tolerate. It had passed only when the standbys, restarted 0.4 s before, had already copied their columns. It now waits for them first. An independent reader confirmed
 the cause from the logs, and that the test is as strict: no standby runs while it checks the victim. The whole package then passed eight runs of eight.
+
+In a third run, eight packages started at once under the race detector and starved each other, so that a founding of four dealers took 20 s. Two tests failed, and both causes are inferred from their output.
+`TestALockedOutExDealerStillServesItsColumns` posted a reset once, which the ledger never promises to order, and now repeats it. `TestReadersFinishInTheGrace` looked for the secrets of an epoch that a dealer did not hold.
+We first blamed a refresh, and an independent reader showed that the log had none. The likely cause is that the test took the epoch from `devnet.Cluster.Committee`, which gives the founders when no node answers in time.
+It now asks the dealer, and says so if that dealer lacks its secrets. No assertion was weakened, and four packages now run at once.

@@ -38,10 +38,18 @@ type retiree struct {
 // retiree takes note of a dealer's secrets, and saves a trade under them.
 func (c *cluster) retiree(p devnet.Process) retiree {
 	c.save(1)
-	r := retiree{Process: p, c: c, epoch: c.Committee(c.ctx).Epoch}
+	r := retiree{Process: p, c: c}
+	c.until(p, "dealt", func(s *remote.StatusReply) bool {
+		r.epoch = s.Epoch
+		return s.Dealing
+	})
 	var saved handover.Saved
 	ok(c.t, wire.Unmarshal(keyring.New(disk.OS, c.DataDir(p)).Peek(), &saved))
-	r.storageKey = saved.Secrets[slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == r.epoch })].Storage[:]
+	i := slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == r.epoch })
+	if i < 0 {
+		c.t.Fatalf("%s deals in epoch %d, and its disk has the secrets of %d other epochs and none of that", p.Name, r.epoch, len(saved.Secrets))
+	}
+	r.storageKey = saved.Secrets[i].Storage[:]
 	if !r.hasSecrets() || !r.hasKeyShares() {
 		c.t.Fatal("a sitting dealer has no secrets or key shares on its disk")
 	}

@@ -252,8 +252,16 @@ func TestALockedOutExDealerStillServesItsColumns(t *testing.T) {
 
 	operator, err := config.LoadKey(s.OperatorFolder(victim).KeyPath())
 	s.must(err)
-	s.must(s.post(ratchet.Reset(s.Genesis.ID(), victim.Key, 1, operator, rand.Reader).Pending.Note))
-	s.until("raised the alarm", isLockedOut, victim)
+	reset := ratchet.Reset(s.Genesis.ID(), victim.Key, 1, operator, rand.Reader).Pending.Note
+	s.must(s.post(reset))
+	// Nobody promises that a note which is sent once arrives, so the thief repeats it, as a node would.
+	repeated := time.Now()
+	s.until("raised the alarm", func(r *remote.StatusReply) bool {
+		if !isLockedOut(r) && time.Since(repeated) > 2*time.Second {
+			repeated, _ = time.Now(), s.post(reset)
+		}
+		return isLockedOut(r)
+	}, victim)
 	epoch := s.state.Committee.Epoch
 	s.call(s.Nodes()...)
 	s.until("seen the epoch close", func(r *remote.StatusReply) bool { return r.Epoch > epoch }, s.Nodes()...)
