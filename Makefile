@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
+.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -11,8 +11,13 @@ each = $(shell expr \( $(CORES) + $(1) - 1 \) / $(1))
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-# Go's own summary comes last. To add a check, add its target to a line.
-test: lint
+# The tests of open bugs are expected to fail (internal/knownbug). How each ended is printed last.
+test:
+	@report=$$(mktemp); SEALED_KNOWN_BUGS_REPORT=$$report $(MAKE) test-stages; status=$$?; \
+	echo "The tests of open bugs:"; sort -u $$report | sort -s -n -k 2,2; rm -f $$report; exit $$status
+
+# To add a check, add its target to a line.
+test-stages: lint
 	$(MAKE) -j $(call each,8) test-planted test-seeds test-search test-simulated test-console test-typescript test-arithmetic
 	$(MAKE) test-disks
 	$(MAKE) test-workloads
