@@ -5,7 +5,7 @@
 #   docker run --user "$(id -u sealed)" --ulimit core=0 -p 7400:7400 \
 #     -v /etc/sealed/node:/etc/sealed/node:ro -v /var/lib/sealed/node:/var/lib/sealed/node sealed
 
-FROM golang:1.26 AS build
+FROM golang:1.26.8 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
