@@ -2,13 +2,16 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
@@ -124,4 +127,87 @@ func TestACutOffDealerHonoursARevokedGrantUntilItHears(t *testing.T) {
 	if serves(alone) {
 		t.Error("the dealer has heard, and still serves the grant")
 	}
+}
+
+// A gatewayInLeague asks dealers, one by one, for their vault shares of the cluster's first trade.
+type gatewayInLeague struct {
+	c      *cluster
+	links  peer.Network
+	nobody group.Encoded // a key that never had a grant
+}
+
+func (c *cluster) gatewayInLeague() gatewayInLeague {
+	_, nobody := c.holder(devnet.MemberName(2))
+	return gatewayInLeague{c, c.impersonate(c.gateways()[0], peer.Options{}), nobody}
+}
+
+// served reports whether a dealer gives its share to a reader. Only an answer with a share in it is
+// longer than one to a key that never had a grant.
+func (g gatewayInLeague) served(p devnet.Process, reader group.Encoded) (bool, error) {
+	dealer, trade := remote.Node{Network: g.links, Addr: g.c.Remote(p).Addr}, g.c.saved[0]
+	q := read.Query{Epoch: trade.Epoch, Height: trade.Height, Trades: []int{0}, Reader: g.nobody, Ephemeral: g.nobody, Secret: read.VaultShares}
+	denial, err := dealer.Read(g.c.ctx, wire.Marshal(&q))
+	if err != nil {
+		return false, err
+	}
+	q.Reader = reader
+	answer, err := dealer.Read(g.c.ctx, wire.Marshal(&q))
+	return len(answer) > len(denial), err
+}
+
+// A slowReturn is the network of a returning dealer, whose blocks take five seconds as a long
+// backlog would, and of a liar, which tells it a height of zero.
+type slowReturn struct {
+	peer.Network
+	slow, lies func() bool
+}
+
+func (r slowReturn) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m.ID == remote.Blocks.ID && r.slow() && !follow.Sleep(ctx, 5*time.Second) {
+		return nil, ctx.Err()
+	}
+	return r.Network.Call(ctx, to, m, request)
+}
+
+func (r slowReturn) Handle(m peer.Method, h peer.Handler) {
+	r.Network.Handle(m, func(ctx context.Context, from peer.Caller, request []byte) ([]byte, error) {
+		reply, err := h(ctx, from, request)
+		s := new(remote.StatusReply)
+		if m == remote.Status && r.lies() && err == nil && wire.Unmarshal(reply, s) == nil {
+			s.Height = 0
+			reply = wire.Marshal(s)
+		}
+		return reply, err
+	})
+}
+
+// A dealer was down while a grant was revoked. Nobody is cut off, and every honest dealer tells it
+// at once that it is behind. A liar's low height must not make it answer before it has caught up.
+func TestAReturningDealerDoesNotAnswerWhileItKnowsThatItIsBehind(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	old, liar, rest := c.Nodes()[0], c.Nodes()[1], c.Nodes()[1:]
+	var back atomic.Bool
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		return slowReturn{n, func() bool { return p == old && back.Load() }, func() bool { return p == liar && back.Load() }}
+	}
+	c.up().quiet().save(1)
+	c.whole(c.Nodes()...)
+	_, key := c.holder(devnet.Settlement)
+	c.stop(old)
+	c.decree(ledger.RevokeGrant, key, rest...)
+	c.save(1)
+	back.Store(true)
+	c.start(old)
+
+	gateway := c.gatewayInLeague()
+	for follow.Sleep(c.ctx, 100*time.Millisecond) {
+		served, err := gateway.served(old, key)
+		if served {
+			t.Fatal("the dealer gave its vault share of a trade to a revoked grant")
+		}
+		if err == nil {
+			return
+		}
+	}
+	t.Fatal("the dealer never answered")
 }

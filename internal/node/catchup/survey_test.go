@@ -68,3 +68,49 @@ func TestANodeWhoseKnownDealersAreAllDownAsksOtherNodes(t *testing.T) {
 	}
 	t.Error("the only node that is up was not asked within a minute")
 }
+
+// Of four dealers, the node and one other are level. The other two say that they are ahead, and
+// send no block. While both say so, one is honest. Once one is lost, readers must be served.
+func TestDealersThatAreAheadHoldANodeBackWhileTheySaySo(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		proven  bool          // whether they speak under their voting keys
+		lost    time.Duration // when one of them is
+		answers bool
+	}{
+		{"both stay", true, time.Hour, false},
+		{"both stay, and their epoch has closed", false, time.Hour, false},
+		{"one is lost before it tells", true, 0, true},
+		{"one is lost after it has told", true, time.Second, true},
+		{"one is lost while the node waits for it", true, 10 * time.Second, true},
+		{"one is lost after its epoch has closed", false, time.Second, true},
+	} {
+		view := View{Committee: new(committee.Committee), Height: 10, Fetched: 10, Dealer: true}
+		for seat := range byte(4) {
+			dealer := committee.Node{Key: sign.PublicKey{2: seat}}
+			view.Committee.Seats = append(view.Committee.Seats, committee.Seat{Node: dealer})
+			view.Pools = append(view.Pools, []committee.Node{dealer})
+		}
+		began := time.Unix(0, 0)
+		p := New(view.Pools[0][0].Key, rand.New(rand.NewPCG(1, 2)), began)
+		var out Output
+		for now := began; now.Sub(began) < time.Minute; now = now.Add(retryPause) {
+			out = p.Step(now, view)
+			for _, q := range out.Questions {
+				seat := q.To.Key[2]
+				height, up := [...]uint64{10, 10, 11, 1000}[seat], seat != 2 || now.Sub(began) < c.lost
+				counts := c.proven || height == view.Height
+				if up && !counts {
+					p.Ahead(now, q.To, height)
+				}
+				p.Answered(now, q, height, up && counts)
+			}
+			for _, pull := range out.Pulls {
+				p.Ended(now, pull, false)
+			}
+		}
+		if out.MayAnswer != c.answers {
+			t.Errorf("%s: after a minute, may answer is %v", c.name, out.MayAnswer)
+		}
+	}
+}
