@@ -1,0 +1,193 @@
+//go:build !race
+
+package sim
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/peer"
+)
+
+// withSlowRepairs runs dealers whose requests for columns can be held up.
+func withSlowRepairs(t *testing.T, seats int, test func(r *handoverRig, held *atomic.Bool)) {
+	held := new(atomic.Bool)
+	wrap := func(_ context.Context, _ *Process, links peer.Network) peer.Network {
+		return slowRepairs{links, held}
+	}
+	Run(t, Options{Seats: seats, Wrap: wrap}, func(t *testing.T, c *Cluster) { test(newHandoverRig(t, c), held) })
+}
+
+// newCommitteeSigns reports whether a committee after an epoch seals a block within three minutes.
+// Whoever was faulty in that epoch counts no longer from then on.
+func (r *handoverRig) newCommitteeSigns(epoch uint64) bool {
+	return r.within(3*time.Minute, func() bool { return r.furthest().Status().TipEpoch > epoch })
+}
+
+// mustRebuild lets all messages through, with every node up, and reads the first trade.
+func (r *handoverRig) mustRebuild(held *atomic.Bool) {
+	held.Store(false)
+	time.Sleep(2 * time.Minute)
+	if err := r.read(r.trades[0], time.Minute); err != nil {
+		r.t.Errorf("no committee had more faulty dealers than it may, and a saved trade is lost: %v\n%s", err, r.describe())
+	}
+}
+
+// One dealer of each committee loses its data folder. The next follows only when the last has keys and
+// a vault share again, in a later committee that has sealed a block. Requests for columns are slow meanwhile.
+func TestOneWipeInEachEpochLosesNoTrade(t *testing.T) {
+	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
+		t.Run(name, func(t *testing.T) {
+			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
+				must(r.t, r.save(time.Minute))
+				time.Sleep(5 * time.Second)
+				held.Store(slow)
+				for _, p := range r.Nodes()[:3] {
+					epoch := r.furthest().Status().Epoch
+					p.Wipe()
+					p.Start()
+					ready := func() bool { s := p.Status(); return s.Epoch > epoch && s.Voting && s.Dealing && s.Vault }
+					if !r.newCommitteeSigns(epoch) || !r.within(time.Minute, ready) {
+						r.t.Logf("%s was wiped in epoch %d, and the ledger waits for the columns", p.Name, epoch)
+						break
+					}
+					r.t.Logf("%s was wiped in epoch %d, and votes with a vault share in epoch %d at block %d", p.Name, epoch, p.Status().Epoch, p.Status().Height)
+				}
+				r.mustRebuild(held)
+			})
+		})
+	}
+}
+
+// The attacker holds one dealer at a time. An honest dealer has missed a batch, and its requests for
+// columns are slow. The attacker has the committee renewed twice, wipes the dealer that it
+// leaves, and then takes and wipes another. Draws do not allow that, and refreshes must not.
+func TestALiarThatAsksForRefreshesLosesNoOldTrade(t *testing.T) {
+	for name, byDraw := range map[string]bool{"control with draws": true, "refreshes": false} {
+		t.Run(name, func(t *testing.T) {
+			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
+				first, second, slow := r.Nodes()[0], r.Nodes()[1], r.Nodes()[3]
+				held.Store(true)
+				slow.Crash()
+				must(r.t, r.save(time.Minute))
+				time.Sleep(15 * time.Second)
+				slow.Start()
+				for r.furthest().Status().Height < r.trades[0].receipt.Height+100 {
+					must(r.t, r.save(time.Minute))
+				}
+				renew := func() bool {
+					time.Sleep(5 * time.Second)
+					epoch := r.furthest().Status().Epoch
+					if byDraw {
+						r.callRound()
+					} else {
+						r.ask(first)
+					}
+					return r.newCommitteeSigns(epoch)
+				}
+				wipe := func(p *Process) {
+					r.t.Logf("%s is wiped in epoch %d, which has sealed a block", p.Name, r.furthest().Status().TipEpoch)
+					p.Wipe()
+					p.Start()
+				}
+				if renew() {
+					if wipe(first); renew() {
+						wipe(second)
+					}
+				}
+				r.mustRebuild(held)
+			})
+		})
+	}
+}
+
+// allWork reports whether every dealer has keys and votes, in an epoch of at least this number that has sealed a block.
+func (r *handoverRig) allWork(epoch uint64) bool {
+	return !slices.ContainsFunc(r.Nodes(), func(p *Process) bool {
+		s := p.Status()
+		return s.Epoch < epoch || s.TipEpoch != s.Epoch || !s.CaughtUp || s.Dealer && !(s.Voting && s.Vault && s.Dealing)
+	})
+}
+
+// restartWithout restarts a node without the entries of its folder that match a pattern.
+func (r *handoverRig) restartWithout(p *Process, pattern string) {
+	p.Crash()
+	dir, files := r.DataDir(p.Process), p.image.files
+	names, err := files.List(dir)
+	must(r.t, err)
+	for _, name := range names {
+		if matches, _ := filepath.Match(pattern, name); matches {
+			must(r.t, files.RemoveAll(filepath.Join(dir, name)))
+		}
+	}
+	must(r.t, disk.SyncDir(files, dir))
+	p.Start()
+}
+
+// awaitRefresh waits until every dealer works in a later epoch. If slow requests for columns hold that
+// up for longer than the limit, which is only a cost in time, they go through.
+func (r *handoverRig) awaitRefresh(epoch uint64, held *atomic.Bool, limit time.Duration) {
+	refreshed := func() bool { return r.allWork(epoch + 1) }
+	if !r.within(limit, refreshed) {
+		held.Store(false)
+		r.require("the refresh", refreshed)
+	}
+}
+
+// One dealer of four loses its disk in each of three epochs. Requests for columns are slow, but go
+// through in the end, so all three losses happen and every dealer must come back.
+func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
+	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
+		t.Run(name, func(t *testing.T) {
+			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
+				must(r.t, r.save(time.Minute))
+				time.Sleep(5 * time.Second)
+				for _, p := range r.Nodes()[:3] {
+					held.Store(slow)
+					epoch := p.Status().Epoch
+					p.Wipe()
+					p.Start()
+					r.awaitRefresh(epoch, held, 30*time.Second)
+				}
+				r.mustRebuild(held)
+			})
+		})
+	}
+}
+
+// In each epoch two dealers of seven fail. One loses its history and keeps its keys, and the other
+// loses its keys and so asks for a refresh, as any liar may. The trade is over 100 blocks old.
+func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T) {
+	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
+		t.Run(name, func(t *testing.T) {
+			withSlowRepairs(t, 7, func(r *handoverRig, held *atomic.Bool) {
+				must(r.t, r.save(time.Minute))
+				for r.furthest().Status().Height < r.trades[0].receipt.Height+100 {
+					must(r.t, r.save(time.Minute))
+				}
+				time.Sleep(5 * time.Second)
+				asker := r.Nodes()[6]
+				refresh := func() {
+					epoch := asker.Status().Epoch
+					r.restartWithout(asker, "secrets-*")
+					r.awaitRefresh(epoch, held, 150*time.Second) // a seat's third request rests for 120 s
+				}
+				refresh()
+				for _, p := range r.Nodes()[:5] {
+					held.Store(slow)
+					epoch := asker.Status().Epoch
+					r.restartWithout(p, node.HistoryDir)
+					r.within(time.Minute, func() bool { return r.allWork(epoch) })
+					refresh()
+				}
+				r.mustRebuild(held)
+			})
+		})
+	}
+}
