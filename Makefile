@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow fuzz plots show
+.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-mob fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -55,6 +55,11 @@ test-narrow: build
 	d=$$(mktemp -d) && chmod 755 $$d && unshare --net docs/reports/narrow.py bin $$d/cluster 500 \
 		bin,250,standby,killed bin,250,standby,paused bin,250,dealer,killed bin,1000,standby,killed bin,1000,standby,paused bin,1000,dealer,killed; \
 	status=$$?; rm -rf $$d; exit $$status
+
+# Liars against real processes, at full size. It takes about a quarter of an hour and several gigabytes.
+test-mob: build
+	go test -count 1 -v ./cmd/sealed -run ForwardTheirAddresses -relay-seats 7
+	go test -count 1 -v -timeout 1h ./internal/lab/mob -sealed $(CURDIR)/bin/sealed
 
 # The tests that run whole clusters in simulated time cannot run under the race detector, so test-go
 # leaves them out. They are found by their build tag, so that a new one cannot be forgotten.

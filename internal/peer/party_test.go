@@ -89,6 +89,55 @@ func TestRetiredKeysDisplaceNoLinkThatHasStanding(t *testing.T) {
 	want(t, "", <-survived)
 }
 
+// A liar's address can lead to an honest server, by a DNS name or a plain TCP relay. The links that
+// a client opens to such liars must not displace its real link to that server.
+func TestLinksMeantForOthersDisplaceNoRealLink(t *testing.T) {
+	for name, meant := range map[string]sign.PublicKey{"a lying node": sign.NewKey().Public(), "a lying seed": {}} {
+		t.Run(name, func(t *testing.T) {
+			key := sign.NewKey()
+			client, _ := start(t, key, "")
+			server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+			admitsOnly(server, key.Public(), key)
+			entered, release := blocks(server, wait)
+			survived := make(chan error, 1)
+			go func() { survived <- errOf(client.Call(t.Context(), to, wait, nil)) }()
+			eventually(t, "the call arrives", func() bool { return entered.Load() == 1 })
+
+			var liar Addr
+			for range maxLinksOfKey {
+				liar, _ = freezer(t, Addr{Key: meant, Address: to.Address})
+				want(t, "", errOf(client.Call(t.Context(), liar, public, nil)))
+			}
+			release()
+			if err := <-survived; err != nil {
+				t.Errorf("the real link was closed: %v", err)
+			}
+
+			// A change of keys shows none on those links either.
+			client.Show(key.Public(), key, sign.NewKey())
+			liar, _ = freezer(t, Addr{Key: meant, Address: to.Address})
+			want(t, code.Unauthenticated, errOf(client.Call(t.Context(), liar, echo, nil)))
+			client.Show(key.Public(), key, sign.NewKey())
+			want(t, code.Unauthenticated, errOf(client.Call(t.Context(), liar, echo, nil)))
+		})
+	}
+}
+
+// A node that is starting listens before it states its ID.
+func TestKeysAreShownOnceThePeerStatesItsID(t *testing.T) {
+	key, serverKey, id := sign.NewKey(), sign.NewKey(), sign.NewKey().Public()
+	client, _ := start(t, key, "")
+	server, _ := start(t, serverKey, "127.0.0.1:0")
+	admitsOnly(server, key.Public(), key)
+	to := Addr{Key: id, Address: server.Address()}
+	want(t, code.Unauthenticated, errOf(client.Call(t.Context(), to, echo, nil)))
+	server.Show(id, serverKey)
+	eventually(t, "the client has standing", func() bool { return errOf(client.Call(t.Context(), to, echo, nil)) == nil })
+	if links := len(server.hosted()); links != 1 {
+		t.Errorf("it took %d links", links)
+	}
+}
+
 func TestAProofHoldsOnlyWhereItWasMade(t *testing.T) {
 	key := sign.NewKey()
 	keys, id := []sign.PrivateKey{*key}, key.Public()

@@ -25,6 +25,9 @@ import (
 )
 
 // An Addr says where a peer listens, and what it must prove there.
+//
+// The caller proves its own keys only to a peer that states the ID in Key. To any other, and
+// so whenever Key is zero, it is a stranger.
 type Addr struct {
 	Key     sign.PublicKey // the ID of the peer that is meant; only Holds makes sure of it
 	Address string
