@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/sign"
@@ -136,6 +137,36 @@ func TestKeysAreShownOnceThePeerStatesItsID(t *testing.T) {
 	if links := len(server.hosted()); links != 1 {
 		t.Errorf("it took %d links", links)
 	}
+}
+
+// A request is judged before Admit is set, waits for a lock, and is served afterwards. Its
+// sender has proved no key, so it must not be served under the ID that it has merely stated.
+func TestARequestThatCrossesAdmitIsAStrangers(t *testing.T) {
+	key := sign.NewKey()
+	server, err := New(key, Options{Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	server.Handle(vote, func(_ context.Context, from Caller, _ []byte) ([]byte, error) {
+		t.Errorf("a method that is closed to strangers was served under an unproven ID, with standing %d", from.Standing)
+		return nil, nil
+	})
+	stranger, _ := start(t, sign.NewKey(), "")
+	to, gateway := Addr{Key: key.Public(), Address: server.Address()}, sign.NewKey().Public()
+	want(t, code.Unauthenticated, errOf(stranger.Call(t.Context(), to, vote, nil)))
+
+	server.door.Lock() // as whenever another link is accepted, ends, or changes its ID
+	stranger.Show(gateway)
+	done := make(chan error, 1)
+	go func() { done <- errOf(stranger.Call(t.Context(), to, vote, nil)) }()
+	g := server.hosted()[0]
+	eventually(t, "the ID is heard", func() bool { return g.other.Load().ID == gateway })
+	eventually(t, "the request is being judged", g.busy.Load)
+	time.Sleep(100 * time.Millisecond)
+	server.Admit(func(Party) Standing { return Stranger })
+	server.door.Unlock()
+	want(t, code.Unauthenticated, <-done)
 }
 
 func TestAProofHoldsOnlyWhereItWasMade(t *testing.T) {
