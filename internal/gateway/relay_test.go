@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
@@ -296,5 +297,26 @@ func TestAForgedTokenIsRefusedAfterARealOne(t *testing.T) {
 		forge(&token)
 		_, err = m.authenticate(token.String(), now)
 		r.want(code.Unauthenticated, err)
+	}
+}
+
+// An authority may call each round by a decree, which is valid for up to 30 days.
+func TestAGatewayForgetsTheDecreesThatItRelayed(t *testing.T) {
+	var p posts
+	now, replayed := time.Now(), digest.Hash{1}
+	for number := range uint64(1000) {
+		now = now.Add(time.Minute)
+		p.allow(digest.Sum(digest.Decree, digest.U64(number)), now)
+	}
+	if len(p.allowances) > 1 {
+		t.Errorf("it remembers %d decrees", len(p.allowances))
+	}
+
+	// A decree that is being replayed is not forgotten, or it would have its burst again.
+	for p.allow(replayed, now) {
+	}
+	p.allow(digest.Hash{2}, now)
+	if p.allow(replayed, now) {
+		t.Error("another decree renewed the allowance")
 	}
 }
