@@ -25,6 +25,9 @@ const (
 	answerBytes    = 64 << 10 // of answers, for each place: a gigabyte in all
 	// Calls without a member's token have a smaller room, so that they never keep a member out.
 	strangerPlaces = 1 << 11
+
+	// receiptGrace is how long a receipt may wait for room on its connection before its call can be made to give way.
+	receiptGrace = 100 * time.Millisecond
 )
 
 // questionWeights is the places that a question takes, by what its answer may hold.
@@ -119,6 +122,14 @@ type visit struct {
 // full then, and each newcomer would otherwise waste a trade that the ledger has paid for.
 func (v *visit) Preemptible() bool {
 	return v.holders.Load() == 1 && time.Since(time.Unix(0, v.savedAt.Load())) > admission.Target
+}
+
+// answering shortens a saved trade's protection to receiptGrace. Once its receipt is ready,
+// it is the member who decides how long the call takes.
+func (v *visit) answering() {
+	if v.savedAt.Load() != 0 {
+		v.savedAt.Store(time.Now().Add(receiptGrace - admission.Target).UnixNano())
+	}
 }
 
 // Preempt implements admission.Call.

@@ -39,7 +39,9 @@ func (g *gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 		return nil, code.Malformed.Errorf("the split: %v", err)
 	}
 	r.Split = nil // the request outlives the batch, which is all that needs these bytes
-	receipt, err := g.save(ctx, ctx.Value(visitKey{}).(*visit), split)
+	v := ctx.Value(visitKey{}).(*visit)
+	receipt, err := g.save(ctx, v, split)
+	v.answering()
 	if err != nil {
 		return nil, err
 	}
