@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-mob fuzz plots show
+.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-overloads test-mob fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -67,6 +67,10 @@ UNRACED = $(shell grep -rl --include='*_test.go' --exclude-dir=search '^//go:bui
 test-simulated:
 	go test -count 1 -timeout 30m $(sort $(addprefix ./,$(dir $(UNRACED)))) \
 		-run "^($$(sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' $(UNRACED) | paste -s -d '|' -))$$"
+
+# The full forms of the tests of a gateway's admission, in simulated time. They take 8 GB, and about a quarter of an hour.
+test-overloads:
+	go test -count 1 -timeout 1h -v ./internal/lab/sim -run 'LateBlocks|ASmallSiege|AStormOfTradesInDoubt|OneBurstOfBadShares' -overloads
 
 # Whole clusters in simulated time, under liars and faults that fixed seeds draw.
 test-search:

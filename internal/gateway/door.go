@@ -261,10 +261,19 @@ func overloaded(retry time.Duration) error {
 // shed turns away a trade that was let in.
 func (d *door) shed() error { return overloaded(d.trades.Book(time.Now())) }
 
-func (d *door) saved(places int, delay time.Duration) {
+// saved notes a trade's delay, and the part of it that was spent waiting for a block.
+func (d *door) saved(places int, delay, ordering time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.window.Saved(places, delay)
+	d.window.Ordered(places, ordering)
+}
+
+// acked notes that a quorum has answered a batch.
+func (d *door) acked() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.window.Acked()
 }
 
 // adjust ends a tick, and reports whether trades are being turned away or soon

@@ -118,6 +118,7 @@ func (e *epoch) step() (next time.Time) {
 	}
 	for _, id := range out.Acked {
 		e.shipments[id].acked()
+		e.g.door.acked()
 	}
 	for _, closed := range out.Closed {
 		e.shipments[closed.Batch].recall()
@@ -186,10 +187,9 @@ func (e *epoch) takeAll() (due bool) {
 func (e *epoch) finish(t *ticket, p place, err error) {
 	switch {
 	case err == nil:
-		delay := time.Since(t.visit.arrived)
 		t.visit.savedAt.Store(time.Now().UnixNano())
-		e.g.door.saved(t.visit.places, delay)
-		e.g.metrics.ordered(delay)
+		e.g.door.saved(t.visit.places, time.Since(t.began), t.ordering)
+		e.g.metrics.ordered(time.Since(t.visit.arrived))
 	case errors.Is(err, code.BadShare):
 		e.g.door.offend(t.member)
 	case errors.Is(err, code.Overloaded):
@@ -277,10 +277,13 @@ func (e *epoch) ordered(k *kept) {
 			if own.manifest = e.pipeline.Manifest(entry.Certificate.Batch); own.manifest != nil {
 				e.g.recent.index(own)
 			}
+			var ordering time.Duration
 			if timing, own := e.pipeline.Timing(entry.Certificate.Batch); own {
 				e.g.metrics.stages(timing)
+				ordering = time.Since(timing.Acked)
 			}
 			e.pipeline.Ordered(&entry.Certificate, func(index int, t *ticket) {
+				t.ordering = ordering
 				if entry.Counted.Has(index) {
 					e.finish(t, place{own, index}, nil)
 				} else {

@@ -19,6 +19,9 @@ type ticket struct {
 	gone     <-chan struct{}
 	prepared *batch.Prepared // until the pipeline has taken it
 
+	began    time.Time     // when its body had been read, which a member can make as late as it likes
+	ordering time.Duration // from a quorum of acks to its block
+
 	done    chan struct{} // closed once the rest is set
 	earlier *ticket       // if the same claim was in flight, and this one was not taken
 	err     error
@@ -49,7 +52,7 @@ func (g *gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submit
 }
 
 func (g *gateway) save(ctx context.Context, v *visit, split *share.Split) ([]byte, error) {
-	id := split.Commitment.ID()
+	id, began := split.Commitment.ID(), time.Now()
 	if p, ok := g.recent.find(id); ok {
 		return p.receipt(), nil
 	}
@@ -62,7 +65,7 @@ func (g *gateway) save(ctx context.Context, v *visit, split *share.Split) ([]byt
 		return nil, err
 	}
 	for v.queued = true; ; {
-		mine := &ticket{claim: claim{v.member, id}, visit: v, gone: ctx.Done(), prepared: prepared, done: make(chan struct{})}
+		mine := &ticket{claim: claim{v.member, id}, visit: v, gone: ctx.Done(), prepared: prepared, began: began, done: make(chan struct{})}
 		e.enqueue(mine)
 		t, err := mine.await(ctx)
 		switch {
