@@ -77,6 +77,8 @@ type door struct {
 	members           *members
 	trades, questions *admission.PreemptiveRoom
 	anonymous         *admission.PreemptiveRoom // for questions without a member's token
+	doubtful          *admission.PreemptiveRoom // for calls whose trades are in doubt
+	waste             atomic.Int64              // places of trades that were dealt in vain, fading
 	desks             [errands]*admission.Desk
 	// Calls without a token are charged to where they come from. Addresses are
 	// without number, so they share these by a secret hash.
@@ -92,6 +94,7 @@ type door struct {
 func newDoor(m *members) *door {
 	d := &door{members: m, seed: maphash.MakeSeed(), window: admission.NewWindow(), random: random.New()}
 	d.trades = admission.NewPreemptiveRoom(admission.MaxWindow)
+	d.doubtful = admission.NewPreemptiveRoom(admission.MaxWindow)
 	d.questions = admission.NewPreemptiveRoom(questionPlaces)
 	d.anonymous = admission.NewPreemptiveRoom(strangerPlaces)
 	for i := range d.desks {
@@ -170,8 +173,8 @@ func (d *door) enter(call api.Call, now time.Time) (*visit, error) {
 	v := &visit{call: call, member: member, room: room, places: questionWeights[call.Procedure], arrived: now}
 	share := &member.questions
 	if call.Procedure == api.GatewayServiceSubmitProcedure {
-		if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
-			return nil, &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
+		if err := d.bars(member, 0, now); err != nil {
+			return nil, err
 		}
 		v.room, share, v.places = d.trades, &member.trades, 1
 	}
@@ -281,6 +284,7 @@ func (d *door) acked() {
 func (d *door) adjust(quorate bool, now time.Time) (crowded bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.fadeWaste()
 	d.trades.Resize(d.window.Adjust(d.trades.Taken()))
 	ceiling := admission.MaxDesk
 	if quorate {

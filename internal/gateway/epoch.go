@@ -110,6 +110,11 @@ func (e *epoch) step() (next time.Time) {
 	out := e.pipeline.Step(time.Now())
 	e.beat.Store(int64(e.pipeline.Beat()))
 	e.g.metrics.beat.Set(e.pipeline.Beat().Seconds())
+	for _, t := range out.Doubted {
+		t.doubted = true
+		e.g.door.saved(t.visit.places, time.Since(t.began), 0) // a quorum has done its part, which is all that the window paces
+		e.g.door.setAside(t.visit)
+	}
 	e.fail(out.Failed)
 	for _, c := range out.CallUps {
 		s := e.shipments[c.Batch.ID]
@@ -188,12 +193,21 @@ func (e *epoch) finish(t *ticket, p place, err error) {
 	switch {
 	case err == nil:
 		t.visit.savedAt.Store(time.Now().UnixNano())
-		e.g.door.saved(t.visit.places, time.Since(t.began), t.ordering)
+		if !t.doubted {
+			e.g.door.saved(t.visit.places, time.Since(t.began), t.ordering)
+		}
+		t.member.earn(t.visit.places)
 		e.g.metrics.ordered(time.Since(t.visit.arrived))
 	case errors.Is(err, code.BadShare):
 		e.g.door.offend(t.member)
 	case errors.Is(err, code.Overloaded):
 		err = e.g.door.shed()
+	}
+	switch {
+	case t.doubted:
+		e.g.door.endDoubt(t.visit, err == nil)
+	case t.dealt && err != nil && e.ctx.Err() == nil:
+		e.g.door.wasted(t.visit)
 	}
 	delete(e.claims, t.claim)
 	t.visit.leave()
@@ -217,6 +231,9 @@ func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
 	var s *shipment
 	var reserve quorum.Seats
 	e.update(func() {
+		for i := range trades {
+			trades[i].Ticket.dealt = true
+		}
 		reserve = e.pipeline.Built(trades, b, rejected, time.Now())
 		if b != nil {
 			s = newShipment(e.ctx, b.Manifest.Count)

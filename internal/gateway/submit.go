@@ -21,6 +21,8 @@ type ticket struct {
 
 	began    time.Time     // when its body had been read, which a member can make as late as it likes
 	ordering time.Duration // from a quorum of acks to its block
+	dealt    bool
+	doubted  bool // it has been set aside
 
 	done    chan struct{} // closed once the rest is set
 	earlier *ticket       // if the same claim was in flight, and this one was not taken

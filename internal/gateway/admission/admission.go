@@ -33,6 +33,9 @@ type Share struct {
 	waiting atomic.Bool // it has a Turn at a Desk
 }
 
+// Held returns the number of places held.
+func (s *Share) Held() int { return int(s.held.Load()) }
+
 // Bounds on the time after which to try again. Those who find every moment up to
 // the horizon booked are spread over the time beyond it.
 const (

@@ -45,6 +45,7 @@ type flight[T any] struct {
 	changed bool      // the tally has news
 	acked   time.Time // when a quorum had answered
 	linger  time.Time // until when doubt holds back a certificate
+	doubted bool      // its uncertified trades have been listed as Doubted
 	closed  bool      // no seat is waited for
 
 	offers    []offer
@@ -147,6 +148,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 		}
 	}
 	p.reviewReserve(f, now)
+	p.listDoubted(f, now)
 	// No trade is lost while a quorum of seats have not been heard from.
 	if changed && f.tally.Waiting().Len() < p.scope.Size.Quorum() {
 		for i := range f.tally.Lost().Each() {
@@ -162,6 +164,23 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 			}
 		}
 		p.out.Closed = append(p.out.Closed, closed)
+	}
+}
+
+// listDoubted lists, once, the trades that have no certificate well after a quorum has answered:
+// as long again as that took, or longer than a certificate lingers if that is more.
+func (p *Pipeline[T]) listDoubted(f *flight[T], now time.Time) {
+	if f.doubted || f.acked.IsZero() || f.tally.Done() {
+		return
+	}
+	if !p.due(f.acked.Add(max(f.acked.Sub(f.sent), firstLinger+laterLinger)), now) {
+		return
+	}
+	f.doubted = true
+	for i := range f.open.Each() {
+		if !slices.ContainsFunc(f.offers, func(o offer) bool { return o.trades.Has(i) }) {
+			p.out.Doubted = append(p.out.Doubted, f.slots[i].ticket)
+		}
 	}
 }
 

@@ -60,6 +60,10 @@ type Output[T any] struct {
 	Build   [][]Trade[T] // shuffled; answer each with Built
 	Offers  [][]byte     // encoded batch.Offers, for every dealer
 	CallUps []CallUp     // answer each seat with Answer
+	// Doubted lists trades that have no certificate well after a quorum has answered. They wait for
+	// stragglers, which a cheater can arrange at will, so they must hold up no other. Each is listed
+	// once, and may be in Failed too.
+	Doubted []T
 	Failed  []Failure[T]
 	// Acked lists batches that a quorum has answered: the rest are no longer vital.
 	Acked []batch.ID

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/gateway/admission"
+)
+
+// Nobody can be blamed for a trade that f dealers refuse and one more ignores, yet it stays in doubt
+// for seconds, and costs the dealers as much as any other. Two rules keep such trades from crowding
+// out the rest. One in doubt gives its places back. And while many have lately been dealt in vain,
+// a member may have only one trade more than it has earned by trades that were saved.
+const (
+	toleratedWaste = 1 << 11 // places
+	wasteTicks     = 240     // in which waste fades to about a third
+	// barredRetry is short, since all that such a member waits for is the end of a trade of its own.
+	barredRetry = 250 * time.Millisecond
+)
+
+// bars returns why a member's trade may not be sent on now, or nil. The trade holds so many places already.
+func (d *door) bars(member *account, holds int, now time.Time) error {
+	if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
+		return &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
+	}
+	others := int64(member.trades.Held()-holds) + member.doubted.Load()
+	if d.waste.Load() > toleratedWaste && others > member.credit.Load() {
+		return overloaded(barredRetry)
+	}
+	return nil
+}
+
+// A doubtfulCall is a visit in the room for doubt. It can always give way, because the pipeline
+// keeps little of a trade that has been dealt.
+type doubtfulCall struct{ *visit }
+
+// Preemptible implements admission.Call.
+func (doubtfulCall) Preemptible() bool { return true }
+
+// setAside moves a visit whose trade is in doubt out of the room for trades, and counts the
+// trade as wasted until it is saved. If there is no room the call ends, though its trade goes on.
+func (d *door) setAside(v *visit) {
+	v.member.doubted.Add(int64(v.places))
+	d.waste.Add(int64(v.places))
+	if !v.held.Release() {
+		return // the call has given way already
+	}
+	if held := d.doubtful.Admit(&v.member.doubtful, v.places, doubtfulCall{v}); held != nil {
+		v.held = held
+	} else {
+		v.Preempt()
+	}
+}
+
+// endDoubt is for a visit that was set aside, when its trade ends.
+func (d *door) endDoubt(v *visit, saved bool) {
+	v.member.doubted.Add(-int64(v.places))
+	if saved {
+		d.waste.Add(-int64(v.places))
+	} else {
+		v.member.earn(-v.places)
+	}
+}
+
+// wasted notes that the dealers' work on a trade was of no use.
+func (d *door) wasted(v *visit) {
+	v.member.earn(-v.places)
+	d.waste.Add(int64(v.places))
+}
+
+// fadeWaste ends a tick. Trades that were saved after all can have left the waste below zero.
+func (d *door) fadeWaste() {
+	waste := d.waste.Load()
+	d.waste.Add(max(waste-waste/wasteTicks, 0) - waste)
+}
+
+// earn changes a member's credit. Two epochs may race, and an update that is lost does not matter.
+func (a *account) earn(places int) {
+	a.credit.Store(min(max(a.credit.Load()+int64(places), 0), admission.MaxWindow))
+}

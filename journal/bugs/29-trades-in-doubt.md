@@ -1,0 +1,15 @@
+# 29. Cheaters and one silent dealer crowded out honest trades
+
+**Status: fixed.**
+
+**How it showed.** A review had forty members spoil f shares of each trade, while one more dealer left deliveries unanswered. In simulation, 459 of 700 honest trades got no receipt in 20 s, and no cheater was blamed. This is the complaint storm that the ledger must withstand.
+
+**Cause.** Such a trade stayed in doubt for 10 s. It held its place all that time, could not be made to give way, and ended with no blame. The comparison convicted nobody, since the cheaters used a size that no honest trade had. Once the room was full nothing was saved, so the window closed and the attack got cheaper.
+
+**Fix.** A trade that has no certificate 200 ms after a quorum has answered gives back its places, and its call waits in a room of its own. While over 2,048 places have lately been dealt in vain, a member may have only one trade more than it has earned by saved ones (`internal/gateway/waste.go`). The review tried the first rule alone, and 526 of 700 honest trades still got no receipt.
+
+**Tests.** `TestTradesInDoubtKeepNoHonestTradeOut` checks both rules on a small scale. Without the fix it printed `50 of 50 honest trades were turned away`. `TestATradeInDoubtIsStillSavedAndLeavesNothingHeld` checks that a framed member loses nothing. `make test-overloads` runs the review's own case, `TestAStormOfTradesInDoubtKeepsNoHonestTradeOut`. On the fix it saved all 700, with a p99 under 0.3 s.
+
+**Cost.** During such a storm, and for some minutes after it, a busy member starts slowly at a gateway that has saved none of its trades: its trades in flight double with each round of receipts. A gateway can hold 32,768 more calls. The window no longer sees how late a dealer is that liars make necessary by refusing every share.
+
+**Attempts to break it.** None yet.
