@@ -172,6 +172,14 @@ func (e *epoch) take(t *ticket) (due bool) {
 		return false
 	}
 	trade := pipeline.Trade[*ticket]{Prepared: t.prepared, Member: t.member.key, Gone: t.gone, Ticket: t}
+	trade.Barred = func(now time.Time) error {
+		err := e.g.door.bars(t.member, t.visit.places, now)
+		if err != nil {
+			t.barred = true
+			t.visit.held.Release() // at once, or the member's other trades in this cut would all be barred too
+		}
+		return err
+	}
 	e.claims[t.claim], t.prepared = t, nil
 	return e.pipeline.Add(trade, time.Now())
 }
@@ -200,7 +208,7 @@ func (e *epoch) finish(t *ticket, p place, err error) {
 		e.g.metrics.ordered(time.Since(t.visit.arrived))
 	case errors.Is(err, code.BadShare):
 		e.g.door.offend(t.member)
-	case errors.Is(err, code.Overloaded):
+	case errors.Is(err, code.Overloaded) && !t.barred:
 		err = e.g.door.shed()
 	}
 	switch {

@@ -21,6 +21,7 @@ type ticket struct {
 
 	began    time.Time     // when its body had been read, which a member can make as late as it likes
 	ordering time.Duration // from a quorum of acks to its block
+	barred   bool          // it was taken out of the queue, and knows when to come back
 	dealt    bool
 	doubted  bool // it has been set aside
 

@@ -43,7 +43,9 @@ type Trade[T any] struct {
 	Prepared *batch.Prepared
 	Member   sign.PublicKey
 	Gone     <-chan struct{} // closed if nobody waits any more
-	Ticket   T
+	// Barred, if set, is asked when the trade is cut into a batch. An error fails the trade instead.
+	Barred func(now time.Time) error
+	Ticket T
 
 	arrived time.Time
 	beat    time.Time // the first after that; once cut, that of its batch
@@ -301,6 +303,12 @@ func (p *Pipeline[T]) batchful() int {
 func (p *Pipeline[T]) cut(n int, now time.Time) bool {
 	trades := make([]Trade[T], 0, n)
 	for _, t := range p.queue[:n] {
+		if t.Barred != nil {
+			if err := t.Barred(now); err != nil {
+				p.fail(t.Ticket, err)
+				continue
+			}
+		}
 		select {
 		case <-t.Gone:
 			p.fail(t.Ticket, code.Unavailable.Errorf("its sender stopped waiting"))

@@ -1,0 +1,61 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A dealer charges a batch to its gateway until it is ordered, and a batch of bad trades never is.
+// One member sends one burst of large trades with bad shares, and then nothing more.
+func TestOneBurstOfBadSharesDoesNotShutAnHonestGateway(t *testing.T) {
+	fullForm(t)
+	for name, spoil := range map[string]bool{"control with good shares": false, "bad shares": true} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+				g := startGrid(t, c, 2)
+				honest, cheater, p := g.controller(0), g.controller(1), c.Gateways[0]
+				splitter, err := cheater.Splitter(t.Context())
+				must(t, err)
+				gateway := api.NewClientOver(g.sockets(1).Dial, api.Audience{Ledger: g.Genesis.ID(), Gateway: p.Key}, p.Address)
+				as := api.NewCredential(g.keys[1].Signer())
+				var burst sync.WaitGroup
+				var blamed atomic.Int64
+				for range 2600 {
+					d, err := cheater.Prepare(cheater.Address(), make([]byte, client.MaxBody))
+					must(t, err)
+					split := splitter.Split(d)
+					for seat := range split.Sealed {
+						if spoil {
+							split.Sealed[seat][0]++
+						}
+					}
+					encoded := wire.Marshal(split)
+					burst.Go(func() {
+						if _, err := gateway.Submit(t.Context(), as, encoded); errors.Is(err, code.BadShare) {
+							blamed.Add(1)
+						}
+					})
+				}
+				time.Sleep(5 * time.Second)
+				began := time.Now()
+				_, err = honest.WithTimeout(2*time.Minute).Submit(t.Context(), honest.Address(), []byte("trade"))
+				took := time.Since(began).Round(time.Millisecond)
+				burst.Wait()
+				t.Logf("%d trades were refused as bad; five seconds later an honest trade took %v:%s", blamed.Load(), took, g.setbacksSoFar())
+				if err != nil || took > 2*time.Second {
+					t.Errorf("the honest trade took %v: %v", took, err)
+				}
+			})
+		})
+	}
+}
