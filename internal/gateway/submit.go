@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -102,8 +103,9 @@ func (t *ticket) await(ctx context.Context) (*ticket, error) {
 // duplicate returns the receipt of a trade that a block has shown to be saved.
 func (g *gateway) duplicate(ctx context.Context, id share.ID) ([]byte, error) {
 	found, err := g.lookup(ctx, id, attest.NewChallenge())
-	if err == nil && found.Receipt == nil {
-		err = code.Unavailable.After(100*time.Millisecond, "the trade is saved, but no dealer has its receipt yet")
+	// Overloaded would tell the member that its trade was not sent on.
+	if err == nil && found.Receipt == nil || errors.Is(err, code.Overloaded) {
+		err = code.Unavailable.After(100*time.Millisecond, "the trade is saved, but no dealer has given its receipt yet")
 	}
 	return found.GetReceipt(), err
 }
