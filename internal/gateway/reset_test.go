@@ -2,13 +2,20 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // A stranger posts resets and hangs up, while no dealer serves the registry. If each call
@@ -58,4 +65,51 @@ func TestStrangersQueueNoFetchesOfTheRegistry(t *testing.T) {
 		post(t.Context(), tip)
 		expect("after a decree", 3)
 	})
+}
+
+// A slowLog hands each line's message to a function, and so can hold up whoever writes it.
+type slowLog struct {
+	slog.Handler
+	write func(message string)
+}
+
+func (l slowLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l slowLog) Handle(_ context.Context, r slog.Record) error {
+	l.write(r.Message)
+	return nil
+}
+
+func TestAStrangersResetPanicsNoGatewayThatIsStarting(t *testing.T) {
+	r := newIdleRig(t, 4)
+	r.writeRoster(1, r.members[:1], r.authority)
+	listener, _ := r.listen()
+	key := sign.NewKey()
+	c := connect(api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
+	defer c.Close()
+
+	var reset handover.Rekey
+	reset.Node, reset.Generation = sign.NewKey().Public(), 1
+	reset.Sign(r.genesis.ID(), sign.NewKey(), sign.NewKey())
+	post := func() error { return c.Post(r.ctx, wire.Marshal(&ledger.Note{Handover: reset.Encode()})) }
+	early := make(chan error, 1)
+	var first sync.Once
+	log := slog.New(slowLog{slog.DiscardHandler, func(message string) {
+		if message == "a committee sits" {
+			first.Do(func() { early <- post() })
+		}
+	}})
+	var running sync.WaitGroup
+	running.Go(func() {
+		serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: r.fakeDealers, Log: log}, listener)
+	})
+	t.Cleanup(running.Wait)
+
+	if err := <-early; code.Of(err) == code.Internal {
+		t.Errorf("while the first committee was being seated: %v", err)
+	}
+	r.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
+	if err := post(); code.Of(err) == code.Internal {
+		t.Errorf("the control, a moment later: %v", err)
+	}
 }
