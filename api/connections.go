@@ -26,6 +26,10 @@ const (
 	maxUnexplained = 256 << 10
 )
 
+// busyCalls is how many calls a connection must be serving not to count against its holder's
+// others, since a busy member needs several. The gate bounds the calls, and so such connections.
+const busyCalls = 64
+
 // reservedFiles is how many open files a process keeps for all else: a gateway has
 // several links to each dealer of two committees.
 const reservedFiles = 1 << 10
@@ -144,7 +148,9 @@ func (cs *Connections) trim() {
 		h, weight := c.standing()
 		// An honest connection may weigh this much for a moment, and should not go for that.
 		candidates[i].rank = held[h] + max(weight, idleWeight+httpWeight+writeWeight)
-		held[h] += weight
+		if c.calls.Load() < busyCalls {
+			held[h] += weight
+		}
 		if c.member.Load() == nil {
 			strangers++
 			if strangers > cs.maxCount/4 && c.calls.Load() == 0 {

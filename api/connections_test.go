@@ -147,3 +147,24 @@ func TestNewcomersHaveTimeToShowTheirTokens(t *testing.T) {
 		}
 	}
 }
+
+// The busiest controller needs a second connection once it has 512 trades at one gateway. When idle
+// controllers fill that gateway, it should close one of theirs, and not one with trades in flight.
+func TestIdleConnectionsGoBeforeOneWithHundredsOfTrades(t *testing.T) {
+	cs := &Connections{maxCount: 512, maxWeight: maxWeight}
+	var links []*conn
+	for _, trades := range []int32{callsPerLink, callsPerLink, 200} {
+		c := arrive(cs, 0)
+		Call{conn: c}.Identify(&sign.PublicKey{2: 1})
+		c.calls.Store(trades)
+		links = append(links, c)
+	}
+	for i := range 512 {
+		Call{conn: arrive(cs, 1+i)}.Identify(&sign.PublicKey{byte(i), byte(i >> 8)})
+	}
+	for _, c := range links {
+		if hungUp(c) {
+			t.Errorf("a connection with %d trades in flight was closed, and %d idle ones were kept", c.calls.Load(), cs.Count()-1)
+		}
+	}
+}
