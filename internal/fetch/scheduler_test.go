@@ -184,3 +184,46 @@ func TestAVoteAsksTheProposerFirstThoughItWasLatelySlow(t *testing.T) {
 		}
 	}
 }
+
+// The driver forgets a search when it ends, so it must hear of each end once, and of none that it dropped.
+func TestEverySearchEndsExactlyOnce(t *testing.T) {
+	for seed := range uint64(50) {
+		b, random := newBench(4, seed), rand.New(rand.NewPCG(seed, 1))
+		var live []*Search
+		end := func(search *Search, how string) {
+			i := slices.Index(live, search)
+			if i < 0 {
+				t.Fatalf("seed %d: a search that was over is reported as %s", seed, how)
+			}
+			live = slices.Delete(live, i, i+1)
+		}
+		for range 500 {
+			b.now = b.now.Add(time.Duration(random.IntN(700)) * time.Millisecond)
+			switch act := random.IntN(3); {
+			case act == 0:
+				want := Want{Priority: Priority(random.IntN(4)), Bytes: 1, Parts: random.IntN(3), Sources: [][]committee.Node{b.nodes}}
+				if random.IntN(2) == 0 {
+					want.Wait, want.Brief = time.Second, true
+				}
+				live = append(live, b.Add(want))
+			case act == 1 && len(live) > 0:
+				search := live[random.IntN(len(live))]
+				b.Drop(search)
+				end(search, "dropped")
+			case len(b.open) > 0:
+				i := random.IntN(len(b.open))
+				r := b.open[i]
+				b.open = slices.Delete(b.open, i, i+1)
+				ended := b.Done(b.now, r, Outcome(random.IntN(int(Last)+1)))
+				if ended {
+					end(r.Search, "met")
+				}
+			}
+			out := b.Step(b.now)
+			b.open = append(b.open, out.Requests...)
+			for _, search := range out.Exhausted {
+				end(search, "exhausted")
+			}
+		}
+	}
+}
