@@ -1,0 +1,98 @@
+package catchup
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/sign"
+)
+
+const (
+	// LookEvery is how often the driver steps a [Lookout].
+	LookEvery = time.Second
+
+	// A tip is stale if it is dated staleAfter ago, or has been the tip for that long. The date alone would
+	// trust the node's clock, and the time alone would let liars hand out one old block every few seconds.
+	staleAfter = 8 * time.Second
+	// lookPause is the time between two questions to random nodes, and between two to the same caller.
+	// An idle ledger's tip is stale too, so this is what such a ledger pays.
+	lookPause = 15 * time.Second
+	// callersAtOnce is how many callers are asked in one step that follows no new block. Otherwise
+	// one is, because a node that is catching up needs its link for that.
+	callersAtOnce = 8
+)
+
+// A Lookout decides whom a node asks whether a later committee sits than the one that it knows.
+//
+// The [Planner] turns to the dealers that the node knows. Those may all have left their seats, and be gone or
+// lying since, so none of their answers shows that the node is level. While its tip is stale, a node therefore
+// also asks its seeds and random nodes. Any number of those may lie, so it would be slow to find the new
+// dealers that way. But they call it if it has a seat among them, under keys that it does not know yet. So it
+// also asks each node in whose name a stranger has called.
+//
+// A Lookout is not safe for concurrent use.
+type Lookout struct {
+	self   sign.PublicKey
+	random *rand.Rand
+
+	height uint64
+	moved  time.Time // when the tip last did
+	next   time.Time // when to ask a random node and the seeds
+
+	callers map[sign.PublicKey]bool // since the last step
+	asked   map[sign.PublicKey]time.Time
+}
+
+// A Look is what the driver should do now.
+type Look struct {
+	Stale bool // the node's tip is
+	Seeds bool // whether to ask them
+	Nodes []committee.Node
+}
+
+// NewLookout returns the lookout of a node that has just started.
+func NewLookout(self sign.PublicKey, random *rand.Rand, now time.Time) *Lookout {
+	return &Lookout{self: self, random: random, moved: now, callers: make(map[sign.PublicKey]bool), asked: make(map[sign.PublicKey]time.Time)}
+}
+
+// Called notes that a stranger has a link open in the name of a node of the ledger. Anyone can state any name.
+func (l *Lookout) Called(id sign.PublicKey) { l.callers[id] = true }
+
+// Step takes the height and the date of the node's tip, and all the nodes of the ledger.
+func (l *Lookout) Step(now time.Time, height uint64, dated time.Time, nodes []committee.Node) (look Look) {
+	defer clear(l.callers)
+	room := callersAtOnce
+	if height != l.height {
+		l.height, l.moved, room = height, now, 1
+	}
+	look.Stale = now.Sub(dated) >= staleAfter || now.Sub(l.moved) >= staleAfter
+	if !look.Stale {
+		clear(l.asked)
+		return look
+	}
+	look.Seeds = !now.Before(l.next)
+	if look.Seeds {
+		l.next = now.Add(lookPause)
+	}
+	anyone := look.Seeds
+	if !anyone && len(l.callers) == 0 {
+		return look
+	}
+	for _, i := range l.random.Perm(len(nodes)) {
+		n := nodes[i]
+		switch {
+		case n.Key == l.self || now.Sub(l.asked[n.Key]) < lookPause:
+			continue
+		case anyone:
+			anyone = false
+		case l.callers[n.Key] && room > 0:
+			room--
+		default:
+			continue
+		}
+		l.asked[n.Key] = now
+		look.Nodes = append(look.Nodes, n)
+	}
+	return look
+}
