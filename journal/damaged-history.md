@@ -54,7 +54,7 @@ The copy gets its name only when it is synced. Without that, a start that failed
 
 ## What held, and what is left
 
-We expected Pebble to deny a saved trade when its manifest was damaged, since it takes that for a torn write. It did not. It falls back to an earlier state, whose checkpoint is earlier too, and the rest is read from the log.
+We expected Pebble to deny a saved trade when its manifest was damaged, since it takes that for a torn write. It did not. It falls back to an earlier state, whose checkpoint is earlier too, and the rest is read from the log. (A later review found one record of the manifest for which this does not hold: [bug 9](bugs/09-index-manifest.md).)
 `TestADamagedIndexNeverDeniesASavedTrade` flips, cuts, blanks and removes each of its files.
 
 A sealed block that is damaged on every node stops the nodes that need it to start, and they then serve no reads either: their view may lack a revocation. Nothing overrides that.
