@@ -76,8 +76,8 @@ func (c *Checker) checkRecord(key []byte) error {
 	}
 	place := placeIn(value)
 	kind, payload, damage := s.log.ReadDirect(&c.reader, place)
-	if damage == nil && !isRecordOf(key, table(kind), payload) {
-		damage = fmt.Errorf("%v holds another record: %w", place, ErrCorrupt)
+	if damage == nil {
+		damage = s.vet(key, place, table(kind), payload)
 	}
 	if !failedRead(damage) {
 		return damage

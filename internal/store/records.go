@@ -119,8 +119,8 @@ func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
 // failure makes the record a suspect, and a success clears it. s.mu is not held.
 func (s *Store) readDisk(key []byte, place segment.Place) ([]byte, error) {
 	kind, payload, err := s.log.Read(place)
-	if err == nil && !isRecordOf(key, table(kind), payload) {
-		err = fmt.Errorf("%v holds another record: %w", place, ErrCorrupt)
+	if err == nil {
+		err = s.vet(key, place, table(kind), payload)
 	}
 	if failedRead(err) {
 		return nil, s.suspect(key, place, err)

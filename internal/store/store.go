@@ -77,7 +77,8 @@ type Store struct {
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64
 	mended        atomic.Int64
-	suspects      atomic.Int64 // the number of keys in the table of that name
+	suspects      atomic.Int64        // the number of keys in the table of that name
+	seat          atomic.Pointer[int] // nil until ClaimSeat
 
 	open   sync.RWMutex // read-held by each call, so that Close can wait for them
 	closed bool
