@@ -27,6 +27,7 @@ const (
 
 	submits    = api.GatewayServiceSubmitProcedure
 	committees = api.GatewayServiceCommitteeProcedure
+	reads      = api.GatewayServiceReadProcedure
 )
 
 var (

@@ -12,6 +12,8 @@ export enum Secret {
   KeyShares,
   VaultShares,
   ProvenVaultShares,
+  /** No secret and no trade, but the dealer's word that a header is on its ledger. */
+  Confirmation,
 }
 
 /** What a query asks for toward the trade's ciphertext. */

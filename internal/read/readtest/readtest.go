@@ -474,6 +474,12 @@ func (w *World) Ask(_ context.Context, q *read.Query, want int, avoid quorum.Sea
 			if len(answers) == want || f.Liars.Has(seat) != lying || (avoid | f.Down).Has(seat) || q.Epoch <= f.Erased {
 				continue
 			}
+			if q.Secret == read.Confirmation {
+				if answer := w.confirmation(q, seat, lying, f.Lie); answer != nil {
+					answers[seat] = answer
+				}
+				continue
+			}
 			h := w.Holding(blocks[q.Height-1], q.Epoch, seat)
 			h.Behind = q.Epoch != sitting || f.Unsure.Has(seat)
 			if f.Unaware.Has(seat) {
@@ -490,6 +496,28 @@ func (w *World) Ask(_ context.Context, q *read.Query, want int, avoid quorum.Sea
 		}
 	}
 	return answers, nil
+}
+
+// confirmation returns a seat's answer to a query for a confirmation, or nil. A liar confirms any header.
+func (w *World) confirmation(q *read.Query, seat int, lying bool, lie Liar) []byte {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	h := &read.Holding{Ledger: w.chain.Ledger, Seat: seat, Delivery: group.NewMultiplier(&w.epochs[q.Epoch].delivery[seat])}
+	d := &read.Disclosure{Parts: make([]read.Part, 1)} // for a Liar to work on
+	if lying {
+		lie(q, h, d)
+	} else {
+		if q.Height > uint64(len(w.blocks)) {
+			return nil
+		}
+		var err error
+		if d, err = read.ConfirmBlock(q, &w.blocks[q.Height-1].Header); err != nil {
+			return nil
+		}
+	}
+	a, err := d.Seal(q, h)
+	w.must(err)
+	return wire.Marshal(a)
 }
 
 // Manifest returns that of a block's one entry.

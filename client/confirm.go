@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/ledger"
+)
+
+// confirm has the sitting dealers confirm a verified header, if it is of an epoch before since.
+// A call passes the first epoch that it knew to be sitting. The keys of an earlier committee
+// may have leaked, and a thief who has them can seal any block of that epoch.
+func (m *Member) confirm(ctx context.Context, g *gateway, h *ledger.Header, since uint64) error {
+	if h.Epoch >= since {
+		return nil
+	}
+	l := m.ledger
+	if err := l.meet(ctx, g, m.credential); err != nil {
+		return err
+	}
+	epoch := l.verifier.Latest().Epoch
+	err := l.reader.Confirm(ctx, relay{m, g}, h)
+	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
+		return l.moveOn(ctx, g, m.credential, epoch, err)
+	}
+	return err
+}

@@ -1,0 +1,41 @@
+//go:build typescript
+
+// Here the TypeScript client meets the thieves of theft_test.go.
+
+package client_test
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/read/readtest"
+)
+
+// robbed returns a site in epoch 4, and the profile of a member that has traded there. The thief is its only gateway.
+func robbed(t *testing.T) (s *site, p *thief, early *readtest.Block, ts *script, profile string) {
+	t.Parallel()
+	s, p, early = newRobbedSite(t)
+	ts, profile = newScript(t), s.profile(t, ann, s.bad)
+	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
+	return s, p, early, ts, profile
+}
+
+func TestTypeScriptTakesNoForgedReceiptForAKeptDraft(t *testing.T) {
+	s, thief, early, ts, profile := robbed(t)
+	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	s.Break(readtest.Faults{Liars: 0b11, Lie: func(*read.Query, *read.Holding, *read.Disclosure) {}})
+	thief.usesOldVotingKeys(s, early)
+	for thief.count(reads) < 3 {
+		ts.expect(code.Unavailable, request{Profile: profile, Verb: "save", Draft: draft, TimeoutMs: 1000})
+	}
+
+	// A true receipt of an earlier epoch takes only a threshold of honest dealers.
+	thief.forge.Store(nil)
+	first := ts.saves(s.Genesis, request{Profile: profile, Verb: "save", Draft: draft})
+	s.Handover()
+	s.Break(readtest.Faults{Liars: 0b11, Lie: readtest.Liars["someone else"], Down: 0b1100})
+	if again := ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: draft}); again.Position != first.Position {
+		t.Errorf("one draft has the positions %d and %d", first.Position, again.Position)
+	}
+}

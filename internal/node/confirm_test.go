@@ -1,0 +1,52 @@
+package node_test
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// The draft is saved in one epoch and again in the next, so its receipt has to be confirmed.
+func TestDealersConfirmOnlyTheirOwnBlocks(t *testing.T) {
+	c := newCluster(t, 4, 4).up()
+	draft, err := c.author.Prepare(c.recipient.Address(), []byte("42 kWh"))
+	ok(t, err)
+	first, err := c.author.Save(c.ctx, draft)
+	ok(t, err)
+	ok(t, c.Handover(c.ctx))
+	c.save(1)
+
+	again, err := c.author.Save(c.ctx, draft)
+	ok(t, err)
+	if again.Position != first.Position || again.Epoch == c.saved[0].Epoch {
+		t.Errorf("the receipts are %+v and %+v", first, again)
+	}
+
+	var receipt ledger.Receipt
+	ok(t, wire.Unmarshal(first.Proof(), &receipt))
+	league, forged := c.gatewayInLeague(), receipt.Header
+	forged.First++
+	confirmed := 0
+	for _, p := range c.dealers() {
+		ask := func(h *ledger.Header) error {
+			q := read.Query{
+				Epoch: c.saved[0].Epoch, Height: h.Height, Reader: league.nobody, Ephemeral: league.nobody,
+				Secret: read.Confirmation, Block: h.Hash(),
+			}
+			_, err := remote.Node{Network: league.links, Addr: c.Remote(p).Addr}.Read(c.ctx, wire.Marshal(&q))
+			return err
+		}
+		if ask(&receipt.Header) == nil {
+			confirmed++
+		}
+		if ask(&forged) == nil {
+			t.Errorf("%s confirms a header that never was", p.Name)
+		}
+	}
+	if confirmed < 2 {
+		t.Errorf("%d dealers confirm the true header", confirmed)
+	}
+}
