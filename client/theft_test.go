@@ -4,15 +4,26 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/committee/committeetest"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/merkle"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/seal/sealtest"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -88,6 +99,51 @@ func receiptTemplate(s *site, b *readtest.Block, m share.Commitment) *ledger.Rec
 func (p *thief) usesOldVotingKeys(s *site, early *readtest.Block) {
 	p.forge.Store(new(func(split *share.Split) ([]byte, error) {
 		return s.ForgeReceipt(1, wire.Marshal(receiptTemplate(s, early, split.Commitment))), nil
+	}))
+}
+
+// usesOldChainShares has the thief pass off a committee of its own, of a far later epoch. It
+// holds a threshold of epoch 1's shares of the chain key, and no true voting key.
+func (p *thief) usesOldChainShares(s *site, early *readtest.Block, version uint32) {
+	var chainKey group.Scalar
+	for seat, weight := range group.Lagrange(quorum.Size(s.Size.Threshold()).All()) {
+		chainKey.MulAdd(&weight, &s.Holding(early, 1, seat).Vault.Secret, &chainKey) // in a World, one key serves as both
+	}
+	id, sitting := s.Genesis.ID(), s.Verifier.LatestProven()
+	outgoing := wire.Clone(sitting.Committee)
+	outgoing.Epoch, outgoing.First = 1<<40, 1<<41
+	var keys []*sign.PrivateKey
+	for seat := range outgoing.Seats {
+		keys = append(keys, sign.NewKey())
+		outgoing.Seats[seat].Signing = keys[seat].Public()
+	}
+	next := wire.Clone(outgoing)
+	next.Version, next.Epoch, next.First = version, outgoing.Epoch+1, outgoing.First+1
+	closing := &ledger.Block{
+		Header: ledger.Header{Epoch: outgoing.Epoch, Height: outgoing.First, Next: next.Hash()},
+		Body:   ledger.Body{Next: next, Certificate: committeetest.Certify(id, outgoing, group.Poly{chainKey})},
+	}
+	closing.Seal = sealtest.Sign(ledger.SealChain(id, outgoing), keys, closing.Header.Height, wire.Marshal(&closing.Header), nil)
+	forged := (&ledger.ProvenCommittee{Committee: outgoing, Proof: sitting.Proof}).Then(closing).Encode()
+
+	p.set(vice{committee: func(r *api.CommitteeResponse) { r.Committee = forged }})
+	p.forge.Store(new(func(split *share.Split) ([]byte, error) {
+		if split.Epoch != next.Epoch {
+			return nil, code.StaleEpoch.Errorf("ask who sits")
+		}
+		r, scope := receiptTemplate(s, early, split.Commitment), s.Verifier.Scope(next.Epoch)
+		m := &batch.Manifest{Header: r.Batch, Commitments: wire.Marshal(&r.Commitment)}
+		m.Epoch, m.ManifestRoot = next.Epoch, m.Tree(scope).Root()
+		entry := ledger.Entry{Certificate: batch.Certificate{Epoch: next.Epoch, Batch: m.Header.ID(id), Count: 1}, Counted: batch.Full(1)}
+		for seat, key := range keys {
+			entry.Certificate.Acks = append(entry.Certificate.Acks, batch.NewAck(scope, entry.Certificate.Batch, seat, nil, key))
+		}
+		b := &ledger.Block{Header: r.Header, Body: ledger.Body{Entries: []ledger.Entry{entry}}}
+		h := &b.Header
+		h.Epoch, h.Height = next.Epoch, next.First
+		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&entry))}).Root()
+		b.Seal = sealtest.Sign(ledger.SealChain(id, next), keys, h.Height, wire.Marshal(h), nil)
+		return ledger.NewIssuer(scope, b, 0, m).Receipt(0), nil
 	}))
 }
 
@@ -229,5 +285,87 @@ func TestAnOrdinarySaveAsksTheDealersNothing(t *testing.T) {
 	}
 	if got := s.bad.count(committees) + s.good.count(committees); got != 3 {
 		t.Errorf("%d fetches for three committees", got)
+	}
+}
+
+// The controller is pinned to the sitting committee, has just traded with it, and has an honest gateway too.
+func TestOldChainSharesDoNotFoolARunningController(t *testing.T) {
+	for name, version := range map[string]uint32{"control, no theft": 0, "a false committee": committee.Version, "a false version": committee.Version + 1} {
+		t.Run(name, func(t *testing.T) {
+			s, thief, early := newRobbedSite(t)
+			o := client.Options{Roster: &client.Roster{Pin: new(s.Verifier.Pin())}, Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+			l := s.connect(t, o)
+			m := l.Member(readtest.Author).Via("bad")
+			submit(t, m)
+
+			if version > 0 {
+				thief.usesOldChainShares(s, early, version)
+			}
+			if r, err := m.Submit(within(t, ample), counterparty, body); err != nil {
+				t.Errorf("beside an honest gateway: %.90v", err)
+			} else {
+				mustBeSaved(t, s, "Submit", r)
+			}
+			l.Close()
+
+			// The thief is gone, the ledger goes on, and the controller restarts.
+			thief.forge.Store(nil)
+			thief.set(vice{})
+			for range 3 {
+				s.Handover()
+			}
+			if _, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*brief), counterparty, body); err != nil {
+				t.Errorf("after a restart, with honest gateways alone: %.110v", err)
+			}
+		})
+	}
+}
+
+// A restarted controller has only its checkpoint, and the thief is the first gateway that it asks.
+func TestOldChainSharesDoNotFoolARestartedController(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+	l := s.connect(t, o)
+	submit(t, l.Member(readtest.Author))
+	l.Close()
+	s.Handover()
+	s.Handover()
+	thief.usesOldChainShares(s, early, committee.Version)
+	mustBeSaved(t, s, "Submit", submit(t, s.connect(t, o).Member(readtest.Author).Via("bad")))
+}
+
+// A member that only reads has no receipt of its own to show that its committee sits.
+func TestOldChainSharesDoNotFoolARunningReader(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	drafts, _ := s.Trade(1, 100)
+	m := s.connect(t, client.Options{}).Member(readtest.Counterparty).Via("bad")
+	if _, err := m.Read(within(t, ample), drafts[0].ID()); err != nil {
+		t.Fatal(err)
+	}
+	thief.usesOldChainShares(s, early, committee.Version)
+	mustBeSaved(t, s, "Submit", submit(t, m))
+}
+
+// Only a member that knows a recent committee goes from epoch to epoch.
+func TestAControllerPaysOneFetchForEachEpochThatItMissed(t *testing.T) {
+	for name, c := range map[string]struct {
+		age     time.Duration // of its checkpoint
+		fetches int
+	}{"back after a day": {24 * time.Hour, 5}, "back after a year": {365 * 24 * time.Hour, 1}} {
+		s := newSite(t, 4)
+		s.bad.stop()
+		s.HandoverAgo(c.age)
+		o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+		kept, _ := s.Committee(s.Epoch())
+		if err := os.WriteFile(o.Checkpoint, kept, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for range 5 {
+			s.Handover()
+		}
+		r := submit(t, s.connect(t, o).Member(readtest.Author))
+		if got := s.good.count(committees); got != c.fetches || r.Epoch != s.Epoch() {
+			t.Errorf("%s: %d fetches, and a receipt of epoch %d", name, got, r.Epoch)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
 )
@@ -37,5 +38,27 @@ func TestTypeScriptTakesNoForgedReceiptForAKeptDraft(t *testing.T) {
 	s.Break(readtest.Faults{Liars: 0b11, Lie: readtest.Liars["someone else"], Down: 0b1100})
 	if again := ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: draft}); again.Position != first.Position {
 		t.Errorf("one draft has the positions %d and %d", first.Position, again.Position)
+	}
+}
+
+func TestTypeScriptIsNotFooledByOldChainShares(t *testing.T) {
+	s, thief, early, ts, profile := robbed(t)
+	thief.usesOldChainShares(s, early, committee.Version)
+	restarted := profile + "/." // another member, which has only the checkpoint
+	for _, profile := range []string{profile, restarted} {
+		var got reply
+		must(t, ts.in.Encode(request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 2000}), ts.out.Decode(&got))
+		if got.Code == "" {
+			t.Fatal("it took a receipt from the thief's committee")
+		}
+	}
+
+	thief.forge.Store(nil)
+	thief.set(vice{})
+	for range 3 {
+		s.Handover()
+	}
+	if r := ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body}); r.Epoch != s.Epoch() {
+		t.Errorf("once the thief is gone, a trade is saved in epoch %d", r.Epoch)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
@@ -25,6 +26,9 @@ type Verifier struct {
 
 	mu    sync.RWMutex
 	known knownCommittees
+
+	// anchored says that the pin moves only by the seal of the pinned committee: see Anchor.
+	anchored atomic.Bool
 
 	proofs     memo[error]
 	seals      memo[error]

@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/remote/remotetest"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// robbedNodes is a ledger in epoch 5, with real handovers. Honest nodes answer after 30 ms.
+// One node may lie, and answers at once.
+type robbedNodes struct {
+	peer.Network
+	*ledgertest.Ledger
+	oldKeys []*sign.PrivateKey // the voting keys of epoch 1
+	signers []*sign.PrivateKey // those of epoch 5
+	liar    sign.PublicKey
+	lie     atomic.Pointer[remotetest.Dealer] // the history that the liar serves
+	later   atomic.Pointer[[]byte]            // or else just a committee, which it says is the latest
+}
+
+const thiefAddress = "thief:1"
+
+func newRobbedNodes(t *testing.T) *robbedNodes {
+	n := &robbedNodes{Ledger: ledgertest.New(t, 4)}
+	for _, key := range n.Signers() {
+		n.oldKeys = append(n.oldKeys, new(*key))
+	}
+	for range 4 {
+		n.Handover()
+	}
+	n.Add(ledger.Proposal{})
+	n.signers = n.Signers()
+	return n
+}
+
+func (n *robbedNodes) Send(peer.Addr, peer.Method, []byte) {}
+func (n *robbedNodes) Up(peer.Addr) bool                   { return true }
+
+func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	node := remotetest.Dealer{Ledger: n.State.Ledger, Blocks: n.Blocks}
+	lie, later := n.lie.Load(), n.later.Load()
+	switch {
+	case later != nil && to.Key == n.liar && m.ID == remote.Tip.ID:
+		return wire.Marshal(&remote.TipReply{Later: *later}), nil
+	case lie != nil && (to.Key == n.liar || to.Address == thiefAddress):
+		node = *lie
+		if seat, sits := lie.Blocks[1].Body.Next.SeatOf(to.Key); sits {
+			node.Seat, node.Key = seat, n.oldKeys[seat]
+		}
+	default:
+		follow.Sleep(ctx, 30*time.Millisecond)
+		if seat, sits := n.State.Committee.SeatOf(to.Key); sits {
+			node.Seat, node.Key = seat, n.signers[seat]
+		}
+	}
+	switch m.ID {
+	case remote.Tip.ID:
+		return node.Tip(request)
+	case remote.Committee.ID:
+		return node.Committee(request)
+	case remote.Blocks.ID:
+		var r remote.BlocksRequest
+		wire.Unmarshal(request, &r)
+		reply := remote.BlocksReply{Tip: node.Blocks[len(node.Blocks)-1].Header.Height, CaughtUp: true}
+		if i := slices.IndexFunc(node.Blocks, func(b *ledger.Block) bool { return b.Header.Height == r.Height }); i >= 0 {
+			reply.Blocks = append(reply.Blocks, *node.Blocks[i])
+		}
+		return wire.Marshal(&reply), nil
+	}
+	return nil, code.Unavailable
+}
+
+// start runs a gateway whose roster pins the sitting committee, and returns its status once it is ready.
+func (n *robbedNodes) start(t *testing.T) (*api.Client, *api.StatusResponse, <-chan error) {
+	roster := &member.Roster{
+		Ledger: n.State.Ledger, Number: 1, Pin: new(n.State.Committee.Summary()),
+		Cards: []member.Card{{Name: "member", Address: n.Member.Address()}},
+	}
+	for _, key := range n.Authority {
+		roster.Endorsements = append(roster.Endorsements, genesis.Endorse(key, roster.Digest()))
+	}
+	path := filepath.Join(t.TempDir(), "roster.json")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil || roster.Save(path) != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	exited, done := make(chan error, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		exited <- serve(ctx, Config{Genesis: n.Genesis, Key: n.Gateway, Roster: path, Network: n}, listener)
+	}()
+	c := connect(api.Audience{Ledger: n.State.Ledger, Gateway: n.Gateway.Public()}, listener.Addr().String())
+	t.Cleanup(func() { cancel(); <-done; c.Close() })
+	for {
+		select {
+		case err := <-exited:
+			t.Fatalf("the gateway exited: %.70v", err)
+		case <-time.After(20 * time.Millisecond):
+		}
+		call, stop := context.WithTimeout(ctx, time.Second)
+		status, _ := c.Status(call)
+		if stop(); status.GetReady() {
+			return c, status, exited
+		}
+	}
+}
+
+// One lying dealer with the chain key answers a challenge of a gateway that follows the true tip.
+func TestTheChainKeyDoesNotFoolARunningGateway(t *testing.T) {
+	for _, steal := range []bool{false, true} {
+		n := newRobbedNodes(t)
+		n.liar = n.State.Committee.Seats[0].Key
+		// A copy of the ledger is run on, only to have Forge make a committee of epoch 8.
+		future := *n.Ledger
+		future.Blocks = slices.Clone(n.Blocks)
+		future.Leap(3)
+		forged := future.Forge(8).Encode()
+
+		c, _, _ := n.start(t)
+		if steal {
+			n.later.Store(&forged)
+		}
+		credential, challenge := api.NewCredential(n.Member.Signer()), attest.NewChallenge()
+		c.Tip(t.Context(), credential, challenge[:])
+		data, err := c.Committee(t.Context(), credential, &api.CommitteeRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if told, err := ledger.NewVerifier(n.Genesis).Learn(data); err != nil || told.Epoch != 5 {
+			t.Errorf("with theft = %v, the honest gateway tells its members that epoch %d sits, and not epoch 5: %v", steal, told.Epoch, err)
+		}
+	}
+}

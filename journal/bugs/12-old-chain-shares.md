@@ -1,0 +1,15 @@
+# 12. Old shares of the chain key fooled a running client or gateway
+
+**Status: fixed.**
+
+**How it showed.** A review gave a gateway 22 shares of the chain key from epoch 1, which is beyond the fault model. A controller that had just traded in epoch 4, and had an honest gateway too, took a committee of epoch 2^40 and a receipt for a trade that was never saved. Its checkpoint then kept it from trading after a restart. One lying dealer misled a running gateway in the same way.
+
+**Cause.** Proofs of constant size rest on the chain key, which never changes, and a verifier took any later committee that the key certified. Before such proofs it had gone from seal to seal, so this was a regression.
+
+**Fix.** A verifier that knows its pin to have sat lately is [anchored](../../docs/spec/ledger.md#learning-committees). It then moves only by the pinned committee's own seal, and fetches missed epochs one by one, in Go and TypeScript. The review's version took the verifier's lock for writing after every receipt, which stops all other calls of a busy process each time; this one reads an atomic flag. It also anchors a member that only reads. Whoever is not yet anchored is still open to the thief, which is bug 95.
+
+**Tests.** Without the fix, `TestOldChainSharesDoNotFoolARunningController`, `TestOldChainSharesDoNotFoolARestartedController` and `TestOldChainSharesDoNotFoolARunningReader` printed "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger". `TestTheChainKeyDoesNotFoolARunningGateway` printed "the honest gateway tells its members that epoch 8 sits, and not epoch 5", and `TestTypeScriptIsNotFooledByOldChainShares` "it took a receipt from the thief's committee". `TestAControllerPaysOneFetchForEachEpochThatItMissed` pins the cost.
+
+**Cost.** One request of about 22 KB for each epoch missed, or 2 MB for a day away. One missed handover costs what it did. A gateway that was cut off fetches those epochs from every node that answers its search, so it may get each many times. An anchored client that 43 voting keys of its own pin's epoch have fooled no longer recovers by itself, but refuses the truth with `bad_committee` until its checkpoint is deleted.
+
+**Attempts to break it.** None yet.
