@@ -12,6 +12,8 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
@@ -20,6 +22,7 @@ import (
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/remote/remotetest"
+	"tidewater.example/sealed/internal/seal/sealtest"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -148,5 +151,39 @@ func TestTheChainKeyDoesNotFoolARunningGateway(t *testing.T) {
 		if told, err := ledger.NewVerifier(n.Genesis).Learn(data); err != nil || told.Epoch != 5 {
 			t.Errorf("with theft = %v, the honest gateway tells its members that epoch %d sits, and not epoch 5: %v", steal, told.Epoch, err)
 		}
+	}
+}
+
+// forgeEpochTwo has the liar serve a history in which epoch 1 handed over to the thief's own dealers.
+func (n *robbedNodes) forgeEpochTwo(version uint32) {
+	id, first := n.State.Ledger, n.Proven(1).Committee
+	closing := wire.Clone(n.Closing(1))
+	next := closing.Body.Next
+	next.Version = version
+	for seat := range next.Seats {
+		next.Seats[seat].Address, next.Seats[seat].Signing = thiefAddress, n.oldKeys[seat].Public()
+	}
+	closing.Header.Next, closing.Header.Body = next.Hash(), digest.Of(digest.BlockBody, &closing.Body)
+	closing.Seal = sealtest.Sign(ledger.SealChain(id, first), n.oldKeys, closing.Header.Height, wire.Marshal(&closing.Header), nil)
+	tip := &ledger.Block{Header: ledger.Header{Epoch: 2, Height: 1 << 40}}
+	tip.Header.Body = digest.Of(digest.BlockBody, &tip.Body)
+	tip.Seal = sealtest.Sign(ledger.SealChain(id, next), n.oldKeys, tip.Header.Height, wire.Marshal(&tip.Header), nil)
+	n.lie.Store(&remotetest.Dealer{Ledger: id, Blocks: []*ledger.Block{n.Closing(0), closing, tip}})
+}
+
+// The gateway's own roster pins epoch 5, which would stop this thief at any member.
+func TestOldVotingKeysDoNotFoolAStartingGateway(t *testing.T) {
+	for name, version := range map[string]uint32{"control, no theft": 0, "a false committee": committee.Version, "a false version": committee.Version + 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newRobbedNodes(t)
+			n.liar = n.Genesis.Founders().Seats[0].Key
+			if version > 0 {
+				n.forgeEpochTwo(version)
+			}
+			if _, status, _ := n.start(t); status.Epoch != n.State.Committee.Epoch || status.Height != n.State.Tip.Height {
+				t.Errorf("the gateway is ready in epoch %d at block %d, but the ledger is in epoch %d at block %d",
+					status.Epoch, status.Height, n.State.Committee.Epoch, n.State.Tip.Height)
+			}
+		})
 	}
 }
