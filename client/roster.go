@@ -27,9 +27,7 @@ func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 // its context ends first.
 //
 // The block's sealed header names the roster, so a gateway can withhold that roster
-// but cannot pass off another, and no member can cause a fetch. Only the first roster is
-// named by no header. If the fetched one shows that the Ledger has been using a rival
-// of it, the error is ErrBadConfig.
+// but cannot pass off another, and no member can cause a fetch.
 func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	l := m.ledger
 	if r := l.Roster(); r.Covers(t.Roster) {
@@ -58,10 +56,6 @@ func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	}
 	select {
 	case r := <-found:
-		if held := l.Roster(); held != nil && t.Roster.Number > 0 && !r.Covers(held.First()) {
-			return nil, code.BadConfig.Errorf("the ledger's roster %d descends from another first roster than the one at hand, so the verdicts so far may be wrong; "+
-				"copy the roster in force to the profile, and settle from the start into a new file", t.Roster.Number)
-		}
 		storeUnlessCovered(&l.roster, r, r.Ref())
 		l.noteEnacted(r, t.Roster)
 		return r, nil

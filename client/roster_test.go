@@ -90,24 +90,28 @@ func nextRoster(t *testing.T, l *ledgertest.Ledger, before *client.Roster, cards
 	return r
 }
 
-// No header names the first roster, so a reader learns that its own was a rival only
-// from a later one. It must not go on as if its verdicts so far were right.
-func TestARivalFirstRosterIsFoundOut(t *testing.T) {
+// A reader that holds a first roster which the ledger never named must judge by the ledger's.
+func TestARivalFirstRosterGivesNoVerdict(t *testing.T) {
 	t.Parallel()
 	l := ledgertest.New(t, 4)
 	school := client.Card{Name: "school", Address: client.NewKeys([32]byte{1}).Address()}
 	first, rival := nextRoster(t, l, nil, school), nextRoster(t, l, nil)
 	abandoned := nextRoster(t, l, first, client.Card{Name: "gym", Since: 2})
 	second := nextRoster(t, l, first)
-	for held, want := range map[*client.Roster]client.Code{first: "", abandoned: "", rival: client.ErrBadConfig} {
+	for _, held := range []*client.Roster{first, abandoned, rival} {
 		ledger, err := client.Connect(l.Genesis, client.Options{Roster: held, Gateways: []client.Gateway{serveRoster(t, second)}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(ledger.Close)
-		_, err = ledger.Member(client.NewKeys([32]byte{1})).RosterFor(within(t, ample), &client.Trade{Roster: second.Ref()})
-		if client.CodeOf(err) != want {
-			t.Errorf("with a roster %d of %d cards: %v", held.Number, len(held.Cards), err)
+		for _, inForce := range []client.RosterRef{first.Ref(), second.Ref()} {
+			r, err := ledger.Member(client.NewKeys([32]byte{1})).RosterFor(within(t, ample), &client.Trade{Roster: inForce})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if p, err := r.Parties(school.Sign, school.Address, inForce); err != nil || p.Refusal != "" {
+				t.Errorf("with a roster %d of %d cards, under roster %d: %+v, %v", held.Number, len(held.Cards), inForce.Number, p, err)
+			}
 		}
 	}
 }

@@ -76,7 +76,7 @@ func TestMarshalLosesNothing(t *testing.T) {
 func TestOpenRefusesHiddenDebts(t *testing.T) {
 	holder := sign.NewKey()
 	g := &client.Genesis{Authority: genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{holder.Public()}}}
-	roster := &client.Roster{Ledger: g.ID()}
+	roster := &client.Roster{Ledger: g.ID(), Number: 1}
 	var who [4]client.Address // the last is no member
 	for i := range who {
 		who[i] = client.NewKeys([32]byte{byte(i)}).Address()
@@ -102,7 +102,7 @@ func TestOpenRefusesHiddenDebts(t *testing.T) {
 	} {
 		trade := energy.Trade{Seller: who[c.seller].Sign, Buyer: who[c.buyer].Sign, AmountWh: 1, Start: time.Unix(0, 0), End: time.Unix(1, 0)}
 		body, _ := trade.MarshalBinary()
-		if _, err := energy.Open(&client.Trade{Author: who[c.author].Sign, To: c.to, Body: body}, roster); client.CodeOf(err) != c.want {
+		if _, err := energy.Open(&client.Trade{Author: who[c.author].Sign, To: c.to, Body: body, Roster: roster.Ref()}, roster); client.CodeOf(err) != c.want {
 			t.Errorf("%s: %v", c.name, err)
 		}
 		if _, err := energy.Open(&client.Trade{Author: who[c.author].Sign, To: c.to, Body: body}, nil); err == nil {

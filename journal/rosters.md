@@ -63,7 +63,7 @@ to be ordered: one gateway could serve it. The ledger would have ordered it too.
 
 **The first roster is still not pinned.** Genesis cannot name it, because cards are made for a ledger's ID. A decree could, but then a new ledger would need the authority before its
 first trade, and every trade before that would have to be refused. That is not built. The first change of the roster now settles which first roster counts, a reader that has used another
-stops there (`TestARivalFirstRosterIsFoundOut`), and holders are told when they sign a first roster.
+stops there, and holders are told when they sign a first roster. ([The ledger now names the first roster](bugs/17-second-first-roster.md).)
 
 **A test had become weaker.** The test of cards spoilt both keys at once, and the test of proposals spoilt a key together with its proof. So either check for a key that anyone can use could be deleted
 unnoticed. `TestNobodyPossessesAKeyThatAnyoneCanUse` gives each a proof that holds.

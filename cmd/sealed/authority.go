@@ -128,23 +128,21 @@ func (c *authorityApply) Run(ctx context.Context) error {
 		return err
 	}
 	// The decree comes first, so that no roster names a gateway that nodes refuse.
-	if plan.Decree != nil {
-		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-		defer cancel()
-		if err := c.observe(func(o *status.Observer) error {
-			outcome, err := authority.Post(ctx, o, plan.Decree)
-			if err != nil {
-				return err
-			}
-			fmt.Printf("Decree %d is on the ledger, in block %d. Of %d dealers, %d say that they have that block.\n",
-				plan.Decree.Number, outcome.Height, outcome.Survey.Committee.Size(), outcome.Informed)
-			if !outcome.Survey.Recent {
-				fmt.Println("Whether a later decree has undone it is unknown; see `sealed status`.")
-			}
-			return nil
-		}); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	if err := c.observe(func(o *status.Observer) error {
+		outcome, err := authority.Post(ctx, o, plan.Decree)
+		if err != nil {
 			return err
 		}
+		fmt.Printf("Decree %d is on the ledger, in block %d. Of %d dealers, %d say that they have that block.\n",
+			plan.Decree.Number, outcome.Height, outcome.Survey.Committee.Size(), outcome.Informed)
+		if !outcome.Survey.Recent {
+			fmt.Println("Whether a later decree has undone it is unknown; see `sealed status`.")
+		}
+		return nil
+	}); err != nil {
+		return err
 	}
 	if plan.Roster != nil {
 		if err := plan.Roster.Save(c.Roster); err != nil {

@@ -173,6 +173,8 @@ func TestARosterFromAnAbandonedOneChangesNoVerdict(t *testing.T) {
 		note := l.Decree(*plan.Decree)
 		return note, l.State.Try(&note, l.State.Tip.TimeMs)
 	}
+	founding, _ := try(proposal(l, AdmitMembers, 1, card(l, 0), card(l, 1)), nil)
+	l.Add(ledger.Proposal{Notes: []ledger.Note{founding}})
 
 	abandoned := enact(t, l, proposal(l, AdmitMembers, 2, card(l, 2)), first)
 	next := proposal(l, AdmitMembers, 3, card(l, 3))

@@ -2,8 +2,7 @@
 //
 // Anyone writes a Proposal. Each holder reviews and signs it with no network.
 // Anyone then applies it: the committee orders it as a decree. A change of members
-// or gateways also gives a new roster, which the decree names by its digest. Only the
-// first roster needs no decree, so that it can be made before the ledger runs.
+// or gateways also gives a new roster, which the decree names by its digest.
 //
 // A proposal holds no prose. What a holder is shown is worked out from the very
 // fields that are signed, against the holder's own genesis and roster.
@@ -48,7 +47,7 @@ type Proposal struct {
 	Ledger  digest.Hash `json:"ledger"`
 	Act     Act         `json:"act"`
 
-	Decree  uint64            `json:"decree,omitzero"`  // its number, if the act needs one
+	Decree  uint64            `json:"decree,omitzero"`  // its number
 	Follows ledger.DecreeLink `json:"follows,omitzero"` // the decree before it
 	Expires time.Time         `json:"expires,omitzero"` // when the decree lapses, unless it is ordered
 	Roster  uint64            `json:"roster,omitzero"`  // the number of the roster that it makes, if any
@@ -79,9 +78,6 @@ func (a Act) decrees() ledger.Act {
 		AdmitMembers: ledger.ChangeMembers, RemoveMembers: ledger.ChangeMembers, AllowVersion: ledger.AllowVersion,
 	}[a]
 }
-
-// NeedsDecree reports whether nodes must hear of p.
-func (p *Proposal) NeedsDecree() bool { return p.Act != AdmitMembers || p.Roster != 1 }
 
 // NeedsRoster reports whether members and gateways must hear of a.
 func (a Act) NeedsRoster() bool {
@@ -127,7 +123,7 @@ func pool(have []genesis.Endorsement, more ...genesis.Endorsement) []genesis.End
 
 // A Plan is a proposal worked out: the things that are signed.
 type Plan struct {
-	Decree *ledger.Decree // or nil
+	Decree *ledger.Decree
 	Roster *member.Roster // or nil
 
 	proposal *Proposal
@@ -155,7 +151,7 @@ func (plan *Plan) workOut() (err error) {
 		return fmt.Errorf("ledger: is not that of this genesis; check both files")
 	case p.Act.decrees() == 0:
 		return fmt.Errorf("act: %q is unknown; see `sealed authority propose --help`", p.Act)
-	case p.NeedsDecree() && p.Decree == 0:
+	case p.Decree == 0:
 		return fmt.Errorf("decree: has no number; propose again")
 	case p.Act == WriteOff && (len(p.Lost) == 0 || len(p.Lost) > ledger.MaxSpans):
 		return fmt.Errorf("lost: name from 1 to %d spans of positions", ledger.MaxSpans)
@@ -167,13 +163,11 @@ func (plan *Plan) workOut() (err error) {
 			return fmt.Errorf("node, gateway: a name or address is over %d bytes; propose again", committee.MaxText)
 		}
 	}
-	if p.NeedsDecree() {
-		plan.Decree = &ledger.Decree{
-			Number: p.Decree, Follows: p.Follows, ExpiresMs: uint64(max(p.Expires.UnixMilli(), 0)),
-			Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant, Lost: p.Lost,
-			Protocol:     p.Protocol,
-			Endorsements: p.DecreeEndorsements,
-		}
+	plan.Decree = &ledger.Decree{
+		Number: p.Decree, Follows: p.Follows, ExpiresMs: uint64(max(p.Expires.UnixMilli(), 0)),
+		Act: p.Act.decrees(), Old: p.Old, Node: p.Node, Gateway: p.Gateway, Grant: p.Grant, Lost: p.Lost,
+		Protocol:     p.Protocol,
+		Endorsements: p.DecreeEndorsements,
 	}
 	if p.Act.NeedsRoster() {
 		plan.Roster, err = p.amend(plan.genesis, plan.before)
@@ -181,7 +175,7 @@ func (plan *Plan) workOut() (err error) {
 	if err == nil && len(p.Pin) > 0 {
 		err = plan.movePin()
 	}
-	if err == nil && plan.Decree != nil && plan.Roster != nil {
+	if err == nil && plan.Roster != nil {
 		plan.Decree.Roster = plan.Roster.Ref()
 		if earlier := plan.Roster.Earlier; len(earlier) > 0 {
 			plan.Decree.Amends = earlier[len(earlier)-1]
@@ -193,12 +187,9 @@ func (plan *Plan) workOut() (err error) {
 // MaxValidity bounds how long a decree may wait, signed, to be applied.
 const MaxValidity = 30 * 24 * time.Hour
 
-// CheckExpiry reports whether the plan's decree, if it has one, is fit to be signed now.
+// CheckExpiry reports whether the plan's decree is fit to be signed now.
 func (plan *Plan) CheckExpiry(now time.Time) error {
 	d := plan.Decree
-	if d == nil {
-		return nil
-	}
 	if d.Expiry().After(now.Add(MaxValidity)) {
 		return code.BadConfig.Errorf("proposal: expires: is %s, over 30 days away; check this machine's clock, or propose again with a shorter --valid-for", d.Expiry().Format(time.RFC3339))
 	}
@@ -211,10 +202,8 @@ func (plan *Plan) Sign(key *sign.PrivateKey) error {
 	if !slices.Contains(plan.genesis.Authority.Keys, key.Public()) {
 		return code.BadConfig.Errorf("key: %v is not one of the authority's; `sealed genesis check` lists them", key.Public())
 	}
-	if d := plan.Decree; d != nil {
-		p.DecreeEndorsements = pool(p.DecreeEndorsements, genesis.Endorse(key, d.Digest(p.Ledger)))
-		d.Endorsements = p.DecreeEndorsements
-	}
+	p.DecreeEndorsements = pool(p.DecreeEndorsements, genesis.Endorse(key, plan.Decree.Digest(p.Ledger)))
+	plan.Decree.Endorsements = p.DecreeEndorsements
 	if r := plan.Roster; r != nil {
 		p.RosterEndorsements = pool(p.RosterEndorsements, genesis.Endorse(key, r.Digest()))
 		r.Endorsements = p.RosterEndorsements
@@ -225,10 +214,7 @@ func (plan *Plan) Sign(key *sign.PrivateKey) error {
 // Verify checks that enough holders have signed.
 func (plan *Plan) Verify() error {
 	authority := &plan.genesis.Authority
-	var err error
-	if d := plan.Decree; d != nil {
-		err = authority.Verify(d.Digest(plan.proposal.Ledger), d.Endorsements)
-	}
+	err := authority.Verify(plan.Decree.Digest(plan.proposal.Ledger), plan.Decree.Endorsements)
 	if r := plan.Roster; r != nil && err == nil {
 		err = authority.Verify(r.Digest(), r.Endorsements)
 	}

@@ -1,6 +1,9 @@
 package devnet
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -9,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
 )
@@ -94,6 +98,21 @@ func (c *Cluster) enrol() error {
 		return err
 	}
 	return roster.Save(c.RosterPath())
+}
+
+// enactFirstRoster returns the proof of a block that names a roster. Until there
+// is one, it offers the decree for the roster that enrol wrote, and fails.
+func (c *Cluster) enactFirstRoster(ctx context.Context) (*ledger.RegistryProof, error) {
+	proof, err := c.registryAfter(ctx, 0)
+	if err != nil || proof.Header.Roster.Number > 0 {
+		return proof, err
+	}
+	roster, err := member.LoadRoster(c.RosterPath(), c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	err = c.Decree(ctx, ledger.Decree{Number: proof.Record.Decrees + 1, Act: ledger.ChangeMembers, Roster: roster.Ref()})
+	return nil, cmp.Or(err, errors.New("the first roster is not on the ledger"))
 }
 
 func (c *Cluster) authorityKey(i int) string { return c.path("authority", fmt.Sprint("key", i)) }

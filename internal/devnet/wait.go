@@ -38,10 +38,12 @@ func (c *Cluster) Up(ctx context.Context) error {
 }
 
 // WaitReady returns once trades can be saved through every gateway, and fails
-// early if one of the watched processes is down.
+// early if one of the watched processes is down. On a new ledger it first has
+// the authority put the first roster in force.
 func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
 	n, gateways := c.Genesis.Size(), c.Where(Process.IsGateway)
 	var enough time.Time
+	var enrolled *ledger.RegistryProof // of a block that names a roster
 	return c.poll(ctx, watched, func() error {
 		dealing, following, phase := 0, 0, "no node answers"
 		for _, s := range c.Statuses(ctx, c.Nodes()) {
@@ -50,7 +52,10 @@ func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
 			}
 			phase = s.Handover
 			if s.Epoch > 0 && s.TipEpoch == s.Epoch && s.CaughtUp {
-				if following++; s.Dealing && s.Vault {
+				if enrolled != nil && s.Decrees >= enrolled.Record.Decrees {
+					following++
+				}
+				if s.Dealing && s.Vault {
 					dealing++
 				}
 			}
@@ -60,6 +65,13 @@ func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
 		}
 		if i := slices.Index(ask(ctx, gateways, ready), false); i >= 0 {
 			return fmt.Errorf("gateway %s is not ready", gateways[i].Name)
+		}
+		if enrolled == nil {
+			proof, err := c.enactFirstRoster(ctx)
+			if err != nil {
+				return err
+			}
+			enrolled = proof
 		}
 		if enough.IsZero() {
 			enough = time.Now()
@@ -187,11 +199,11 @@ func (c *Cluster) CallRound(ctx context.Context, number uint64) error {
 // Decree has the authority endorse a decree, and offers it to the dealers once.
 // The caller numbers it, so that a repeat cannot be ordered as a second decree.
 func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) {
-	record, err := c.registryAfter(ctx, decree.Number-1)
-	if err != nil || record.Decrees >= decree.Number {
+	proof, err := c.registryAfter(ctx, decree.Number-1)
+	if err != nil || proof.Record.Decrees >= decree.Number {
 		return err
 	}
-	decree.Follows = record.Link
+	decree.Follows = proof.Record.Link
 	// Repeats within the hour are the same note, and take no more room on an agenda.
 	decree.ExpiresMs = uint64(time.Now().Truncate(time.Hour).Add(2 * time.Hour).UnixMilli())
 	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
@@ -204,25 +216,21 @@ func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) 
 }
 
 // registryAfter returns a proven registry that has had at least so many decrees.
-func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *ledger.RegistryRecord, err error) {
+func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *ledger.RegistryProof, err error) {
 	var sources []remote.Node
 	for _, p := range c.Nodes() {
 		sources = append(sources, c.Remote(p))
 	}
 	v := ledger.NewVerifier(c.Genesis)
 	err = follow.Ask(ctx, follow.Search{Sources: follow.Shuffled(sources), Width: 2, Hedge: pollInterval / 4},
-		func(ctx context.Context, from remote.Node) (*ledger.RegistryRecord, error) {
-			proof, err := follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
-			if err != nil {
-				return nil, err
-			}
-			return &proof.Record, nil
+		func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
+			return follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
 		},
-		func(_ remote.Node, record *ledger.RegistryRecord, err error) (useful, enough bool) {
-			if err != nil || record.Decrees < decrees {
+		func(_ remote.Node, proof *ledger.RegistryProof, err error) (useful, enough bool) {
+			if err != nil || proof.Record.Decrees < decrees {
 				return false, false
 			}
-			found = record
+			found = proof
 			return true, true
 		})
 	if err != nil {

@@ -8,9 +8,9 @@ import (
 
 // A RosterRef names one roster of members without telling anything of its content.
 //
-// Every roster but the first takes effect by a decree, and each header names the
-// one in force. So a reader can prove which keys held when a trade was saved, and
-// knows when it lacks a roster. The zero value stands for the first roster.
+// Every roster takes effect by a decree, and each header names the one in force.
+// So a reader can prove which keys held when a trade was saved, and knows when it
+// lacks a roster. The zero value says that there is no roster yet, and so no member.
 type RosterRef struct {
 	Number uint64      `json:"number"`
 	Digest digest.Hash `json:"digest"`
@@ -36,14 +36,9 @@ func (d *Decree) RosterAfter(before RosterRef) (RosterRef, error) {
 	if d.Roster == (RosterRef{}) && d.Act != ChangeMembers {
 		return before, nil
 	}
-	follows := d.Roster.Number == before.Number+1 && d.Amends == before.Digest
-	if before.Number == 0 {
-		// No header names the first roster, and there may be none yet.
-		follows = d.Roster.Number == 1 || d.Roster.Number == 2
-	}
-	if !follows {
+	if d.Roster.Number != before.Number+1 || d.Amends != before.Digest {
 		return before, code.BadNote.Errorf("decree %d names a roster %d that was not made from the ledger's roster %d; propose again with that roster, and have the holders sign with it",
-			d.Number, d.Roster.Number, max(before.Number, 1))
+			d.Number, d.Roster.Number, before.Number)
 	}
 	return d.Roster, nil
 }

@@ -16,6 +16,11 @@ func TestHeadersNameTheRosterInForceAndItOnlyMovesForward(t *testing.T) {
 	change := func(r ledger.RosterRef) ledger.Note {
 		return l.Decree(ledger.Decree{Act: ledger.ChangeMembers, Roster: r, Amends: second.Digest})
 	}
+	if note := change(second); !errors.Is(l.State.Try(&note, l.State.Tip.TimeMs), code.BadNote) {
+		t.Error("the ledger takes a second roster before it has named the first")
+	}
+	first := ledger.RosterRef{Number: 1, Digest: second.Digest} // which every change amends
+	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ChangeMembers, Roster: first})}})
 	before := l.State
 	block := l.Add(ledger.Proposal{Notes: []ledger.Note{change(second)}})
 	later := l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: l.Gateway.Public()})}})

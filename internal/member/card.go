@@ -17,7 +17,7 @@ type Card struct {
 	share.Address
 
 	// Since is the number of the roster that admitted the card. It is 0 for the
-	// first roster's cards, which hold from the first block without a decree.
+	// first roster's cards, which hold from the decree that names that roster.
 	Since uint64 `json:"since,omitzero"`
 	// Until is the number of the roster that retired the card, or 0.
 	Until uint64 `json:"until,omitzero"`

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -160,6 +161,28 @@ func BenchmarkLoadRoster(b *testing.B) {
 	for b.Loop() {
 		if _, err := member.LoadRoster(path, g); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// The authority signs a first roster, finds that bob's card is an impostor's, and signs it again.
+// Both files verify, so only the header can keep two readers from giving two verdicts.
+func TestTwoFirstRostersGiveOneVerdict(t *testing.T) {
+	g, first := newRoster()
+	corrected := &member.Roster{Ledger: g.ID(), Number: 1, Cards: []member.Card{card("ann", 1), card("bob", 3)}}
+	endorse(corrected)
+	for _, inForce := range []ledger.RosterRef{{}, first.Ref(), corrected.Ref()} {
+		verdicts := make(map[member.Parties]bool)
+		for _, r := range []*member.Roster{first, corrected} {
+			if err := r.Verify(g); err != nil {
+				t.Fatal(err)
+			}
+			if p, err := r.Parties(card("bob", 2).Sign, card("ann", 1).Address, inForce); err == nil {
+				verdicts[p] = true
+			}
+		}
+		if len(verdicts) != 1 {
+			t.Errorf("under roster %d, the readers find %+v", inForce.Number, verdicts)
 		}
 	}
 }

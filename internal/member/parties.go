@@ -31,17 +31,9 @@ func (r *Roster) Ref() ledger.RosterRef {
 	return ledger.RosterRef{Number: r.Number, Digest: r.Digest()}
 }
 
-// First names the first roster from which r descends, or r itself if it has no earlier one.
-func (r *Roster) First() ledger.RosterRef {
-	if len(r.Earlier) == 0 {
-		return r.Ref()
-	}
-	return ledger.RosterRef{Number: 1, Digest: r.Earlier[0]}
-}
-
 // Covers reports whether r is verified and tells who held which keys under a roster
 // that a block names. It must be that very roster, or descend from it and so keep all
-// its cards. A header's number 0 names no digest, so any roster covers it.
+// its cards. Under number 0 nobody held any key, which every roster can tell.
 func (r *Roster) Covers(inForce ledger.RosterRef) bool {
 	if r == nil || r.byKey == nil {
 		return false
@@ -79,7 +71,7 @@ func (r *Roster) Parties(author sign.PublicKey, to share.Address, inForce ledger
 func (r *Roster) holder(key sign.PublicKey, number uint64, unknown, retired Refusal) (Card, Refusal) {
 	card, listed := r.ByKey(key)
 	switch {
-	case !listed || card.Since > number:
+	case !listed || number == 0 || card.Since > number:
 		return Card{}, unknown
 	case card.Retired() && card.Until <= number:
 		return Card{}, retired

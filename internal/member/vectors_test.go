@@ -237,8 +237,9 @@ func TestPartiesVectors(t *testing.T) {
 		return ledger.RosterRef{Number: number, Digest: digest.Hash{byte(number)}}
 	}
 	for _, v := range sharetest.Golden(t, "parties.json", []partiesVector{
-		{"by a key before it was retired", oldAnn.Sign, bob, under(0), "ann bob"},
-		{"to a key before it was retired", bob.Sign, oldAnn, under(0), "bob ann"},
+		{"before the ledger has named a roster", oldAnn.Sign, bob, ledger.RosterRef{}, "unknown_author"},
+		{"by a key before it was retired", oldAnn.Sign, bob, under(1), "ann bob"},
+		{"to a key before it was retired", bob.Sign, oldAnn, under(1), "bob ann"},
 		{"by a key once it is retired", oldAnn.Sign, bob, under(2), "retired_author"},
 		{"to a key once it is retired", bob.Sign, oldAnn, under(2), "retired_counterparty"},
 		{"by a key before it was admitted", ann.Sign, bob, under(2), "unknown_author"},

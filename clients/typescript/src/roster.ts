@@ -24,7 +24,7 @@ const rosterShape = object({
 type RosterFile = ReturnType<typeof rosterShape>;
 type Card = RosterFile["cards"][number];
 
-/** Names the roster that is in force at a block. Its number is 0 until a decree has named one. */
+/** Names the roster that is in force at a block. Its number is 0 until a decree has named one, and then nobody is a member. */
 export interface RosterRef {
   number: number;
   digest: Bytes;
@@ -110,7 +110,7 @@ export class Roster {
     ensure(covers, "stale_roster", `the trade was saved under the ledger's roster ${inForce.number}; get that roster or a later one`);
     const holder = (key: Bytes, party: string) => {
       const card = this.#byKey.get(hex(key));
-      ensure(card && card.since <= inForce.number, "unknown_member", `unknown_${party}`);
+      ensure(card && inForce.number > 0 && card.since <= inForce.number, "unknown_member", `unknown_${party}`);
       ensure(card.until === 0 || inForce.number < card.until, "unknown_member", `retired_${party}`);
       return card;
     };

@@ -15,7 +15,7 @@ func TestFollowingGoesBackForTradesThatALaterGrantCovers(t *testing.T) {
 	seed, err := c.Seed()
 	c.must(err)
 	_, key := seed.Keys("m2").GrantKey()
-	var decrees uint64
+	decrees := uint64(1) // the first roster's
 	grant := func(from, to uint64) {
 		decrees++
 		decree := ledger.Decree{Number: decrees, Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: from, To: to}}

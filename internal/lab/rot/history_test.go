@@ -186,7 +186,7 @@ func TestScatteredNotes(t *testing.T) {
 	c.recovers()
 	for i, p := range c.Nodes() {
 		c.waitHeld(p, decrees[i], snapshot)
-		if got := c.status(p).Decrees; got != uint64(len(decrees)) {
+		if got := c.status(p).Decrees; got != 1+uint64(len(decrees)) { // the first named the roster
 			t.Errorf("%s knows of %d decrees", p.Name, got)
 		}
 	}

@@ -176,7 +176,7 @@ func TestAWriteOffReachesACommitteeThatCannotVote(t *testing.T) {
 		if s := c.status(c.Nodes()[0]); s != nil && s.Epoch > epoch {
 			return nil
 		}
-		return errors.Join(errors.New("the epoch has not closed"), c.CallRound(c.within(patience), 1))
+		return errors.Join(errors.New("the epoch has not closed"), c.CallRound(c.within(patience), 2))
 	})
 	c.waitAll(c.pool(0), "names no batch", func(s *remote.StatusReply) bool { return s.Stuck.Count == 1 })
 	if s := c.status(c.Nodes()[0]); s.TipEpoch == s.Epoch {
