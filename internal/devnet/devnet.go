@@ -18,9 +18,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -43,6 +45,10 @@ type Cluster struct {
 
 	links  *peer.Links
 	guards []io.Closer
+
+	// enrolled is of a block that names a roster. It is proven only once, since
+	// the ledger may move on to a version of the protocol that this build cannot verify.
+	enrolled atomic.Pointer[ledger.RegistryProof]
 }
 
 // A Layout is the content of cluster.json.

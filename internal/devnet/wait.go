@@ -43,8 +43,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
 	n, gateways := c.Genesis.Size(), c.Where(Process.IsGateway)
 	var enough time.Time
-	var enrolled *ledger.RegistryProof // of a block that names a roster
 	return c.poll(ctx, watched, func() error {
+		enrolled := c.enrolled.Load()
 		dealing, following, phase := 0, 0, "no node answers"
 		for _, s := range c.Statuses(ctx, c.Nodes()) {
 			if s == nil {
@@ -71,7 +71,7 @@ func (c *Cluster) WaitReady(ctx context.Context, watched ...Process) error {
 			if err != nil {
 				return err
 			}
-			enrolled = proof
+			c.enrolled.Store(proof)
 		}
 		if enough.IsZero() {
 			enough = time.Now()
