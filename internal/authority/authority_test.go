@@ -3,10 +3,13 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
@@ -233,6 +236,105 @@ func TestHoldersSignOnlyAProvenPinThatMovesForward(t *testing.T) {
 		p.Pin = pin
 		if _, err := p.Plan(l.Genesis, second); !errors.Is(err, code.BadConfig) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// leaves calls visit with each number, text and array of bytes that v holds.
+func leaves(v reflect.Value, path string, visit func(path string, leaf reflect.Value)) {
+	switch {
+	case v.Type() == reflect.TypeFor[time.Time]():
+		visit(path, v)
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			if field := v.Type().Field(i); field.IsExported() {
+				leaves(v.Field(i), path+"."+field.Name, visit)
+			}
+		}
+	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() != reflect.Uint8:
+		for i := range v.Len() {
+			leaves(v.Index(i), fmt.Sprintf("%s[%d]", path, i), visit)
+		}
+	default:
+		visit(path, v)
+	}
+}
+
+// alter changes a leaf as little as it can.
+func alter(leaf reflect.Value) {
+	switch {
+	case leaf.Type() == reflect.TypeFor[time.Time]():
+		leaf.Set(reflect.ValueOf(leaf.Interface().(time.Time).Add(time.Millisecond)))
+	case leaf.CanUint():
+		leaf.SetUint(leaf.Uint() + 1)
+	case leaf.CanInt():
+		leaf.SetInt(leaf.Int() + 1)
+	case leaf.Kind() == reflect.String:
+		leaf.SetString(leaf.String() + "x")
+	case leaf.Len() == 0:
+		leaf.SetBytes([]byte{1})
+	default:
+		last := leaf.Index(leaf.Len() - 1)
+		last.SetUint(last.Uint() ^ 1)
+	}
+}
+
+// Anyone may write a proposal. So no change to one may alter what the holders sign and leave what they are shown.
+func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	roster := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0), card(l, 1)), nil)
+	spare := genesis.Gateway{Name: "spare", Address: "spare:1", Key: sign.NewKey().Public()}
+	admission := proposal(l, AdmitGateway, 2)
+	admission.Gateway = spare
+	roster = enact(t, l, admission, roster)
+	_, grantKey := keys(0).GrantKey()
+	heir := committee.Node{Name: "heir", Operator: "late", Address: "heir:1", Key: sign.NewKey().Public(), OperatorKey: sign.NewKey().Public()}
+	newGateway := genesis.Gateway{Name: "new", Address: "new:1", Key: sign.NewKey().Public()}
+
+	review := func(p *Proposal) (signed, shown string, err error) {
+		plan, err := p.Plan(l.Genesis, roster)
+		if err != nil {
+			return "", "", err
+		}
+		signed = plan.Decree.Digest(p.Ledger).String()
+		if plan.Roster != nil {
+			signed += plan.Roster.Digest().String()
+		}
+		return signed, plan.String(), nil
+	}
+	for act, fill := range map[Act]func(*Proposal){
+		AdmitMembers:  func(p *Proposal) { p.Roster, p.Cards = 3, []member.SignedCard{card(l, 2)} },
+		RemoveMembers: func(p *Proposal) { p.Roster, p.Names = 3, []string{"m0"} },
+		AdmitGateway:  func(p *Proposal) { p.Roster, p.Gateway = 3, newGateway },
+		RemoveGateway: func(p *Proposal) { p.Roster, p.Old = 3, spare.Key },
+		ReplaceNode:   func(p *Proposal) { p.Old, p.Node = l.Genesis.Pools[0][0].Key, heir },
+		IssueGrant:    func(p *Proposal) { p.Grant = genesis.Grant{Key: grantKey, From: 1} },
+		RevokeGrant:   func(p *Proposal) { p.Grant.Key = grantKey },
+		CallRound:     func(*Proposal) {},
+		WriteOff:      func(p *Proposal) { p.Lost = ledger.Spans{{First: 3, Last: 5}} },
+		AllowVersion:  func(p *Proposal) { p.Protocol = 2 },
+	} {
+		for _, number := range []uint64{1, 7} {
+			honest := proposal(l, act, 0)
+			honest.Decree, honest.Expires = number, time.Unix(1_800_000_000, 0)
+			fill(honest)
+			signed, shown, err := review(honest)
+			if err != nil {
+				t.Fatalf("%s: %v", act, err)
+			}
+			compare := func(field string) {
+				if forgedSigned, forgedShown, err := review(honest); err == nil && forgedSigned != signed && forgedShown == shown {
+					t.Errorf("decree %d, %s: the holders sign %s without seeing it", number, act, field)
+				}
+			}
+			leaves(reflect.ValueOf(honest).Elem(), "Proposal", func(path string, leaf reflect.Value) {
+				before := reflect.ValueOf(leaf.Interface())
+				alter(leaf)
+				compare(path)
+				leaf.Set(before)
+			})
+			honest.Lost = append(honest.Lost, ledger.Span{First: 8, Last: 9})
+			compare("another span of Proposal.Lost")
 		}
 	}
 }
