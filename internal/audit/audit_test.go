@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/audit"
@@ -16,9 +17,12 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/remote/remotetest"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 func run(t *testing.T, l *ledgertest.Ledger) (audit.Tally, error) {
@@ -167,5 +171,54 @@ func TestANodeIsHeldToTheProvenTip(t *testing.T) {
 	defer cancel()
 	if tally, err := run(ctx, hidden, true); err == nil || tally.Whole {
 		t.Errorf("a node that hides a block: %+v, %v", tally, err)
+	}
+}
+
+// A liveNode serves the true blocks of a ledger that makes five a second.
+type liveNode struct {
+	peer.Network
+	*ledgertest.Ledger
+	lie func(*remote.BlocksReply)
+}
+
+func (n liveNode) Call(_ context.Context, _ peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
+	var r remote.BlocksRequest
+	if err := wire.Unmarshal(request, &r); err != nil {
+		return nil, err
+	}
+	if len(n.Blocks) > 1000 {
+		return nil, errors.New("the walk is still running after 1,000 blocks")
+	}
+	b := n.Add(ledger.Proposal{})
+	time.Sleep(time.Until(time.UnixMilli(int64(b.Header.TimeMs))))
+	reply := remote.BlocksReply{Tip: uint64(len(n.Blocks)), CaughtUp: true}
+	for _, b := range n.Blocks[r.Height-1 : min(len(n.Blocks), int(r.Height)+100)] {
+		reply.Blocks = append(reply.Blocks, *b)
+	}
+	n.lie(&reply)
+	return wire.Marshal(&reply), nil
+}
+
+func TestALyingNodeCannotKeepAnAuditOrALogRunning(t *testing.T) {
+	for name, lie := range map[string]func(*remote.BlocksReply){
+		"is honest":              func(*remote.BlocksReply) {},
+		"claims a far tip":       func(r *remote.BlocksReply) { r.Tip = 1 << 60 },
+		"says it is catching up": func(r *remote.BlocksReply) { r.CaughtUp = false },
+	} {
+		for _, recent := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				l := ledgertest.New(t, 4)
+				tip := follow.Tip{Header: l.Add(ledger.Proposal{}).Header, Recent: recent}
+				time.Sleep(time.Until(time.UnixMilli(int64(tip.Header.TimeMs))))
+				from := remote.Node{Network: liveNode{Ledger: l, lie: lie}}
+				tally, err := audit.Run(t.Context(), from, l.Genesis, tip, t.TempDir(), func(audit.Tally) {})
+				if err != nil || tally.Whole != recent || tally.Blocks < tip.Header.Height {
+					t.Errorf("the audit of a node that %s, with recent = %v: %+v, %v", name, recent, tally, err)
+				}
+				if err := follow.OrderTo(t.Context(), from, l.Genesis, tip, func(uint64, share.ID) error { return nil }); err != nil {
+					t.Errorf("the log of a node that %s, with recent = %v: %v", name, recent, err)
+				}
+			})
+		}
 	}
 }
