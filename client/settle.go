@@ -40,6 +40,17 @@ func (m *Member) Resume(ctx context.Context, last uint64, skipped []Span, follow
 	return m.settle(ctx, settlement{follow: follow, from: max(last, 1), next: last + 1, yielded: last, passed: skipped})
 }
 
+// End returns the position after the ledger's last trade, as a quorum of dealers signs during this
+// call, or else ErrUnconfirmed. Settle passes over what no grant covers, so a caller that needs
+// every trade asks for the end first, and looks for gaps before it.
+func (m *Member) End(ctx context.Context) (uint64, error) {
+	tip, err := withQuorum(ctx, m, m.proveTip)
+	if err != nil {
+		return 0, err
+	}
+	return tip.End(), nil
+}
+
 func (m *Member) settle(ctx context.Context, start settlement) iter.Seq2[*Trade, error] {
 	return func(yield func(*Trade, error) bool) {
 		s := start

@@ -46,10 +46,12 @@ func sell(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // statement PROFILE runs examples/statement for the day of sell's trades.
-func statement(ts *testscript.TestScript, _ bool, args []string) {
+func statement(ts *testscript.TestScript, mustFail bool, args []string) {
 	cmd := exec.Command("go", "run", "../../examples/statement", "-day", "2027-06-01", "-profile", ts.MkAbs(args[0]))
 	cmd.Stdout, cmd.Stderr = ts.Stdout(), ts.Stderr()
-	ts.Check(cmd.Run())
+	if err := cmd.Run(); (err != nil) != mustFail {
+		ts.Fatalf("the statement ended with %v", err)
+	}
 }
 
 // awaitLines FILE COUNT waits until a file has so many whole lines.
