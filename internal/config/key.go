@@ -55,7 +55,24 @@ func LoadSeed(path string, kind SeedKind) (seed [32]byte, heading []byte, err er
 // trimLine drops a line's ending, which editors and stores of secrets may change.
 func trimLine(line []byte) []byte { return bytes.TrimRight(line, "\r\n") }
 
-func publicLine(key *sign.PrivateKey) string { return fmt.Sprint("# public key: ", key.Public()) }
+const publicPrefix = "# public key: "
+
+func publicLine(key *sign.PrivateKey) string { return fmt.Sprint(publicPrefix, key.Public()) }
+
+// HoldsKey reports whether text is the file that NewKey made for this key, even if one of its two lines is damaged.
+func HoldsKey(text []byte, key sign.PublicKey) bool {
+	if bytes.HasPrefix(text, fmt.Append(nil, publicPrefix, key)) {
+		return true
+	}
+	var seed [32]byte
+	defer clear(seed[:])
+	_, secret, _ := bytes.Cut(text, []byte(SigningSeed))
+	digits, _, _ := bytes.Cut(secret, []byte("-"))
+	if wire.FromHex(seed[:], digits) != nil {
+		return false
+	}
+	return sign.KeyFromSeed(seed).Public() == key
+}
 
 // NewKey creates a file that only its owner can read, with a random key. It
 // never replaces a file.

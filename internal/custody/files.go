@@ -3,7 +3,9 @@ package custody
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"runtime"
+	"slices"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -98,10 +100,33 @@ func (k *Keeper) destroyFoundingKey() error {
 	if k.FoundingKey == "" {
 		return nil
 	}
+	if k.foundingFileIsAnother() {
+		k.Log.Warn("founding_key names a file that is not this node's founding key, so it is left alone; correct the config file, and shred the true key", "file", k.FoundingKey)
+		return nil
+	}
 	if err := disk.Shred(k.KeyFS, k.FoundingKey); err != nil {
 		return fmt.Errorf("destroying the founding key: %w; shred that file by hand, and start again", err)
 	}
 	return nil
+}
+
+// foundingFileIsAnother reports whether the file that should hold the founding key holds something else.
+func (k *Keeper) foundingFileIsAnother() bool {
+	f, err := k.KeyFS.Open(k.FoundingKey)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, 4<<10))
+	defer clear(text)
+	if err != nil || len(bytes.Trim(text, "\x00")) == 0 { // a bad sector, or a shredding that a crash cut short
+		return false
+	}
+	node, seat, listed := k.Genesis.Node(k.ID)
+	if !listed { // an heir's founding key was never of use, and only its name shows what it is
+		return k.KeyFS.PathBase(k.FoundingKey) != "founding.key"
+	}
+	return !config.HoldsKey(text, k.Genesis.FoundingKeys[seat][slices.Index(k.Genesis.Pools[seat], node)])
 }
 
 // Foreign reports whether a data folder holds the secrets of another ledger or node.

@@ -1,0 +1,68 @@
+package custody
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// A mistake in the config file can make any file pass for the founding key's.
+func TestOnlyTheFoundingKeyIsDestroyed(t *testing.T) {
+	newKeyFile := func() (sign.PublicKey, []byte) {
+		path := filepath.Join(t.TempDir(), "key")
+		key, err := config.NewKey(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return key.Public(), text
+	}
+	id := sign.NewKey().Public()
+	founding, own := newKeyFile()
+	_, another := newKeyFile()
+	g := &genesis.Genesis{FoundingKeys: [][]sign.PublicKey{{founding}}}
+	g.Pools = [][]committee.Node{{{Key: id}}}
+	path := filepath.Join(t.TempDir(), "founding.key")
+	destroys := func(content []byte) bool {
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		k := &Keeper{Config: Config{Genesis: g, ID: id, Files: Files{KeyFS: disk.OS, FoundingKey: path}, Log: slog.New(slog.DiscardHandler)}}
+		if err := k.destroyFoundingKey(); err != nil {
+			t.Fatal(err)
+		}
+		left, err := os.ReadFile(path)
+		return errors.Is(err, fs.ErrNotExist) || !bytes.Equal(left, content)
+	}
+
+	for name, content := range map[string][]byte{"an operator's key": another, "genesis": g.JSON(), "a member's key": config.MemberSeed.Line([32]byte{1})} {
+		if destroys(content) {
+			t.Errorf("%s was destroyed", name)
+		}
+	}
+	if !destroys(own) || !destroys(make([]byte, len(own))) {
+		t.Error("the founding key was kept, or what a crash left of it")
+	}
+	// A thief could mend a flipped bit by trial.
+	for at := range own {
+		damaged := slices.Clone(own)
+		damaged[at] ^= 1
+		if !destroys(damaged) {
+			t.Errorf("the founding key was kept, with byte %d damaged", at)
+		}
+	}
+}
