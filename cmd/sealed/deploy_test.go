@@ -90,3 +90,24 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 		}
 	}
 }
+
+// Under the unit a node can write only to its state folder, so the runbook must not lead an operator out of that.
+func TestTheRunbookFitsTheUnit(t *testing.T) {
+	node, err := config.LoadNode("../../deploy/node.toml")
+	check(t, err)
+	unit, runbook := readFile(t, "../../deploy/sealed@.service"), readFile(t, "../../docs/runbook.md")
+	if !strings.Contains(unit, "\nStateDirectory=sealed/%i\n") || !strings.HasPrefix(node.Dir, "/var/lib/sealed/node/") {
+		t.Errorf("the unit does not let a node write to %s", node.Dir)
+	}
+	if !strings.Contains(unit, "\nRequiresMountsFor="+strings.Replace(node.Dir, "/node/", "/%i/", 1)+"\n") {
+		t.Errorf("the unit does not wait for a volume at %s, so the key shares the data's disk", node.Dir)
+	}
+	if !strings.Contains(runbook, "install -o sealed -m 600 key.reset "+filepath.Dir(node.Key)) {
+		t.Error("the runbook does not give a reset to the user that runs the node")
+	}
+	for line := range strings.Lines(runbook) {
+		if strings.Contains(line, "set `dir`") && !strings.Contains(line, "ReadWritePaths=") {
+			t.Errorf("the unit forbids this step: %s", line)
+		}
+	}
+}

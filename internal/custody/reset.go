@@ -64,7 +64,11 @@ func (k *Keeper) takeReset(s *ledger.State) bool {
 	}
 	if refusal := err.Error(); refusal != k.alarm.refusal {
 		k.alarm.refusal = refusal
-		k.Log.Error("cannot use the reset; remove the file and make a new one", "file", path, "error", err)
+		advice := "cannot use the reset; remove the file and make a new one"
+		if errors.Is(err, fs.ErrPermission) {
+			advice = "cannot read the reset; chown it to the user that runs the node"
+		}
+		k.Log.Error(advice, "file", path, "error", err)
 	}
 	return false
 }
