@@ -150,6 +150,7 @@ type Progress struct {
 	handover.Status
 	Winners []string         // their names by seat, once they are drawn
 	Overdue []sign.PublicKey // the nodes that have not rekeyed since the draw before last
+	Reaches quorum.Seats     // the dealers to which a dealer has a link, itself among them
 }
 
 // An Accusation says that its sender holds the columns which prove a seat's root in a batch to be forged.
@@ -260,4 +261,5 @@ func (p *Progress) Code(c *wire.Codec) {
 	p.Status.Code(c)
 	wire.Each(c, &p.Winners, quorum.MaxSeats, func(name *string) { c.String(name, committee.MaxText) })
 	wire.List(c, &p.Overdue, quorum.MaxSeats*(genesis.MaxPool+2))
+	p.Reaches.Code(c)
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -221,22 +222,42 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 	}
 	dealers, overtaken := o.addNodes(ctx, r, s)
 	gateways := o.addGateways(ctx, r, s)
-	switch quorum := s.Committee.Size().Quorum(); {
+	switch needed := s.Committee.Size().Quorum(); {
 	case !s.Recent:
-		r.Problem = fmt.Sprintf("%d dealers confirm that block %d is the latest, and it takes %d", s.Attested, r.Height, quorum)
+		r.Problem = fmt.Sprintf("%d dealers confirm that block %d is the latest, and it takes %d", s.Attested, r.Height, needed)
 	case s.Committee.Epoch == 0:
 		r.Problem = "the founders are still making the vault key"
-	case dealers < quorum:
-		r.Problem = fmt.Sprintf("%d dealers say that they take trades, and it takes %d", dealers, quorum)
+	case len(dealers) < needed:
+		r.Problem = fmt.Sprintf("%d dealers say that they take trades, and it takes %d", len(dealers), needed)
+	case dealers.connected(needed) < needed:
+		r.Problem = fmt.Sprintf("%d dealers say that they reach a quorum of the others, and it takes %d", dealers.connected(needed), needed)
 	case gateways == 0:
 		r.Problem = "no gateway says that it takes trades"
 	}
 	return r, overtaken, nil
 }
 
-// addNodes adds a line for each node, and returns how many dealers say that they
+// workingDealers holds, for the seat of each dealer that says it takes trades, the seats that it says it reaches.
+type workingDealers map[int]quorum.Seats
+
+// connected counts those that reach so many of them. An observer may well reach both sides of a partition.
+func (w workingDealers) connected(least int) (count int) {
+	var all quorum.Seats
+	for seat := range w {
+		all.Add(seat)
+	}
+	for _, reached := range w {
+		if (reached & all).Len() >= least {
+			count++
+		}
+	}
+	return count
+}
+
+// addNodes adds a line for each node, and returns the dealers that say that they
 // take trades, and whether some node proved a later committee.
-func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (dealing int, overtaken bool) {
+func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (dealing workingDealers, overtaken bool) {
+	dealing = make(workingDealers)
 	var nodes []remote.Node
 	for seat, pool := range s.Registry.Pools {
 		if dealer := s.Committee.Seats[seat].Node; !slices.Contains(pool, dealer) { // replaced, but still seated
@@ -265,8 +286,8 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 		// Who holds a seat is proven, so the node's word on that is not taken.
 		reply.Dealer, reply.CaughtUp = seated, reply.CaughtUp && reply.Epoch >= s.Committee.Epoch
 		line.Height, line.State, line.Supports = reply.Height, condition(reply), reply.Supports
-		if seated && reply.CaughtUp && reply.Voting && reply.Dealing {
-			dealing++
+		if seated && reply.CaughtUp && reply.Voting && reply.Dealing && reply.Progress != nil {
+			dealing[seat] = reply.Progress.Reaches
 		}
 		if seated {
 			late.hear(seat, reply)
