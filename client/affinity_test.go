@@ -131,6 +131,7 @@ func TestControllersAddLittleToASlowLedger(t *testing.T) {
 	}
 }
 
+// Every trade goes to the controller's own gateway first, and only a slow one gets a copy, just one.
 func TestAControllerStaysWithAGatewayThatIsSeldomSlow(t *testing.T) {
 	_, attempts := controller(t, 2000, time.Second, func(_ int, nth int64) (time.Duration, error) {
 		if nth%120 == 0 {
@@ -138,8 +139,39 @@ func TestAControllerStaysWithAGatewayThatIsSeldomSlow(t *testing.T) {
 		}
 		return prompt, nil
 	})
-	if attempts[0] != 2000 || attempts[2] > 0 {
+	copies := 0
+	for _, made := range attempts[1:] {
+		copies += made
+	}
+	if attempts[0] != 2000 || copies > 2000/120 {
 		t.Errorf("attempts by gateway: %v", attempts)
+	}
+}
+
+// Dealers see by which gateways a slow call comes, so whatever lasts in that order names the member.
+func TestOnlyAControllersFirstGatewayLasts(t *testing.T) {
+	const gateways = 6
+	start := time.Now()
+	for name, mark := range map[string]func(*race){
+		"no earlier call":         func(*race) {},
+		"a gateway that failed":   func(r *race) { r.failed(&r.lanes[1], code.Unavailable, start) },
+		"a gateway that stood in": func(r *race) { r.won(&r.lanes[1], start) },
+	} {
+		l := &Ledger{options: Options{Patience: time.Second}}
+		l.paces[reading] = newPace(time.Second)
+		for i := range gateways {
+			l.gateways = append(l.gateways, &gateway{rank: uint64(i)})
+		}
+		m, seen := &Member{ledger: l}, make(map[[2]int]bool)
+		mark(m.newRace(policy{duty: reading}, start))
+		for range 1000 {
+			for place, lane := range m.newRace(policy{duty: reading}, start.Add(11*time.Second)).lanes {
+				seen[[2]int{place, int(lane.rank)}] = true
+			}
+		}
+		if want := 1 + (gateways-1)*(gateways-1); len(seen) != want {
+			t.Errorf("after %s, gateways take only %d of %d places in the order", name, len(seen), want)
+		}
 	}
 }
 

@@ -185,8 +185,9 @@ func faulty(err error) bool {
 
 // newRace orders the gateways, with the shunned ones last.
 //
-// A Ledger with few calls in flight, as a controller's is, goes by its affinity. So it needs one
-// connection, or two after a failure, and it comes back when its own gateway does.
+// A Ledger with few calls in flight, as a controller's is, goes first to the gateway of its affinity. So it
+// mostly needs one connection, and it comes back when its own gateway does. The others come in a new
+// order for each call, but for one that has just stood in or just failed.
 //
 // A busy one takes them at random. Of the first two, the one with fewer calls in flight leads: calls
 // pile up at a gateway that stalls, so new ones turn away from it long before any is overdue.
@@ -203,13 +204,12 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	if busy {
 		random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
 	} else {
-		order := m.ledger.affinity.order()
-		slices.SortFunc(r.lanes, func(a, b lane) int { return order(a.gateway, b.gateway) })
+		r.orderBy(&m.ledger.affinity, now)
 	}
 	fit := 0
 	for i := range r.lanes {
 		h := &r.lanes[i].health[p.duty]
-		good := h.fit()
+		good := h.fit() || !busy && i > 0 && h.forgotten(now)
 		probe := !good && i == 0 && m.first == nil && h.probe(now)
 		if good || probe {
 			r.lanes[i].probe = probe && !busy
@@ -231,6 +231,18 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 		}
 	}
 	return r
+}
+
+// orderBy puts the Ledger's own gateway first, and the rest at random, led by one that is standing in.
+// Dealers see by which gateways a slow call comes, so an order that lasted would name the member.
+func (r *race) orderBy(a *affinity, now time.Time) {
+	order := a.order()
+	slices.SortFunc(r.lanes, func(x, y lane) int { return order(x.gateway, y.gateway) })
+	rest := r.lanes[1:]
+	random.Shared.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	if i := slices.IndexFunc(rest, func(l lane) bool { return l.health[r.duty].standsIn(now) }); i > 0 {
+		rest[0], rest[i] = rest[i], rest[0]
+	}
 }
 
 // judge tells the affinity how long the call took, whichever gateway ended it and however.
@@ -353,6 +365,7 @@ func (r *race) pause(now time.Time) time.Duration {
 // with other calls meanwhile is excused, unless it used up its favour.
 func (r *race) won(winner *lane, now time.Time) {
 	r.pace.succeeded(now.Sub(winner.began))
+	winner.health[r.duty].won(now)
 	if r.affinity != nil {
 		r.affinity.succeeded(now.Sub(winner.began), now)
 	}

@@ -14,6 +14,9 @@ const (
 	callTimeout = 15 * time.Second
 	// probeInterval is how often a shunned gateway is given one call to redeem itself.
 	probeInterval = 3 * time.Second
+	// orderMemory is how long a call bears on the order of the gateways after the first. For
+	// as long, dealers that have slowed a member's call can know its next one by that order.
+	orderMemory = 10 * time.Second
 )
 
 // A gateway is one of the Ledger's gateways, and what has been seen of it.
@@ -45,6 +48,7 @@ type health struct {
 	heard   time.Time // its last reply, or the start of the first call since it was idle
 	prompt  time.Time // likewise, of replies that were not overdue
 	shunned time.Time // when it last failed or was probed; zero if it is in good standing
+	lastWon time.Time // when it last ended a call well
 }
 
 func (h *health) begin(now time.Time) {
@@ -108,6 +112,26 @@ func (h *health) fit() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.shunned.IsZero()
+}
+
+func (h *health) won(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastWon = now
+}
+
+// standsIn reports whether the gateway has just served a call, and so has a connection.
+func (h *health) standsIn(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now.Sub(h.lastWon) < orderMemory
+}
+
+// forgotten reports whether the gateway's last failure is too old to put it last.
+func (h *health) forgotten(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now.Sub(h.shunned) > orderMemory
 }
 
 // probe takes up a call's offer to try a shunned gateway, once in each probeInterval.

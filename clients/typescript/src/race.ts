@@ -74,7 +74,7 @@ export class Race {
     if (now >= began + this.pace.patienceMs) return true;
     if (now < began + this.pace.overdueMs || next.standing.shunned(now)) return false;
     // To leave a gateway that is known to have stalled takes nothing from the budget.
-    return running.every((lane) => lane.standing.shunned(now) && silent(lane)) || (!next.error && this.pace.spend(now));
+    return running.every((lane) => lane.standing.doubted(now) && silent(lane)) || (!next.error && this.pace.spend(now));
   }
 
   /** Returns when to look again, unless an attempt ends first. */

@@ -3,7 +3,10 @@
 import type { Gateway } from "./gateway.js";
 import type { SealedError } from "./wire.js";
 
-const SHUN_MS = 60_000;
+/** How long a gateway that failed comes last. For as long, dealers that made it fail can know the member by that. */
+const SHUN_MS = 10_000;
+/** How long a call may leave such a gateway early for nothing, if it is silent again. */
+const DOUBT_MS = 60_000;
 /** How often a gateway that has no room is given a call all the same, since those that fill it may be stuck. */
 const PROBE_MS = 1000;
 
@@ -70,6 +73,10 @@ export class Standing {
 
   shunned(now: number): boolean {
     return now - this.#shunnedAt < SHUN_MS;
+  }
+
+  doubted(now: number): boolean {
+    return now - this.#shunnedAt < DOUBT_MS;
   }
 }
 

@@ -6,6 +6,7 @@ import { setImmediate as settle } from "node:timers/promises";
 import { Failover } from "../src/failover.js";
 import type { Gateway } from "../src/gateway.js";
 import { Race } from "../src/race.js";
+import { Pace, Standing } from "../src/standing.js";
 import { range, SealedError } from "../src/wire.js";
 
 const USUAL_MS = 300;
@@ -104,4 +105,18 @@ test("a call's end does not make every other look again", async (t) => {
   let turn = 0;
   await simulate(t, every(0, 300), () => after(USUAL_MS + turn++));
   assert.ok(looks.mock.callCount() < 3000, `300 calls looked ${looks.mock.callCount()} times`);
+});
+
+// Dealers see by which gateway a call comes, so they could know a member by the one that it avoids.
+test("a gateway that failed is avoided for ten seconds only", () => {
+  const [pace, standings] = [new Pace(5000), range(3).map((k) => new Standing({ name: `g${k}` } as Gateway))];
+  standings[0].shun(0);
+  const leads = (now: number) =>
+    range(200).some(() => {
+      const race = new Race({}, pace, standings, now);
+      const first = race.start(now)!.standing;
+      race.end();
+      return first === standings[0];
+    });
+  assert.deepEqual([leads(9000), leads(11_000)], [false, true]);
 });
