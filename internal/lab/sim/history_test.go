@@ -4,6 +4,8 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -17,6 +19,9 @@ import (
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // startAndSave starts every process, and returns a member once it has saved a trade that every node holds.
@@ -88,6 +93,95 @@ func TestANodeRefusesTheHistoryOfAnotherSeat(t *testing.T) {
 				if s := p.Status(); columns[0].Seat != p.Seat || !s.CaughtUp {
 					t.Errorf("%s of seat %d holds the column of seat %d, and says: caught up %v, missing %d", p.Name, p.Seat, columns[0].Seat, s.CaughtUp, s.Missing)
 				}
+			})
+		})
+	}
+}
+
+// heldIn opens a copy of a node's history, and returns its tip and whether it holds a block that closes an epoch.
+func heldIn(t *testing.T, files *disktest.Mem, dir string, closing uint64) (tip uint64, held bool) {
+	history, err := store.Open(files.Tear(100, 0), filepath.Join(dir, node.HistoryDir))
+	must(t, err)
+	defer history.Close()
+	_, err = history.HeldBlock(closing)
+	return history.Tip().Header.Height, err == nil
+}
+
+// A dealer misses a handover, and loses power while it stores the blocks that it then fetches, just before their
+// sync. The pages of the closing block survive and one before them does not, so it resumes from its own log.
+func TestADealerThatResumesOverItsClosingBlockDestroysItsSecrets(t *testing.T) {
+	t.Parallel()
+	for name, torn := range map[string]bool{"no page is lost": false, "an earlier page is lost": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Run(t, Options{Seats: 4, Pool: 3}, func(t *testing.T, c *Cluster) {
+				rig, nodes := newHandoverRig(t, c), c.Nodes()
+				tries := 0
+				for range 40 {
+					must(t, rig.save(2*time.Minute))
+					dealers := slices.DeleteFunc(slices.Clone(nodes), func(p *Process) bool { return !p.Status().Dealer })
+					victim, witness := dealers[0], dealers[1]
+					epoch, dir := victim.Status().Epoch, c.DataDir(victim.Process)
+					heal := c.Network.Cut(func(from, to netip.Addr) bool { return from == victim.IP || to == victim.IP })
+					rig.callRound()
+					rig.require("the next committee's first block", func() bool { return witness.Status().TipEpoch > epoch })
+					closing := witness.Status().Height
+					for ; ; closing-- {
+						b, err := witness.Probe().Block(t.Context(), closing)
+						must(t, err)
+						if b.Header.Closes() {
+							break
+						}
+					}
+
+					// The power fails at the first change to the disk after the closing block is written.
+					r, left := victim.running.Load(), make(chan *disktest.Mem, 1)
+					var look func()
+					look = func() {
+						if _, written := heldIn(t, r.disk.files, dir, closing); !written {
+							r.disk.after(1, look)
+							return
+						}
+						files := r.disk.files.Tear(100, 0)
+						for seed := uint64(0); torn && seed < 50; seed++ {
+							files = r.disk.files.Tear(80, seed)
+							if tip, held := heldIn(t, files, dir, closing); held && tip < closing {
+								break
+							}
+						}
+						r.powerOff(0)
+						left <- files
+					}
+					r.disk.after(1, look)
+					heal()
+					files := <-left
+					victim.Crash()
+					victim.image.files = files
+					tip, held := heldIn(t, files, dir, closing)
+					victim.Start()
+					rig.require("the return of "+victim.Name, func() bool {
+						return !slices.ContainsFunc(nodes, func(p *Process) bool {
+							s := p.Status()
+							return s.Epoch <= epoch || s.TipEpoch != s.Epoch || !s.CaughtUp || s.Dealer && !(s.Voting && s.Vault && s.Dealing)
+						})
+					})
+					if !held || torn == (tip == closing) || victim.Status().Dealer {
+						continue // if it was drawn again, a refresh follows, which ends every earlier term
+					}
+					time.Sleep(2 * time.Minute)
+					_, onDisk := victim.running.Load().disk.Stat(filepath.Join(dir, node.KeySharesDir, fmt.Sprint("epoch-", epoch)))
+					_, answer := victim.Probe().Read(t.Context(), wire.Marshal(&read.Query{Epoch: epoch, Height: 1, Trades: []int{0}}))
+					if onDisk == nil || code.Of(answer) != code.StaleEpoch {
+						t.Errorf("two minutes after %s took up block %d, which closed epoch %d, its key shares are on its disk: %v; its keys are in use: %v",
+							victim.Name, closing, epoch, onDisk == nil, code.Of(answer) != code.StaleEpoch)
+					}
+					// Now and then an ordinary pull brings the closing block before the node gets to it in its log.
+					tries++
+					if t.Failed() || !torn || tries == 4 {
+						return
+					}
+				}
+				t.Fatal("the power never failed at the right moment")
 			})
 		})
 	}
