@@ -1,15 +1,23 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/scrub"
 )
 
 func unpaced(int) error { return nil }
@@ -186,5 +194,52 @@ func TestAGapIsWaivedOnlyIfAllItsPositionsAreWrittenOff(t *testing.T) {
 	scrubLog(t, s)
 	if !slices.Equal(s.Missing(1000), all) {
 		t.Error("a pass of the scrub did not bring the gaps back")
+	}
+}
+
+// Linux turns every failure of a buffered read into EIO. A read with O_DIRECT, which is what the scrub
+// makes, gets the block layer's own error, and for a sector that the drive cannot read that is ENODATA.
+func TestTheScrubGoesOnPastABadSector(t *testing.T) {
+	t.Parallel()
+	for name, errno := range map[string]syscall.Errno{"EIO": syscall.EIO, "ENODATA": syscall.ENODATA, "EILSEQ": syscall.EILSEQ} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(2, 80)
+			mem := filled(t, h)
+			const early, late = 2, 40
+			rot(t, mem, blocks.at(late))
+			s := openTiny(t, mem)
+			value, err := s.index.get(blocks.at(early))
+			must(t, err)
+			must(t, s.Close())
+			bad := placeIn(value)
+			failing := func(errno syscall.Errno) func(string, int64, int) error {
+				return func(path string, at int64, n int) error {
+					if strings.HasSuffix(path, fmt.Sprintf("%08d.seg", bad.Segment())) && at <= int64(bad.Offset())+40 && int64(bad.Offset())+40 < at+int64(n) {
+						return errno
+					}
+					return nil
+				}
+			}
+			synctest.Test(t, func(t *testing.T) {
+				s := openTiny(t, disktest.FailReads(mem, failing(syscall.EIO)))
+				defer s.Close()
+				var passes atomic.Int64
+				ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+				defer cancel()
+				scrub.New(scrub.Config{
+					FS: mem, Path: "/scrub", Log: slog.New(slog.DiscardHandler),
+					NewChecker: func(pace func(int) error) scrub.Checker {
+						passes.Add(1)
+						c := s.NewChecker(pace)
+						c.reader.FS = disktest.FailReads(mem, failing(errno))
+						return c
+					},
+				}).Run(ctx)
+				if !s.isSuspect(blocks.at(early)) || !s.isSuspect(blocks.at(late)) {
+					t.Errorf("after a day and %d attempts, the scrub has marked the blocks %v, want %d on the bad sector and %d with a flipped bit",
+						passes.Load(), s.SuspectBlocks(10), early, late)
+				}
+			})
+		})
 	}
 }
