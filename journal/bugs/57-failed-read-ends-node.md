@@ -1,0 +1,15 @@
+# 57. One failed read ended a node that was catching up
+
+**Status: fixed.**
+
+**How it showed.** A review had one read of a manifest fail while its block was being added, and the process exited. Real processes with small segments exited in this way six times when bytes of their logs were changed. No data was lost.
+
+**Cause.** A fetched block's manifests are read when it is queued, and again by `Store.Append`. `extend` took every error of that second read for a failed write, and stopped the node.
+
+**Fix.** `extend` syncs and publishes the blocks before the one whose manifest cannot be read. Its caller, `add`, fetches that manifest outside the lock and tries again. Blocks that the engine commits go through `add` too.
+
+**Tests.** `TestOneFailedReadDoesNotStopANodeThatCatchesUp` printed `one failed read ended the node: adding block 10: block 7 needs the manifest of batch …` without the fix. It covers fetched blocks; no test fails a read under a block that the engine commits.
+
+**Cost.** None while reads succeed.
+
+**Attempts to break it.** None yet.
