@@ -73,6 +73,8 @@ export function pinned(gateway: Listing): Route {
     });
     const timer = setTimeout(() => socket.destroy(new Error("the handshake timed out")), HANDSHAKE_TIMEOUT_MS);
     const fail = (err: Error) => (clearTimeout(timer), done(err, socket));
+    // The agent listens for errors only while the socket has a request, and an error that nobody hears ends the process.
+    socket.on("error", () => socket.destroy());
     socket.setNoDelay().once("error", fail);
     socket.once("secureConnect", () => {
       const key = socket.getPeerX509Certificate()?.publicKey;
