@@ -59,15 +59,17 @@ function replace(path: string, data: Bytes) {
 
 /** The route to a gateway's listed address, on which only the holder of its listed key is spoken to. */
 export function pinned(gateway: Listing): Route {
-  const url = new URL(`https://${gateway.address}`);
+  // The ledger takes addresses that are no URL. Such a one may fail its own gateway's calls, and no other's.
+  const [, host, port] = /^\[?(.*?)\]?:([^:]*)$/.exec(gateway.address) ?? [];
+  const url = new URL(URL.canParse(`https://${gateway.address}`) ? `https://${gateway.address}` : "https://gateway.invalid");
   const agent = new Agent({ keepAlive: true });
 
   // The agent gets the socket only once the key is checked, so no token leaves before.
   const createConnection = (_: unknown, done: (err: Error | null, socket: Duplex) => void) => {
     // This skips the chain of certificates alone. The handshake still proves possession of the key.
     const socket = connect({
-      host: url.hostname.replace(/[[\]]/g, ""),
-      port: Number(url.port || 443),
+      host,
+      port: Number(port),
       minVersion: "TLSv1.3",
       rejectUnauthorized: false,
     });
