@@ -48,3 +48,5 @@ func TestTypeScriptGoesRoundAnOddAddress(t *testing.T) {
 	must(t, err)
 	ts.saves(s.Genesis, request{Profile: profile, Verb: "burst", To: "bob", Body: body, PatienceMs: patience.Milliseconds()})
 }
+
+func TestTypeScriptLetsGoOfCallsThatHaveEnded(t *testing.T) { runScenarios(t, "shared-signal") }

@@ -35,7 +35,9 @@ export class Failover {
     const deadline = performance.now() + timeoutMs;
     const race = new Race(policy, this.#pace, this.#standings, performance.now());
     const ended = new AbortController();
-    signal?.addEventListener("abort", () => this.#calls.get(race)?.(), { signal: ended.signal });
+    // It is removed by hand. Node 20 forgets to when the option "signal" asks it, if calls that share a signal overlap.
+    const wake = () => this.#calls.get(race)?.();
+    signal?.addEventListener("abort", wake);
     const values: T[] = [];
 
     const follow = async (lane: Lane) => {
@@ -62,6 +64,7 @@ export class Failover {
       }
       return values[0];
     } finally {
+      signal?.removeEventListener("abort", wake);
       ended.abort();
       race.end();
       this.#calls.delete(race);

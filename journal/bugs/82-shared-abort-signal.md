@@ -1,0 +1,15 @@
+# 82. TypeScript never freed calls that share a signal
+
+**Status: fixed.**
+
+**How it showed.** A review gave every call the one `AbortSignal` that ends the program. Calls that had ended kept their drafts and splits for as long as the signal lived.
+
+**Cause.** `Failover.run` left the removal of its listener to the option `signal`, which Node 20 forgets when calls overlap during a full collection.
+
+**Fix.** It removes the listener itself.
+
+**Tests.** Without the fix, `TestTypeScriptLetsGoOfCallsThatHaveEnded` printed "40 calls have ended, and 30 of them are still held by the signal", on real processes.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
