@@ -4,12 +4,15 @@ package client_test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -50,3 +53,29 @@ func TestTypeScriptGoesRoundAnOddAddress(t *testing.T) {
 }
 
 func TestTypeScriptLetsGoOfCallsThatHaveEnded(t *testing.T) { runScenarios(t, "shared-signal") }
+
+// Two programs share a profile. The one that has been idle looks up a trade of epoch 2, and nobody lies.
+func TestTypeScriptCheckpointNeverMovesBack(t *testing.T) {
+	s, ts := scripted(t, 4)
+	profile := s.profile(t, ann, s.good)
+	idle, busy := profile, profile+"/."
+	epoch := func() uint64 {
+		data, err := os.ReadFile(filepath.Join(profile, "checkpoint"))
+		must(t, err)
+		kept, err := ledger.NewVerifier(s.Genesis).Advance(data)
+		must(t, err)
+		return kept.Epoch
+	}
+	ts.saves(s.Genesis, request{Profile: idle, Verb: "submit", To: "bob", Body: body})
+	s.Handover()
+	drafts, _ := s.Trade(1, 100)
+	for range 3 {
+		s.Handover()
+	}
+	ts.saves(s.Genesis, request{Profile: busy, Verb: "submit", To: "bob", Body: body})
+	before := epoch()
+	ts.saves(s.Genesis, request{Profile: idle, Verb: "lookup", ID: drafts[0].ID()})
+	if after := epoch(); before != 5 || after < before {
+		t.Errorf("the checkpoint went from epoch %d to epoch %d", before, after)
+	}
+}

@@ -1,12 +1,12 @@
 // What Node can do and a browser cannot: pin a gateway's key, and open a profile on disk.
 
-import { randomUUID } from "node:crypto";
-import { existsSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { resolve } from "node:path";
 import { type Duplex, Readable } from "node:stream";
 import { connect } from "node:tls";
 import { parse } from "smol-toml";
+import { writeCheckpoint } from "./checkpoint.js";
 import type { Route } from "./gateway.js";
 import type { Listing } from "./genesis.js";
 import { Member, type Options } from "./member.js";
@@ -22,13 +22,14 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
     const { version, genesis, roster } = parse(read("profile.toml"));
     ensure(version === 1, "bad_config", `profile.toml: version: is ${version}, but this build reads 1; use a matching build`);
     const cache = resolve(dir, "checkpoint");
+    const founding = read(genesis);
     return new Member({
       seed: loadSeed(resolve(dir, "key")),
-      genesis: read(genesis),
+      genesis: founding,
       roster: read(roster),
       route: pinned,
       checkpoint: existsSync(cache) ? readFileSync(cache) : undefined,
-      onCheckpoint: (checkpoint) => replace(cache, checkpoint),
+      onCheckpoint: (checkpoint) => void writeCheckpoint(cache, checkpoint, founding),
       ...options,
     });
   });
@@ -45,16 +46,6 @@ function loadSeed(path: string): Bytes {
     `key: ${path} is damaged, or is not a key file of this kind; check the path, or move the file aside and restore it from its backup`,
   );
   return unhex(seed);
-}
-
-function replace(path: string, data: Bytes) {
-  try {
-    const temporary = `${path}.${randomUUID()}`;
-    writeFileSync(temporary, data, { mode: 0o600 });
-    renameSync(temporary, path);
-  } catch {
-    // It is only a cache, and no reason to fail a trade.
-  }
 }
 
 /** The route to a gateway's listed address, on which only the holder of its listed key is spoken to. */

@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/read/readtest"
+)
+
+// Two processes share a profile. One gateway passes off a true old committee.
+func TestACheckpointNeverMovesBack(t *testing.T) {
+	s := newSite(t, 4)
+	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+	epochOnDisk := func() uint64 {
+		data, _ := os.ReadFile(o.Checkpoint)
+		c, err := ledger.NewVerifier(s.Genesis).Learn(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c.Epoch
+	}
+	idle := s.connect(t, o)
+	for range 4 {
+		s.Handover()
+	}
+	other := s.connect(t, o)
+	submit(t, other.Member(readtest.Author))
+	other.Close()
+	before := epochOnDisk()
+
+	s.bad.set(s.stuckAt(2))
+	if _, err := idle.Member(readtest.Author).Via("bad").Splitter(within(t, ample)); err != nil {
+		t.Fatal(err)
+	}
+	idle.Close()
+	if after := epochOnDisk(); after < before {
+		t.Errorf("the checkpoint went back from epoch %d to epoch %d", before, after)
+	}
+}
+
+// The lock is a folder, which a process that is killed leaves behind.
+func TestACheckpointWaitsForAnotherWriterButNotForEver(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+	if err := os.Mkdir(o.Checkpoint+".lock", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	l, began := s.connect(t, o), time.Now()
+	submit(t, l.Member(readtest.Author))
+	l.Close()
+	if waited := time.Since(began); waited < 5*time.Second {
+		t.Errorf("it waited %v for the lock", waited)
+	}
+	if files, _ := os.ReadDir(filepath.Dir(o.Checkpoint)); len(files) != 1 || files[0].Name() != "checkpoint" {
+		t.Errorf("the folder holds %v", files)
+	}
+}

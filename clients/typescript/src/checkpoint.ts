@@ -1,0 +1,48 @@
+// Writing a profile's checkpoint, which other processes share, in Go too (docs/spec/reading.md).
+
+import { randomUUID } from "node:crypto";
+import { existsSync, mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { claimedEpoch, Committees } from "./committees.js";
+import { parseGenesis } from "./genesis.js";
+import { type Bytes, SealedError } from "./wire.js";
+
+/** How long a writer waits for another, before it takes that one to have been killed. */
+const LOCK_PATIENCE_MS = 5_000;
+
+/** Replaces the checkpoint, unless another process has put a later committee there. It waits only if another is writing. */
+export async function writeCheckpoint(path: string, data: Bytes, genesis: string): Promise<void> {
+  const [lock, began] = [`${path}.lock`, performance.now()];
+  try {
+    while (!take(lock) && performance.now() - began < LOCK_PATIENCE_MS) await sleep(10);
+    try {
+      if (existsSync(path) && provesLater(readFileSync(path), claimedEpoch(data), genesis)) return;
+      const temporary = `${path}.${randomUUID()}`;
+      writeFileSync(temporary, data, { mode: 0o600 });
+      renameSync(temporary, path);
+    } finally {
+      rmSync(lock, { recursive: true, force: true });
+    }
+  } catch {
+    // It is only a cache, and no reason to fail a trade.
+  }
+}
+
+/** The lock is a folder, since Node cannot lock a file. */
+function take(lock: string): boolean {
+  try {
+    mkdirSync(lock, 0o700);
+    return true;
+  } catch (err) {
+    if ((err as NodeJS.ErrnoException).code === "EEXIST") return false;
+    throw err;
+  }
+}
+
+function provesLater(kept: Bytes, epoch: number, genesis: string): boolean {
+  try {
+    return claimedEpoch(kept) > epoch && new Committees(parseGenesis(genesis)).learn(kept).epoch > epoch;
+  } catch (err) {
+    return err instanceof SealedError && err.code === "too_old";
+  }
+}

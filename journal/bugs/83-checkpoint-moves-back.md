@@ -1,0 +1,15 @@
+# 83. A shared checkpoint moved back
+
+**Status: fixed.**
+
+**How it showed.** Two processes shared a profile. One that was shown a true old committee, or that had been idle and looked up an old trade, overwrote the other's newer checkpoint. A review saw it in both SDKs.
+
+**Cause.** A process compared a committee only with what it had itself read or written.
+
+**Fix.** A writer reads the file again under a lock, and keeps it if it proves a later committee. The lock is a folder, so that Go and Node can share it. A writer that has waited 5 s takes the holder to have been killed, so one that is paused for longer between its check and its rename can still cross another.
+
+**Tests.** Without the fix, `TestACheckpointNeverMovesBack` and `TestTypeScriptCheckpointNeverMovesBack` printed that the checkpoint went from epoch 5 to epoch 2. `TestACheckpointWaitsForAnotherWriterButNotForEver` covers the lock in Go.
+
+**Cost.** The Go SDK checks one more proof at each handover, in the background. A process that is killed while it writes delays the next write, and so that Ledger's `Close`, by 5 s.
+
+**Attempts to break it.** None yet.
