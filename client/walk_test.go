@@ -1,0 +1,91 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// The ledger has made ten blocks a second, as it does under load. The gateway that the reader keeps to
+// gives one true block for each call, just before the call would also go to the honest gateway.
+func TestOneGatewayCannotKeepAStreamBehind(t *testing.T) {
+	t.Parallel()
+	t.Run("two gateways", func(t *testing.T) { settleBesideADrip(t, false) })
+	t.Run("the next gateway is down", func(t *testing.T) { settleBesideADrip(t, true) })
+}
+
+func settleBesideADrip(t *testing.T, nextIsDown bool) {
+	const blocks, beat, patience = 30, 100 * time.Millisecond, time.Second
+	t.Parallel()
+	s := newSite(t, 4)
+	for range blocks {
+		s.Trade(1, 100)
+		time.Sleep(beat)
+	}
+	s.bad.set(vice{blocks: func(r *api.BlocksResponse) {
+		time.Sleep(patience * 8 / 10)
+		r.Blocks = r.Blocks[:1]
+	}})
+	// A Ledger starts with one early hedge in hand. Here that is spent in vain, as on an idle ledger.
+	var hedged atomic.Bool
+	s.good.set(vice{
+		gate: func(ctx context.Context, procedure string) error {
+			if procedure == api.GatewayServiceBlocksProcedure && !hedged.Swap(true) {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		},
+		blocks: func(r *api.BlocksResponse) { fillPage(s.World, r) },
+	})
+	gateways := []client.Gateway{s.bad.Gateway, s.good.Gateway}
+	if nextIsDown {
+		down := newFake(t, s.World, "down")
+		down.set(refusing(code.Unavailable))
+		gateways = slices.Insert(gateways, 1, down.Gateway)
+	}
+	var office *client.Member
+	for office == nil || office.Gateway() != "bad" {
+		l, err := client.Connect(s.Genesis, client.Options{Gateways: gateways, Patience: patience})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(l.Close)
+		office = l.Member(readtest.Settlement)
+	}
+
+	settled := 0
+	for _, err := range office.Settle(within(t, 2*time.Minute), 1, true) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		settled++
+		if settled == blocks {
+			break
+		}
+	}
+	if drips := s.bad.count(api.GatewayServiceBlocksProcedure); drips > blocks/3 {
+		t.Errorf("settlement asked the gateway that drips %d times for %d blocks, and the honest one %d times",
+			drips, blocks, s.good.count(api.GatewayServiceBlocksProcedure))
+	}
+}
+
+// fillPage adds all later blocks to a fake's page, as a real gateway would.
+func fillPage(w *readtest.World, r *api.BlocksResponse) {
+	last := r.Blocks[len(r.Blocks)-1].Block
+	found := false
+	for _, b := range w.Blocks() {
+		encoded := wire.Marshal(b.Block)
+		if found {
+			r.Blocks = append(r.Blocks, &api.Block{Block: encoded, Manifests: [][]byte{wire.Marshal(b.Manifest)}})
+		}
+		found = found || string(encoded) == string(last)
+	}
+}
