@@ -82,6 +82,9 @@ export class Climb {
   /** Sitting dealers that did not answer on an earlier rung. */
   readonly #silent: number[] = [];
   #classes: Bytes = new Uint8Array();
+  /** The vault is yet to be tried, so stragglers' key shares are not worth a wait. */
+  #hasty = false;
+  #leftKeyShares = false;
 
   #text = Text.None;
   #ciphertext?: Bytes;
@@ -117,13 +120,15 @@ export class Climb {
     const keysFirst = road === "keys" || (road === "any" && sits) || (previous && Date.now() - this.#sitting.namedMs! < KEY_SHARES_LAST_MS);
     const askOwnDealers = async () => this.#climb(await this.source.committee(epoch), Secret.KeyShares, Text.Pieces);
     if (keysFirst) {
+      this.#hasty = road === "any";
       await askOwnDealers().catch((err) => {
         if (sits || err.code !== "stale_epoch") throw err;
       });
+      this.#hasty = false;
     }
     await this.#askSittingDealers(road).catch(async (err) => {
       // While the new committee has yet to start, the old one still has its key shares.
-      if (previous && !keysFirst && err.code === "unavailable") await askOwnDealers().catch(() => {}); // err says more
+      if (previous && (!keysFirst || this.#leftKeyShares) && err.code === "unavailable") await askOwnDealers().catch(() => {}); // err says more
       if (!this.#verdict) throw err;
     });
     if (this.#rungs.length > 1) this.#blame();
@@ -184,6 +189,7 @@ export class Climb {
       const answered = seats.filter((seat) => answers.has(seat));
       if (answered.length < want) doubted.push(...seats); // rather than wait for the same seats a second time
       if (answered.length === 0 && dealers === this.#sitting) this.#silent.push(...seats);
+      const allHadTime = seats.length === unasked.length && answered.length > 0 && answered.length < want;
       unasked = without(unasked, answered.length > 0 ? answered : seats);
       heard += answered.length;
       const digest = H("query", this.#scope.ledger, query);
@@ -196,6 +202,11 @@ export class Climb {
           if (!(err instanceof SealedError)) throw err;
           this.memory.suspect(dealers, seat, AFTER_LIE_MS);
         }
+      }
+      // Liars could now answer one at a time, each at the last moment. The vault costs less than that.
+      if (allHadTime && rung.secret === Secret.KeyShares && this.#hasty && heard >= this.#t) {
+        this.#leftKeyShares = true;
+        return;
       }
     }
   }

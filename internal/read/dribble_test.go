@@ -1,0 +1,97 @@
+package read_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A dribbler is an honest gateway beside liars of whom one answers each query for key shares, at the
+// last moment. It counts the queries that would each have lasted for the gateway's 3 s.
+type dribbler struct {
+	*readtest.World
+	liars, keyless quorum.Seats
+	slow           int
+}
+
+func (d *dribbler) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	answers, err := d.World.Ask(ctx, q, want, avoid|d.liars)
+	if err != nil || q.Secret != read.KeyShares {
+		return answers, err
+	}
+	for seat := range (d.keyless &^ avoid).Each() {
+		h := d.Holding(d.Blocks()[q.Height-1], q.Epoch, seat)
+		h.KeyShares = nil
+		disclosure, _ := read.Disclose(q, h)
+		answer, _ := disclosure.Seal(q, h)
+		answers[seat] = wire.Marshal(answer)
+	}
+	if len(answers) == 0 {
+		d.slow++
+		for seat := range (d.liars &^ avoid).Each() {
+			answers[seat] = []byte("junk")
+			break
+		}
+	}
+	return answers, nil
+}
+
+// At 64 seats, 22 honest dealers are up, and one of them was in the reserve and has no key share.
+// TestLiarsCannotEachCostAReadThreeSeconds in internal/lab/sim times such queries on real nodes.
+func TestTwentyOneLiarsCannotOutlastAReadsDeadline(t *testing.T) {
+	w := readtest.New(t, 64)
+	drafts, _ := w.Trade(1, 2000)
+	const third = quorum.Seats(1<<21 - 1)
+	w.Break(readtest.Faults{Down: third << 21})
+	encoded, _ := w.Receipt(drafts[0].ID())
+	receipt, err := w.Verifier.Receipt(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, _ := readtest.Counterparty.ReaderKey(&receipt.Commitment)
+	source := &dribbler{World: w, liars: third, keyless: 1 << 63}
+	results, err := read.NewReader(w.Verifier, time.Now).Read(t.Context(), source, read.ForReceipt(receipt), &key, read.AnyRoad)
+	if err != nil || results[0].Trade == nil {
+		t.Fatal(results, err)
+	}
+	if source.slow > 3 {
+		t.Errorf("the read waited for %d queries of 3 s each; `sealed read` gives up after 30 s, and `sealed settle` after 60", source.slow)
+	}
+}
+
+// A committee has just been named and has not started, so only the ex-dealers can serve. Their answers come
+// a few at a time, as when liars use up a gateway's budget. The reader must come back to them.
+func TestAReaderThatLeftTheKeySharesComesBackIfTheVaultIsSilent(t *testing.T) {
+	w := readtest.New(t, 16)
+	drafts, _ := w.Trade(1, 2000)
+	w.Handover()
+	job, key := jobFor(t, w, drafts[0].ID(), readtest.Counterparty)
+	source := &trickler{World: w, junk: seats(0, 5)}
+	results, err := newReader(w).Read(t.Context(), source, job, key, read.AnyRoad)
+	if err != nil || results[0].Trade == nil || !source.askedVault {
+		t.Fatal(results, err, source.askedVault)
+	}
+}
+
+// A trickler passes on one answer for each query for key shares, the liars' junk first, and none for any other.
+type trickler struct {
+	*readtest.World
+	junk       quorum.Seats
+	askedVault bool
+}
+
+func (s *trickler) Ask(ctx context.Context, q *read.Query, _ int, avoid quorum.Seats) (map[int][]byte, error) {
+	if q.Epoch == s.Epoch() {
+		s.askedVault = true
+		return nil, nil
+	}
+	for seat := range (s.junk &^ avoid).Each() {
+		return map[int][]byte{seat: []byte("junk")}, nil
+	}
+	return s.World.Ask(ctx, q, 1, avoid)
+}
