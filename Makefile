@@ -68,7 +68,7 @@ test-simulated:
 	go test -count 1 -timeout 30m $(sort $(addprefix ./,$(dir $(UNRACED)))) \
 		-run "^($$(sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' $(UNRACED) | paste -s -d '|' -))$$"
 
-# The full forms of the tests of a gateway's admission, in simulated time. They take 8 GB, and about a quarter of an hour.
+# The full forms of the tests of a gateway's admission, in simulated time. They take 8 GB, and about five minutes.
 test-overloads:
 	go test -count 1 -timeout 1h -v ./internal/lab/sim -run 'LateBlocks|ASmallSiege|AStormOfTradesInDoubt|OneBurstOfBadShares' -overloads
 

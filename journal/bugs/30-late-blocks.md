@@ -8,7 +8,7 @@
 
 **Fix.** Only the first half second of the wait from a quorum of acks to the block counts against the target, and the rest is added to it. Acks count as progress while nothing is saved. The delay is now measured from when the request has been read, since a member can send it as slowly as it likes.
 
-**Tests.** `TestLateBlocksCostOnlyTheirDelay`. Without the fix it printed `the slowest 1% of the rest waited 6.172s, where 5s is allowed`. `make test-overloads` runs the review's own cases, `TestLateBlocksCostAGridOnlyTheirDelay` and `TestASmallSiege`. On the fix, the first saved all 84,000 trades with a p99 of 3.4 s, beside blocks that were 2.5 s late.
+**Tests.** `TestLateBlocksCostOnlyTheirDelay`. Without the fix it printed `the slowest 1% of the rest waited 6.172s, where 5s is allowed`. `make test-overloads` runs the review's own cases, `TestLateBlocksCostAGridOnlyTheirDelay` and `TestASmallSiege`. On the fix, the first saved all 84,000 trades with a p99 of 3.4 s, beside blocks that were 2.5 s late. The second saved all 420,000 with a p99 of 3.3 s, and none was told `overloaded`.
 
 **Cost.** When ordering itself is the bottleneck, a gateway holds more trades and they wait longer, within the bounds of 32,768 places and 48 batches.
 
