@@ -58,6 +58,8 @@ controller see the real error first. Reads are never throttled. Refusals by a se
 - A counterparty can recognise the trades sent to it. One that tells 21 lying dealers can get a member throttled who trades with it often, as can accomplices
   who make up more than half of the member's batches. The acks are then truly those of a cheat, and only a dealer's proof of a bad share could tell them apart.
 - So can a lying gateway, and with one lying dealer. It drops a member's trades and points them out, and they come again through an honest gateway. In batches of 40 the twelfth
-  got the member throttled there for a minute (`TestTradesThatArePointedOutFrameTheirMember`, in simulation). The trades are still saved, and the remedy is to remove that gateway.
+  got the member throttled there for a minute, in simulation. The trades are still saved, and the remedy is to remove that gateway.
   Letting a member mark a trade as seen elsewhere would let every cheater do so. A real fix needs the member to open the disputed share to the gateway, which is a change of protocol, and was not built.
 - Each gateway keeps its own book, in memory.
+
+Since the fix of [bug 65](bugs/65-framed-member.md) a conviction adds no debt. It costs a member its priority under overload, and only certain evidence throttles.

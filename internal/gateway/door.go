@@ -26,6 +26,8 @@ const (
 	// Calls without a member's token have a smaller room, so that they never keep a member out.
 	strangerPlaces = 1 << 11
 
+	// suspectedFor is how long a conviction by comparison costs a member its priority.
+	suspectedFor = time.Minute
 	// receiptGrace is how long a receipt may wait for room on its connection before its call can be made to give way.
 	receiptGrace = 100 * time.Millisecond
 )
@@ -317,7 +319,7 @@ func (d *door) compare(trades []throttle.Trade[sign.PublicKey]) (convictions int
 	now := time.Now()
 	convicted := d.book.Compare(trades, d.random, now)
 	for _, key := range convicted {
-		d.sentence(d.members.account(key), now)
+		d.members.account(key).suspected.Store(now.Add(suspectedFor).UnixNano())
 	}
 	return len(convicted)
 }

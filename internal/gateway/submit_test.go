@@ -197,7 +197,7 @@ func TestCertainCheatsAreNamedAndThenThrottled(t *testing.T) {
 }
 
 // One share spoilt, so that each trade is saved, while a liar refuses them all.
-func TestAQuietCheaterIsThrottledAndNobodyElse(t *testing.T) {
+func TestAQuietCheaterIsSuspectedAndNobodyElse(t *testing.T) {
 	r := newRig(t, 7)
 	r.set(refusing, 6)
 	for round := range 200 {
@@ -209,13 +209,20 @@ func TestAQuietCheaterIsThrottledAndNobodyElse(t *testing.T) {
 		for member := rigMembers - 1; member >= 0; member-- {
 			outcomes[member] = r.submit(r.client, member, splits[member])
 		}
-		for _, o := range outcomes[1:] {
+		for _, o := range outcomes {
 			r.saved(o)
 		}
-		if _, err := outcomes[0](); err != nil {
-			r.want(code.Throttled, err)
+		suspected := func(member int) bool {
+			return r.gateway.Load().members.account(r.members[member].Signer().Public()).suspected.Load() != 0
+		}
+		for member := 1; member < rigMembers; member++ {
+			if suspected(member) {
+				t.Fatalf("honest member %d is suspected", member)
+			}
+		}
+		if suspected(0) {
 			return
 		}
 	}
-	t.Error("the cheater was never throttled")
+	t.Error("the cheater was never suspected")
 }

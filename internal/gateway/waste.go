@@ -27,6 +27,10 @@ func (d *door) bars(member *account, holds int, now time.Time) error {
 	if d.waste.Load() > toleratedWaste && others > member.credit.Load() {
 		return overloaded(barredRetry)
 	}
+	// A suspect may have been framed, so it gives way only to others, and is never shut out.
+	if others > 0 && member.suspected.Load() > now.UnixNano() && d.trades.Crowded(now) {
+		return overloaded(barredRetry)
+	}
 	return nil
 }
 

@@ -30,7 +30,7 @@ type Trade[M comparable] struct {
 // inequality its odds reach x with a chance of at most 1/x. That still holds if
 // up to half of the members compared point out their own trades to the liars.
 // It does not hold for a trade that is pointed out by its own counterparty, or by
-// a lying gateway that it went to first.
+// a lying gateway that it went to first. So a conviction adds no debt, and turns nobody away.
 //
 // Dealers know a trade that is sent again, and could refuse the same one each time.
 // So a trade that has counted against its member is staked no more.
@@ -49,7 +49,7 @@ func (b *Book[M]) Compare(trades []Trade[M], random *rand.Rand, now time.Time) (
 			// honest past from paying for cheating now.
 			a.suspicion = max(0, a.suspicion+math.Log(factor))
 			if a.suspicion > threshold {
-				a.suspicion, a.debt = threshold, max(a.debt+1, 2*tolerated)
+				a.suspicion = threshold
 				convicted = append(convicted, member)
 			}
 			b.put(member, a)

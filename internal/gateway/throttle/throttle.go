@@ -5,8 +5,8 @@
 // than there can be liars. Fewer refusals prove nothing by themselves, since
 // the dealers that refused may all be lying. But a dealer cannot tell whose
 // trade is whose, so its lies fall on all members alike, and a member that keeps
-// standing out from the others in its batches has only itself to blame. See
-// [Book.Compare].
+// standing out from the others in its batches is probably a cheat. See
+// [Book.Compare]. It is not certainly one, so it only loses its priority.
 package throttle
 
 import (

@@ -118,9 +118,9 @@ func TestLiarsFrameNobodyByATradeThatIsSentAgain(t *testing.T) {
 	}
 }
 
-// This pins a limit. A lying gateway that drops a trade knows whose it is when it
-// comes through an honest one, and the acks are then just those of a cheat.
-func TestTradesThatArePointedOutFrameTheirMember(t *testing.T) {
+// A lying gateway that drops a trade knows whose it is when it comes through
+// an honest one, and the acks are then just those of a cheat.
+func TestTradesThatArePointedOutDoNotThrottleTheirMember(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 0))
 	var book Book[int]
 	for n := range 100 {
@@ -129,12 +129,12 @@ func TestTradesThatArePointedOutFrameTheirMember(t *testing.T) {
 			batch[i] = Trade[int]{Member: i, R: newR()}
 		}
 		batch[0].Refused.Add(0)
-		if shuffle(batch, r); book.Compare(batch, r, start) != nil {
-			t.Logf("one lying dealer had the member throttled for %v by %d trades", book.Wait(0, start).Round(time.Second), n+1)
-			return
+		shuffle(batch, r)
+		book.Compare(batch, r, start)
+		if wait := book.Wait(0, start); wait > 0 {
+			t.Fatalf("one lying dealer had the member throttled for %v by %d trades", wait.Round(time.Second), n+1)
 		}
 	}
-	t.Error("the limit is gone: take it out of the threat model")
 }
 
 // The liars spare their accomplices' trades, so that the others stand out.
@@ -200,12 +200,6 @@ func tradesUntilCaught(t *testing.T, seed uint64, size, victims, limit int, lie 
 	zipf := rand.NewZipf(r, 1.001, 1, 40_000)
 	var book Book[int]
 	for n := range limit {
-		if book.Wait(cheater, start) > 0 {
-			if book.Sweep(start) != 1 {
-				t.Error("someone else is throttled too")
-			}
-			return n
-		}
 		bad := Trade[int]{Member: cheater, R: newR()}
 		for _, seat := range r.Perm(64)[:victims] {
 			bad.Refused.Add(seat)
@@ -213,7 +207,12 @@ func tradesUntilCaught(t *testing.T, seed uint64, size, victims, limit int, lie 
 		batch := append(honestBatch(size-1, zipf), bad)
 		shuffle(batch, r)
 		lie(batch, r)
-		book.Compare(batch, r, start)
+		if convicted := book.Compare(batch, r, start); convicted != nil {
+			if !slices.Equal(convicted, []int{cheater}) {
+				t.Error("someone else is convicted")
+			}
+			return n + 1
+		}
 	}
 	return limit
 }

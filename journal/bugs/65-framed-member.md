@@ -1,0 +1,15 @@
+# 65. Trades that were pointed out got an honest member throttled
+
+**Status: fixed.**
+
+**How it showed.** It was a known limit, shown in simulation. A lying gateway, or a counterparty, tells one lying dealer which trades are a member's, and that dealer refuses just those. About a dozen had an honest gateway turn the member away for a minute, again and again.
+
+**Cause.** A conviction by comparison was punished like certain evidence. But the acks of a framed member are exactly those of a cheater who spoils a few shares, so no rule can tell the two apart.
+
+**Fix.** Only certain evidence throttles. A member that is convicted by comparison is served as usual while there is room. For a minute, whenever others are being turned away, it may have only one trade at a time. Cheaters whose trades are not saved are bounded by the credit of [bug 29](29-trades-in-doubt.md).
+
+**Tests.** `TestAMemberWhoseTradesArePointedOutIsNotThrottled`, which without the fix printed `throttled: this member has sent bad shares`. Three tests demanded the throttle, and were replaced. `TestTradesThatArePointedOutDoNotThrottleTheirMember` asserts the opposite of the test that pinned the limit. `TestAQuietCheaterIsSuspectedAndNobodyElse` and `TestCheatersAreCaught` keep their workloads and limits, and look for the conviction where they looked for the throttle.
+
+**Cost.** A cheater who spoils at most f shares, and whose trades are saved all the same, is no longer turned away, and each such trade can cost a second certificate. It could already avoid conviction by using a rare size. A busy member that is framed gets less than its fair share of an overloaded gateway.
+
+**Attempts to break it.** None yet.
