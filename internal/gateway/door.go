@@ -33,12 +33,12 @@ const (
 )
 
 // questionWeights is the places that a question takes, by what its answer may hold.
-// Reads, committees and the registry take more once the size of the answer is known.
+// Reads, blocks, committees and the registry take more once the size of the answer is known.
 var questionWeights = map[string]int{
 	api.GatewayServiceLookupProcedure:    1,
 	api.GatewayServiceTipProcedure:       1,
 	api.GatewayServiceReadProcedure:      4,
-	api.GatewayServiceBlocksProcedure:    32,
+	api.GatewayServiceBlocksProcedure:    pageWeight,
 	api.GatewayServiceCommitteeProcedure: 1,
 	api.GatewayServiceRegistryProcedure:  1,
 	api.GatewayServiceRosterProcedure:    16,

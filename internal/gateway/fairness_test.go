@@ -85,7 +85,7 @@ func TestSixMembersCannotShutOutReads(t *testing.T) {
 	defer calls.Wait()
 	flood, stop := context.WithCancel(r.ctx)
 	defer stop()
-	const room = questionPlaces / 32
+	const room = questionPlaces / pageWeight
 	ended := make(chan error, 7*room)
 	request := &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: 1 << 40}, WaitMs: 10_000}
 	for liar, open := 1, 0; liar <= 6; liar++ {
