@@ -1,0 +1,144 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/sign"
+)
+
+// liveHeap returns the bytes in use, after a second collection has emptied the pools.
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// wantHeapBelow gives goroutines some time to let go of what they hold.
+func wantHeapBelow(t *testing.T, before, growth int) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); liveHeap()-before > growth; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d KiB are still held", (liveHeap()-before)>>10)
+		}
+	}
+}
+
+// A trickler is TCP whose accepted connections send a MiB, and then a byte at a time until it is released.
+type trickler struct {
+	TCP
+	trickling atomic.Int32 // connections
+	released  atomic.Bool
+}
+
+func (s *trickler) Listen(address string) (net.Listener, error) {
+	listener, err := s.TCP.Listen(address)
+	return trickleListener{listener, s}, err
+}
+
+type trickleListener struct {
+	net.Listener
+	sockets *trickler
+}
+
+func (l trickleListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &trickleConn{Conn: conn, sockets: l.sockets, left: 1 << 20}, err
+}
+
+type trickleConn struct {
+	net.Conn
+	sockets *trickler
+	left    int
+}
+
+func (c *trickleConn) Write(p []byte) (sent int, err error) {
+	for sent < len(p) && err == nil {
+		n := len(p) - sent
+		switch {
+		case c.sockets.released.Load():
+		case c.left > 0:
+			n = min(n, c.left)
+			c.left -= n
+			if c.left == 0 {
+				c.sockets.trickling.Add(1)
+			}
+		default:
+			n = 1
+			time.Sleep(100 * time.Millisecond)
+		}
+		n, err = c.Conn.Write(p[sent:][:n])
+		sent += n
+	}
+	return sent, err
+}
+
+// slowPeer serves large replies through a trickler. It returns its method and its reply.
+func slowPeer(t *testing.T, sockets *trickler) (*Links, Method, []byte) {
+	server, err := New(sign.NewKey(), Options{Listen: "127.0.0.1:0", Sockets: sockets})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	server.Admit(func(Party) Standing { return Stranger })
+	reply := make([]byte, 6<<20)
+	rand.Read(reply)
+	large := Method{ID: 10, Name: "large", Lane: Fetch, MaxReply: len(reply), Public: true}
+	server.Handle(large, func(context.Context, Caller, []byte) ([]byte, error) { return reply, nil })
+	return server, large, reply
+}
+
+// Hundreds of standbys can each have a node or a gateway call them, and then never finish the reply.
+func TestAReplyHoldsNoRoomOnceItsCallHasEnded(t *testing.T) {
+	const liars = 24
+	sockets := new(trickler)
+	server, large, _ := slowPeer(t, sockets)
+	client, _ := start(t, sign.NewKey(), "")
+	before := liveHeap()
+	ctx, cancel := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	for range liars {
+		calls.Go(func() { client.Call(ctx, Addr{Key: sign.NewKey().Public(), Address: server.Address()}, large, nil) })
+	}
+	eventually(t, "room is made", func() bool {
+		return sockets.trickling.Load() == liars && liveHeap()-before > liars*large.MaxReply
+	})
+	cancel()
+	calls.Wait()
+	// The server is in this process too, and each of its writers holds a burst.
+	wantHeapBelow(t, before, liars*(burstSize+burstSize*3/4))
+}
+
+// On a narrow link an honest reply often outlasts its call, and other calls wait behind it.
+func TestAnAbandonedReplyDoesNotCostItsLink(t *testing.T) {
+	t.Parallel()
+	sockets := new(trickler)
+	server, large, reply := slowPeer(t, sockets)
+	client, _ := start(t, sign.NewKey(), "")
+	to := Addr{Address: server.Address()}
+	ctx, cancel := context.WithCancel(t.Context())
+	go client.Call(ctx, to, large, nil)
+	eventually(t, "the reply trickles", func() bool { return sockets.trickling.Load() == 1 })
+	cancel()
+	time.AfterFunc((deadTicks+2)*tick, func() { sockets.released.Store(true) })
+	if got, err := client.Call(t.Context(), to, large, nil); err != nil || !bytes.Equal(got, reply) {
+		t.Errorf("the next call got %d bytes: %v", len(got), err)
+	}
+}
+
+func TestACallerCanLowerTheLimitOnAReply(t *testing.T) {
+	client, _, to := pair(t)
+	request := make([]byte, 100)
+	want(t, "", errOf(client.Call(WithMaxReply(t.Context(), 100), to, echo, request)))
+	want(t, code.Unavailable, errOf(client.Call(WithMaxReply(t.Context(), 99), to, echo, request)))
+}
