@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"net"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/pin"
+	"tidewater.example/sealed/internal/pin/pintest"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -141,4 +145,33 @@ func TestACallerCanLowerTheLimitOnAReply(t *testing.T) {
 	request := make([]byte, 100)
 	want(t, "", errOf(client.Call(WithMaxReply(t.Context(), 100), to, echo, request)))
 	want(t, code.Unavailable, errOf(client.Call(WithMaxReply(t.Context(), 99), to, echo, request)))
+}
+
+// TLS keeps a handshake message of up to 256 KiB until it is whole, even long after the handshake.
+func TestAnUnfinishedTLSMessageEndsItsLink(t *testing.T) {
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	var keyLog strings.Builder
+	config := pin.Client(func(sign.PublicKey) bool { return true })
+	config.NextProtos, config.KeyLogWriter = []string{protocol}, &keyLog
+	conn, err := tls.Dial("tcp", to.Address, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.NetConn().Close()
+	if conn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
+		t.Skip("this processor prefers another cipher than the one that the records are forged for")
+	}
+	key := sign.NewKey()
+	want(t, "", Introduce(conn, key.Public(), key))
+	g := server.hosted()[0]
+	eventually(t, "the handshake is over", func() bool { return g.caller.Load() != nil })
+	conn.NetConn().Write(pintest.UnfinishedMessage(keyLog.String()))
+	select {
+	case <-g.ctx.Done():
+		if why := context.Cause(g.ctx); !strings.Contains(why.Error(), "carry no frame") {
+			t.Errorf("the link ended because %v", why)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the link stays open, and holds the message")
+	}
 }
