@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -173,5 +174,118 @@ func TestAnUnfinishedTLSMessageEndsItsLink(t *testing.T) {
 		}
 	case <-time.After(20 * time.Second):
 		t.Error("the link stays open, and holds the message")
+	}
+}
+
+// Each of 42 lying dealers and winners has eight links, and can begin a large request on each.
+func TestAKeyHasOneUnfinishedRequestInALane(t *testing.T) {
+	const liars = 4
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	unfinished := append(header{kind: kindCall, method: echo.ID, size: uint32(echo.MaxRequest)}.append(nil), make([]byte, echo.MaxRequest-1)...)
+	before := liveHeap()
+	var newest []*tls.Conn
+	for range liars {
+		key := sign.NewKey()
+		var conn *tls.Conn
+		for range maxLinksOfKey {
+			conn = dialAs(t, key, to)
+			conn.Write(unfinished)
+		}
+		newest = append(newest, conn)
+	}
+	eventually(t, "all are being read", func() bool {
+		return !slices.ContainsFunc(server.hosted(), func(g *guest) bool { return !g.busy.Load() })
+	})
+	wantHeapBelow(t, before, 2*liars*echo.MaxRequest)
+
+	// An honest peer has an older link only if that is dead, so the newest is served.
+	for _, conn := range newest {
+		conn.Write([]byte{0})
+		h, err := next(conn)
+		for err == nil && h.kind == kindPong {
+			h, err = next(conn)
+		}
+		if err != nil || h.kind != kindReply {
+			t.Errorf("the newest link got a frame of kind %d: %v", h.kind, err)
+		}
+	}
+	runtime.KeepAlive(unfinished)
+}
+
+// heldCalls makes large calls on each link that a key may have. It returns the bytes
+// of those that reach the handler, which keeps them waiting.
+func heldCalls(t *testing.T, server *Links, key *sign.PrivateKey, to Addr, m Method, calls int) int {
+	entered, release := blocks(server, m)
+	t.Cleanup(release)
+	request := make([]byte, m.MaxRequest)
+	for range maxLinksOfKey - 1 {
+		conn := dialAs(t, key, to)
+		for call := range uint32(calls) {
+			conn.Write(header{kindCall, m.ID, call, uint32(len(request))}.append(nil))
+			conn.Write(request)
+		}
+		const last = 1 << 30
+		conn.Write(header{kind: kindCall, method: 255, call: last}.append(nil))
+		for h := (header{}); h.call != last; {
+			var err error
+			h, err = next(conn)
+			want(t, "", err)
+		}
+	}
+	eventually(t, "the handlers run", func() bool { return entered.Load() == server.open[Insider].Load() })
+	return int(entered.Load()) * m.MaxRequest
+}
+
+func TestTheOpenCallsOfAKeyDoNotAddUpOverItsLinks(t *testing.T) {
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	key := sign.NewKey()
+	if held := heldCalls(t, server, key, to, echo, 5); held != forInsiders.requestBytes {
+		t.Errorf("one key has %d MiB in open calls", held>>20)
+	}
+	server.Handle(echo, echoes)
+	other, _ := start(t, sign.NewKey(), "")
+	same, _ := start(t, key, "")
+	want(t, "", errOf(other.Call(t.Context(), to, echo, make([]byte, echo.MaxRequest))))
+	want(t, "", errOf(same.Call(t.Context(), to, public, make([]byte, public.MaxRequest)))) // in another lane
+
+	for _, g := range server.hosted() {
+		g.close(errIdle)
+	}
+	eventually(t, "the room is given back", func() bool {
+		return errOf(same.Call(t.Context(), to, echo, make([]byte, echo.MaxRequest))) == nil
+	})
+}
+
+// A vote is meant to be a message, of which a link has one in hand. A liar can send it as a call.
+func TestLargeMessagesDoNotPileUpAsCalls(t *testing.T) {
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	var inHand, handled atomic.Int32
+	server.Handle(vote, func(context.Context, Caller, []byte) ([]byte, error) {
+		if inHand.Add(1) > 1 {
+			t.Error("two are handled at once")
+		}
+		time.Sleep(50 * time.Millisecond)
+		inHand.Add(-1)
+		handled.Add(1)
+		return nil, nil
+	})
+	const calls, size = 4, 2 * recordSize
+	conn := dialRaw(t, to)
+	for call := range uint32(calls) {
+		conn.Write(append(header{kindCall, vote.ID, call, size}.append(nil), make([]byte, size)...))
+	}
+	eventually(t, "all are handled", func() bool { return handled.Load() == calls })
+}
+
+// Each call that waits has a goroutine, however small its request.
+func TestTheWaitingCallsOfAKeyDoNotAddUpOverItsLinks(t *testing.T) {
+	server, to, insider := crowded(t)
+	blocks(server, wait)
+	open := 0
+	for range maxLinksOfKey {
+		open += taken(t, insider, to, forInsiders.calls)
+	}
+	if open != forInsiders.calls {
+		t.Errorf("one key has %d calls waiting", open)
 	}
 }

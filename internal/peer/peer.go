@@ -79,7 +79,8 @@ type Caller struct {
 // breaks. A [code] error reaches the caller intact; any other is only logged.
 //
 // Each call has a goroutine of its own. One-way messages are handled in order
-// on the link's reader, so a slow handler holds up that peer's lane.
+// on the link's reader, so a slow handler holds up that peer's lane. So is a large
+// call of a method that has no reply.
 type Handler func(ctx context.Context, from Caller, request []byte) ([]byte, error)
 
 // A Network is what the roles need of [Links]. It is safe for concurrent use.
@@ -167,6 +168,7 @@ type Links struct {
 	admit    atomic.Pointer[func(Party) Standing]
 	replied  atomic.Int64            // bytes, on all links
 	open     [standings]atomic.Int32 // calls, on all links
+	insiders insiderRequests
 
 	mu     sync.RWMutex
 	routes map[routeKey]*route
