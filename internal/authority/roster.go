@@ -43,7 +43,7 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 			return nil, errors.New("old: no gateway has this key; `sealed status` lists the gateways")
 		}
 		if len(r.Gateways) == 0 {
-			return nil, errors.New("old: this is the last gateway, and decrees pass through gateways; admit another first")
+			return nil, errors.New("old: this is the last gateway, and no trade is saved or read without one; admit another first")
 		}
 	}
 	return r, nil

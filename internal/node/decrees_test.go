@@ -1,10 +1,14 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"math"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -12,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -108,4 +113,45 @@ func TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned(t *testing.T) {
 	if !blamed() {
 		t.Error("a forged decree went unblamed")
 	}
+}
+
+// Strangers fill every place that their links have with forgeries of the next decree.
+func TestForgedDecreesAreRationedAndStarveNoTrueOne(t *testing.T) {
+	const places, most = 160, 500 // checks in a second
+	l := ledgertest.New(t, 4)
+	dealer := bareDealer(t, l)
+	n := dealer.node
+	signed, forged := l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: math.MaxInt64}), l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: math.MaxInt64})
+	forged.Decree.Endorsements[0].Signature[0]++
+
+	synctest.Test(t, func(t *testing.T) {
+		n.ctx, n.decreeing = t.Context(), newNode(n.self).decreeing // simulated time needs channels of its own
+		ctx, stop := context.WithCancel(t.Context())
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer stop()
+		var checked atomic.Int32
+		for range places {
+			flood.Go(func() {
+				for ctx.Err() == nil && checked.Add(1) < 10*most {
+					n.postDecree(ctx, peer.Caller{}, forged.Decree)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if checked.Load() > most+places+1 {
+			t.Errorf("%d forgeries were checked in a second", checked.Load())
+		}
+		began := time.Now()
+		n.postDecree(ctx, peer.Caller{}, signed.Decree)
+		if !dealer.knows(&signed) || dealer.knows(&forged) || time.Since(began) > time.Second/2 {
+			t.Errorf("after %v the true decree is kept: %v, and the forgery: %v", time.Since(began), dealer.knows(&signed), dealer.knows(&forged))
+		}
+
+		// Hundreds of standbys could make the queue far longer.
+		_, err := n.postDecree(ctx, peer.Caller{Key: sign.NewKey().Public(), Standing: peer.Outsider}, forged.Decree)
+		if code.Of(err) != code.Unauthenticated {
+			t.Errorf("a standby's decree: %v", err)
+		}
+	})
 }

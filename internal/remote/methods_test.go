@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/order"
@@ -18,6 +19,7 @@ import (
 func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 	const wrapping = 64 // a version, an epoch, lengths
 	fullQuery := len(wire.Marshal(&read.Query{Trades: make([]int, batch.MaxTrades)}))
+	longestDecree := ledger.Decree{Act: ledger.WriteOff, Lost: make(ledger.Spans, ledger.MaxSpans), Endorsements: make([]genesis.Endorsement, genesis.MaxAuthorityKeys)}
 	for _, c := range []struct {
 		peer.Method
 		request, reply int
@@ -28,6 +30,7 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 		{remote.Certify, batch.MaxOffer, 0},
 		{remote.Vote, order.MaxMessage + wrapping, 0},
 		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},
+		{remote.Decree, len(wire.Marshal(&longestDecree)), 0},
 		{remote.Whisper, handover.MaxMessage + wrapping, 0},
 		{remote.Block, 0, order.MaxMessage},
 		{remote.Manifest, 0, batch.MaxManifest},
