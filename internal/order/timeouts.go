@@ -33,6 +33,10 @@ const (
 	// silentAfter is the number of rounds without a vote that make a seat silent.
 	silentAfter = 3
 
+	// stuckAfter is the number of statuses in one round after which the driver no longer
+	// leaves it to the machine to begin the wait for prevotes.
+	stuckAfter = 4
+
 	idleAsk = time.Second
 	maxAsk  = 400 * time.Millisecond
 )
