@@ -1,0 +1,15 @@
+# 53. A liar's proposal took the next honest turn too
+
+**Status: fixed.**
+
+**How it showed.** Just before its deadline a liar proposed one batch under 256 different sets of acks. Checking them cost every dealer 0.17 to 0.35 s of CPU, where a turn has 0.22 s, so the next honest proposer missed its turn.
+
+**Cause.** `term.Check` verified the certificates without looking at its context, and the driver waits for that call before it composes or checks the next block.
+
+**Fix.** The check looks at its context before each certificate.
+
+**Tests.** `TestACheckEndsWhenItsRoundDoes`. Without the fix it printed `a check that was ended went on to verify 256 certificates`.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
