@@ -163,7 +163,7 @@ func (s *State) applySigned(n *Note) error {
 	case *Enough:
 		s.enough.Add(n.Seat)
 	case *Resharing:
-		return s.applyResharing(n.Seat, body)
+		return s.applyResharing(n, body)
 	case *Complaint:
 		if err := dealOf(s.deals, body.Dealer).convicts(n.Seat, s.offers[n.Seat].Resharing, body); err != nil {
 			return err
@@ -177,14 +177,18 @@ func (s *State) applySigned(n *Note) error {
 	return nil
 }
 
-func (s *State) applyResharing(dealer int, r *Resharing) error {
-	d, err := s.Scope().Deal(dealer, r, s.size())
+func (s *State) applyResharing(n *Note, r *Resharing) error {
+	d, err := s.Scope().Deal(n.Seat, r, s.size())
 	if err != nil {
 		return err
 	}
 	if err := s.checkShares(d); err != nil {
 		return err
 	}
+	if r.Recipients != recipients(s.resharingKeys()) {
+		return errors.New("it is sealed to other keys than the winners offered")
+	}
+	d.sender, d.signature = n.Sender, n.Signature
 	s.deals = append(slices.Clip(s.deals), d)
 	return nil
 }

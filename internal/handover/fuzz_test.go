@@ -103,5 +103,5 @@ func FuzzOpening(f *testing.F) {
 				t.Fatal("one message changed a dealer's secrets")
 			}
 		}
-	}, &Opening{Epoch: 2, Complaints: []Complaint{complaint}}, &Opening{Epoch: 2, SubShares: make([]SubShare, 2)})
+	}, &Opening{Epoch: 2, Complaints: []Complaint{*complaint}}, &Opening{Epoch: 2, SubShares: make([]SubShare, 2)})
 }

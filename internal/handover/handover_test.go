@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/wire"
@@ -306,7 +305,7 @@ func TestSecretsFileIsBoundToItsNode(t *testing.T) {
 
 func TestLargestMessagesFitTheirLimits(t *testing.T) {
 	m := newSim(t, 1, 4, 1, 0)
-	note := m.sign(m.nodes[0], Scope{}.reshare(0, new(Pair), make([]group.Encoded, 64), m.source))
+	note := m.sign(m.nodes[0], newSim(t, 1, 64, 1, 0).head().Reshare(0, new(Pair), m.source))
 	opening := wire.Marshal(&Opening{Complaints: make([]Complaint, 22), SubShares: make([]SubShare, 22)})
 	secrets := wire.Marshal(&Secrets{Shares: new(Pair)})
 	if len(note) > MaxNote || len(opening) > MaxMessage || len(secrets) > secretsSize {

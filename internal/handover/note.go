@@ -132,9 +132,13 @@ func WinnerKey(note []byte) (key sign.PublicKey, ok bool) {
 
 // Sign returns the encoded note by which a seat posts body.
 func (sc Scope) Sign(seat int, key *sign.PrivateKey, body Body) []byte {
-	n := Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: key.Public()}
+	return wire.Marshal(sc.note(seat, key, body))
+}
+
+func (sc Scope) note(seat int, key *sign.PrivateKey, body Body) *Note {
+	n := &Note{Epoch: sc.Epoch, Attempt: sc.Attempt, Body: body, Seat: seat, Sender: key.Public()}
 	n.Signature = key.Sign(n.digest(sc.Ledger))
-	return wire.Marshal(&n)
+	return n
 }
 
 func (n *Note) digest(ledger digest.Hash) digest.Hash {

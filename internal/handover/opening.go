@@ -46,18 +46,18 @@ type rescue struct {
 type gap struct {
 	deal      *Deal
 	weight    group.Scalar // of the deal in the dealer's shares
-	complaint Complaint
+	complaint *Complaint   // nil if the fault may be this machine's: no plea is sent, and a refresh follows
 	from      quorum.Seats
 	values    [quorum.MaxSeats]Pair
 }
 
-func newRescue(deals []*Deal, k *Secrets) *rescue {
-	r := new(rescue)
+func newRescue(from origin, k *Secrets) *rescue {
+	r, deals := new(rescue), from.deals
 	for j, weight := range group.Lagrange(dealersOf(deals)) {
 		if sub, good := deals[j].Open(k.Seat, &k.Resharing); good {
 			r.sum.addScaled(&weight, &sub)
 		} else {
-			r.gaps = append(r.gaps, &gap{deal: deals[j], weight: weight, complaint: *deals[j].Complain(k.Seat, &k.Resharing)})
+			r.gaps = append(r.gaps, &gap{deal: deals[j], weight: weight, complaint: deals[j].accuse(k, from.keys[k.Seat])})
 		}
 	}
 	return r
@@ -105,8 +105,8 @@ func (p *Participant) plead(s *State, nowMs uint64) {
 		}
 		plea := Opening{Epoch: t.epoch}
 		for _, g := range t.rescue.gaps {
-			if !g.from.Has(seat) {
-				plea.Complaints = append(plea.Complaints, g.complaint)
+			if !g.from.Has(seat) && g.complaint != nil {
+				plea.Complaints = append(plea.Complaints, *g.complaint)
 			}
 		}
 		if len(plea.Complaints) > 0 {
@@ -168,6 +168,9 @@ func (p *Participant) answer(s *State, seat int, complaints []Complaint) error {
 		}
 		if err := deal.convicts(seat, s.origin.keys[seat], &complaints[i]); err != nil {
 			return err
+		}
+		if !deal.confirms(seat, s.origin.keys[seat], &complaints[i]) {
+			continue
 		}
 		if sub, good := deal.Open(t.seat, &t.secrets.Resharing); good {
 			reply.SubShares = append(reply.SubShares, SubShare{Dealer: deal.Dealer, Pair: sub})

@@ -191,7 +191,7 @@ func (r *referee) taken(note []byte, s *State, offered quorum.Seats) {
 		r.keyed(t, seat)
 	}
 	for seat := range s.offered.Each() {
-		if k := r.secretsOf(t, seat); k != nil && len(newRescue(s.chosenDeals(), k).gaps) == 0 {
+		if k := r.secretsOf(t, seat); k != nil && len(newRescue(origin{s.resharingKeys(), s.chosenDeals()}, k).gaps) == 0 {
 			t.dealt.Add(seat)
 		}
 	}

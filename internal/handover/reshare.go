@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/vault"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -29,6 +30,10 @@ type Resharing struct {
 	Proof       vault.Proof     // that the dealer knows e
 	Sealed      []Pair          // sub-shares plus pads, by seat; zero where a seat has no key
 
+	// Recipients is the hash of the keys that the dealer sealed to. If one is wrong in its memory, the
+	// ledger so refuses the re-sharing, which could otherwise be chosen, convicted and opened.
+	Recipients digest.Hash
+
 	// Vouch is the proof in the dealer's committee.Vouch for the sitting committee, whose
 	// public share is Draw[0]. It is zero in epoch 0, which has no chain key.
 	Vouch vault.Proof
@@ -47,9 +52,31 @@ type Complaint struct {
 
 // Reshare returns a sitting dealer's re-sharing of its shares among the winners, with its vouch.
 func (s *State) Reshare(dealer int, shares *Pair, rand io.Reader) *Resharing {
-	r := s.Scope().reshare(dealer, shares, s.resharingKeys(), rand)
+	secrets := newPolynomials(shares, s.size(), rand)
+	defer secrets.erase()
+	return s.reshare(dealer, secrets)
+}
+
+// signResharing returns the note with a sitting dealer's re-sharing.
+//
+// One wrong bit would convict an honest dealer, and a late opening would then publish its
+// polynomial, and so its shares. So two runs must agree on the note, up to its signature.
+func (s *State) signResharing(dealer signer, shares *Pair, rand io.Reader) []byte {
+	secrets, key := newPolynomials(shares, s.size(), rand), sign.KeyFromSeed(*dealer.seed)
+	defer secrets.erase()
+	defer clear(key[:])
+	return wire.Marshal(vault.ComputeTwice(func() *Note {
+		return s.Scope().note(dealer.seat, key, s.reshare(dealer.seat, secrets))
+	}))
+}
+
+// reshare uses no randomness.
+func (s *State) reshare(dealer int, secrets *polynomials) *Resharing {
+	sc := s.Scope()
+	r := sc.sealSubShares(dealer, secrets.vault, secrets.draw, &secrets.ephemeral, s.resharingKeys())
+	r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &secrets.ephemeral)
 	if !s.founding() {
-		r.Vouch = s.summary.Vouch(s.rules.Ledger, dealer, &shares.Draw).Proof
+		r.Vouch = s.summary.Vouch(s.rules.Ledger, dealer, &secrets.draw[0]).Proof
 	}
 	return r
 }
@@ -57,27 +84,40 @@ func (s *State) Reshare(dealer int, shares *Pair, rand io.Reader) *Resharing {
 // vouch returns the dealer's vouch. The re-sharing must have commitments.
 func (r *Resharing) vouch() committee.Vouch { return committee.Vouch{Share: r.Draw[0], Proof: r.Vouch} }
 
-// reshare shares secrets with fresh polynomials among the seats that have a key in to.
-func (sc Scope) reshare(dealer int, secrets *Pair, to []group.Encoded, rand io.Reader) *Resharing {
-	polynomial := func(secret *group.Scalar) group.Poly {
-		f := make(group.Poly, quorum.Size(len(to)).Threshold())
+// polynomials are the secrets behind one re-sharing.
+type polynomials struct {
+	vault, draw group.Poly
+	ephemeral   group.Scalar
+}
+
+func newPolynomials(shares *Pair, n quorum.Size, rand io.Reader) *polynomials {
+	through := func(secret *group.Scalar) group.Poly {
+		f := make(group.Poly, n.Threshold())
 		f[0] = *secret
 		for k := 1; k < len(f); k++ {
 			f[k] = group.RandomScalar(rand)
 		}
 		return f
 	}
-	vaultPoly, drawPoly, e := polynomial(&secrets.Vault), polynomial(&secrets.Draw), group.RandomScalar(rand)
-	defer clear(vaultPoly)
-	defer clear(drawPoly)
-	// One wrong bit would convict an honest dealer, and a late opening would then publish
-	// its polynomial, and so its shares. A second run is cheaper than checking each seat.
-	r := vault.ComputeTwice(func() *Resharing { return sc.sealSubShares(dealer, vaultPoly, drawPoly, &e, to) })
-	r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &e)
-	return r
+	return &polynomials{vault: through(&shares.Vault), draw: through(&shares.Draw), ephemeral: group.RandomScalar(rand)}
 }
 
-// sealSubShares makes all of a re-sharing but its proof. It uses no randomness.
+func (p *polynomials) erase() {
+	clear(p.vault)
+	clear(p.draw)
+	p.ephemeral = group.Scalar{}
+}
+
+// recipients hashes the winners' re-sharing keys.
+func recipients(keys []group.Encoded) digest.Hash {
+	parts := make([][]byte, len(keys))
+	for seat := range keys {
+		parts[seat] = keys[seat][:]
+	}
+	return digest.Sum(digest.ReshareRecipients, parts...)
+}
+
+// sealSubShares makes all of a re-sharing but its proofs. It uses no randomness.
 func (sc Scope) sealSubShares(dealer int, vaultPoly, drawPoly group.Poly, e *group.Scalar, to []group.Encoded) *Resharing {
 	n := len(to)
 	share := func(f group.Poly) ([]group.Encoded, []group.Scalar) {
@@ -85,7 +125,7 @@ func (sc Scope) sealSubShares(dealer int, vaultPoly, drawPoly group.Poly, e *gro
 		f.AtSeats(values)
 		return vault.Commit(f), values
 	}
-	r := &Resharing{Ephemeral: new(group.Point).BaseMul(e).Encode(), Sealed: make([]Pair, n)}
+	r := &Resharing{Ephemeral: new(group.Point).BaseMul(e).Encode(), Sealed: make([]Pair, n), Recipients: recipients(to)}
 	var vaults, draws []group.Scalar
 	r.Vault, vaults = share(vaultPoly)
 	r.Draw, draws = share(drawPoly)
@@ -121,6 +161,10 @@ type Deal struct {
 	Resharing
 	vault, draw vault.Commitments
 	ephemeral   group.Point
+
+	// Those of the note that posted it, which show that it is still what its dealer signed.
+	sender    sign.PublicKey
+	signature sign.Signature
 }
 
 // Deal decodes a dealer's re-sharing among n seats, and checks all that can be
@@ -185,6 +229,29 @@ func (d *Deal) convicts(seat int, key group.Encoded, c *Complaint) error {
 	return nil
 }
 
+// confirms is a second opinion on a complaint, from a copy of d that is decoded afresh and bears
+// its dealer's signature. The key must be the one that the ledger lists for the seat.
+//
+// Any fault while a sub-share is checked makes it look bad, and that verdict publishes one.
+// With what the liars hold, one sub-share of an honest dealer gives both keys.
+func (d *Deal) confirms(seat int, key group.Encoded, c *Complaint) bool {
+	again, err := d.Scope.Deal(d.Dealer, &d.Resharing, quorum.Size(len(d.Sealed)))
+	if err != nil || again.convicts(seat, key, c) != nil {
+		return false
+	}
+	n := Note{Epoch: again.Scope.Epoch, Attempt: again.Scope.Attempt, Body: &again.Resharing, Seat: again.Dealer, Sender: d.sender, Signature: d.signature}
+	return n.signed(again.Scope.Ledger)
+}
+
+// accuse is Complain, but returns nil unless a second look confirms the complaint.
+func (d *Deal) accuse(k *Secrets, listed group.Encoded) *Complaint {
+	c := d.Complain(k.Seat, &k.Resharing)
+	if !d.confirms(k.Seat, listed, c) {
+		return nil
+	}
+	return c
+}
+
 // interpolate returns the commitments of the sharing that deals, in seat order, add up to.
 func interpolate(deals []*Deal) (vaultKey, drawKey []group.Encoded) {
 	weights := group.Lagrange(dealersOf(deals))
@@ -245,6 +312,7 @@ func (r *Resharing) Code(c *wire.Codec) {
 		p.Vault.Code(c)
 		p.Draw.Code(c)
 	})
+	r.Recipients.Code(c)
 	r.Vouch.Code(c)
 }
 

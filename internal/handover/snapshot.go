@@ -88,12 +88,19 @@ func (s *State) codeDeals(c *wire.Codec, deals *[]*Deal) {
 		c.U64(&d.Scope.Epoch)
 		c.U64(&d.Scope.Attempt)
 		c.Int(&d.Dealer, int(s.size())-1)
-		if d.Resharing.Code(c); c.Decoding() && !c.Failed() {
-			var err error
-			if *deal, err = d.Scope.Deal(d.Dealer, &d.Resharing, s.size()); err != nil {
-				c.Fail("dealer %d: %v", d.Dealer, err)
-			}
+		d.Resharing.Code(c)
+		d.sender.Code(c)
+		d.signature.Code(c)
+		if !c.Decoding() || c.Failed() {
+			return
 		}
+		decoded, err := d.Scope.Deal(d.Dealer, &d.Resharing, s.size())
+		if err != nil {
+			c.Fail("dealer %d: %v", d.Dealer, err)
+			return
+		}
+		decoded.sender, decoded.signature = d.sender, d.signature
+		*deal = decoded
 	})
 }
 

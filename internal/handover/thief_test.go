@@ -138,7 +138,7 @@ func (th *thief) addUpShares(s *State) {
 	for seat, public := range s.origin.keys {
 		_, known := th.shares[s.sitting.Epoch][seat]
 		if key := th.resharing[public]; key != nil && !known {
-			if r := newRescue(s.origin.deals, &Secrets{Seat: seat, Resharing: *key}); len(r.gaps) == 0 {
+			if r := newRescue(s.origin, &Secrets{Seat: seat, Resharing: *key}); len(r.gaps) == 0 {
 				th.keepShare(s.sitting.Epoch, seat, r.sum)
 			}
 		}
