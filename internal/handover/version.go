@@ -1,7 +1,5 @@
 package handover
 
-import "slices"
-
 // Allow records the highest version of the protocol that the authority lets a handover
 // bring in. A later call may lower it again, but the version in force never falls.
 func (s *State) Allow(version uint32) {
@@ -10,17 +8,17 @@ func (s *State) Allow(version uint32) {
 }
 
 // nextVersion returns the version of the protocol for the incoming committee: the highest that
-// the authority allows and a quorum of the winners support, or else the one in force.
+// the authority allows and every winner has offered to support, or else the one in force.
 //
-// Both conditions are needed. Without the quorum, too few dealers could vote in the next epoch.
-// Without the decree, f liars could complete a quorum, shut out f honest dealers and then fall
-// silent, and upgrading the nodes would stop members, who make no offers.
+// No smaller number of offers will do: f of them may be by liars who then fall silent, and the
+// rest must be a quorum. The decree is needed because gateways and members make no offers.
 func (s *State) nextVersion() uint32 {
-	var offered []uint32
-	for seat := range s.offered.Each() {
-		offered = append(offered, s.offers[seat].Version)
+	if s.offered != s.size().All() {
+		return s.sitting.Version
 	}
-	slices.Sort(offered)
-	supported := offered[len(offered)-s.size().Quorum()] // a quorum has offered, or Dealing would not have begun
-	return max(s.sitting.Version, min(s.allowed, supported))
+	version := s.allowed
+	for seat := range s.offered.Each() {
+		version = min(version, s.offers[seat].Version)
+	}
+	return max(s.sitting.Version, version)
 }

@@ -22,8 +22,8 @@ import (
 // patience bounds the whole test. It is no test of speed.
 const patience = 5 * time.Minute
 
-// The nodes n0 and n4 share a seat, and are the last to be upgraded. One of them is
-// drawn into the first committee of version 2, so it stops while it has a seat.
+// The nodes n0 and n4 share a seat, and are the last to be upgraded. The one that is left behind
+// hands that seat to the first committee of version 2 and stops, and wins it again while it is down.
 func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	older, newer, trader := build(t)
 	c := newCluster(t, older)
@@ -37,34 +37,40 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 
 	c.restart(newer, "n1")
 	c.restart(newer, "n2")
+	c.restart(newer, "n3")
 	c.allow(older, "2")
 	must(t, c.Handover(c.ctx))
-	c.requireVersion(1, "with a decree, and one offer short of a quorum")
+	c.requireVersion(1, "with a decree, and every offer but one")
 
 	c.allow(older, "1")
-	c.restart(newer, "n3")
-	c.restart(newer, "g0")
+	for _, name := range []string{"n0", "n4", "g0"} {
+		c.restart(newer, name)
+	}
 	must(t, c.Handover(c.ctx))
-	c.requireVersion(1, "with a quorum of offers, and the decree withdrawn")
+	c.requireVersion(1, "with every offer, and the decree withdrawn")
 	_, err = member.Submit(c.ctx, member.Address(), []byte("an older member, beside newer nodes"))
 	must(t, err)
 	olderReceipt := c.submit(newer)
 
-	// The standby of that seat misses the rise, and later has to fetch its way up to it.
+	// The dealer of that seat goes back to the older build, so the version waits until its standby is drawn.
 	standby, dealer := "n0", "n4"
 	if c.status("n0").Dealer {
 		standby, dealer = dealer, standby
 	}
-	must(t, c.Kill(c.named(standby)...))
+	c.restart(older, dealer)
 	c.allow(older, "2")
-	for c.furthest().Protocol == 1 { // a winner that is late offers nothing, and the next round tries again
+	for c.furthest().Protocol == 1 {
 		must(t, c.Handover(c.ctx))
 	}
 	risen := c.furthest().Epoch
 	newerReceipt := c.submit(newer)
 	c.requireTooOld(dealer, "g1")
-	c.start(older, standby, "g1")
-	c.requireTooOld(standby, "g1")
+	c.requireErased(risen, dealer)
+
+	// On an empty folder it has to fetch its way up to the rise.
+	must(t, os.RemoveAll(c.DataDir(c.named(dealer)[0])))
+	c.start(older, dealer, "g1")
+	c.requireTooOld(dealer, "g1")
 	c.requireErased(risen, "n0", "n4")
 
 	_, err = member.Submit(c.ctx, member.Address(), []byte("an older member, too late"))
@@ -100,8 +106,14 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	must(t, c.Signal(syscall.SIGCONT, c.named("n1", "n2", "n3")...))
 	c.requireTooOld(dealer)
 
-	// The late ones return on their own disks, and their seat's vote is then needed.
-	c.start(newer, "n0", "n4", "g1")
+	// The late ones return on their own disks. The node has won its seat again, and its vote is then needed.
+	for c.status(standby).Dealer {
+		round := c.status(standby).Round
+		c.enact(newer, "call-round") // this test is an older build itself
+		c.await("the next round", func() bool { return c.status(standby).Round > round })
+	}
+	c.start(newer, dealer, "g1")
+	c.await(dealer+" to get keys", func() bool { return c.status(dealer).Vault })
 	must(t, c.WaitReady(c.ctx, c.Processes...))
 	must(t, c.Kill(c.named("n1")...))
 	c.submit(newer)
@@ -206,11 +218,16 @@ func (c *cluster) submit(program string) string {
 	return path
 }
 
-// allow takes the authority through the commands of the operators' guide.
 func (c *cluster) allow(program, version string) {
 	c.t.Helper()
+	c.enact(program, "allow-version", version)
+}
+
+// enact takes the authority through the commands of the operators' guide.
+func (c *cluster) enact(program, act string, args ...string) {
+	c.t.Helper()
 	proposal, genesis := filepath.Join(c.t.TempDir(), "proposal.json"), "--genesis="+c.GenesisPath()
-	c.run(program, "authority", "propose", "allow-version", genesis, "--out", proposal, version)
+	c.run(program, append([]string{"authority", "propose", act, genesis, "--out", proposal}, args...)...)
 	for _, key := range []string{"key0", "key1"} {
 		c.run(program, "authority", "sign", genesis, "--key", filepath.Join(c.Dir, "authority", key), proposal)
 	}
