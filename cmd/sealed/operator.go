@@ -83,7 +83,7 @@ func (c *operatorReset) Run() error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s. It holds the node's new key, so keep no copy. The node takes it up while it is locked out, "+
-		"from %s on its own machine, and needs no restart.\n", out, filepath.Base(wanted))
+		"from %s on its own machine, and needs no restart. It expires in a day.\n", out, filepath.Base(wanted))
 	return nil
 }
 

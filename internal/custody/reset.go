@@ -56,7 +56,7 @@ func (k *Keeper) takeReset(s *ledger.State) bool {
 		return false
 	}
 	if err == nil {
-		err = k.participant.TakeReset(s.Handover, file)
+		err = k.participant.TakeReset(s.Handover, file, uint64(time.Now().UnixMilli()))
 	}
 	if err == nil {
 		k.Log.Info("took up the operator's reset", "file", path)

@@ -38,8 +38,8 @@ func (p *Participant) WantsReset() bool { return p.verdict == ratchet.LockedOut 
 // TakeReset replaces the node's key file by one from its operator, or erases that one and
 // says why not. It does so only while the node is locked out, since the key that it would
 // otherwise destroy may be a seat's voting key. The next Step has the file saved.
-func (p *Participant) TakeReset(s *State, reset *ratchet.File) error {
-	if err := p.checkReset(s, reset); err != nil {
+func (p *Participant) TakeReset(s *State, reset *ratchet.File, nowMs uint64) error {
+	if err := p.checkReset(s, reset, nowMs); err != nil {
 		reset.Erase()
 		return err
 	}
@@ -48,7 +48,7 @@ func (p *Participant) TakeReset(s *State, reset *ratchet.File) error {
 	return nil
 }
 
-func (p *Participant) checkReset(s *State, reset *ratchet.File) error {
+func (p *Participant) checkReset(s *State, reset *ratchet.File, nowMs uint64) error {
 	e := s.keys.Entry(p.key.ID)
 	if !p.WantsReset() || e == nil {
 		return code.Unavailable.Errorf("a node takes up a reset only while the ledger lists it and it is locked out")
@@ -61,16 +61,22 @@ func (p *Participant) checkReset(s *State, reset *ratchet.File) error {
 		return code.Unauthenticated.Errorf("it is not signed for this node and ledger by the operator's key %v", e.Operator)
 	case note.Generation <= e.Generation && note.Hash(s.rules.Ledger) != e.Note:
 		return code.Replayed.Errorf("its generation is %d, but the ledger has %d", note.Generation, e.Generation)
+	case note.Expired(nowMs) && note.Hash(s.rules.Ledger) != e.Note:
+		return code.Replayed.Errorf("it has expired: it is over a day old, or the clock of the machine that made it is slow")
 	}
 	return nil
 }
 
 // followKey holds the key file against the ledger, and erases a key that the ledger has replaced.
-func (p *Participant) followKey(s *State) {
+func (p *Participant) followKey(s *State, nowMs uint64) {
 	var changed bool
 	p.verdict, changed = p.key.Follow(s.rules.Ledger, s.keys.Entry(p.key.ID))
 	if changed {
 		p.keyDirty, p.courier = true, courier{}
+	}
+	// The ledger will not take this reset any more, so the node raises the alarm again and wants another.
+	if p.verdict == ratchet.Resetting && p.key.Pending.Note.Expired(nowMs) {
+		p.verdict = ratchet.LockedOut
 	}
 }
 

@@ -374,15 +374,53 @@ func TestANodeRefusesABadResetFile(t *testing.T) {
 		want error
 	}{
 		"used":               {decode[ratchet.File](t, used), code.Replayed},
-		"another node's":     {ratchet.Reset(m.rules.Ledger, other.Key, m.nowMs, nd.operator, m.source), code.Unauthenticated},
+		"another node's":     {ratchet.Reset(m.rules.Ledger, other.Key, m.nowMs, m.nowMs+dayMs, nd.operator, m.source), code.Unauthenticated},
 		"renamed":            {renamed, code.Unauthenticated},
-		"another operator's": {ratchet.Reset(m.rules.Ledger, nd.Key, m.nowMs, other.operator, m.source), code.Unauthenticated},
-		"another ledger's":   {ratchet.Reset(digest.Hash{1}, nd.Key, m.nowMs, nd.operator, m.source), code.Unauthenticated},
+		"another operator's": {ratchet.Reset(m.rules.Ledger, nd.Key, m.nowMs, m.nowMs+dayMs, other.operator, m.source), code.Unauthenticated},
+		"another ledger's":   {ratchet.Reset(digest.Hash{1}, nd.Key, m.nowMs, m.nowMs+dayMs, nd.operator, m.source), code.Unauthenticated},
+		"expired":            {ratchet.Reset(m.rules.Ledger, nd.Key, m.nowMs, m.nowMs, nd.operator, m.source), code.Replayed},
 		"a key file":         {decode[ratchet.File](t, nd.keyFile()), code.Malformed},
 	} {
 		if err := m.takeReset(nd, c.file); !errors.Is(err, c.want) || !nd.p.WantsReset() || len(c.file.Keys()) > 0 {
 			t.Errorf("%s: got %v, want %v and the file erased", name, err, c.want)
 		}
+	}
+	m.cure(nd)
+}
+
+func TestACopyOfAnUnusedResetExpires(t *testing.T) {
+	m, _ := settled(t, 4, 1)
+	stolen := m.reset(m.nodes[3]).Pending.Note
+	post := func() error { return m.head().Clone().Apply((&Rekey{stolen}).Encode(), m.env()) }
+	m.nowMs += dayMs - 1
+	if err := post(); err != nil {
+		t.Fatalf("within its day: %v", err)
+	}
+	m.nowMs++
+	if err := post(); !errors.Is(err, code.Replayed) {
+		t.Errorf("a day later, a copy of the reset gets %v", err)
+	}
+	stolen.ExpiresMs += dayMs
+	if err := post(); !errors.Is(err, code.Unauthenticated) {
+		t.Errorf("with a later expiry, it gets %v", err)
+	}
+}
+
+// The node has taken its reset up, and the ledger makes no block for a day.
+func TestANodeWhoseResetExpiresTakesAnother(t *testing.T) {
+	m, th := settled(t, 4, 1)
+	nd := m.nodes[3]
+	th.seize(nd)
+	m.halted = true
+	if err := m.takeReset(nd, m.reset(nd)); err != nil {
+		t.Fatal(err)
+	}
+	m.run(1_000)
+	m.nowMs += dayMs
+	m.halted = false
+	m.run(1_000)
+	if !nd.p.WantsReset() {
+		t.Fatal("the node does not ask for another reset")
 	}
 	m.cure(nd)
 }

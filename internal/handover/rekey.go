@@ -101,6 +101,9 @@ func (s *State) screenRekey(r *Rekey) error {
 // applyRekey takes the next key whatever becomes of the offer inside. A node signs no
 // other rekey until this one is taken, so a late offer would otherwise stop its ratchet.
 func (s *State) applyRekey(r *Rekey, env Env) error {
+	if r.Expired(env.TimeMs) {
+		return code.Replayed.Errorf("the reset of %v has expired; make a new one", r.Node)
+	}
 	keys, err := s.keys.Apply(s.rules.Ledger, &r.Note, s.drawsEnded())
 	if err != nil {
 		return err

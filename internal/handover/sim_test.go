@@ -21,6 +21,7 @@ import (
 
 const (
 	stepMs  = 250
+	dayMs   = 86_400_000
 	startMs = 1_800_000_000_000
 )
 

@@ -115,7 +115,7 @@ func (th *thief) offerOf(seat int, k *Secrets) []byte {
 
 // reset uses a stolen operator's key.
 func (th *thief) reset(nd *node) {
-	file := ratchet.Reset(th.m.rules.Ledger, nd.Key, th.m.head().keys.Entry(nd.Key).Generation+1, nd.operator, th.m.source)
+	file := ratchet.Reset(th.m.rules.Ledger, nd.Key, th.m.head().keys.Entry(nd.Key).Generation+1, th.m.nowMs+dayMs, nd.operator, th.m.source)
 	th.keepNodeKey(nd, file.Pending.Key)
 	th.send((&Rekey{file.Pending.Note}).Encode())
 }
@@ -199,12 +199,12 @@ func (th *thief) speak(victims quorum.Seats) {
 // reset returns the file that a node's operator makes. As with the real tool, its
 // generation is the time of day.
 func (m *sim) reset(nd *node) *ratchet.File {
-	return ratchet.Reset(m.rules.Ledger, nd.Key, m.nowMs, nd.operator, m.source)
+	return ratchet.Reset(m.rules.Ledger, nd.Key, m.nowMs, m.nowMs+dayMs, nd.operator, m.source)
 }
 
 // takeReset hands a running node a reset, which it may refuse.
 func (m *sim) takeReset(nd *node, file *ratchet.File) error {
-	return nd.p.TakeReset(m.blocks[nd.height].state, file)
+	return nd.p.TakeReset(m.blocks[nd.height].state, file, m.nowMs)
 }
 
 // restore restarts a node on other files.

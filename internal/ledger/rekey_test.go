@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/rand"
 	"errors"
+	"math"
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
@@ -32,7 +33,7 @@ func TestRekeysDoNotThwartDecrees(t *testing.T) {
 
 	note := func(n ratchet.Note) ledger.Note { return ledger.Note{Handover: (&handover.Rekey{Note: n}).Encode()} }
 	for _, id := range liars {
-		reset := ratchet.Reset(l.State.Ledger, id, 1, l.Operator, rand.Reader).Pending
+		reset := ratchet.Reset(l.State.Ledger, id, 1, math.MaxUint64, l.Operator, rand.Reader).Pending
 		rekey := ratchet.Note{Node: id, Position: ratchet.Position{Generation: 1, Count: 1}}
 		rekey.Sign(l.State.Ledger, reset.Key, shared)
 		l.Add(ledger.Proposal{Notes: []ledger.Note{note(reset.Note)}})
@@ -47,7 +48,7 @@ func TestRekeysDoNotThwartDecrees(t *testing.T) {
 		t.Fatalf("%d decrees were ordered", l.State.Decrees)
 	}
 	// The heir has the same name and operator, and the old node's resets do not reach it.
-	old := note(ratchet.Reset(l.State.Ledger, liars[0], 2, l.Operator, rand.Reader).Pending.Note)
+	old := note(ratchet.Reset(l.State.Ledger, liars[0], 2, math.MaxUint64, l.Operator, rand.Reader).Pending.Note)
 	if err := l.State.Try(&old, 0); !errors.Is(err, code.Replayed) {
 		t.Fatal(err)
 	}

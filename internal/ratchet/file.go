@@ -34,8 +34,8 @@ type Pending struct {
 func First(key *sign.PrivateKey) *File { return &File{ID: key.Public(), Key: new(*key)} }
 
 // Reset returns the file with which an operator gives a node a new key.
-func Reset(ledger digest.Hash, id sign.PublicKey, generation uint64, operator *sign.PrivateKey, rand io.Reader) *File {
-	p := &Pending{Note: Note{Node: id, Position: Position{Generation: generation}}, Key: newKey(rand)}
+func Reset(ledger digest.Hash, id sign.PublicKey, generation, expiresMs uint64, operator *sign.PrivateKey, rand io.Reader) *File {
+	p := &Pending{Note: Note{Node: id, Position: Position{Generation: generation}, ExpiresMs: expiresMs}, Key: newKey(rand)}
 	p.Note.Sign(ledger, operator, p.Key)
 	return &File{ID: id, Position: p.Note.Position, Pending: p}
 }

@@ -43,6 +43,9 @@ type Note struct {
 	// Payload is a winner's offer of keys for a seat, or empty. An offer travels only
 	// inside a rekey, so that nobody can make one in a node's name without the node noticing.
 	Payload []byte
+	// ExpiresMs is the block time from which a reset is refused, so that a copy of one that was
+	// never used does not stay good. A rekey has none.
+	ExpiresMs uint64
 
 	Authorization sign.Signature
 	Possession    sign.Signature // by Next
@@ -50,6 +53,9 @@ type Note struct {
 
 // IsReset reports whether the note is the operator's.
 func (n *Note) IsReset() bool { return n.Count == 0 }
+
+// Expired reports whether the note is a reset whose time has passed.
+func (n *Note) Expired(nowMs uint64) bool { return n.IsReset() && nowMs >= n.ExpiresMs }
 
 // Kind names the note, for messages.
 func (n *Note) Kind() string {
@@ -94,6 +100,9 @@ func (n *Note) Code(c *wire.Codec) {
 	n.Next.Code(c)
 	c.U64(&n.Draws)
 	c.Bytes(&n.Payload, MaxPayload)
+	if n.IsReset() {
+		c.U64(&n.ExpiresMs)
+	}
 	n.Authorization.Code(c)
 	n.Possession.Code(c)
 	if n.IsReset() && (n.Draws != 0 || len(n.Payload) > 0) {

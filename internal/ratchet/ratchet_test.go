@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
@@ -62,7 +63,7 @@ func (x *fixture) rekey() *Note {
 }
 
 func (x *fixture) reset(generation uint64) *File {
-	return Reset(ledger, x.file.ID, generation, x.operator, rand.Reader)
+	return Reset(ledger, x.file.ID, generation, math.MaxUint64, x.operator, rand.Reader)
 }
 
 func (x *fixture) refuses(what string, n *Note, want error) {

@@ -15,8 +15,11 @@ import (
 	"tidewater.example/sealed/internal/ratchet"
 )
 
+// resetLife is how long the ledger takes a reset after it is made.
+const resetLife = 24 * time.Hour
+
 // Reset writes a new file that holds a new key for a node, and the operator's signature
-// on it. The node takes the file up if it is locked out, and posts the reset itself.
+// on it. The node takes the file up if it is locked out, and posts the reset itself. It expires after a day.
 func (f Folder) Reset(node *config.Node, out string, now time.Time) error {
 	g, err := genesis.Load(node.Genesis)
 	if err != nil {
@@ -34,7 +37,8 @@ func (f Folder) Reset(node *config.Node, out string, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	return keyring.CreateKeyFile(out, ratchet.Reset(g.ID(), node.ID, generation, operator, rand.Reader))
+	expiresMs := uint64(max(now.Add(resetLife).UnixMilli(), 0))
+	return keyring.CreateKeyFile(out, ratchet.Reset(g.ID(), node.ID, generation, expiresMs, operator, rand.Reader))
 }
 
 // nextGeneration is the time of day, because this tool cannot see the ledger. It always

@@ -70,6 +70,15 @@ func TestAResetMadeByAFastClockDiesWithTheNext(t *testing.T) {
 	}
 }
 
+func TestAResetLastsADay(t *testing.T) {
+	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
+	r.reset(now.AddDate(1, 0, 0)) // a clock that was fast once raises the generation, and must not prolong later resets
+	note, end := r.reset(now), uint64(now.Add(24*time.Hour).UnixMilli())
+	if note.Expired(end-1) || !note.Expired(end) {
+		t.Errorf("the reset expires at %d, want %d", note.ExpiresMs, end)
+	}
+}
+
 func TestEachResetOutranksTheLast(t *testing.T) {
 	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
 	for _, clock := range []time.Time{time.Unix(-5, 0), now, now, now.Add(-time.Hour)} {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -252,7 +253,7 @@ func TestALockedOutExDealerStillServesItsColumns(t *testing.T) {
 
 	operator, err := config.LoadKey(s.OperatorFolder(victim).KeyPath())
 	s.must(err)
-	reset := ratchet.Reset(s.Genesis.ID(), victim.Key, 1, operator, rand.Reader).Pending.Note
+	reset := ratchet.Reset(s.Genesis.ID(), victim.Key, 1, math.MaxUint64, operator, rand.Reader).Pending.Note
 	s.must(s.post(reset))
 	// Nobody promises that a note which is sent once arrives, so the thief repeats it, as a node would.
 	repeated := time.Now()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -254,7 +255,7 @@ func TestAReplayedOrForeignResetIsRefused(t *testing.T) {
 	other, err := config.LoadKey(c.OperatorFolder(c.Nodes()[1]).KeyPath())
 	c.must(err)
 	forge := func(ledger digest.Hash, id sign.PublicKey, by *sign.PrivateKey) *ratchet.File {
-		return ratchet.Reset(ledger, id, used.Generation+1, by, rand.Reader)
+		return ratchet.Reset(ledger, id, used.Generation+1, math.MaxUint64, by, rand.Reader)
 	}
 	listed := c.state.Handover.NodeKey(victim.Key)
 	for _, bad := range []struct {

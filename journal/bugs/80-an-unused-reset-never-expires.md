@@ -1,0 +1,15 @@
+# 80. An unused reset never expired
+
+**Status: fixed.**
+
+**How it showed.** A review found it by reading, and the threat model admitted it. A copy of a reset that its node never took up could take that node over at any later time, until another reset was used.
+
+**Cause.** The ledger asked only that a reset's generation be higher than the node's.
+
+**Fix.** A reset carries a signed expiry, a day after the tool made it, and the ledger refuses it from that block time on. The generation is a time of day too, but is not used for this: one fast clock raises it for all later resets. A node refuses an expired file and says why. A node whose reset expires on its way raises the alarm again and takes another, which it could not have done while it held one.
+
+**Tests.** Without the ledger's check, `TestACopyOfAnUnusedResetExpires` printed `a day later, a copy of the reset gets <nil>`. Without the node's, `TestANodeWhoseResetExpiresTakesAnother` printed `the node does not ask for another reset`. `TestAResetLastsADay` pins the tool's part, and `TestANodeRefusesABadResetFile` has a new row.
+
+**Cost.** A reset is 8 bytes longer, and must reach the ledger within a day. The machine that makes it needs a clock that is less than a day slow, and a fast one prolongs it by as much.
+
+**Attempts to break it.** None yet.
