@@ -1,0 +1,15 @@
+# 68. A gateway's heap grew by 0.4 KB a handover
+
+**Status: fixed.**
+
+**How it showed.** In `make test-flat`, a real gateway's live heap went from 6,722 KB after 250 handovers to 7,037 KB after 1,000. A review found no such growth on scripted dealers.
+
+**Cause.** That test calls each round by a decree. A gateway limits how often it relays each decree, and kept that allowance until the decree expired, which may take 30 days. Heap profiles of the real gateway showed it as the only part that grew steadily: 43 KB from handover 100 to 250, and 60 KB more by 600. So the growth was for each decree, and rounds that come by the clock did not cause it.
+
+**Fix.** A gateway forgets an allowance once it is full again, since a new one would be the same.
+
+**Tests.** Without the fix, `TestAGatewayForgetsTheDecreesThatItRelayed` printed `it remembers 1000 decrees`. It also checks that a decree which is being replayed is not forgotten. With the fix, 1,000 real handovers were run again, with a heap profile at every 50th. The live heap was 6,822 KB after 250 and 6,884 KB after 1,000, and varied by 200 KB between readings with no trend. The profiles of those two differ by 28 KB, of which 27 KB are the Go runtime's own, such as its records of threads. The allowances explain about 0.2 of the 0.4 KB. The rest of the earlier figure is within that variation, and was not seen again.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
