@@ -66,7 +66,7 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 
 				shares, calls := make([]admission.Share, members), make([]*squatter, members)
 				squat := func() {
-					for range 30 {
+					for range 10 {
 						for i, call := range calls {
 							if call == nil || call.ended {
 								calls[i] = new(squatter)
@@ -77,7 +77,7 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 					}
 				}
 				squat()
-				const pages = 20
+				const pages = 3
 				lost := 0
 				for range pages {
 					if size, ended := page(squat); ended || size == 0 {

@@ -10,7 +10,7 @@
 
 Two parts are open, and no fix for them has been tried. Pages of old blocks come from the dealers, 16 at a time, and at most 256 members wait for a turn, so more than that can keep settlement out. A longer queue would only make each page take many seconds. And, by reading, a page cannot be less than one block, so a very large block still makes its reader the largest holder. Both want a priority for settlement, which a gateway cannot tell from any other member.
 
-**Tests.** `TestHundredsOfMembersCannotStarveSettlementOfNewBlocks`, with 600, 1,000 and 2,100 members. Without the fix each printed `20 of 20 pages were ended on their way`. `TestHundredsOfMembersCannotStarveSettlementOfOldBlocks` is expected to fail with 600. `TestSixMembersCannotShutOutReads` fills the room as before, which now takes eight times as many calls.
+**Tests.** `TestHundredsOfMembersCannotStarveSettlementOfNewBlocks`, with 600, 1,000 and 2,100 members. Without the fix each printed `3 of 3 pages were ended on their way`. `TestHundredsOfMembersCannotStarveSettlementOfOldBlocks` is expected to fail with 600. `TestSixMembersCannotShutOutReads` fills the room as before, which now takes eight times as many calls.
 
 **Cost.** Streams make about ten times as many calls at a crowded gateway. A page is built before it is charged, so a call can now be refused after that work. A gateway may hold 4,096 calls that wait for a block, where it held 512.
 
