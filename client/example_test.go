@@ -18,13 +18,13 @@ func Example() {
 		log.Fatal(err)
 	}
 	defer seller.Close()
-	buyer, err := seller.Ledger().Resolve("m1")
-	if err != nil {
-		log.Fatal(err)
-	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
+	buyer, err := seller.Resolve(ctx, "m1")
+	if err != nil {
+		log.Fatal(err)
+	}
 	receipt, err := seller.Submit(ctx, buyer, []byte("40 kWh at 7 cents"))
 	if pending, ok := errors.AsType[*client.PendingError](err); ok {
 		log.Fatalf("look up %v later, or save its draft again", pending.ID)
@@ -45,10 +45,6 @@ func ExampleOutbox() {
 		log.Fatal(err)
 	}
 	defer seller.Close()
-	buyer, err := seller.Ledger().Resolve("m1")
-	if err != nil {
-		log.Fatal(err)
-	}
 	outbox, err := seller.Outbox("cluster/members/m0/outbox")
 	if err != nil {
 		log.Fatal(err)
@@ -57,6 +53,10 @@ func ExampleOutbox() {
 	// However often this program is killed and run again, there is one trade.
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
+	buyer, err := seller.Resolve(ctx, "m1")
+	if err != nil {
+		log.Fatal(err)
+	}
 	receipt, err := outbox.Submit(ctx, "order-17", buyer, []byte("40 kWh at 7 cents"))
 	if err != nil {
 		log.Fatal(err)

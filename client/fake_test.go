@@ -44,6 +44,8 @@ type fake struct {
 	mu    sync.Mutex
 	calls map[string]int
 	vice  vice
+
+	roster atomic.Pointer[client.Roster] // that it serves, if any
 }
 
 // A vice is how a fake misbehaves. Each field may be nil.
@@ -231,6 +233,14 @@ func (f *fake) Registry(context.Context, *api.RegistryRequest) (*api.RegistryRes
 		spoil(&proof.Record)
 	}
 	return &api.RegistryResponse{Proof: wire.Marshal(&proof)}, nil
+}
+
+func (f *fake) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {
+	roster := f.roster.Load()
+	if roster == nil {
+		return nil, code.Unavailable.Errorf("no roster")
+	}
+	return rosterGateway{encoded: wire.Marshal(roster)}.Roster(ctx, r)
 }
 
 func (f *fake) Committee(_ context.Context, r *api.CommitteeRequest) (_ *api.CommitteeResponse, err error) {

@@ -75,20 +75,21 @@ func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body 
 		return nil, code.Replayed.Errorf("the reference %q belongs to a different trade, %v; give each trade its own", reference, s.ID)
 	}
 	if s.ID == draft.ID() {
-		s.earliest = draft.earliest
+		s.earliest, s.fresh = draft.earliest, true
 	}
-	return o.save(ctx, path, s)
+	return o.save(ctx, path, s, o.member.Address(), to)
 }
 
 // Flush saves every trade that an earlier run left in doubt, and returns their
 // receipts. It stops at the first trade that cannot be saved. A damaged slip holds up
-// no other trade, and is reported at the end.
+// no other trade, and is reported at the end. So is a trade that binds nobody. If it is
+// not saved yet it is never sent, and stays until its reference is submitted again or forgotten.
 func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 	files, err := os.ReadDir(o.dir)
 	if err != nil {
 		return nil, err
 	}
-	var unreadable error
+	var passedOver error
 	for _, f := range files {
 		if !strings.HasSuffix(f.Name(), slipSuffix) {
 			continue
@@ -98,16 +99,18 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 		if errors.Is(err, fs.ErrNotExist) || err == nil && s.Draft == nil {
 			continue
 		} else if err != nil {
-			unreadable = errors.Join(unreadable, err)
+			passedOver = errors.Join(passedOver, err)
 			continue
 		}
-		receipt, err := o.save(ctx, path, s)
-		if err != nil {
-			return receipts, err
+		receipt, err := o.save(ctx, path, s, o.member.Address(), s.Draft.To)
+		if receipt != nil {
+			receipts = append(receipts, receipt)
+		} else if !errors.Is(err, errRetired) {
+			return receipts, errors.Join(err, passedOver)
 		}
-		receipts = append(receipts, receipt)
+		passedOver = errors.Join(passedOver, err)
 	}
-	return receipts, unreadable
+	return receipts, passedOver
 }
 
 // Forget frees a reference, once the caller will never retry it.
@@ -123,20 +126,50 @@ func (o *Outbox) Forget(reference string) error {
 	return os.Remove(path)
 }
 
-func (o *Outbox) save(ctx context.Context, path string, s *slip) (*Receipt, error) {
+// save returns the receipt of a slip's trade between two addresses, with the error of Binds.
+func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Address) (*Receipt, error) {
+	receipt, err := o.receipt(ctx, s, from, to)
+	if err != nil {
+		return nil, err
+	}
+	err = o.member.binds(ctx, receipt, from, to)
+	// The draft stays until there is a verdict, so that a later Flush can give it.
+	if s.Draft != nil && !errors.Is(err, code.StaleRoster) {
+		// If this fails the draft stays, and saving it again gives the same receipt.
+		_ = o.dropDraft(path, s.ID)
+	}
+	return receipt, err
+}
+
+// receipt has a slip's trade saved, unless it is already, or the keys of either party have been retired.
+func (o *Outbox) receipt(ctx context.Context, s *slip, from, to Address) (*Receipt, error) {
+	m := o.member
 	if s.Draft == nil {
-		return o.member.Lookup(ctx, s.ID) // no grace: it is saved, and who denies that lies
+		return m.Lookup(ctx, s.ID) // no grace: it is saved, and who denies that lies
 	}
 	// Whoever wrote the slip may have crashed before it was durable.
 	if err := disk.SyncDir(disk.OS, o.dir); err != nil {
 		return nil, fmt.Errorf("syncing the outbox: %w", err)
 	}
-	receipt, err := o.member.Save(ctx, &Draft{trade: s.Draft, earliest: s.earliest})
-	if err == nil {
-		// If this fails the draft stays, and saving it again gives the same receipt.
-		_ = o.dropDraft(path, s.ID)
+	draft := &Draft{trade: s.Draft, earliest: s.earliest}
+	// A draft that was kept may be of any age, and a thief may hold its counterparty's keys by now.
+	if !s.fresh && m.ledger.Roster() != nil {
+		if _, _, err := m.rosterInForce(ctx); err != nil {
+			return nil, &PendingError{ID: s.ID, Draft: draft, Err: err}
+		}
 	}
-	return receipt, err
+	retired := m.ledger.checkNotRetired(from, to)
+	if retired == nil {
+		return m.Save(ctx, draft)
+	}
+	// The absence is proven after the retirement, so any block that saves the trade comes after it too.
+	receipt, err := m.Lookup(ctx, s.ID)
+	if errors.Is(err, code.UnknownID) {
+		return nil, fmt.Errorf("%w; submit the reference of trade %v again, or forget it", retired, s.ID)
+	} else if err != nil {
+		return nil, &PendingError{ID: s.ID, Draft: draft, Err: err}
+	}
+	return receipt, nil
 }
 
 // dropDraft removes a saved trade's draft from its slip. While the trade was being
@@ -189,6 +222,7 @@ type slip struct {
 	Draft *share.Draft // nil once saved
 
 	earliest uint64 // as in a client's Draft; it is not written to the file
+	fresh    bool   // this call made the draft; likewise
 }
 
 // Code ends in a checksum of the rest. Without it a damaged draft would be saved as

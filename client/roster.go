@@ -16,9 +16,9 @@ import (
 const rosterRetry = time.Second
 
 // Roster returns the newest roster that the Ledger has: that of the Options, or one
-// that RosterFor has fetched since. It may be nil. A fetched roster is fit for judging
+// that it has fetched since. It may be nil. A fetched roster is fit for judging
 // the trades that it covers, but the ledger may never have ordered its latest change,
-// so take the address for a new trade from Resolve.
+// so take the address for a new trade from Member.Resolve.
 func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 
 // RosterFor returns a roster by which the trade can be judged: the one in force at
@@ -29,24 +29,76 @@ func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 // The block's sealed header names the roster, so a gateway can withhold that roster
 // but cannot pass off another, and no member can cause a fetch.
 func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
-	l := m.ledger
-	if r := l.Roster(); r.Covers(t.Roster) {
-		l.noteEnacted(r, t.Roster)
-		return r, nil
+	r := m.covering(ctx, t.Roster)
+	if r == nil {
+		return nil, code.StaleRoster.Errorf("trade %d was saved under the ledger's roster %d, which no gateway has served; "+
+			"copy that roster or a later one to the gateways or the profile, and run again", t.Position, max(t.Roster.Number, 1))
 	}
+	return r, nil
+}
+
+// covering returns a roster that covers the one that a verified block names, or
+// nil if it has none by the end of the context.
+func (m *Member) covering(ctx context.Context, named RosterRef) *Roster {
+	r := m.ledger.Roster()
+	if !r.Covers(named) {
+		r = m.fetchRoster(ctx, named)
+	}
+	if r != nil {
+		m.ledger.noteNamed(r, named)
+	}
+	return r
+}
+
+// fetchRoster downloads and stores a roster. Every member needs each new roster, which
+// has megabytes, so calls that overlap give the first of them time to get it for all.
+func (m *Member) fetchRoster(ctx context.Context, named RosterRef) *Roster {
+	l := m.ledger
 	ctx, cancel := m.timed(ctx)
 	defer cancel()
+	select {
+	case l.fetching <- struct{}{}:
+		defer func() { <-l.fetching }()
+	case <-time.After(favouritism * l.options.Patience):
+	case <-ctx.Done():
+	}
+	if r := l.Roster(); r.Covers(named) {
+		return r
+	}
+	r := m.awaitRoster(ctx, named)
+	if r == nil {
+		return nil
+	}
+	storeUnlessCovered(&l.roster, r, r.Ref())
+	// A gateway can also serve a later roster that the holders signed, and whose decree then
+	// expired or was cancelled. Its gateways and its pin must not outlast this process.
+	if path := l.options.FetchedRoster; path != "" && r.Number == named.Number {
+		_ = r.Save(path) // a full disk is no reason to hold up a trade
+	}
+	return r
+}
 
-	// Every gateway is asked at once, so that none can delay the others. Rosters are rare.
-	found := make(chan *Roster, len(l.gateways))
-	for _, g := range l.gateways {
+// awaitRoster asks the member's own gateway for a roster. Once that has failed or had
+// its time, it asks all the others too, so that none can delay the rest.
+func (m *Member) awaitRoster(ctx context.Context, named RosterRef) *Roster {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	alone, widen := context.WithTimeout(ctx, favouritism*m.ledger.options.Patience)
+	defer widen()
+	lanes := m.newRace(policy{duty: listing}, time.Now()).lanes
+	found := make(chan *Roster, len(lanes))
+	for i := range lanes {
 		go func() {
+			if i > 0 {
+				<-alone.Done()
+			}
 			for ctx.Err() == nil {
-				r, err := m.downloadRoster(ctx, g, t.Roster.Number)
-				if err == nil && r.Covers(t.Roster) {
+				r, err := m.downloadRoster(ctx, lanes[i].gateway, named.Number)
+				if err == nil && r.Covers(named) {
 					found <- r
 					return
 				}
+				widen()
 				select {
 				case <-time.After(rosterRetry):
 				case <-ctx.Done():
@@ -56,22 +108,39 @@ func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
 	}
 	select {
 	case r := <-found:
-		storeUnlessCovered(&l.roster, r, r.Ref())
-		l.noteEnacted(r, t.Roster)
-		return r, nil
+		cancel() // before the others are let in
+		return r
 	case <-ctx.Done():
-		return nil, code.StaleRoster.Errorf("trade %d was saved under the ledger's roster %d, which no gateway has served; "+
-			"copy that roster or a later one to the gateways or the profile, and run again", t.Position, max(t.Roster.Number, 1))
+		return nil
 	}
 }
 
-// noteEnacted takes a roster that covers the one that a block names, and lets it resolve
-// names only if it is that very one. A gateway can also serve a later roster that the
-// holders signed, and whose decree then expired or was cancelled.
-func (l *Ledger) noteEnacted(r *Roster, named RosterRef) {
-	if r.Number == named.Number {
-		storeUnlessCovered(&l.enacted, r, named)
+// A namedRoster is what a verified block named, with a roster that covers it.
+type namedRoster struct {
+	ref    RosterRef
+	roster *Roster
+}
+
+// noteNamed remembers the newest roster that a block has named.
+func (l *Ledger) noteNamed(r *Roster, ref RosterRef) {
+	for {
+		held := l.named.Load()
+		if held != nil && held.ref.Number >= ref.Number || l.named.CompareAndSwap(held, &namedRoster{ref, r}) {
+			return
+		}
 	}
+}
+
+// newestRoster returns the roster that an earlier run fetched, unless the given one is newer.
+func newestRoster(g *Genesis, o Options) *Roster {
+	if o.FetchedRoster == "" {
+		return o.Roster
+	}
+	fetched, err := LoadRoster(o.FetchedRoster, g)
+	if err != nil || o.Roster != nil && o.Roster.Number > fetched.Number {
+		return o.Roster
+	}
+	return fetched
 }
 
 // storeUnlessCovered stores r, which ref names, unless another call has stored it or a later one.

@@ -115,32 +115,3 @@ func TestARivalFirstRosterGivesNoVerdict(t *testing.T) {
 		}
 	}
 }
-
-// The holders signed a roster whose decree then expired or was cancelled. The roster
-// tells the truth about earlier blocks, but its newest cards were never admitted.
-func TestARosterThatWasNeverOrderedResolvesNoName(t *testing.T) {
-	t.Parallel()
-	l := ledgertest.New(t, 4)
-	school := client.Card{Name: "school", Address: client.NewKeys([32]byte{1}).Address()}
-	impostor := client.Card{Name: "bakery", Address: client.NewKeys([32]byte{2}).Address(), Since: 3}
-	inForce := nextRoster(t, l, nextRoster(t, l, nil), school)
-	cancelled := nextRoster(t, l, inForce, impostor)
-	fetch := func(served *client.Roster) *client.Ledger {
-		ledger, err := client.Connect(l.Genesis, client.Options{Gateways: []client.Gateway{serveRoster(t, served)}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(ledger.Close)
-		_, err = ledger.Member(client.NewKeys([32]byte{1})).RosterFor(within(t, ample), &client.Trade{Roster: inForce.Ref()})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return ledger
-	}
-	if address, err := fetch(cancelled).Resolve("bakery"); !errors.Is(err, client.ErrUnknownMember) {
-		t.Errorf("the bakery's trades would go to %v: %v", address, err)
-	}
-	if _, err := fetch(inForce).Resolve("school"); err != nil {
-		t.Errorf("by the roster that the block names: %v", err)
-	}
-}

@@ -66,10 +66,10 @@ func TestProfileToTrade(t *testing.T) {
 		return m
 	}
 	ann, bob := open("ann", 1), open("bob", 2)
-	if _, err := ann.Ledger().Resolve("eve"); !errors.Is(err, client.ErrUnknownMember) {
+	if _, err := ann.Resolve(within(t, ample), "eve"); !errors.Is(err, client.ErrUnknownMember) {
 		t.Errorf("resolving a stranger: %v", err)
 	}
-	to, err := ann.Ledger().Resolve("bob")
+	to, err := ann.Resolve(within(t, ample), "bob")
 	if err != nil {
 		t.Fatal(err)
 	}

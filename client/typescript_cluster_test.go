@@ -56,7 +56,7 @@ func TestTypeScriptAndGoReadEachOther(t *testing.T) {
 	ctx := within(t, 5*time.Minute)
 	must(t, c.Up(ctx))
 	gopher, ts, profile := openMember(t, c, "m0"), newScript(t), c.ProfileDir("m1")
-	toScript, err := gopher.Ledger().Resolve("m1")
+	toScript, err := gopher.Resolve(ctx, "m1")
 	must(t, err)
 
 	saved := make(map[client.ID][]byte)
@@ -151,7 +151,7 @@ func TestTypeScriptInABrowser(t *testing.T) {
 	must(t, c.Up(ctx))
 
 	gopher := openMember(t, c, "m0")
-	to, err := gopher.Ledger().Resolve("m1")
+	to, err := gopher.Resolve(ctx, "m1")
 	must(t, err)
 	offer, err := gopher.Submit(ctx, to, body)
 	must(t, err)

@@ -24,7 +24,7 @@ func hide(ts *testscript.TestScript, _ bool, args []string) {
 	cheat, err := client.Open(ts.MkAbs(args[1]))
 	ts.Check(err)
 	defer cheat.Close()
-	victim, err := cheat.Ledger().Resolve(args[2])
+	victim, err := cheat.Resolve(context.Background(), args[2])
 	ts.Check(err)
 
 	now, ledger := time.Now().Truncate(time.Second), cheat.Ledger().Genesis().ID()

@@ -20,7 +20,7 @@ import (
 func TestMain(m *testing.M) {
 	// Under the race detector, each of hundreds of commands would idle for a second at its exit.
 	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
-	testscript.Main(m, map[string]func(){"sealed": main})
+	testscript.Main(m, map[string]func(){"sealed": main, "submit-by-address": submitByAddress})
 }
 
 // TestTranscripts runs the scripts in testdata against real processes.

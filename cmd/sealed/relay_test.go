@@ -46,7 +46,7 @@ func saveFor(t *testing.T, c *devnet.Cluster, period time.Duration) (saved int, 
 	m, err := client.Open(c.ProfileDir("m0"))
 	check(t, err)
 	defer m.Close()
-	to, err := m.Ledger().Resolve("m1")
+	to, err := m.Resolve(t.Context(), "m1")
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), period)
 	defer cancel()

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -42,7 +43,7 @@ func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, 
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	return f.with(func(member *client.Member) error {
-		to, err := member.Ledger().Resolve(f.To)
+		to, err := member.Resolve(ctx, f.To)
 		if err != nil {
 			return err
 		}
@@ -68,11 +69,12 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	})
 }
 
+// printReceipt prints a receipt even beside an error, since the trade is saved all the same.
 func printReceipt(receipt *client.Receipt, err error) error {
-	if err != nil {
+	if receipt == nil {
 		return err
 	}
-	return json.NewEncoder(os.Stdout).Encode(receipt)
+	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(receipt))
 }
 
 type idFlags struct {

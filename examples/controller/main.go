@@ -49,7 +49,7 @@ func sell(profile, buyer string, sale energy.Trade) error {
 		log.Print(err) // those trades stay in the outbox, and need not hold up this one
 	}
 
-	to, err := seller.Ledger().Resolve(buyer)
+	to, err := seller.Resolve(ctx, buyer)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ const (
 	keyFile        = "key"
 	settingsFile   = "profile.toml"
 	checkpointFile = "checkpoint"
+	fetchedFile    = "fetched-roster.json"
 )
 
 // A Profile is the folder in which a member keeps its key, where to find
@@ -93,6 +94,10 @@ func LoadProfile(dir string) (*Profile, error) {
 // CheckpointPath returns where the latest committee is kept. The file may be
 // deleted, which only takes the member's pin back to that of its roster.
 func (p *Profile) CheckpointPath() string { return filepath.Join(p.Dir, checkpointFile) }
+
+// FetchedRosterPath returns where the last roster that came from a gateway is kept.
+// The file may be deleted, and is then fetched again.
+func (p *Profile) FetchedRosterPath() string { return filepath.Join(p.Dir, fetchedFile) }
 
 func within(dir, path string) string {
 	if filepath.IsAbs(path) {

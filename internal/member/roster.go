@@ -230,6 +230,18 @@ func (r *Roster) ByName(name string) (Card, bool) {
 	return Card{}, false
 }
 
+// Holder finds the card that a name has under the roster of this number, which r must cover.
+// Under number 0 that is its card on the first roster.
+func (r *Roster) Holder(name string, number uint64) (Card, bool) {
+	last, ok := r.byName[name]
+	for i := last; ok && i >= 0; i-- {
+		if c := r.Cards[i]; c.Name == name && c.Since <= number {
+			return c, !c.Retired() || number < c.Until
+		}
+	}
+	return Card{}, false
+}
+
 // ByKey finds the card with this signing key, which may be retired. A nil roster
 // has none. To judge a saved trade, use Parties.
 func (r *Roster) ByKey(key sign.PublicKey) (Card, bool) {

@@ -50,7 +50,7 @@ export class Gateway {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
       return (request: Request) => method(request, { signal, headers: { Authorization: this.#token(keys) } }).catch(refuse);
     };
-    const { submit, lookup, committee, blocks, read, registry } = this.#client;
+    const { submit, lookup, committee, blocks, read, registry, tip, roster } = this.#client;
     return {
       gateway: this.name,
       submit: call(submit),
@@ -59,6 +59,8 @@ export class Gateway {
       blocks: call(blocks),
       read: call(read),
       registry: call(registry),
+      tip: call(tip),
+      roster: call(roster),
     };
   }
 

@@ -7,7 +7,7 @@ export type { Route } from "./gateway.js";
 export type { Listing } from "./genesis.js";
 export type { Roster, RosterRef } from "./roster.js";
 export type { Road } from "./ladder.js";
-export { Member, type Options, PendingError, verifyReceipt } from "./member.js";
+export { Member, type Options, PendingError, UnboundError, verifyReceipt } from "./member.js";
 export { type Address, checkShare, type Trade } from "./share.js";
 export type { Receipt } from "./verifier.js";
 export { SealedError } from "./wire.js";

@@ -1,6 +1,7 @@
 // What Node can do and a browser cannot: pin a gateway's key, and open a profile on disk.
 
-import { existsSync, readFileSync, statSync } from "node:fs";
+import { randomUUID } from "node:crypto";
+import { existsSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { resolve } from "node:path";
 import { type Duplex, Readable } from "node:stream";
@@ -14,7 +15,7 @@ import { type Bytes, checking, ensure, H, hex, unhex, utf8 } from "./wire.js";
 
 const HANDSHAKE_TIMEOUT_MS = 10_000;
 
-/** Opens a member's folder, as the sealed command does. The two share its checkpoint. */
+/** Opens a member's folder, as the sealed command does. The two share its checkpoint and its fetched roster. */
 export function openProfile(dir: string, options?: Partial<Options>): Member {
   return checking("bad_config", () => {
     const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }); // so that bytes which Go refuses are refused here
@@ -23,10 +24,13 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
     ensure(version === 1, "bad_config", `profile.toml: version: is ${version}, but this build reads 1; use a matching build`);
     const cache = resolve(dir, "checkpoint");
     const founding = read(genesis);
+    const fetched = resolve(dir, "fetched-roster.json");
     return new Member({
       seed: loadSeed(resolve(dir, "key")),
       genesis: founding,
       roster: read(roster),
+      fetchedRoster: readIfAble(fetched),
+      onRoster: (text) => replace(fetched, utf8(text)),
       route: pinned,
       checkpoint: existsSync(cache) ? readFileSync(cache) : undefined,
       onCheckpoint: (checkpoint) => void writeCheckpoint(cache, checkpoint, founding),
@@ -46,6 +50,24 @@ function loadSeed(path: string): Bytes {
     `key: ${path} is damaged, or is not a key file of this kind; check the path, or move the file aside and restore it from its backup`,
   );
   return unhex(seed);
+}
+
+function readIfAble(path: string): string | undefined {
+  try {
+    return readFileSync(path, "utf8");
+  } catch {
+    return undefined; // it is only a cache
+  }
+}
+
+function replace(path: string, data: Bytes) {
+  try {
+    const temporary = `${path}.${randomUUID()}`;
+    writeFileSync(temporary, data, { mode: 0o600 });
+    renameSync(temporary, path);
+  } catch {
+    // It is only a cache, and no reason to fail a trade.
+  }
 }
 
 /** The route to a gateway's listed address, on which only the holder of its listed key is spoken to. */

@@ -5,10 +5,13 @@ import { claim, encodeListing, type Genesis, type Listing, listingShape, MAX_GAT
 import { verify } from "./group.js";
 import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
 import type { Address } from "./share.js";
-import { type Bytes, ensure, equal, H, hex, join, list, text, u8, u64, unhex, utf8 } from "./wire.js";
+import { type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, text, u8, u64, unhex, utf8 } from "./wire.js";
 
 const MAX_CARDS = 1 << 20;
 const MAX_EARLIER = 1 << 20;
+const MAX_ENDORSEMENTS = 32;
+/** Bounds a roster in wire form. */
+export const MAX_ROSTER_BYTES = 150 * MAX_CARDS + 32 * MAX_EARLIER;
 const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
 
 const rosterShape = object({
@@ -30,6 +33,32 @@ export interface RosterRef {
   digest: Bytes;
 }
 
+/** Turns the form in which a gateway sends a roster into the text of its file. It verifies nothing. */
+export function rosterText(data: Bytes): string {
+  const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+  const read = (d: Decoder) => {
+    const [key, words] = [() => hex(d.hash()), () => decoder.decode(d.bytes(MAX_TEXT_BYTES))];
+    const unlessEmpty = <T>(items: T[]) => (items.length > 0 ? items : undefined);
+    return {
+      version: 3,
+      ledger: key(),
+      number: d.u64(),
+      earlier: unlessEmpty(d.list(MAX_EARLIER, key)),
+      cards: d.list(MAX_CARDS, () => ({
+        name: words(),
+        sign: key(),
+        read: key(),
+        since: d.u64() || undefined,
+        until: d.u64() || undefined,
+      })),
+      gateways: d.list(MAX_GATEWAYS, () => ({ name: words(), address: words(), key: key() })),
+      pin: d.optional(() => hex(d.fixed(148))),
+      endorsements: d.list(MAX_ENDORSEMENTS, () => ({ key: key(), signature: hex(d.fixed(64)) })),
+    };
+  };
+  return checking("bad_config", () => JSON.stringify(decode(data, read)));
+}
+
 function rule(holds: unknown, name: string, reason: string): asserts holds {
   ensure(holds, "bad_config", `roster: ${name}: ${reason}`);
 }
@@ -40,6 +69,7 @@ export class Roster {
   readonly gateways: Listing[];
   /** The member sends trades to no committee that is older than this one, or of another history. */
   readonly pin?: Summary;
+  readonly number: number;
   readonly #ref: RosterRef;
   readonly #earlier: string[]; // the digests of the rosters that it descends from, starting with number 1
   readonly #byName = new Map<string, Card>(); // each name's last card
@@ -87,14 +117,30 @@ export class Roster {
       this.#byName.set(card.name, card);
       this.#byKey.set(card.sign, card);
     }
+    this.number = r.number;
     [this.gateways, this.#earlier, this.#ref] = [r.gateways, r.earlier, { number: r.number, digest }];
   }
 
-  /** The present address of a member. */
-  address(name: string): Address {
-    const card = this.#byName.get(name);
-    ensure(card?.until === 0, "unknown_member", "nobody of that name is on the roster");
+  /** The address of a member under a roster that this one covers. The default is this very one, which may no longer be in force. */
+  address(name: string, number = this.number): Address {
+    const last = this.#byName.get(name);
+    const admitted = (card: Card) => card.name === name && card.since <= number;
+    const card = !last || admitted(last) ? last : [...this.#byKey.values()].filter(admitted).pop();
+    ensure(card && (card.until === 0 || number < card.until), "unknown_member", "nobody of that name is on the roster");
     return { sign: unhex(card.sign), read: unhex(card.read) };
+  }
+
+  /** Reports whether this is the roster that a block names, or descends from it. */
+  covers(inForce: RosterRef): boolean {
+    const { number, digest } = this.#ref;
+    const descends = inForce.number < number && this.#earlier[inForce.number - 1] === hex(inForce.digest);
+    return descends || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
+  }
+
+  /** Reports whether a signing key had been retired under a roster that this one covers. */
+  retired(signingKey: Bytes, number: number): boolean {
+    const until = this.#byKey.get(hex(signingKey))?.until ?? 0;
+    return until > 0 && until <= number;
   }
 
   /** The member to whom this signing key belongs, even if the key has been retired. */
@@ -104,10 +150,11 @@ export class Roster {
 
   /** Names the parties of a trade, if both held these very keys under the roster that was in force at its block. */
   parties(author: Bytes, to: Address, inForce: RosterRef): { author: string; to: string } {
-    const { number, digest } = this.#ref;
-    const descends = inForce.number < number && this.#earlier[inForce.number - 1] === hex(inForce.digest);
-    const covers = descends || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
-    ensure(covers, "stale_roster", `the trade was saved under the ledger's roster ${inForce.number}; get that roster or a later one`);
+    ensure(
+      this.covers(inForce),
+      "stale_roster",
+      `the trade was saved under the ledger's roster ${inForce.number}; get that roster or a later one`,
+    );
     const holder = (key: Bytes, party: string) => {
       const card = this.#byKey.get(hex(key));
       ensure(card && inForce.number > 0 && card.since <= inForce.number, "unknown_member", `unknown_${party}`);

@@ -125,7 +125,7 @@ export const parseDraft = (ledger: Bytes, data: Bytes) =>
     const front = { ...head, sizeClass: classOf(body) };
     ensure(r && equal(times(r, G), front.R) && front.sizeClass >= 0, "malformed", "not a draft of a trade");
     ensure(verify(author, signed(ledger, front, to, body), signature), "malformed", "the draft is damaged, or of another ledger");
-    return { ...front, r, plaintext: encoded };
+    return { ...front, r, author, to, plaintext: encoded };
   });
 
 /** The half of a split that a reader can redo. If it gives the binding, the commitment vouches for C. */

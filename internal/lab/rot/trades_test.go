@@ -41,14 +41,19 @@ func (c *cluster) member(name string) *client.Member {
 func (c *cluster) save(n, size int) (saved []trade) {
 	c.t.Helper()
 	m := c.member(author).WithTimeout(patience)
-	to, err := m.Ledger().Resolve(recipient)
-	c.must(err)
+	to := recipientOf(m)
 	for range n {
 		t, err := c.saveOne(c.within(patience), m, to, size)
 		c.must(err)
 		saved = append(saved, t)
 	}
 	return saved
+}
+
+// recipientOf takes the address from the member's roster, which these tests never change.
+func recipientOf(m *client.Member) client.Address {
+	card, _ := m.Ledger().Roster().ByName(recipient)
+	return card.Address
 }
 
 func (c *cluster) saveOne(ctx context.Context, m *client.Member, to client.Address, size int) (trade, error) {
@@ -69,8 +74,7 @@ func (c *cluster) saveOne(ctx context.Context, m *client.Member, to client.Addre
 // The function that it returns waits for the trade under way, and starts no more.
 func (c *cluster) keepSaving() (stop func()) {
 	m := c.member(author).WithTimeout(patience)
-	to, err := m.Ledger().Resolve(recipient)
-	c.must(err)
+	to := recipientOf(m)
 	var saver sync.WaitGroup
 	c.saving.Store(true)
 	saver.Go(func() {

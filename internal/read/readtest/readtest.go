@@ -175,6 +175,12 @@ func (w *World) append(b *Block) {
 		h.Entries, h.Trades = 1, e.Counted.Len()
 		h.EntriesRoot = rootOfOne(h.First, &e)
 	}
+	h.Roster = tip.Roster
+	for _, n := range b.Body.Notes {
+		if n.Decree != nil && n.Decree.Act == ledger.ChangeMembers {
+			h.Roster = n.Decree.Roster
+		}
+	}
 	h.Body = digest.Of(digest.BlockBody, &b.Body)
 	h.Registry, w.records = w.record.Load().Digest(), append(w.records, w.record.Load())
 	signers := make([]*sign.PrivateKey, w.Size)

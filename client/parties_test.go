@@ -1,0 +1,242 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/read/readtest"
+)
+
+// The seeds of the keys that replace those of ann and bob.
+const newAnn, newBob = 11, 12
+
+// A grid is a site whose ledger names rosters. The first lists ann and bob.
+type grid struct {
+	*site
+	t              *testing.T
+	first, inForce *client.Roster
+}
+
+func newGrid(t *testing.T) *grid {
+	g := &grid{site: newSite(t, 4), t: t}
+	g.first = &client.Roster{
+		Ledger: g.Genesis.ID(), Number: 1, Gateways: []client.Gateway{g.bad.Gateway, g.good.Gateway},
+		Cards: []client.Card{{Name: "ann", Address: readtest.Author.Address()}, {Name: "bob", Address: counterparty}},
+	}
+	g.enact(g.first)
+	return g
+}
+
+func (g *grid) must(errs ...error) {
+	g.t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		g.t.Fatal(err)
+	}
+}
+
+// endorse signs a roster, and has both gateways serve it.
+func (g *grid) endorse(r *client.Roster) {
+	r.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, r.Digest())}
+	g.must(r.Verify(g.Genesis))
+	g.bad.roster.Store(r)
+	g.good.roster.Store(r)
+}
+
+func (g *grid) enact(r *client.Roster) {
+	g.endorse(r)
+	g.Decree(&ledger.Decree{Act: ledger.ChangeMembers, Roster: r.Ref()})
+	g.inForce = r
+}
+
+// withNewKeys returns the unsigned roster that follows the one in force, and gives a member the keys of a seed.
+func (g *grid) withNewKeys(name string, seed byte) *client.Roster {
+	before := g.inForce
+	r := &client.Roster{
+		Ledger: before.Ledger, Number: before.Number + 1, Earlier: append(slices.Clone(before.Earlier), before.Digest()),
+		Cards: slices.Clone(before.Cards), Gateways: before.Gateways, Pin: new(g.Verifier.Pin()),
+	}
+	for i := range r.Cards {
+		if c := &r.Cards[i]; c.Name == name && !c.Retired() {
+			c.Until = r.Number
+		}
+	}
+	r.Cards = append(r.Cards, client.Card{Name: name, Address: addressOf(seed), Since: r.Number})
+	return r
+}
+
+func (g *grid) replaceKeys(name string, seed byte) { g.enact(g.withNewKeys(name, seed)) }
+
+func addressOf(seed byte) client.Address { return client.NewKeys([32]byte{seed}).Address() }
+
+// install makes a profile that has the first roster, which nobody updates.
+func (g *grid) install(seed byte) string {
+	dir := g.t.TempDir()
+	_, err := member.CreateProfile(dir, [32]byte{seed}, "genesis", "roster")
+	g.must(err, g.first.Save(filepath.Join(dir, "roster")), os.WriteFile(filepath.Join(dir, "genesis"), g.Genesis.JSON(), 0o600))
+	return dir
+}
+
+// start opens a profile and its outbox, as a new process.
+func (g *grid) start(profile string) (*client.Member, *client.Outbox) {
+	m, err := client.Open(profile)
+	g.must(err)
+	g.t.Cleanup(m.Close)
+	o, err := m.Outbox(filepath.Join(profile, "outbox"))
+	g.must(err)
+	return m.Via("bad"), o
+}
+
+// calls counts those of a procedure at both gateways.
+func (g *grid) calls(procedure string) int { return g.bad.count(procedure) + g.good.count(procedure) }
+
+// leavePending has a trade with bob stay in a profile's outbox. It is saved only if reaches is set.
+func (g *grid) leavePending(profile string, reaches bool) client.ID {
+	ctx, giveUp := context.WithCancel(within(g.t, ample))
+	defer giveUp()
+	fail := func() error {
+		giveUp()
+		return client.ErrUnavailable
+	}
+	v := vice{gate: func(context.Context, string) error { return fail() }}
+	if reaches {
+		v = vice{receipt: func([]byte) ([]byte, error) { return nil, fail() }}
+	}
+	g.bad.set(v)
+	g.good.set(v)
+	defer g.bad.set(vice{})
+	defer g.good.set(vice{})
+	_, o := g.start(profile)
+	_, err := o.Submit(ctx, "order", counterparty, body)
+	pending, ok := errors.AsType[*client.PendingError](err)
+	if !ok {
+		g.t.Fatal(err)
+	}
+	return pending.ID
+}
+
+// hideNewBlocks has the bad gateway answer as if the ledger ended where it does now.
+// It has f dealers' word for that, and the honest ones' word for an earlier challenge.
+func (g *grid) hideNewBlocks() {
+	height := uint64(len(g.Blocks()))
+	stale := g.Tip(height, g.Vouching(), attest.NewChallenge())
+	g.bad.set(vice{registry: height, tip: func(challenge digest.Hash) (*attest.TipProof, error) {
+		if challenge[0]%2 == 0 {
+			return stale, nil
+		}
+		return g.Tip(height, 1, challenge), nil
+	}})
+}
+
+func TestANameResolvesToTheKeysInForce(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	running, _ := g.start(profile)
+	resolves := func(m *client.Member, want client.Address) {
+		t.Helper()
+		if got, err := m.Resolve(within(t, ample), "bob"); err != nil || got != want {
+			t.Fatalf("bob's trades would go to %v, and not to %v: %v", got, want, err)
+		}
+	}
+	resolves(running, counterparty)
+
+	g.hideNewBlocks()
+	g.replaceKeys("bob", newBob)
+	resolves(running, addressOf(newBob))
+
+	g.bad.roster.Store(nil)
+	g.good.roster.Store(nil)
+	restarted, _ := g.start(profile)
+	resolves(restarted, addressOf(newBob))
+
+	g.must(os.WriteFile(filepath.Join(profile, "fetched-roster.json"), []byte("damaged"), 0o600))
+	forgetful, _ := g.start(profile)
+	if to, err := forgetful.Resolve(within(t, 10*patience), "bob"); err == nil {
+		t.Errorf("with no roster that is in force, bob's trades would go to %v", to)
+	}
+
+	// The holders signed this one, and the ledger never ordered it.
+	g.endorse(g.withNewKeys("bob", 13))
+	resolves(forgetful, addressOf(newBob))
+}
+
+func TestATradeThatBindsNobodyIsReported(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]byte{"ann": newAnn, "bob": newBob} {
+		g := newGrid(t)
+		m, o := g.start(g.install(1))
+		other, _ := g.start(g.install(1))
+		ctx := within(t, ample)
+		g.replaceKeys(name, seed)
+		if r, err := other.Submit(ctx, counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
+			t.Errorf("after %s's keys were retired, Submit gives %v", name, err)
+		}
+		for range 2 {
+			if r, err := o.Submit(ctx, "order", counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
+				t.Errorf("after %s's keys were retired, the outbox gives %v", name, err)
+			}
+		}
+		if r, err := m.Submit(ctx, counterparty, body); r != nil || !errors.Is(err, client.ErrUnknownMember) {
+			t.Errorf("a member that knows of %s's new keys sent a trade with the old ones: %v", name, err)
+		}
+	}
+}
+
+func TestFlushSendsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	for _, saved := range []bool{false, true} {
+		g := newGrid(t)
+		profile := g.install(1)
+		id := g.leavePending(profile, saved)
+		g.replaceKeys("bob", newBob)
+		_, o := g.start(profile)
+		receipts, err := o.Flush(within(t, ample))
+		if saved && (err != nil || len(receipts) != 1 || receipts[0].ID != id) {
+			t.Errorf("a trade that was saved in time: %v, %v", receipts, err)
+		}
+		if _, absent := g.Receipt(id); !saved && (absent == nil || !errors.Is(err, client.ErrUnknownMember)) {
+			t.Errorf("Flush gave %d receipts for a trade to a retired key, and the error %v", len(receipts), err)
+		}
+	}
+}
+
+func TestSavingADraftMakesNoOtherCall(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	m, _ := g.start(g.install(1))
+	g.replaceKeys("bob", newBob)
+	d, err := m.Prepare(addressOf(newBob), body)
+	g.must(err)
+	_, err = m.Save(within(t, ample), d)
+	g.must(err)
+	if n := g.calls(api.GatewayServiceTipProcedure) + g.calls(api.GatewayServiceRosterProcedure); n > 0 {
+		t.Errorf("it made %d", n)
+	}
+}
+
+// The holders signed a roster whose decree then expired or was cancelled. The roster
+// tells the truth about earlier blocks, but its newest cards were never admitted.
+func TestARosterThatWasNeverOrderedResolvesNoName(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.replaceKeys("bob", newBob)
+	g.endorse(g.withNewKeys("bakery", 13))
+	m, _ := g.start(g.install(1))
+	if address, err := m.Resolve(within(t, ample), "bakery"); !errors.Is(err, client.ErrUnknownMember) {
+		t.Errorf("the bakery's trades would go to %v: %v", address, err)
+	}
+	if address, err := m.Resolve(within(t, ample), "bob"); err != nil || address != addressOf(newBob) {
+		t.Errorf("by the roster that the block names: %v, %v", address, err)
+	}
+}

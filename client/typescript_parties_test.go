@@ -1,0 +1,66 @@
+//go:build typescript
+
+package client_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+)
+
+func TestTypeScriptSendsToTheKeysInForce(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile := g.install(ann)
+	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body}
+	ts.saves(g.Genesis, submit)
+
+	g.hideNewBlocks()
+	g.replaceKeys("bob", newBob)
+	heir, _ := g.start(g.install(newBob))
+	reachesTheHeir := func(ts *script) {
+		t.Helper()
+		if _, err := heir.Read(within(t, ample), ts.saves(g.Genesis, submit).ID); err != nil {
+			t.Fatalf("bob's new keys cannot read the trade: %v", err)
+		}
+	}
+	reachesTheHeir(ts)
+
+	// The fetched roster is kept, in the form that Go reads too.
+	g.bad.roster.Store(nil)
+	g.good.roster.Store(nil)
+	reachesTheHeir(newScript(t))
+	_, err := client.LoadRoster(filepath.Join(profile, "fetched-roster.json"), g.Genesis)
+	must(t, err)
+}
+
+func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile := g.install(ann)
+	prepare := func() request {
+		draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+		return request{Profile: profile, Verb: "save", Draft: draft}
+	}
+	inTime, late, relayed := prepare(), prepare(), prepare()
+	first := ts.saves(g.Genesis, inTime)
+	g.replaceKeys("bob", newBob)
+	height := len(g.Blocks())
+
+	if got := ts.expect(code.UnknownMember, late); got.Draft != nil || len(g.Blocks()) != height {
+		t.Errorf("the draft was sent, or is left in doubt: %s", got.Message)
+	}
+	if again := ts.saves(g.Genesis, inTime); again.ID != first.ID {
+		t.Error("a trade that was saved in time lost its receipt")
+	}
+
+	// A gateway that held a split back has it saved after the retirement.
+	draft, err := g.ledger.UnmarshalDraft(relayed.Draft)
+	must(t, err)
+	author, _ := g.start(g.install(ann))
+	_, err = author.Save(within(t, ample), draft)
+	must(t, err)
+	ts.expect(code.UnknownMember, relayed)
+}
