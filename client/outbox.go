@@ -52,32 +52,142 @@ func sweep(dir string) {
 	}
 }
 
-// Submit is Member.Submit, but returns the first receipt again for a reference
-// that it has seen. It refuses a different trade under the same one.
+// Submit is Member.Submit, but returns the first receipt again for a reference that it
+// has seen. It refuses a different trade under the same one. If the body holds
+// a party's keys, as an energy trade does, use SubmitTo.
 func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body []byte) (*Receipt, error) {
+	return o.submit(ctx, reference, &order{
+		to:   func() (Address, error) { return to, nil },
+		body: func(_, _ Address) ([]byte, error) { return body, nil },
+		addresses: func(r *Roster) []Address {
+			if card, ok := r.ByKey(to.Sign); ok && card.Address == to {
+				return r.AddressesOf(card.Name)
+			}
+			return []Address{to}
+		},
+	})
+}
+
+// SubmitTo is Submit to the member of a name. Body returns the trade between two addresses,
+// and may be called several times. A new reference takes the keys in force. One that the
+// outbox has seen keeps those of its first time, unless they were retired before the trade was saved.
+func (o *Outbox) SubmitTo(ctx context.Context, reference, name string, body func(from, to Address) ([]byte, error)) (*Receipt, error) {
+	return o.submit(ctx, reference, &order{
+		to:        func() (Address, error) { return o.member.Resolve(ctx, name) },
+		body:      body,
+		addresses: func(r *Roster) []Address { return r.AddressesOf(name) },
+	})
+}
+
+// An order is a trade as its caller means it, whichever keys the two parties have.
+type order struct {
+	to        func() (Address, error) // for a new draft
+	body      func(from, to Address) ([]byte, error)
+	addresses func(*Roster) []Address // all that the counterparty has had
+}
+
+func (o *Outbox) submit(ctx context.Context, reference string, ord *order) (*Receipt, error) {
 	if reference == "" {
 		return nil, code.Malformed.Errorf("the reference is empty")
 	}
-	draft, err := o.member.Prepare(to, body)
+	path := o.path(reference)
+	s, err := o.load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		s, err = o.write(path, ord, nil)
+	}
+	for err == nil {
+		var from, to Address
+		from, to, err = o.parties(ctx, reference, s, ord)
+		if err != nil {
+			break
+		}
+		receipt, failure := o.save(ctx, path, s, from, to)
+		if !errors.Is(failure, errRetired) {
+			return receipt, failure
+		}
+		// That draft can never bind, so a new one makes no second trade.
+		s, err = o.write(path, ord, s)
+	}
+	return nil, err
+}
+
+// write makes the slip of a new draft, in place of a void one if that is given. It returns
+// the slip that the reference has by then, which may be another process's.
+func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
+	m := o.member
+	to, err := ord.to()
 	if err != nil {
 		return nil, err
 	}
-	path := o.path(reference)
-	err = disk.CreatePlain(path, wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(draft.ID(), to, body), Draft: draft.trade}))
+	if err := m.ledger.checkNotRetired(m.Address(), to); err != nil {
+		return nil, err
+	}
+	body, err := ord.body(m.Address(), to)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := m.Prepare(to, body)
+	if err != nil {
+		return nil, err
+	}
+	data := wire.Marshal(&slip{ID: draft.ID(), Trade: o.summary(m.keys, draft.ID(), to, body), Draft: draft.trade})
+	if void == nil {
+		err = disk.CreatePlain(path, data)
+	} else {
+		err = o.replace(path, void.ID, data)
+	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("writing to the outbox: %w", err)
 	}
 	s, err := o.load(path)
-	if err != nil {
-		return nil, err
-	}
-	if s.Trade != o.summary(s.ID, to, body) {
-		return nil, code.Replayed.Errorf("the reference %q belongs to a different trade, %v; give each trade its own", reference, s.ID)
-	}
-	if s.ID == draft.ID() {
+	if err == nil && s.ID == draft.ID() {
 		s.earliest, s.fresh = draft.earliest, true
 	}
-	return o.save(ctx, path, s, o.member.Address(), to)
+	return s, err
+}
+
+// replace overwrites a slip, if it is still that of the trade with this ID.
+func (o *Outbox) replace(path string, id ID, data []byte) error {
+	unlock, err := disk.LockPlain(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	s, err := o.load(path)
+	if err != nil || s.ID != id {
+		return err
+	}
+	return disk.ReplacePlain(path, data)
+}
+
+// parties returns the addresses with which an order is the trade of a slip, or else ErrReplayed.
+func (o *Outbox) parties(ctx context.Context, reference string, s *slip, ord *order) (from, to Address, err error) {
+	from, to, ok := o.match(s, ord)
+	// The slip may have been written under a later roster than the one at hand.
+	if !ok && o.member.ledger.Roster() != nil {
+		if _, _, err := o.member.rosterInForce(ctx); err != nil {
+			return from, to, err
+		}
+		from, to, ok = o.match(s, ord)
+	}
+	if !ok {
+		err = code.Replayed.Errorf("the reference %q belongs to a different trade, %v; give each trade its own. "+
+			"If this member has had other keys, first see that they are in the profile's folder former", reference, s.ID)
+	}
+	return from, to, err
+}
+
+// match tries an order with every pair of addresses that its parties have had.
+func (o *Outbox) match(s *slip, ord *order) (from, to Address, ok bool) {
+	for _, to := range ord.addresses(o.member.ledger.Roster()) {
+		for _, keys := range o.member.allKeys() {
+			body, err := ord.body(keys.Address(), to)
+			if err == nil && s.Trade == o.summary(keys, s.ID, to, body) {
+				return keys.Address(), to, true
+			}
+		}
+	}
+	return Address{}, Address{}, false
 }
 
 // Flush saves every trade that an earlier run left in doubt, and returns their
@@ -102,7 +212,7 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 			passedOver = errors.Join(passedOver, err)
 			continue
 		}
-		receipt, err := o.save(ctx, path, s, o.member.Address(), s.Draft.To)
+		receipt, err := o.save(ctx, path, s, o.authorOf(s).Address(), s.Draft.To)
 		if receipt != nil {
 			receipts = append(receipts, receipt)
 		} else if !errors.Is(err, errRetired) {
@@ -136,7 +246,7 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	// The draft stays until there is a verdict, so that a later Flush can give it.
 	if s.Draft != nil && !errors.Is(err, code.StaleRoster) {
 		// If this fails the draft stays, and saving it again gives the same receipt.
-		_ = o.dropDraft(path, s.ID)
+		_ = o.dropDraft(path, s)
 	}
 	return receipt, err
 }
@@ -174,18 +284,8 @@ func (o *Outbox) receipt(ctx context.Context, s *slip, from, to Address) (*Recei
 
 // dropDraft removes a saved trade's draft from its slip. While the trade was being
 // saved, its reference may have been forgotten and given to another, whose slip must stay.
-func (o *Outbox) dropDraft(path string, id ID) error {
-	unlock, err := disk.LockPlain(path)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	s, err := o.load(path)
-	if err != nil || s.ID != id {
-		return err
-	}
-	s.Draft = nil
-	return disk.ReplacePlain(path, wire.Marshal(s))
+func (o *Outbox) dropDraft(path string, s *slip) error {
+	return o.replace(path, s.ID, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
 }
 
 const slipSuffix = ".slip"
@@ -196,9 +296,19 @@ func (o *Outbox) path(reference string) string {
 
 // summary tells trades apart. The member's key is in it, since a short body
 // could otherwise be found by guessing.
-func (o *Outbox) summary(id ID, to Address, body []byte) digest.Hash {
-	secret, ledger := o.member.keys.Signer().Seed(), o.member.ledger.verifier.Ledger()
+func (o *Outbox) summary(keys *Keys, id ID, to Address, body []byte) digest.Hash {
+	secret, ledger := keys.Signer().Seed(), o.member.ledger.verifier.Ledger()
 	return digest.Sum(digest.OutboxTrade, secret[:], ledger[:], id[:], to.Sign[:], to.Read[:], body)
+}
+
+// authorOf returns those of the member's keys that made a slip's draft, or nil.
+func (o *Outbox) authorOf(s *slip) *Keys {
+	for _, keys := range o.member.allKeys() {
+		if s.Trade == o.summary(keys, s.ID, s.Draft.To, s.Draft.Body) {
+			return keys
+		}
+	}
+	return nil
 }
 
 func (o *Outbox) load(path string) (*slip, error) {
@@ -207,7 +317,7 @@ func (o *Outbox) load(path string) (*slip, error) {
 		return nil, fmt.Errorf("reading the outbox: %w", err)
 	}
 	s := new(slip)
-	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && s.Trade != o.summary(s.ID, s.Draft.To, s.Draft.Body) {
+	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && o.authorOf(s) == nil {
 		return nil, code.Malformed.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
 			"Do not submit it under a new reference. After the next handover, look for it with `sealed find` and `sealed read`. "+
 			"Move the file out of the outbox then, and submit the trade again only if it is not on the ledger", path)

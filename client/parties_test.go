@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"tidewater.example/sealed/api"
@@ -238,5 +239,97 @@ func TestARosterThatWasNeverOrderedResolvesNoName(t *testing.T) {
 	}
 	if address, err := m.Resolve(within(t, ample), "bob"); err != nil || address != addressOf(newBob) {
 		t.Errorf("by the roster that the block names: %v, %v", address, err)
+	}
+}
+
+// replaceKeysOf gives ann or bob new keys, and has ann's profile keep her old ones.
+func (g *grid) replaceKeysOf(name, annsProfile string) {
+	if name == "bob" {
+		g.replaceKeys(name, newBob)
+		return
+	}
+	p, err := member.LoadProfile(annsProfile)
+	g.must(err)
+	g.must(p.ReplaceKey([32]byte{newAnn}))
+	g.replaceKeys(name, newAnn)
+}
+
+// namingBoth is a body that holds the keys of both parties, as an energy trade does.
+func namingBoth(from, to client.Address) ([]byte, error) {
+	return slices.Concat(from.Sign[:], to.Sign[:]), nil
+}
+
+func TestAReferenceOutlastsTheKeysOfEitherParty(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"ann", "bob"} {
+		g := newGrid(t)
+		profile, ctx := g.install(1), within(t, ample)
+		_, o := g.start(profile)
+		byName, err := o.SubmitTo(ctx, "by name", "bob", namingBoth)
+		g.must(err)
+		byAddress, err := o.Submit(ctx, "by address", counterparty, body)
+		g.must(err)
+
+		g.replaceKeysOf(name, profile)
+		m, o := g.start(profile)
+		if r, err := o.SubmitTo(ctx, "by name", "bob", namingBoth); err != nil || r.ID != byName.ID {
+			t.Errorf("by name, after %s's new keys: %v", name, err)
+		}
+		bob, err := m.Resolve(ctx, "bob")
+		g.must(err)
+		if r, err := o.Submit(ctx, "by address", bob, body); err != nil || r.ID != byAddress.ID {
+			t.Errorf("by address, after %s's new keys: %v", name, err)
+		}
+		if _, err := o.SubmitTo(ctx, "by name", "ann", namingBoth); !errors.Is(err, client.ErrReplayed) {
+			t.Errorf("with another counterparty: %v", err)
+		}
+	}
+}
+
+// A trade that is in doubt when keys change is either found saved, or made once with the new keys.
+func TestATradeInDoubtBindsOnceAcrossNewKeys(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"ann", "bob"} {
+		for _, saved := range []bool{false, true} {
+			g := newGrid(t)
+			profile := g.install(1)
+			old := g.leavePending(profile, saved)
+			g.replaceKeysOf(name, profile)
+			var retries sync.WaitGroup
+			for range 4 {
+				_, o := g.start(profile)
+				retries.Go(func() {
+					r, err := o.SubmitTo(within(t, ample), "order", "bob", func(_, _ client.Address) ([]byte, error) { return body, nil })
+					if err != nil || r.Position != 1 || (r.ID == old) != saved {
+						t.Errorf("after %s's new keys, with the first trade saved: %v: %v", name, saved, err)
+					}
+				})
+			}
+			retries.Wait()
+		}
+	}
+}
+
+func TestAMemberReadsTheTradesOfItsFormerKeys(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	drafts, _ := g.Trade(1, 100)
+	for _, seed := range []byte{1, 2} {
+		profile := g.install(seed)
+		p, err := member.LoadProfile(profile)
+		g.must(err)
+		g.must(p.ReplaceKey([32]byte{10 + seed}))
+		m, _ := g.start(profile)
+		if _, err := m.Read(within(t, ample), drafts[0].ID()); err != nil {
+			t.Error(err)
+		}
+		found := 0
+		for _, err := range m.Find(within(t, ample), 1, false) {
+			g.must(err)
+			found++
+		}
+		if found != 1 {
+			t.Errorf("it finds %d trades", found)
+		}
 	}
 }

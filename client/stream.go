@@ -19,7 +19,7 @@ func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[E
 	work := func(_ context.Context, b *block, entry int) (found []Entry, _ error) {
 		for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
 			commitment := b.manifests[entry].At(index)
-			if _, ours := m.keys.ReaderKey(&commitment); ours && position >= from {
+			if _, ours := m.readerKey(&commitment); ours && position >= from {
 				found = append(found, Entry{position, commitment.ID(), blockTime(&b.Header)})
 			}
 		}

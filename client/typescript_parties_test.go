@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/member"
 )
 
 func TestTypeScriptSendsToTheKeysInForce(t *testing.T) {
@@ -63,4 +64,13 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	_, err = author.Save(within(t, ample), draft)
 	must(t, err)
 	ts.expect(code.UnknownMember, relayed)
+}
+
+func TestTypeScriptReadsWithAFormerKey(t *testing.T) {
+	s, ts := scripted(t, 4)
+	drafts, _ := s.Trade(1, 100)
+	p, err := member.LoadProfile(s.profile(t, bob, s.good))
+	must(t, err)
+	must(t, p.ReplaceKey([32]byte{newBob}))
+	ts.reads(p.Dir, drafts[0].ID(), "any", drafts[0].Body)
 }

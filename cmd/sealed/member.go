@@ -14,9 +14,10 @@ import (
 )
 
 type memberCommands struct {
-	Init     memberInit     `cmd:"" help:"Make a member's key and profile."`
-	Card     memberCard     `cmd:"" help:"Print the card with which the authority admits the member."`
-	GrantKey memberGrantKey `cmd:"" help:"Print the public key that a grant to the member names."`
+	Init       memberInit       `cmd:"" help:"Make a member's key and profile."`
+	Card       memberCard       `cmd:"" help:"Print the card with which the authority admits the member."`
+	ReplaceKey memberReplaceKey `cmd:"" help:"Give a profile a new key. It keeps its outbox, and the old key for reading."`
+	GrantKey   memberGrantKey   `cmd:"" help:"Print the public key that a grant to the member names."`
 }
 
 type memberInit struct {
@@ -33,6 +34,23 @@ func (c *memberInit) Run() error {
 		fmt.Fprintf(os.Stderr, "Wrote %s. Back it up: without it the member cannot read its trades.\n", filepath.Join(c.Profile, "key"))
 	}
 	return err
+}
+
+type memberReplaceKey struct{ profileFlag }
+
+func (c *memberReplaceKey) Run() error {
+	p, err := member.LoadProfile(c.Profile)
+	if err != nil {
+		return err
+	}
+	var seed [32]byte
+	rand.Read(seed[:])
+	if err := p.ReplaceKey(seed); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Wrote a new %s, and kept the old one in %s. Back up both, and have the new card admitted.\n",
+		filepath.Join(c.Profile, "key"), filepath.Join(c.Profile, "former"))
+	return nil
 }
 
 type memberCard struct {

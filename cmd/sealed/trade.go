@@ -36,13 +36,7 @@ type tradeFlags struct {
 }
 
 func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, m *client.Member, to client.Address, body []byte) error) error {
-	body, err := readInput(f.File, share.MaxBody)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	return f.with(func(member *client.Member) error {
+	return f.withBody(ctx, func(ctx context.Context, member *client.Member, body []byte) error {
 		to, err := member.Resolve(ctx, f.To)
 		if err != nil {
 			return err
@@ -51,21 +45,33 @@ func (f tradeFlags) withTrade(ctx context.Context, do func(ctx context.Context, 
 	})
 }
 
+func (f tradeFlags) withBody(ctx context.Context, do func(ctx context.Context, m *client.Member, body []byte) error) error {
+	body, err := readInput(f.File, share.MaxBody)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return f.with(func(member *client.Member) error { return do(ctx, member, body) })
+}
+
 type submitCommand struct {
 	tradeFlags
 	Ref string `placeholder:"TEXT" help:"Your own name for the trade, such as an order number. With one, running the command again is safe: after any crash or timeout, the trade is saved once."`
 }
 
 func (c *submitCommand) Run(ctx context.Context) error {
-	return c.withTrade(ctx, func(ctx context.Context, member *client.Member, to client.Address, body []byte) error {
-		if c.Ref == "" {
+	if c.Ref == "" {
+		return c.withTrade(ctx, func(ctx context.Context, member *client.Member, to client.Address, body []byte) error {
 			return printReceipt(member.Submit(ctx, to, body))
-		}
+		})
+	}
+	return c.withBody(ctx, func(ctx context.Context, member *client.Member, body []byte) error {
 		outbox, err := member.Outbox(filepath.Join(c.Profile, "outbox"))
 		if err != nil {
 			return err
 		}
-		return printReceipt(outbox.Submit(ctx, c.Ref, to, body))
+		return printReceipt(outbox.SubmitTo(ctx, c.Ref, c.To, func(_, _ client.Address) ([]byte, error) { return body, nil }))
 	})
 }
 

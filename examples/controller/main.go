@@ -49,17 +49,12 @@ func sell(profile, buyer string, sale energy.Trade) error {
 		log.Print(err) // those trades stay in the outbox, and need not hold up this one
 	}
 
-	to, err := seller.Resolve(ctx, buyer)
-	if err != nil {
-		return err
-	}
-	sale.Seller, sale.Buyer = seller.Address().Sign, to.Sign
-	body, err := sale.MarshalBinary()
-	if err != nil {
-		return err
+	body := func(from, to client.Address) ([]byte, error) {
+		sale.Seller, sale.Buyer = from.Sign, to.Sign
+		return sale.MarshalBinary()
 	}
 	// The reference is one that a restarted controller comes up with again.
-	receipt, err := outbox.Submit(ctx, fmt.Sprint(buyer, "/", sale.Start.Unix()), to, body)
+	receipt, err := outbox.SubmitTo(ctx, fmt.Sprint(buyer, "/", sale.Start.Unix()), buyer, body)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -25,6 +26,7 @@ const (
 	settingsFile   = "profile.toml"
 	checkpointFile = "checkpoint"
 	fetchedFile    = "fetched-roster.json"
+	formerFolder   = "former" // of the key files that have been replaced
 )
 
 // A Profile is the folder in which a member keeps its key, where to find
@@ -32,7 +34,8 @@ const (
 type Profile struct {
 	Dir             string
 	Keys            *share.Keys
-	Genesis, Roster string // paths
+	Former          []*share.Keys // those that Keys has replaced
+	Genesis, Roster string        // paths
 }
 
 // settings is profile.toml. A relative path starts at the profile.
@@ -88,7 +91,63 @@ func LoadProfile(dir string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Genesis: within(dir, s.Genesis), Roster: within(dir, s.Roster)}, nil
+	former, err := loadFormer(filepath.Join(dir, formerFolder))
+	if err != nil {
+		return nil, err
+	}
+	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Former: former, Genesis: within(dir, s.Genesis), Roster: within(dir, s.Roster)}, nil
+}
+
+// loadFormer reads each file whose name ends in "key". A crash may have left temporary files beside them.
+func loadFormer(dir string) (former []*share.Keys, err error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, code.BadConfig.Errorf("%v; it is the folder of the member's former keys", err)
+	}
+	for _, f := range files {
+		if !strings.HasSuffix(f.Name(), keyFile) {
+			continue
+		}
+		seed, _, err := config.LoadSeed(filepath.Join(dir, f.Name()), config.MemberSeed)
+		if err != nil {
+			return nil, err
+		}
+		former = append(former, share.NewKeys(seed))
+	}
+	return former, nil
+}
+
+// ReplaceKey gives the profile the key of a new seed. The old key is kept among the former
+// ones, and is durable there before it is overwritten. The profile must then be loaded again.
+func (p *Profile) ReplaceKey(seed [32]byte) error {
+	path, folder := filepath.Join(p.Dir, keyFile), filepath.Join(p.Dir, formerFolder)
+	unlock, err := disk.LockPlain(path)
+	if err != nil {
+		return fmt.Errorf("replacing the key: %w", err)
+	}
+	defer unlock()
+	old, _, err := config.LoadSeed(path, config.MemberSeed) // another process may have replaced p.Keys
+	if err != nil {
+		return err
+	}
+	kept := filepath.Join(folder, fmt.Sprintf("%v.%s", share.NewKeys(old).Address().Sign, keyFile))
+	err = disk.MakeDir(disk.OS, folder)
+	if err == nil {
+		err = disk.ReplacePlain(kept, config.MemberSeed.Line(old))
+	}
+	if err == nil {
+		err = errors.Join(disk.SyncDir(disk.OS, folder), disk.SyncDir(disk.OS, p.Dir))
+	}
+	if err == nil {
+		err = disk.ReplacePlain(path, config.MemberSeed.Line(seed))
+	}
+	if err == nil {
+		err = disk.SyncDir(disk.OS, p.Dir)
+	}
+	if err != nil {
+		return fmt.Errorf("replacing the key: %w", err)
+	}
+	return nil
 }
 
 // CheckpointPath returns where the latest committee is kept. The file may be

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/strictjson"
 	"tidewater.example/sealed/internal/wire"
@@ -240,6 +241,19 @@ func (r *Roster) Holder(name string, number uint64) (Card, bool) {
 		}
 	}
 	return Card{}, false
+}
+
+// AddressesOf returns every address that a name has had. A nil roster has none.
+func (r *Roster) AddressesOf(name string) (addresses []share.Address) {
+	if r == nil {
+		return nil
+	}
+	for i := range r.Cards {
+		if r.Cards[i].Name == name {
+			addresses = append(addresses, r.Cards[i].Address)
+		}
+	}
+	return addresses
 }
 
 // ByKey finds the card with this signing key, which may be retired. A nil roster

@@ -1,7 +1,7 @@
 // What Node can do and a browser cannot: pin a gateway's key, and open a profile on disk.
 
 import { randomUUID } from "node:crypto";
-import { existsSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { resolve } from "node:path";
 import { type Duplex, Readable } from "node:stream";
@@ -28,6 +28,7 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
     return new Member({
       seed: loadSeed(resolve(dir, "key")),
       genesis: founding,
+      formerSeeds: loadFormerSeeds(resolve(dir, "former")),
       roster: read(roster),
       fetchedRoster: readIfAble(fetched),
       onRoster: (text) => replace(fetched, utf8(text)),
@@ -50,6 +51,12 @@ function loadSeed(path: string): Bytes {
     `key: ${path} is damaged, or is not a key file of this kind; check the path, or move the file aside and restore it from its backup`,
   );
   return unhex(seed);
+}
+
+/** Reads each file whose name ends in "key". A crash may have left temporary files beside them. */
+function loadFormerSeeds(folder: string): Bytes[] {
+  const names = existsSync(folder) ? readdirSync(folder) : [];
+  return names.filter((name) => name.endsWith("key")).map((name) => loadSeed(resolve(folder, name)));
 }
 
 function readIfAble(path: string): string | undefined {
