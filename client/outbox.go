@@ -164,7 +164,7 @@ func (o *Outbox) replace(path string, id ID, data []byte) error {
 func (o *Outbox) parties(ctx context.Context, reference string, s *slip, ord *order) (from, to Address, err error) {
 	from, to, ok := o.match(s, ord)
 	// The slip may have been written under a later roster than the one at hand.
-	if !ok && o.member.ledger.Roster() != nil {
+	if !ok && o.member.ledger.followsRoster() {
 		if _, _, err := o.member.rosterInForce(ctx); err != nil {
 			return from, to, err
 		}
@@ -262,10 +262,14 @@ func (o *Outbox) receipt(ctx context.Context, s *slip, from, to Address) (*Recei
 		return nil, fmt.Errorf("syncing the outbox: %w", err)
 	}
 	draft := &Draft{trade: s.Draft, earliest: s.earliest}
+	pending := func(err error) error { return &PendingError{ID: s.ID, Draft: draft, Err: err} }
 	// A draft that was kept may be of any age, and a thief may hold its counterparty's keys by now.
-	if !s.fresh && m.ledger.Roster() != nil {
-		if _, _, err := m.rosterInForce(ctx); err != nil {
-			return nil, &PendingError{ID: s.ID, Draft: draft, Err: err}
+	if !s.fresh && m.ledger.followsRoster() {
+		receipt, err := m.learnRosterOrReceipt(ctx, s.ID)
+		if err != nil {
+			return nil, pending(err)
+		} else if receipt != nil {
+			return receipt, nil
 		}
 	}
 	retired := m.ledger.checkNotRetired(from, to)
@@ -273,11 +277,13 @@ func (o *Outbox) receipt(ctx context.Context, s *slip, from, to Address) (*Recei
 		return m.Save(ctx, draft)
 	}
 	// The absence is proven after the retirement, so any block that saves the trade comes after it too.
-	receipt, err := m.Lookup(ctx, s.ID)
-	if errors.Is(err, code.UnknownID) {
+	receipt, err := anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*Receipt, error) {
+		return m.confirmedAt(ctx, g, s.ID)
+	})
+	if err != nil {
+		return nil, pending(err)
+	} else if receipt == nil {
 		return nil, fmt.Errorf("%w; submit the reference of trade %v again, or forget it", retired, s.ID)
-	} else if err != nil {
-		return nil, &PendingError{ID: s.ID, Draft: draft, Err: err}
 	}
 	return receipt, nil
 }

@@ -15,9 +15,13 @@ import (
 // retired, as stolen ones are. The roster is fetched if the one at hand is too old.
 // Call it for each trade, and keep no address for later.
 func (m *Member) Resolve(ctx context.Context, name string) (Address, error) {
-	r, inForce, err := m.rosterInForce(ctx)
-	if err != nil {
-		return Address{}, err
+	r, inForce := m.ledger.Roster(), RosterRef{}
+	if r == nil || m.ledger.followsRoster() {
+		var err error
+		r, inForce, err = m.rosterInForce(ctx)
+		if err != nil {
+			return Address{}, err
+		}
 	}
 	if card, ok := r.Holder(name, inForce.Number); ok {
 		return card.Address, nil
@@ -25,24 +29,77 @@ func (m *Member) Resolve(ctx context.Context, name string) (Address, error) {
 	return Address{}, code.UnknownMember.Errorf("%q is not on the roster in force; check the name", name)
 }
 
+// followsRoster reports whether the Ledger's trades are held to the roster in force. One that
+// was given no roster, or a list of addresses with no number, goes by addresses alone.
+func (l *Ledger) followsRoster() bool {
+	r := l.Roster()
+	return r != nil && r.Number > 0
+}
+
 // rosterInForce returns what a tip that is proven during the call names, and a roster that covers it.
 func (m *Member) rosterInForce(ctx context.Context) (*Roster, RosterRef, error) {
-	tip, err := anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*ledger.Header, error) {
-		tip, err := m.proveTip(ctx, g)
-		if errors.Is(err, code.Unconfirmed) {
-			err = code.Unavailable.Errorf("no quorum of dealers says which roster is in force")
-		}
-		return tip, err
-	})
+	tip, err := anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip)
 	if err != nil {
 		return nil, RosterRef{}, err
 	}
+	r, err := m.rosterAt(ctx, tip)
+	return r, tip.Roster, err
+}
+
+// awaitedTip is proveTip for a call that waits for a quorum as long as a save would.
+func (m *Member) awaitedTip(ctx context.Context, g *gateway) (*ledger.Header, error) {
+	tip, err := m.proveTip(ctx, g)
+	if errors.Is(err, code.Unconfirmed) {
+		err = code.Unavailable.Errorf("no quorum of dealers says which roster is in force")
+	}
+	return tip, err
+}
+
+func (m *Member) rosterAt(ctx context.Context, tip *ledger.Header) (*Roster, error) {
 	r := m.covering(ctx, tip.Roster)
 	if r == nil {
-		return nil, RosterRef{}, code.StaleRoster.Errorf("the ledger's roster %d is in force, and no gateway has served it; "+
+		return nil, code.StaleRoster.Errorf("the ledger's roster %d is in force, and no gateway has served it; "+
 			"copy it to the gateways or the profile, and run again", tip.Roster.Number)
 	}
-	return r, tip.Roster, nil
+	return r, nil
+}
+
+// learnRosterOrReceipt has the Ledger learn the roster in force before a kept draft is sent. Without
+// a quorum it cannot, and it returns the trade's receipt instead if that is saved already.
+func (m *Member) learnRosterOrReceipt(ctx context.Context, id ID) (*Receipt, error) {
+	type answer struct {
+		tip     *ledger.Header
+		receipt *Receipt
+	}
+	a, err := anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (answer, error) {
+		tip, err := m.awaitedTip(ctx, g)
+		if code.Of(err) == code.Unavailable {
+			if receipt, _ := m.confirmedAt(ctx, g, id); receipt != nil {
+				return answer{receipt: receipt}, nil
+			}
+		}
+		return answer{tip: tip}, err
+	})
+	if err == nil && a.receipt == nil {
+		_, err = m.rosterAt(ctx, a.tip)
+	}
+	return a.receipt, err
+}
+
+// confirmedAt is lookupAt for a caller that will give up its draft, and so is as wary of an old receipt as Save is.
+func (m *Member) confirmedAt(ctx context.Context, g *gateway, id ID) (*Receipt, error) {
+	if err := m.ledger.meet(ctx, g, m.credential); err != nil {
+		return nil, err
+	}
+	sitting := m.ledger.verifier.Latest().Epoch
+	receipt, err := m.lookupAt(ctx, g, id)
+	if err != nil || receipt == nil {
+		return nil, err
+	}
+	if err := m.confirm(ctx, g, &receipt.verified.Header, sitting); err != nil {
+		return nil, err
+	}
+	return receipt, nil
 }
 
 // Binds judges the member's saved trade with an address by the roster in force at its block,
@@ -57,8 +114,8 @@ func (m *Member) Binds(ctx context.Context, receipt *Receipt, to Address) error 
 
 func (m *Member) binds(ctx context.Context, receipt *Receipt, from, to Address) error {
 	inForce := receipt.verified.Header.Roster
-	if m.ledger.Roster() == nil || inForce.Number == 0 {
-		return nil // the caller goes by addresses alone, or there is no roster to go by
+	if !m.ledger.followsRoster() || inForce.Number == 0 {
+		return nil
 	}
 	r := m.covering(ctx, inForce)
 	if r == nil {

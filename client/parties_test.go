@@ -333,3 +333,17 @@ func TestAMemberReadsTheTradesOfItsFormerKeys(t *testing.T) {
 		}
 	}
 }
+
+// Only a quorum can say which roster is in force, but a trade that is saved needs none for its receipt.
+func TestAKeptDraftThatIsSavedNeedsNoQuorum(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	id := g.leavePending(profile, true)
+	g.Handover()
+	g.Break(readtest.Faults{Down: 0b11})
+	_, o := g.start(profile)
+	if receipts, err := o.Flush(within(t, ample)); err != nil || len(receipts) != 1 || receipts[0].ID != id {
+		t.Error(receipts, err)
+	}
+}

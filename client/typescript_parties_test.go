@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/read/readtest"
 )
 
 func TestTypeScriptSendsToTheKeysInForce(t *testing.T) {
@@ -64,6 +65,10 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	_, err = author.Save(within(t, ample), draft)
 	must(t, err)
 	ts.expect(code.UnknownMember, relayed)
+
+	// A trade that is saved needs no quorum for its receipt.
+	g.Break(readtest.Faults{Down: 0b11})
+	ts.saves(g.Genesis, inTime)
 }
 
 func TestTypeScriptReadsWithAFormerKey(t *testing.T) {
