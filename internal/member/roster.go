@@ -71,6 +71,11 @@ func LoadRoster(path string, g *genesis.Genesis) (*Roster, error) {
 	if err != nil {
 		return nil, code.BadConfig.Errorf("roster: %v; give the path of the roster that the authority signed", err)
 	}
+	return DecodeRoster(path, data, g)
+}
+
+// DecodeRoster is LoadRoster for the content of a file.
+func DecodeRoster(path string, data []byte, g *genesis.Genesis) (*Roster, error) {
 	r, err := parseRoster(data)
 	if err == nil {
 		err = r.verify(g)
