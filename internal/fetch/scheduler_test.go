@@ -227,3 +227,51 @@ func TestEverySearchEndsExactlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// The patience is how long a node waits for a source before it turns to another. All that f dealers and every
+// standby can do, by late answers or by none, is to raise it to its ceiling until honest dealers are next heard.
+func TestLiarsCannotRaiseThePatienceFarOrForLong(t *testing.T) {
+	for name, lie := range map[string]Outcome{"late": Whole, "silent": silence} {
+		t.Run(name, func(t *testing.T) {
+			b, dealers := newBench(600, 0), new(committee.Committee)
+			for _, n := range b.nodes[:64] {
+				dealers.Seats = append(dealers.Seats, committee.Seat{Node: n})
+			}
+			b.SetCommittee(b.now, dealers)
+			honest, liars := b.nodes[:43], b.nodes[43:]
+			answer := func(r *Request) Outcome {
+				switch {
+				case index(r.From) < len(honest):
+					return Whole
+				case b.now.Sub(r.began) < Timeout-time.Second:
+					return silence
+				}
+				return lie
+			}
+			ask := func(nodes []committee.Node) {
+				for _, n := range nodes {
+					b.Add(Want{Priority: Blocks, Bytes: 1, Brief: true, Sources: [][]committee.Node{{n}}})
+				}
+			}
+			ask(liars)
+			for range 200 {
+				b.run(100*time.Millisecond, answer)
+				vote := &Request{Search: &Search{Want: Want{Priority: Live}}, began: b.now}
+				if patience := b.window.patience(); patience > maxPatience || b.deadline(vote).Sub(b.now) != livePatience {
+					t.Fatalf("the patience is %v, and a vote's is %v", patience, b.deadline(vote).Sub(b.now))
+				}
+			}
+			ask(liars[:maxSamples])
+			b.run(time.Second, answer)
+			ask(honest[:minSamples])
+			b.run(20*time.Millisecond, answer)
+			if patience := b.window.patience(); patience != minPatience {
+				t.Errorf("once %d honest dealers have been prompt, the patience is %v", minSamples, patience)
+			}
+			b.run(Timeout, answer)
+			if patience := b.window.patience(); patience != minPatience {
+				t.Errorf("the late answers to earlier requests raise it again, to %v", patience)
+			}
+		})
+	}
+}

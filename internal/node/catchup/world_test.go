@@ -38,6 +38,7 @@ type world struct {
 	sealed    uint64  // the highest block that a quorum has voted for
 
 	blockBytes int
+	replyLimit uint64   // the most blocks in a reply, if they list nothing
 	contents   contents // what a block lists, if anything
 	steps      bool     // whether standbys follow in steps, and not block by block
 	loss       float64
@@ -75,7 +76,7 @@ func newWorld(t *testing.T, size quorum.Size, standbys int, seed uint64) *world 
 	w := &world{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, uint64(size))), now: time.Unix(1, 0),
 		size: size, pools: make([][]committee.Node, size), delay: 20 * time.Millisecond, hints: true,
-		blockBytes: 2 << 20 / replyBlocks,
+		blockBytes: 2 << 20 / replyBlocks, replyLimit: replyBlocks,
 	}
 	for i := range int(size) + standbys {
 		n := &node{seat: i % int(size), dealer: i < int(size)}
@@ -259,7 +260,7 @@ func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 		return
 	}
 	if w.contents.batches == 0 {
-		fit = min(fit, replyBlocks)
+		fit = min(fit, w.replyLimit)
 	}
 	var claimed uint64
 	var forged bool
