@@ -260,9 +260,7 @@ func TestCatchingUpOverAnyLink(t *testing.T) {
 				for _, kind := range kinds {
 					for seed := range seeds {
 						t.Run(fmt.Sprintf("%T", kind()), func(t *testing.T) {
-							// On a busy machine, rebuilding every column at the peak fills the largest window.
-							// That misses the bound, as docs/spec/fetching.md says among its limits.
-							alone := seed%8 == 7 && ledger.jitter == 0
+							alone := seed%8 == 7
 							fresh, taken := catchUpOver(t, ledger.contents, speed, kind, alone, seed)
 							if fresh < 0.5 {
 								t.Errorf("seed %d: %.0f%% of the bytes were new", seed, 100*fresh)
@@ -274,5 +272,17 @@ func TestCatchingUpOverAnyLink(t *testing.T) {
 				t.Logf("at least %.0f%% of the bytes were new, and it took at most %.0f%% of the time allowed", 100*leastFresh, 100*mostTaken)
 			})
 		}
+	}
+}
+
+// This fills the largest window. TestCatchingUpOverAnyLink has it beside each kind of liar, given eight seeds.
+func TestRebuildingEveryColumnOnABusyMachine(t *testing.T) {
+	t.Parallel()
+	c := contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}
+	for _, speed := range []float64{1.25, 2, 5, 20} {
+		t.Run(fmt.Sprint("at ", speed), func(t *testing.T) {
+			t.Parallel()
+			catchUpOver(t, c, speed, func() liar { return nil }, true, 7)
+		})
 	}
 }

@@ -1,0 +1,15 @@
+# 73. A node that rebuilt every column on a busy machine missed its bound
+
+**Status: fixed.**
+
+**How it showed.** `TestCatchingUpOverAnyLink` left out one scenario: a node with no pool mate, at the peak, whose messages take up to 200 ms longer. A review put it back, and it missed F3's time on the fastest link.
+
+**Cause.** The window's ceiling of 16 MiB a round trip was barely more than such a node needs to keep up.
+
+**Fix.** The ceiling is 32 MiB, and the simulator leaves the scenario out no longer.
+
+**Tests.** `TestRebuildingEveryColumnOnABusyMachine` printed `after 23.157894736s the node has 205 of 217 blocks, and the columns of 160` without the fix. `TestCatchingUpOverAnyLink` passes with the scenario beside every kind of liar, on the eight seeds of `make test-seeds`.
+
+**Cost.** A node that is far behind on a fast link may have 16 MiB more in flight. The effect on live trades under load was not measured.
+
+**Attempts to break it.** None yet.
