@@ -32,7 +32,10 @@ func newBench(nodes int, seed uint64) *bench {
 
 func index(n committee.Node) int { return int(n.Key[0]) | int(n.Key[1])<<8 }
 
-const silence = Outcome(-1)
+const (
+	silence = Outcome(-1)
+	refusal = Outcome(-2) // the call fails at once
+)
 
 func always(o Outcome) func(*Request) Outcome { return func(*Request) Outcome { return o } }
 
@@ -40,9 +43,9 @@ func (b *bench) run(d time.Duration, answer func(*Request) Outcome) {
 	for end := b.now.Add(d); b.now.Before(end); b.now = b.now.Add(10 * time.Millisecond) {
 		b.open = slices.DeleteFunc(b.open, func(r *Request) bool {
 			outcome := answer(r)
-			if outcome != silence {
+			if outcome >= Failed {
 				b.Arrived(b.now, r)
-			} else if b.now.Sub(r.began) < Timeout {
+			} else if outcome == silence && b.now.Sub(r.began) < Timeout {
 				return false
 			}
 			b.Done(b.now, r, max(outcome, Failed))
@@ -201,7 +204,7 @@ func TestEverySearchEndsExactlyOnce(t *testing.T) {
 			b.now = b.now.Add(time.Duration(random.IntN(700)) * time.Millisecond)
 			switch act := random.IntN(3); {
 			case act == 0:
-				want := Want{Priority: Priority(random.IntN(4)), Bytes: 1, Parts: random.IntN(3), Sources: [][]committee.Node{b.nodes}}
+				want := Want{Priority: Priority(random.IntN(4)), Bytes: 1, Parts: random.IntN(3), Sources: [][]committee.Node{b.nodes}, Persistent: random.IntN(2) == 0}
 				if random.IntN(2) == 0 {
 					want.Wait, want.Brief = time.Second, true
 				}
@@ -273,5 +276,71 @@ func TestLiarsCannotRaiseThePatienceFarOrForLong(t *testing.T) {
 				t.Errorf("the late answers to earlier requests raise it again, to %v", patience)
 			}
 		})
+	}
+}
+
+// The honest dealers refuse until a second after the last dealer was asked.
+// The liars stall, at once or only when they are asked again.
+func TestAPersistentSearchGoesBackToTheSourcesThatFailedIt(t *testing.T) {
+	for _, priority := range []Priority{Live, Manifests, Columns} {
+		for _, standbys := range []int{0, 536} {
+			for seed := range uint64(10) {
+				b := newBench(64+standbys, seed)
+				want := Want{Priority: priority, Bytes: 4 << 10, Sources: [][]committee.Node{b.nodes[:64]}, Fallback: b.nodes, Persistent: true}
+				if priority == Columns {
+					want.Parts = 22
+				}
+				search, asked, parts := b.Add(want), make(map[int]*Request), 0
+				mended := b.now.Add(time.Hour)
+				answer := func(r *Request) Outcome {
+					i := index(r.From)
+					if asked[i] == nil {
+						asked[i] = r
+					}
+					switch {
+					case i < 10 || i >= 64 || i < 21 && asked[i] != r:
+						return silence
+					case i < 21 || b.now.Before(mended):
+						return refusal
+					}
+					parts++
+					if parts < want.Parts {
+						return Part
+					}
+					return Whole
+				}
+				for len(asked) < 64 {
+					b.run(10*time.Millisecond, answer)
+				}
+				b.run(time.Second, answer)
+				mended = b.now
+				for !search.over {
+					b.run(10*time.Millisecond, answer)
+				}
+				if took := b.now.Sub(mended); b.exhausted > 0 || took > 2*time.Second {
+					t.Errorf("priority %d, %d standbys, seed %d: the search ended after %v, with %d parts", priority, standbys, seed, took, parts)
+				}
+			}
+		}
+	}
+}
+
+// A search for a lost piece must end, or the piece would never be reported or written off.
+func TestRepeatedRequestsDoNotKeepASearchGoing(t *testing.T) {
+	b := newBench(64, 0)
+	b.Add(Want{Priority: Columns, Bytes: 1, Sources: [][]committee.Node{b.nodes}, Persistent: true})
+	first := make(map[int]*Request)
+	b.run(Timeout+3*time.Second, func(r *Request) Outcome {
+		i := index(r.From)
+		if first[i] == nil {
+			first[i] = r
+		}
+		if i == 0 || i < 21 && first[i] != r && b.now.Sub(r.began) < Timeout-time.Second {
+			return silence
+		}
+		return refusal
+	})
+	if b.exhausted != 1 || len(b.asked) <= 64 || len(b.asked) > 64*int(1+Timeout/probeEvery) {
+		t.Errorf("the search ended %d times, after %d requests", b.exhausted, len(b.asked))
 	}
 }

@@ -13,7 +13,8 @@
 //     cancelled, because its bytes would cross the link anyway and may still be of use.
 //   - A preferred peer is waited for only while that gains more than doing without it (bypass.go).
 //   - A search asks each source once, draws the next at random, and has no deadline. So liars
-//     can neither place themselves first nor make it start again.
+//     can neither place themselves first nor make it start again. A persistent search also goes back
+//     to the sources that failed it, but only while it waits for others.
 //
 // docs/spec/fetching.md has the argument, and what liars can still do.
 package fetch
@@ -62,6 +63,9 @@ type Want struct {
 	// Brief has one timely request at a time, and ends the search once nobody is left to ask
 	// and every open request is late. It suits a caller that will ask again.
 	Brief bool
+	// Persistent asks the sources that gave no answer again, for as long as a late request keeps the
+	// search open. Otherwise one peer that stalls would keep the caller from them for a whole Timeout.
+	Persistent bool
 }
 
 // An Outcome is what an answer was worth.

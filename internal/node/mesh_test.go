@@ -69,6 +69,7 @@ type meshEnd struct {
 	id       sign.PublicKey
 	abstains atomic.Bool                         // it sends no proposal and no vote
 	barred   atomic.Bool                         // its requests for columns fail at once
+	refuses  atomic.Bool                         // it refuses every request for columns
 	lastTerm atomic.Pointer[committee.Committee] // if set, it abstains in every later committee
 	stalls   atomic.Pointer[[]peer.Method]       // it never answers these, unless the gateway asks
 }
@@ -80,6 +81,9 @@ func (e *meshEnd) Handle(m peer.Method, h peer.Handler) {
 		if stalls := e.stalls.Load(); stalls != nil && slices.Contains(*stalls, m) && from.Key != e.mesh.gateway.id {
 			<-ctx.Done()
 			return nil, ctx.Err()
+		}
+		if m == remote.Columns && e.refuses.Load() {
+			return nil, code.Unavailable
 		}
 		return h(ctx, from, request)
 	})

@@ -69,3 +69,25 @@ func TestStalledRepairsDoNotKeepADealerFromItsColumn(t *testing.T) {
 		w.t.Logf("the column came after %v", took)
 	})
 }
+
+// The honest dealers cannot give their columns when the victim first asks, and can a moment later.
+// Its requests to the liars are then still open, and will be for 10 s.
+func TestARepairThatHasFailedDoesNotWaitForAStaller(t *testing.T) {
+	inMesh(t, 7, func(w *mesh) {
+		const victim = 5
+		refuse := func(refuses bool) {
+			for seat := range w.Genesis.Size().All().Each() {
+				w.end(seat).refuses.Store(refuses)
+			}
+		}
+		refuse(true)
+		w.stallRepair(victim)
+		w.await(victim, "the gap", func(s *remote.StatusReply) bool { return s.Missing == 1 })
+		time.Sleep(4 * time.Second) // a gap is left alone for two
+		refuse(false)
+		took := w.await(victim, "the column", func(s *remote.StatusReply) bool { return s.Missing == 0 })
+		if took > 2*time.Second {
+			w.t.Errorf("the column came %v after the honest dealers could give it", took)
+		}
+	})
+}
