@@ -342,7 +342,7 @@ func TestResetsDoNotCrowdOutTheVotingKey(t *testing.T) {
 }
 
 // This is a limit, which the specification states: no rekey ends the worth of a reset that the
-// ledger has not taken. Only a later reset does.
+// ledger has not taken. Within its day, only a later reset does.
 func TestAnUnusedResetLastsUntilALaterOne(t *testing.T) {
 	m, th := settled(t, 4, 1)
 	nd := m.nodes[3]

@@ -1,0 +1,182 @@
+//go:build !race
+
+package sim
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/ratchet"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// refreshFor has a dealer ask for a refresh, and waits until it has seen the epoch close.
+func (r *handoverRig) refreshFor(asker *Process) {
+	epoch := asker.Status().Epoch
+	r.ask(asker)
+	r.require("the refresh", func() bool { return asker.Status().Epoch > epoch })
+}
+
+// draw has the authority call a draw, and waits until a witness has seen the next committee seal a block.
+func (r *handoverRig) draw(witness *Process) {
+	epoch := witness.Status().Epoch
+	r.callRound()
+	r.require("the next committee", func() bool { return witness.Status().TipEpoch > epoch })
+}
+
+// A sitting dealer loses its key file and nothing else, so it does not count in its committee, but it
+// cannot offer. The one liar falls silent once a handover has closed. The operator then resets the node.
+func TestALiarTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
+	for name, c := range map[string]struct {
+		down      bool // the dealer returns only after the handovers
+		refreshes int
+		draws     int
+	}{
+		"control with no handover":       {},
+		"the liar asks for a refresh":    {refreshes: 1},
+		"twice":                          {refreshes: 2},
+		"twice while the dealer is down": {refreshes: 2, down: true},
+		"the dealer is drawn again":      {draws: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Seats: 4}, func(t *testing.T, cluster *Cluster) {
+				r, victim, liar := newHandoverRig(t, cluster), cluster.Nodes()[0], cluster.Nodes()[1]
+				path := r.KeyPath(victim.Process)
+				victim.Crash()
+				must(t, disk.Shred(victim.image.files, path))
+				if !c.down {
+					victim.Start()
+					r.require("the alarm", func() bool { s := victim.Status(); return s.LockedOut && s.Voting })
+				}
+				for range c.refreshes {
+					r.refreshFor(liar)
+					time.Sleep(5 * time.Second)
+				}
+				for range c.draws {
+					r.draw(liar)
+				}
+				liar.Crash()
+				if c.down {
+					victim.Start()
+				}
+
+				operator, err := config.LoadKey(r.OperatorFolder(victim.Process).KeyPath())
+				must(t, err)
+				now := time.Now()
+				reset := ratchet.Reset(r.Genesis.ID(), victim.Key, uint64(now.Unix()), uint64(now.Add(time.Hour).UnixMilli()), operator, rand.Reader)
+				must(t, keyring.SaveKeyFile(victim.running.Load().disk, path+keyring.ResetSuffix, reset.Marshal()))
+				note := wire.Marshal(&ledger.Note{Handover: (&handover.Rekey{Note: reset.Pending.Note}).Encode()})
+				for range 600 {
+					for _, p := range r.Nodes() { // as a gateway relays it
+						_, _ = probe{process: p}.Call(r.Context(), peer.Addr{}, remote.Post, note)
+					}
+					time.Sleep(time.Second)
+					if s := victim.Status(); s.CaughtUp && !s.LockedOut {
+						break
+					}
+				}
+				if err := r.save(time.Minute); err != nil {
+					t.Errorf("ten minutes after the reset nothing is saved: %v\n%s", err, r.describe())
+				}
+			})
+		})
+	}
+}
+
+// The liar asks for a refresh whenever one honest dealer is down, and in the end falls silent.
+// Saving must resume within a minute of that dealer's return, as after a blackout.
+func loseKeysToRefreshes(t *testing.T, times int) {
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, victim, liar := newHandoverRig(t, c), c.Nodes()[0], c.Nodes()[1]
+		for range times {
+			r.require("the dealer's keys", func() bool { return victim.Status().Vault })
+			time.Sleep(2 * time.Minute)
+			epoch := liar.Status().Epoch
+			victim.Crash()
+			r.refreshFor(liar)
+			victim.Start()
+			r.require("the dealer", func() bool { s := victim.Status(); return s.Epoch > epoch && s.CaughtUp })
+		}
+		liar.Crash()
+		r.mustResume()
+	})
+}
+
+// mustResume requires that a trade is saved within a minute.
+func (r *handoverRig) mustResume() {
+	if err := r.save(time.Minute); err != nil {
+		r.t.Errorf("all honest nodes have been up for a minute, and nothing is saved: %v\n%s", err, r.describe())
+	}
+}
+
+func TestSavingResumesWithinAMinuteOfASecondLossOfKeys(t *testing.T) { loseKeysToRefreshes(t, 2) }
+
+func TestSavingResumesWithinAMinuteOfAThirdLossOfKeys(t *testing.T) {
+	knownbug.Fails(t, 51, `up for a minute, and nothing is saved`, func(t *testing.T) { loseKeysToRefreshes(t, 3) })
+}
+
+// An honest dealer is down during a draw, and so has no keys. The liar falls silent when that
+// dealer returns, which may be as Dealing begins in another draw, to which the liar has offered keys.
+func returnWithoutKeys(t *testing.T, duringADraw bool) {
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, victim, liar := newHandoverRig(t, c), c.Nodes()[0], c.Nodes()[1]
+		victim.Crash()
+		r.draw(liar)
+		if duringADraw {
+			r.callRound()
+			for end := time.Now().Add(time.Minute); liar.Status().Progress.Phase != handover.Dealing; time.Sleep(time.Millisecond) {
+				if time.Now().After(end) {
+					t.Fatalf("Dealing never began\n%s", r.describe())
+				}
+			}
+		}
+		liar.Crash()
+		victim.Start()
+		r.mustResume()
+	})
+}
+
+func TestSavingResumesWithinAMinuteOfALateWinnersReturn(t *testing.T) { returnWithoutKeys(t, false) }
+
+func TestSavingResumesWithinAMinuteOfALateWinnersReturnDuringADraw(t *testing.T) {
+	knownbug.Fails(t, 52, `up for a minute, and nothing is saved`, func(t *testing.T) { returnWithoutKeys(t, true) })
+}
+
+// Nobody lies and no disk is lost. One dealer is down, perhaps during a handover, and returns when two
+// others have gone down. A threshold of honest dealers is then in reach, and each has its column.
+func readWithADealerThatWasDown(t *testing.T, duringAHandover bool) {
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		must(t, r.save(time.Minute))
+		time.Sleep(5 * time.Second)
+		nodes[0].Crash()
+		if duringAHandover {
+			r.draw(nodes[1])
+		}
+		time.Sleep(time.Minute)
+		nodes[2].Crash()
+		nodes[3].Crash()
+		nodes[0].Start()
+		time.Sleep(time.Minute)
+		if err := r.read(r.trades[0], time.Minute); err != nil {
+			t.Errorf("two honest dealers of four are in reach, and cannot serve a trade: %v\n%s", err, r.describe())
+		}
+	})
+}
+
+func TestAThresholdWithADealerThatWasDownRebuildsATrade(t *testing.T) {
+	readWithADealerThatWasDown(t, false)
+}
+
+func TestAThresholdWithADealerThatMissedAHandoverRebuildsATrade(t *testing.T) {
+	knownbug.Fails(t, 91, `in reach, and cannot serve a trade`, func(t *testing.T) { readWithADealerThatWasDown(t, true) })
+}
