@@ -86,10 +86,11 @@ type Load struct {
 	// unless they are real clients.
 	shared, sharedByCheaters *client.Ledger
 
-	record    *history.Recorder
-	highest   atomic.Uint64 // position on any receipt
-	sent      atomic.Uint64 // honest trades that cheaters could overhear
-	overheard [2]atomic.Pointer[overheard]
+	record     *history.Recorder
+	highest    atomic.Uint64 // position on any receipt
+	readsBegun atomic.Uint64
+	sent       atomic.Uint64 // honest trades that cheaters could overhear
+	overheard  [2]atomic.Pointer[overheard]
 }
 
 // Run applies the load, and returns when it has drained.
@@ -246,11 +247,24 @@ func (l *Load) read(ctx context.Context, r workload.Read) {
 		l.record.Read(entry, ctx.Err())
 		return
 	}
-	trade, err := l.members[entry.Reader].Read(ctx, t.ID)
+	trade, err := l.touring(l.members[entry.Reader]).Read(ctx, t.ID)
 	if err == nil {
 		entry.Got = l.content(trade)
 	}
 	l.record.Read(entry, err)
+}
+
+// readsPerGateway is how many of a load's first reads each gateway is given.
+const readsPerGateway = 20
+
+// touring sends the first reads of a shared client to each gateway in turn. At a low rate that
+// client keeps to one gateway, and another that lies to readers would never meet one.
+func (l *Load) touring(reader *client.Member) *client.Member {
+	turn, gateways := l.readsBegun.Add(1)-1, uint64(len(l.gateways))
+	if l.RealClients || turn >= readsPerGateway*gateways {
+		return reader
+	}
+	return reader.Via(l.gateways[turn%gateways].Name)
 }
 
 func (l *Load) content(t *client.Trade) history.Content {
