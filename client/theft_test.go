@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -18,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/committee/committeetest"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/merkle"
 	"tidewater.example/sealed/internal/quorum"
@@ -368,4 +371,78 @@ func TestAControllerPaysOneFetchForEachEpochThatItMissed(t *testing.T) {
 			t.Errorf("%s: %d fetches, and a receipt of epoch %d", name, got, r.Epoch)
 		}
 	}
+}
+
+// After a PendingError the guide says to ask Lookup. The thief has seen the split, and has dropped it.
+func TestOldVotingKeysDoNotForgeALookUp(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	m := s.connect(t, client.Options{Roster: &client.Roster{Pin: new(s.Verifier.Pin())}}).Member(readtest.Author).Via("bad")
+	thief.usesOldVotingKeys(s, early)
+	s.good.set(refusing(code.Unavailable.Errorf("down")))
+	_, err := m.Submit(within(t, brief), counterparty, body)
+	pending, ok := errors.AsType[*client.PendingError](err)
+	if !ok || thief.last.Load() == nil {
+		t.Fatalf("the trade was to stay in doubt: %v", err)
+	}
+	s.good.set(vice{})
+	if r, err := m.Lookup(within(t, ample), pending.ID); err == nil {
+		mustBeSaved(t, s, "Lookup", r)
+	} else if !errors.Is(err, client.ErrUnknownID) {
+		t.Error(err)
+	}
+}
+
+// misdates has the thief answer look-ups with the true receipt of the first trade, sealed again by the
+// keys of epoch 1 with another time. It serves that block in streams too.
+func (p *thief) misdates(s *site, early *readtest.Block) {
+	forged := s.Reseal(early, func(h *ledger.Header) { h.TimeMs = 1 })
+	p.last.Store(new(ledger.NewIssuer(s.Verifier.Scope(1), forged, 0, early.Manifest).Receipt(0)))
+	p.set(vice{blocks: func(r *api.BlocksResponse) {
+		if bytes.Equal(r.Blocks[0].Block, wire.Marshal(early.Block)) {
+			r.Blocks[0].Block, r.Blocks = wire.Marshal(forged), r.Blocks[:1]
+		}
+	}})
+}
+
+// pinned returns a member that is pinned to the sitting committee, and that tries the thief first.
+func (s *site) pinned(t *testing.T, keys *client.Keys) *client.Member {
+	return s.connect(t, client.Options{Roster: &client.Roster{Pin: new(s.Verifier.Pin())}, Patience: ample}).Member(keys).Via("bad")
+}
+
+func TestOldVotingKeysDoNotForgeAnOldBlock(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	thief.misdates(s, early)
+	want := time.UnixMilli(int64(early.Header.TimeMs))
+	r, err := s.pinned(t, readtest.Stranger).Lookup(within(t, ample), early.Manifest.ID(0))
+	if err != nil || !r.Time.Equal(want) {
+		t.Errorf("Lookup gave a forged receipt, or the error %v", err)
+	}
+	for entry, err := range s.pinned(t, readtest.Counterparty).Find(within(t, ample), 1, false) {
+		if err != nil || !entry.Time.Equal(want) {
+			t.Errorf("Find gave a trade dated %v: %v", entry.Time, err)
+		}
+		break
+	}
+	for trade, err := range s.pinned(t, readtest.Settlement).Settle(within(t, ample), 1, false) {
+		if err != nil || !trade.Time.Equal(want) {
+			t.Errorf("Settle gave a trade of a forged block, or the error %v", err)
+		}
+		break
+	}
+}
+
+// The trade is a true one, as the read shows, but what its receipt says of it is the thief's.
+func TestOldVotingKeysDoNotMisdateARead(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 40, `Read gave a trade dated 1970`, func(t *testing.T) {
+		s, thief, early := newRobbedSite(t)
+		thief.misdates(s, early)
+		trade, err := s.pinned(t, readtest.Counterparty).Read(within(t, ample), early.Manifest.ID(0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if trade.Time.UnixMilli() != int64(early.Header.TimeMs) {
+			t.Errorf("Read gave a trade dated %v", trade.Time)
+		}
+	})
 }

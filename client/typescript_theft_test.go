@@ -62,3 +62,14 @@ func TestTypeScriptIsNotFooledByOldChainShares(t *testing.T) {
 		t.Errorf("once the thief is gone, a trade is saved in epoch %d", r.Epoch)
 	}
 }
+
+func TestTypeScriptTakesNoForgedLookUp(t *testing.T) {
+	s, thief, early, ts, profile := robbed(t)
+	lookup := request{Profile: profile, Verb: "lookup", ID: early.Manifest.ID(0)}
+	ts.saves(s.Genesis, lookup)
+	thief.misdates(s, early)
+	lookup.TimeoutMs = 1000
+	for before := thief.count(reads); thief.count(reads) == before; {
+		ts.expect(code.Unavailable, lookup)
+	}
+}

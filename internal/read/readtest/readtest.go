@@ -335,6 +335,19 @@ func (w *World) ForgeReceipt(epoch uint64, genuine []byte) []byte {
 	return ledger.NewIssuer(scope, b, 0, m).Receipt(0)
 }
 
+// Reseal returns what a thief with the voting keys of a block's epoch makes of it, by changing its header.
+func (w *World) Reseal(b *Block, change func(*ledger.Header)) *ledger.Block {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	forged, epoch := wire.Clone(b.Block), b.Header.Epoch
+	h := &forged.Header
+	change(h)
+	closing := w.blocks[slices.IndexFunc(w.blocks, func(b *Block) bool { return b.Header.Closes() && b.Header.Epoch == epoch-1 })]
+	chain := ledger.SealChain(w.chain.Ledger, closing.Body.Next)
+	forged.Seal = sealtest.Sign(chain, w.epochs[epoch].signers, h.Height, wire.Marshal(h), wire.Marshal(&forged.Body))
+	return forged
+}
+
 // rootOfOne returns the entries root of a block that has one entry.
 func rootOfOne(first uint64, e *ledger.Entry) digest.Hash {
 	return merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(first), wire.Marshal(e))}).Root()
