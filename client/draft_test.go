@@ -124,3 +124,39 @@ func TestOneFaultInARepeatedSplitKeepsTheSecret(t *testing.T) {
 		t.Error("the shares are not those of the split")
 	}
 }
+
+// Dealers cannot tell that a split is junk. It gets a receipt, and its ID can never be saved again.
+func TestAMiscomputedSplitIsNeverSent(t *testing.T) {
+	s := newSite(t, 4)
+	m := s.as(readtest.Author)
+	submit(t, m)
+	s.ledger.SpoilVaultTable()
+	outbox, _ := m.Outbox(t.TempDir())
+	r, err := outbox.Submit(within(t, ample), "order 1", counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := m.Read(within(t, ample), r.ID); err != nil || !bytes.Equal(got.Body, body) {
+		t.Errorf("the draft is gone, and reading its trade gives %v", err)
+	}
+}
+
+// miscomputedDraft returns a draft that was signed with a wrong tag for its counterparty.
+func (s *site) miscomputedDraft() []byte {
+	d := s.Draft(100)
+	d.Readers[1][0] ^= 1
+	d.Sign(readtest.Author, s.Genesis.ID())
+	return wire.Marshal(d)
+}
+
+func TestAMiscomputedDraftIsNeverSent(t *testing.T) {
+	s := newSite(t, 4)
+	draft, err := s.ledger.UnmarshalDraft(s.miscomputedDraft())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = s.as(readtest.Author).Save(within(t, ample), draft)
+	if sent := s.bad.count(submits) + s.good.count(submits); !errors.Is(err, client.ErrMalformed) || sent > 0 {
+		t.Errorf("it was sent %d times, and Save gave the error %v", sent, err)
+	}
+}

@@ -215,7 +215,7 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 		receipt, err := o.save(ctx, path, s, o.authorOf(s).Address(), s.Draft.To)
 		if receipt != nil {
 			receipts = append(receipts, receipt)
-		} else if !errors.Is(err, errRetired) {
+		} else if !errors.Is(err, errRetired) && !errors.Is(err, code.Malformed) { // those are this draft's fault alone
 			return receipts, errors.Join(err, passedOver)
 		}
 		passedOver = errors.Join(passedOver, err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/sign"
@@ -77,5 +78,13 @@ func TestTypeScriptCheckpointNeverMovesBack(t *testing.T) {
 	ts.saves(s.Genesis, request{Profile: idle, Verb: "lookup", ID: drafts[0].ID()})
 	if after := epoch(); before != 5 || after < before {
 		t.Errorf("the checkpoint went from epoch %d to epoch %d", before, after)
+	}
+}
+
+func TestTypeScriptSendsNoSplitThatDoesNotOpen(t *testing.T) {
+	s, ts := scripted(t, 4)
+	ts.expect(code.Malformed, request{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: s.miscomputedDraft()})
+	if sent := s.good.count(submits); sent > 0 {
+		t.Errorf("it was sent %d times", sent)
 	}
 }

@@ -37,7 +37,16 @@ func hide(ts *testscript.TestScript, _ bool, args []string) {
 	draft.Sign(profile.Keys, ledger)
 	hidden, err := cheat.Ledger().UnmarshalDraft(wire.Marshal(draft))
 	ts.Check(err)
-	receipt, err := cheat.Save(ctx, hidden)
-	ts.Check(err)
-	ts.Setenv(args[0], receipt.ID.String())
+
+	// Save would hold back a split that does not open, so the cheat sends it by hand until it is saved.
+	for {
+		splitter, err := cheat.Splitter(ctx)
+		ts.Check(err)
+		if _, err := cheat.SaveSplit(ctx, splitter.Split(hidden)); err == nil {
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
+		ts.Check(ctx.Err())
+	}
+	ts.Setenv(args[0], hidden.ID().String())
 }

@@ -195,6 +195,25 @@ export function open(scope: Scope, X: Point, m: Front & { binding: Bytes }, shar
   return { r, keyShares, trade: stands ? { author, to, body } : undefined };
 }
 
+/**
+ * Like split, but it opens the result as a reader would, and tries once more if that fails. Dealers cannot see that
+ * a split is junk, so one that this machine miscomputed would get a receipt and use up the trade's ID.
+ */
+export function checkedSplit(scope: Scope, vaultKey: Bytes, deliveryKeys: Bytes[], draft: Draft): Bytes {
+  for (let tries = 1; ; tries++) {
+    const encoded = split(scope, parseKey(vaultKey)!, deliveryKeys, draft);
+    const d = new Decoder(encoded);
+    const [, , commitment, , , C] = [d.version(), d.u64(), readCommitment(d), d.hash(), d.list(64, d.hash), d.bytes()];
+    const X = parseKey(vaultKey)!; // decoded again, so that a fault in the first copy shows
+    if (open(scope, X, commitment, times(draft.r, X), C)?.trade) return encoded;
+    ensure(
+      tries < 2,
+      "malformed",
+      "no reader could open this trade, so it was held back; the draft is damaged, or this machine miscomputes",
+    );
+  }
+}
+
 const word = digits(32);
 const shareShape = object({
   scope: object({ ledger: word, epoch: integer, seats: integer }),
