@@ -446,3 +446,31 @@ func TestOldVotingKeysDoNotMisdateARead(t *testing.T) {
 		}
 	})
 }
+
+// newcomersReceipt returns what a member with nothing but its roster's pin gets for a trade,
+// if the first gateway that it asks has old chain shares.
+func newcomersReceipt(t *testing.T) (*site, *client.Receipt) {
+	s, thief, early := newRobbedSite(t)
+	thief.usesOldChainShares(s, early, committee.Version)
+	return s, submit(t, s.pinned(t, readtest.Author))
+}
+
+// TestOldChainSharesDoNotFoolARestartedController is the control.
+func TestOldChainSharesDoNotFoolANewcomer(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 95, `Submit gave a receipt of epoch \d+ for a trade that is not on the ledger`, func(t *testing.T) {
+		s, r := newcomersReceipt(t)
+		mustBeSaved(t, s, "Submit", r)
+	})
+}
+
+func TestOldChainSharesDoNotForgeAReceiptFromGenesis(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 95, `VerifyReceipt gave a receipt of epoch \d+ for a trade that is not on the ledger`, func(t *testing.T) {
+		s, forged := newcomersReceipt(t)
+		file, _ := forged.MarshalJSON()
+		if r, err := client.VerifyReceipt(s.Genesis, file); err == nil {
+			mustBeSaved(t, s, "VerifyReceipt", r)
+		}
+	})
+}
