@@ -80,11 +80,13 @@ func retryAfter(err error) time.Duration {
 // A race is the state of one call, which may try every gateway and several at once.
 type race struct {
 	policy
+	ledger   *Ledger
 	patience time.Duration
 	pace     *pace
 	overdue  time.Duration // by the pace when the call began
 	lanes    []lane        // in the order of preference
 	refused  time.Time     // when the first refusal came
+	own      *gateway      // the one that the Ledger keeps to, or nil if the call goes by no affinity
 
 	// These are set for a trade of a Ledger that keeps to one gateway.
 	affinity   *affinity
@@ -118,6 +120,7 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 	defer stop()
 	var none T
 	r := m.newRace(p, time.Now())
+	defer r.releaseOthers()
 	outcomes := make(chan outcome, len(r.lanes))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -194,7 +197,7 @@ func faulty(err error) bool {
 func (m *Member) newRace(p policy, now time.Time) *race {
 	all := m.ledger.gateways
 	pace := m.ledger.paces[p.duty]
-	r := &race{policy: p, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all))}
+	r := &race{policy: p, ledger: m.ledger, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all))}
 	calls := 0
 	for i, g := range all {
 		r.lanes[i].gateway = g
@@ -205,6 +208,9 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 		random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
 	} else {
 		r.orderBy(&m.ledger.affinity, now)
+		if m.first == nil {
+			r.own = r.lanes[0].gateway
+		}
 	}
 	fit := 0
 	for i := range r.lanes {
@@ -252,10 +258,17 @@ func (r *race) judge(now time.Time) {
 		return
 	}
 	left := r.affinity.judge(first, now.Sub(r.began) > r.slowAfter, r.began, now)
-	if left && first.api != nil {
-		// On a slow ledger every controller moves on, and gateways could not hold all the
-		// connections left behind. The wait lets the calls that are still there end.
-		time.AfterFunc(r.favour(), first.api.Close)
+	if left {
+		r.ledger.release(first)
+	}
+}
+
+// releaseOthers gives up the connections that a call has made to gateways other than the Ledger's own.
+func (r *race) releaseOthers() {
+	for i := range r.lanes {
+		if l := &r.lanes[i]; r.own != nil && l.gateway != r.own && !l.began.IsZero() {
+			r.ledger.release(l.gateway)
+		}
 	}
 }
 

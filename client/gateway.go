@@ -1,7 +1,9 @@
 package client
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -28,6 +30,32 @@ type gateway struct {
 	health    [duties]health
 	rereads   chan struct{} // a semaphore
 	writeOffs writeOffs
+	releasing atomic.Bool // a timer will see whether its connection is still wanted
+}
+
+// release closes the connection to g once that has been idle for the orderMemory, unless the Ledger keeps to g
+// by then. On a slow ledger every controller tries every gateway, and they could not hold all those connections.
+func (l *Ledger) release(g *gateway) {
+	if g.api == nil || g.releasing.Swap(true) {
+		return
+	}
+	var check func()
+	check = func() {
+		idle := orderMemory
+		for d := range g.health {
+			idle = min(idle, g.health[d].idle(time.Now()))
+		}
+		own := slices.MinFunc(l.gateways, l.affinity.order()) == g
+		if idle < orderMemory && !own {
+			time.AfterFunc(orderMemory-idle, check)
+			return
+		}
+		g.releasing.Store(false)
+		if !own {
+			g.api.Close()
+		}
+	}
+	time.AfterFunc(orderMemory, check)
 }
 
 // A duty is a kind of call. A gateway is judged on each apart, so that serving
@@ -99,6 +127,16 @@ func (h *health) busySince(field *time.Time, now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(*field)
+}
+
+// idle is how long the gateway has had no call.
+func (h *health) idle(now time.Time) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.calls > 0 {
+		return 0
+	}
+	return now.Sub(h.heard)
 }
 
 func (h *health) inFlight() int {
