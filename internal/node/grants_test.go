@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/read"
@@ -42,6 +43,11 @@ func (c *cluster) decree(act ledger.Act, key group.Encoded, at ...devnet.Process
 	for _, p := range at {
 		c.until(p, "had the decree", func(s *remote.StatusReply) bool { return s.Decrees == 1 })
 	}
+}
+
+// revocationOf returns a first decree that revokes a key's grants.
+func revocationOf(key group.Encoded) ledger.Decree {
+	return ledger.Decree{Number: 1, Act: ledger.RevokeGrant, Grant: genesis.Grant{Key: key}}
 }
 
 // rebuilds checks that a member can read the first trade.
@@ -155,6 +161,20 @@ func (g gatewayInLeague) served(p devnet.Process, reader group.Encoded) (bool, e
 	return len(answer) > len(denial), err
 }
 
+// servedOnceItAnswers is served, for a dealer that may still be starting.
+func (g gatewayInLeague) servedOnceItAnswers(p devnet.Process, reader group.Encoded) bool {
+	g.c.t.Helper()
+	for {
+		served, err := g.served(p, reader)
+		if err == nil {
+			return served
+		}
+		if !follow.Sleep(g.c.ctx, 100*time.Millisecond) {
+			g.c.t.Fatalf("%s never answered: %v", p.Name, err)
+		}
+	}
+}
+
 // A slowReturn is the network of a returning dealer, whose blocks take five seconds as a long
 // backlog would, and of a liar, which tells it a height of zero.
 type slowReturn struct {
@@ -199,15 +219,34 @@ func TestAReturningDealerDoesNotAnswerWhileItKnowsThatItIsBehind(t *testing.T) {
 	back.Store(true)
 	c.start(old)
 
-	gateway := c.gatewayInLeague()
-	for follow.Sleep(c.ctx, 100*time.Millisecond) {
-		served, err := gateway.served(old, key)
-		if served {
-			t.Fatal("the dealer gave its vault share of a trade to a revoked grant")
-		}
-		if err == nil {
-			return
-		}
+	if c.gatewayInLeague().servedOnceItAnswers(old, key) {
+		t.Error("the dealer gave its vault share of a trade to a revoked grant")
 	}
-	t.Fatal("the dealer never answered")
+}
+
+// With f liars, one honest dealer's share opens a trade. TestACutOffDealerHonoursARevokedGrantUntilItHears
+// has the control, and shows why the dealer cannot simply stop serving.
+func TestACutOffDealerServesNoRevokedGrant(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 93, `serves a grant whose revocation is sealed`, func(t *testing.T) {
+		t.Run("cluster", func(t *testing.T) {
+			c := newCluster(t, 4, 4)
+			alone, rest := c.Nodes()[0], c.Nodes()[1:]
+			var cut atomic.Bool
+			c.network = func(p devnet.Process, n peer.Network) peer.Network {
+				return sieve{n, func(to peer.Addr, _ peer.Method, _ []byte) bool {
+					return !cut.Load() || p.Key != alone.Key && to.Key != alone.Key
+				}}
+			}
+			c.up().save(1)
+			c.whole(c.Nodes()...)
+			_, key := c.holder(devnet.Settlement)
+			gateway := c.gatewayInLeague()
+			cut.Store(true)
+			c.decree(ledger.RevokeGrant, key, rest...)
+			if gateway.servedOnceItAnswers(alone, key) {
+				t.Error("a dealer that is cut off serves a grant whose revocation is sealed")
+			}
+		})
+	})
 }

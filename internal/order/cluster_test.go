@@ -72,7 +72,8 @@ type dealer struct {
 	engine atomic.Pointer[Engine]
 	behind chan int
 	calls  atomic.Int32
-	seated bool // its record has been begun
+	mirror Mirror // or nil
+	seated bool   // its record has been begun
 
 	// Hooks, set before start.
 	noCatchUp bool
@@ -229,7 +230,7 @@ func (c *cluster) accuse(proof *evidence.DoubleVote) {
 
 func (d *dealer) config() Config {
 	cfg := Config{Chain: d.c.chain, First: firstHeight, Seat: d.seat, Key: d.c.keys[d.seat], Turns: d.c.turns,
-		Dir: d.dir, FS: observed{d.mem, d}, Interval: d.c.interval, App: d, Network: d, DoubleVote: d.c.accuse, Log: d.c.log}
+		Dir: d.dir, FS: observed{d.mem, d}, Interval: d.c.interval, App: d, Network: d, DoubleVote: d.c.accuse, Log: d.c.log, Mirror: d.mirror}
 	if d.c.measured {
 		cfg.FS = disk.OS
 	}

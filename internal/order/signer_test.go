@@ -21,7 +21,7 @@ func start(fs disk.FS) (*signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openSigner(f.recordFile(), r, seal.Chain{}, signingKey)
+	return openSigner(f.recordFile(), nil, r, seal.Chain{}, signingKey)
 }
 
 func reopen(t *testing.T, fs disk.FS) *signer {

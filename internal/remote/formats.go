@@ -130,7 +130,7 @@ type StatusReply struct {
 	Seat     int    `json:"seat"`
 	Dealer   bool   `json:"dealer"`
 	CaughtUp bool   `json:"caught_up"`
-	Behind   bool   `json:"behind,omitempty"` // Height is not to be counted: damage may hide later blocks, or the node is too old for them
+	Behind   bool   `json:"behind,omitempty"` // Height is not to be counted: the node may have held later blocks, or is too old for them
 	Voting   bool   `json:"voting"`
 	Dealing  bool   `json:"dealing"`  // takes deliveries
 	Vault    bool   `json:"vault"`    // holds a vault share

@@ -80,9 +80,13 @@ done
 sealed genesis draw --terms other-terms.json --out other.json rehearsal-*/reveal
 sed "s|^genesis = .*|genesis = '$PWD/other.json'|; s|^dir = .*|dir = 'astray'|" $(home $victim)/config.toml > $(home $victim)/wrong.toml
 stop $victim
+if sealed node --config $(home $victim)/wrong.toml 2> wrong.log; then exit 1; fi
+tail -n 1 wrong.log | grep 'key.mark: it belongs to another node or ledger'
+mv $(home $victim)/key.mark kept.mark # a node that has never run has none
 sealed node --config $(home $victim)/wrong.toml 2> $(home $victim)/log & pid[$victim]=$!
 logged $victim 'genesis: a dealer keeps another ledger'
 stop $victim
+mv kept.mark $(home $victim)/key.mark
 start $victim
 ready $victim
 

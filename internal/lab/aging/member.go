@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/node/recovery"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/watermark"
 )
 
 // A member is one node's files, and its side of the handovers.
@@ -128,7 +129,15 @@ func (m *member) step(s *ledger.State, nowMs uint64) {
 // save writes what a running node would have written along the way.
 func (m *member) save(s *ledger.State) error {
 	sitting := s.Committee
+	mark, err := watermark.Open(disk.OS, m.config.Key, s.Ledger, m.config.ID, watermark.Mark{})
+	if err != nil {
+		return err
+	}
+	defer mark.Close()
 	if seat, seated := sitting.SeatOf(m.config.ID); seated && m.newlySeated == sitting.Epoch {
+		if err := mark.Begin(sitting.Epoch); err != nil {
+			return err
+		}
 		if err := order.CreateRecord(disk.OS, filepath.Join(m.config.Dir, node.EngineDir), sitting.Epoch, sitting.Seats[seat].Signing); err != nil {
 			return err
 		}

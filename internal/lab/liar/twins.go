@@ -24,6 +24,7 @@ import (
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/watermark"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -59,6 +60,10 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	if errors.Join(remove(), copyLive(fsys, t.self.Dir, dir)) != nil {
 		return
 	}
+	keyFile := filepath.Join(dir, "key")
+	if vfs.Copy(fsys, t.self.KeyFile+watermark.Suffix, keyFile+watermark.Suffix) != nil { // or the twin would abstain
+		return
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
@@ -71,7 +76,7 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	defer t.second.Store(nil)
 	// It has no key file, and needs none to serve the seat. If it fails, the count of double proposals says so.
 	_ = node.Run(ctx, node.Config{
-		Genesis: t.self.Genesis, ID: t.self.ID, KeyFile: filepath.Join(dir, "key"), KeyFS: fsys,
+		Genesis: t.self.Genesis, ID: t.self.ID, KeyFile: keyFile, KeyFS: fsys,
 		Dir: dir, FS: fsys, Network: second, Log: slog.New(slog.DiscardHandler),
 	})
 }

@@ -44,6 +44,7 @@ type fileKind struct {
 // fileKinds lists all that a node keeps in its directory, and beside its key. The first match counts.
 var fileKinds = []fileKind{
 	{name: "key", pattern: "key", fate: ratcheted},
+	{name: "watermark", pattern: "key.mark", fate: changing},
 	{name: "owner", pattern: "owner", fate: fixed},
 	{name: "re-sharing", pattern: "secrets", fate: fixed},
 	{name: "re-sharing's copy", pattern: "secrets.copy", fate: fixed, spare: true},

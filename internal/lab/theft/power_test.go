@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/watermark"
 )
 
 // A fuse blows at one of the writes of a round's rekeys: those of the offer's secrets, and
@@ -25,6 +26,9 @@ type fuse struct {
 }
 
 func (f *fuse) blows(keyFolder, path string) bool {
+	if strings.HasSuffix(path, watermark.Suffix) {
+		return false // every vote and block writes there, and no rekey does
+	}
 	if strings.HasPrefix(path, keyFolder) {
 		f.rekeying.Store(true)
 	} else if f.rekeying.Load() || !strings.HasPrefix(filepath.Base(path), keyring.Prefix) {
@@ -147,7 +151,7 @@ func TestPowerFailsWhileAResetIsTakenUp(t *testing.T) {
 	var victim atomic.Pointer[devnet.Process]
 	blown := make(chan struct{}, 1)
 	s.beforeWrite = func(p devnet.Process, _, path string) {
-		if v := victim.Load(); v != nil && p == *v && strings.HasPrefix(path, filepath.Dir(s.KeyPath(p))) && left.Add(-1) == 0 {
+		if v := victim.Load(); v != nil && p == *v && strings.HasPrefix(path, filepath.Dir(s.KeyPath(p))) && !strings.HasSuffix(path, watermark.Suffix) && left.Add(-1) == 0 {
 			s.cutPower(100, p)
 			blown <- struct{}{}
 		}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"errors"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A node's data folder may come back old or empty, and nothing in it would show that. So the node
+// keeps a watermark beside its key, and neither votes nor answers until it is level with that again.
+
+// openWatermark loads the watermark, and compares the data folder with it.
+func (n *node) openWatermark() (err error) {
+	v, past := n.now(), watermark.Mark{Signed: order.SignedHeight(n.FS, n.engineDir())}
+	if seated := n.keeper.LastSeated(); seated > 0 {
+		past.Epochs = seated + 1
+	}
+	// The watermark is older than any block or signature, so if it is missing beside one, it was lost.
+	past.Unsure = v.Tip.Height > 0 || past.Signed > 0 || past.Epochs > 0
+	n.mark, err = watermark.Open(n.KeyFS, n.KeyFile, n.Genesis.ID(), n.self, past)
+	if errors.Is(err, watermark.ErrForeign) {
+		return code.BadConfig.Errorf("key: %v; check key, id and genesis in the config, and remove that file only if the node that wrote it will never run again", err)
+	}
+	if err != nil {
+		return err
+	}
+	n.before = n.mark.Mark()
+	if n.before.Height > v.Tip.Height {
+		n.Log.Warn("the data folder lacks blocks that this node has held; it neither votes nor answers until it has caught up",
+			"height", v.Tip.Height, "held", n.before.Height, "decrees", v.Decrees, "decrees_seen", n.before.Decrees)
+	}
+	switch {
+	case !n.before.Unsure:
+	case order.HasConsent(n.FS, n.engineDir(), v.Tip.Height+1):
+		n.Log.Error("trusting the data folder although the watermark is lost, as the operator has ordered", "height", v.Tip.Height)
+		err = n.mark.Confirm(v.Committee.Epoch)
+	default:
+		n.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
+			"file", n.KeyFile+watermark.Suffix)
+	}
+	return errors.Join(err, n.hold(v.State))
+}
+
+// hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.
+func (n *node) hold(s *ledger.State) error { return n.mark.Hold(s.Tip.Height, s.Decrees) }
+
+// rolledBack reports whether v is too far below the watermark for the node to vote, or to tell its height.
+// It may lack the last block that it held: if every copy of that is lost, its voters decide it again.
+func (n *node) rolledBack(v *view) bool {
+	return v.Tip.Height+1 < max(n.before.Height, n.before.Signed) || v.Committee.Epoch+1 < n.before.Epochs
+}
+
+// restored reports whether v has every block, and so every decree, that the node has ever held.
+func (n *node) restored(v *view) bool { return v.Tip.Height >= n.before.Height }
+
+// mendWatermark puts back a watermark that was removed while the node ran.
+func (n *node) mendWatermark() error {
+	mended, err := n.mark.Mend()
+	if mended {
+		n.Log.Warn("the watermark was gone, and is written again", "file", n.KeyFile+watermark.Suffix)
+	}
+	return err
+}
+
+// everyKey stands for the keys of a block with several revocations. Each decree names the
+// block of the one before, so only an authority that works with the proposer can make one.
+var everyKey group.Encoded
+
+// precommitting notes the revocation, if any, in a block that the dealer is about to precommit.
+// The block may be sealed, and the revocation confirmed, with no further word to this dealer.
+func (n *node) precommitting(height uint64, body []byte) error {
+	var b ledger.Body
+	if err := wire.Unmarshal(body, &b); err != nil {
+		return err
+	}
+	var revoked *group.Encoded
+	for _, note := range b.Notes {
+		switch d := note.Decree; {
+		case d == nil || d.Act != ledger.RevokeGrant:
+		case revoked == nil:
+			revoked = &d.Grant.Key
+		default:
+			revoked = &everyKey
+		}
+	}
+	return n.mark.Precommit(height, revoked)
+}
+
+// revoking reports whether the dealer may have precommitted a block after v that revokes a key's grants.
+func (n *node) revoking(v *view, key group.Encoded) bool {
+	m := n.mark.Mark()
+	if m.Revoking == v.Tip.Height+1 {
+		return m.Revoked == key || m.Revoked == everyKey
+	}
+	return m.Revoking > v.Tip.Height // v has gone stale, and another revocation may lie between
+}

@@ -1,0 +1,25 @@
+# 6. A dealer on an old folder, or a wiped founder, signed twice, and the order forked
+
+**Status: fixed.**
+
+**How it showed.** A review had a dealer precommit a liar's block, which one honest dealer committed. The dealer came back with an older copy of its data folder, and signed another block at that height. A founder that was wiped during the founding could do the same, since its founding key lies outside the folder. And a dealer that had lost both its blocks and its signing record knew so only until its next restart, after which it counted its own old height towards a quorum. The documents excused all three as one of the 21.
+
+**Cause.** All that a dealer knew of its past lay in the data folder, and it believed any signing record that passed its checksum.
+
+**Fix.** A node keeps a [watermark](../../docs/spec/storage.md#the-watermark) beside its key file: the last block that it held, the decrees that it has seen, its last epoch, and a whole copy of its signing record. A signature leaves only when both copies are durable, and a start takes the later. So the dealer goes on where it was, lock included, whatever the age of the folder. Until it is level with the watermark again it does not vote, and its height counts for nobody. A node whose watermark is lost cannot tell whether its folder is old, so it needs a quorum of other dealers and then abstains for two blocks. That doubt is on the disk, and outlasts a restart.
+
+Two designs were set aside. The review looked for the dealer's own signature in the seals that it held, which misses a copy from the same height. A watermark with only the last position would have to be written after the record, at twice the delay: written beside it, a blackout could leave it ahead on many dealers, which would all abstain.
+
+**Tests.** Without the fix:
+
+- `TestAnOldFolderDoesNotForkTheOrder` printed `two votes at {seat:2 …}` and `fork at height 100`.
+- `TestADealerOnACopyFromTheSameHeightSignsNothingTwice` and `TestAWipedFounderSignsNothingTwice`, which run whole nodes, printed `signed two proposals at height …`.
+- `TestARestartDoesNotMakeSuchADealerTrustItsHeight`, on real processes, printed `has caught up at block 8, though it has signed far beyond`.
+
+The new file has tests of its own: `TestPowerFailsAtEveryWriteOfAWatermark`, `TestPowerFailsAtEveryWriteOfARecordAndItsMirror`, `TestABlackoutAtAnyWriteIsNotTakenForARollback`, `TestNoRollbackOfOneDiskMakesTheSignerForget`, `TestAWatermarkSurvivesAFlippedBitOrALostPage`, `TestDealersThatAllLostTheirWatermarksWaitForTheirOperators`, and `TestABitInEveryFile`, which now flips a bit in it too.
+
+In `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` the liar is a dealer with an old folder. It now gets its old watermark too, since otherwise it would no longer lie. The two tests that cut the power at the writes of a rekey and of a reset leave the watermark's writes out of their count, and so cut where they did before. `TestRunbook` starts a node with the wrong genesis file, which its watermark now refuses at once. The test checks that, and then sets the watermark aside to check the old warning too.
+
+**Cost.** A new file of 12 KB, which must move with the key file. Each signature costs a second sync, in parallel with the first and on the key file's disk. Each block costs a write of one page, and each decree a sync. The effect on latency was not measured. If more than 21 dealers lose their watermarks at once, ordering waits for their operators. A rollback of the watermark along with the folder remains, as [bug 97](97-whole-machine-rollback.md).
+
+**Attempts to break it.** None yet.

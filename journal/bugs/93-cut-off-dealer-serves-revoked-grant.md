@@ -1,0 +1,17 @@
+# 93. 21 liars and one dealer that is cut off serve a revoked grant
+
+**Status: open.**
+
+**How it showed.** A review found it by reading. A dealer that is cut off before a revocation is proposed goes on giving its shares to the grant's holder, for the trades that it has. With 21 liars and a gateway that makes 22. Each further dealer that is cut off makes up for one liar.
+
+**Cause.** The dealer judges by the last registry that it has.
+
+**Fix.** None is possible while 22 honest dealers must be able to serve any reader. Take a dealer that hears from 21 others that nothing is new, and nothing from the other 42. Either those 21 are honest and the rest are down, and it must serve. Or the 21 lie, and have sealed a revocation with 22 of the rest, and it should not. It sees the same in both cases, for any length of time. A lease would have to be renewed by the 21, who may lie, or by somebody who may be down ([the designs](../reading.md#revocation)). A revocation that needed all 64 votes could be blocked by one liar.
+
+The argument covers only a dealer that has no sign of the revocation. One that has stored it before a rollback, has precommitted it, or is told by f + 1 dealers that it is behind, no longer serves the grant ([bug 7](07-old-folder-serves-revoked-grant.md), and for a dealer that is starting, [bug 8](08-answers-while-behind.md)).
+
+**Tests.** `TestACutOffDealerServesNoRevokedGrant` is expected to fail, and prints `a dealer that is cut off serves a grant whose revocation is sealed`. `TestACutOffDealerHonoursARevokedGrantUntilItHears` has the controls: f + 1 dealers serve a grant that is in force, and a dealer stops once it has the revocation.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# 97. A dealer whose whole machine is rolled back counts among the 21
+
+**Status: open.**
+
+**How it showed.** It is what remains of [bug 6](06-old-folder-signs-twice.md) and [bug 7](07-old-folder-serves-revoked-grant.md). A snapshot of the machine, or of a volume that holds both, takes the watermark back with the data folder. The dealer may then sign twice at a height that is still undecided for it, or serve a grant whose revocation it had seen if it hears only from dealers that lack it. A founder that loses both during the founding, and keeps its founding key, is in the same state.
+
+**Cause.** Every byte that the dealer holds is as it was when the snapshot was taken.
+
+**Fix.** None is possible on the machine. A dealer that was switched off at the snapshot must vote and serve when it returns, or no blackout could end. One that was rolled back starts from the same bytes. Other dealers can tell it apart only if an honest one saw what it signed and is in reach, and 21 liars can arrange that none is. It would take a counter that cannot be rolled back, in hardware or at another party, before every signature.
+
+Where honest dealers are in reach, the dealer does catch up before it votes or answers ([bug 8](08-answers-while-behind.md)). A snapshot from before its last rekey also locks it out, which raises the alarm. An operator can keep the key's folder on a volume that has no snapshots.
+
+**Tests.** Both are expected to fail. `TestADealerWhoseWholeMachineIsRolledBackSignsNothingTwice` prints `signed two proposals` unless the dealer misses its turn, and `TestADealerWhoseWholeMachineIsRolledBackServesNoRevokedGrant` prints `serves the grant again`. Their controls roll back only the data folder: `TestADealerOnACopyFromTheSameHeightSignsNothingTwice` and `TestADealerOnAnOldFolderServesNoRevokedGrant`.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
