@@ -2,8 +2,10 @@ package custody
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"runtime"
 	"slices"
 
@@ -19,10 +21,30 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
+// LockSuffix follows the name of the key file in that of its lock.
+const LockSuffix = ".lock"
+
+// Lock keeps other processes from running a node on a key file, until it is closed or this process
+// ends. It locks a file of its own, because the key file is replaced in every round.
+func Lock(fsys disk.FS, keyFile string) (io.Closer, error) {
+	lock, err := fsys.Lock(keyFile + LockSuffix)
+	if _, unwritable := errors.AsType[*fs.PathError](err); unwritable {
+		return nil, badKeyFolder(keyFile, err)
+	}
+	if err != nil {
+		return nil, code.BadConfig.Errorf("key: cannot lock %s: %v; is another process using it? Stop that one first", keyFile, err)
+	}
+	return lock, nil
+}
+
+func badKeyFolder(keyFile string, err error) error {
+	return code.BadConfig.Errorf("key: %v; the node replaces its key in every round, so put %s in a folder that it may write to", err, keyFile)
+}
+
 // loadKeyFile returns a file with no key if the node's is lost.
 func (k *Keeper) loadKeyFile() (*ratchet.File, error) {
 	if err := k.probeKeyFolder(); err != nil {
-		return nil, code.BadConfig.Errorf("key: %v; the node replaces its key in every round, so put %s in a folder that it may write to", err, k.Key)
+		return nil, badKeyFolder(k.Key, err)
 	}
 	key, _, err := keyring.ReadKeyFile(k.KeyFS, k.Key)
 	switch {

@@ -61,6 +61,7 @@ var fileKinds = []fileKind{
 	{name: "index options", pattern: "history/index/OPTIONS-*", fate: changing},
 	{name: "scrub cursor", pattern: "scrub", fate: changing},
 
+	{name: "key lock", pattern: "key.lock", fate: empty},
 	{name: "history lock", pattern: "history/lock", fate: empty},
 	{name: "index lock", pattern: "history/index/LOCK", fate: empty},
 	{name: "index marker", pattern: "history/index/marker.*", fate: empty},
