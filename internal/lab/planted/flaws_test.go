@@ -142,7 +142,7 @@ var flaws = []flaw{
 		{"internal/peer/guest.go", "return o.is(from) })", "return o.is(from) || from.Standing == Stranger && o.caller.Load() != nil })"},
 	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect lab/theft.TestHundredsOfStrangersKeepOutNoRekeyOrReset"},
 	{"K7 a height counts under any key", []edit{
-		{"internal/node/catchup.go", "case proven:", "case true:"},
+		{"internal/node/catchup.go", "case proven && !s.Behind:", "case !s.Behind:"},
 	}, "node.TestFalseHeightsUnderOtherKeysEndNoSurvey"},
 
 	// The ledger gives no reason for dropping an offer, so each of its checks is taken out by itself.
