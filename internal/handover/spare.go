@@ -20,20 +20,24 @@ func (p *Participant) keepSpares(s *State) {
 	}
 	var spares nodeKeys
 	defer clear(spares[:])
-	switch seat := s.wonSeat(p.key.ID); {
-	case p.verdict != ratchet.Current:
+	if p.verdict != ratchet.Current {
 		spares = p.sparesFrom(s.NodeKey(p.key.ID), s.sitting.Epoch+1)
-	case seat >= 0 && (s.phase == Keying || s.offered.Has(seat)):
-		// The offered secrets hold the next key, so a handover waits for no further write.
-		return
-	default:
-		for i, key := range p.key.Keys() {
-			spares[i] = key.Seed()
+	} else {
+		spares[0] = p.key.Key.Seed()
+		if p.key.Pending != nil && !p.offerHoldsPendingKey(s) {
+			spares[1] = p.key.Pending.Key.Seed()
 		}
 	}
 	if k.NodeKeys != spares {
 		k.NodeKeys, p.dirty = spares, true
 	}
+}
+
+// offerHoldsPendingKey reports whether the secrets of the running attempt have the spare of
+// the pending key. They are saved before the offer anyway, which so waits for no second file.
+func (p *Participant) offerHoldsPendingKey(s *State) bool {
+	holds := func(k *Secrets) bool { return k.Attempt == s.number && seedOf(&k.NodeKeys[0], p.key.Pending.Note.Next) }
+	return s.phase != Idle && p.find(holds) != nil
 }
 
 // sparesFrom returns the spare of a key and the latest one after it, from the secrets of the

@@ -34,6 +34,8 @@ func TestARekeyErasesTheSpareOfTheOldKey(t *testing.T) {
 	m, _ := settled(t, 4, 1)
 	m.draw()
 	m.run(2_000)
+	m.call, m.hold = true, func(_ *node, n *Note) bool { return n.Body.kind() == kindAccept }
+	m.untilPhase(Dealing) // each has offered, by another rekey
 	for _, nd := range m.nodes {
 		for _, file := range nd.keyFiles {
 			key := decode[ratchet.File](t, file).Key

@@ -12,8 +12,8 @@ Two other designs were rejected. To let a seat keep its voting key through a ref
 
 A standby has no spare, since its data folder holds no secret. One that is drawn while it is locked out counts among the 21, as the fault model says, and so does a dealer that loses its key file and its data folder. With 22 such seats the ledger stops (bug 96).
 
-**Tests.** `TestALiarTurnsNoLostKeyFileIntoAHaltForGood` runs whole nodes. Without the fix its four cases printed `ten minutes after the reset nothing is saved`: one refresh, two, two while the dealer is down, and a draw. `TestADealerVotesWheneverItLosesItsKeyFile` moves the loss through a handover. `TestARekeyErasesTheSpareOfTheOldKey` and `TestADealerThatVotesByASpareIsNewlySeatedOnce` guard the fix's own risks.
+**Tests.** `TestALiarTurnsNoLostKeyFileIntoAHaltForGood` runs whole nodes. Without the fix its four cases printed `ten minutes after the reset nothing is saved`: one refresh, two, two while the dealer is down, and a draw. `TestADealerVotesWheneverItLosesItsKeyFile` moves the loss through a handover. `TestARekeyErasesTheSpareOfTheOldKey` and `TestADealerThatVotesByASpareIsNewlySeatedOnce` guard the fix's own risks. The lab's search of the disks allowed a node key among the secrets only for a late winner. It now allows a spare too, on the terms of the key file: not once the ledger has replaced it, and not in a closed epoch's file.
 
-**Cost.** A dealer writes its epoch's secrets twice more in a round. A copy of a dealer's data folder now includes its node key, and the model already counts any copy of its files as exposure. The spares are erased with the epoch, so a locked-out dealer that also loses power between that erasure and its next save has none.
+**Cost.** A dealer writes its epoch's secrets three more times in a round: twice for its rekey after the draw, and once when its offer is taken. A copy of a dealer's data folder now includes its node key, and the model already counts any copy of its files as exposure. The spares are erased with the epoch, so a locked-out dealer that also loses power between that erasure and its next save has none.
 
 **Attempts to break it.** None yet.
