@@ -1,7 +1,9 @@
 package client
 
 import (
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // SpoilVaultTable damages the table by which the Ledger encrypts trades, as a flipped bit would.
@@ -10,4 +12,10 @@ func (l *Ledger) SpoilVaultTable() {
 	c := l.verifier.Latest()
 	sp, _ := l.splitter()
 	sp.splitter, _ = share.NewSplitter(sp.Scope(), c.Vault[1], c.DeliveryKeys())
+}
+
+// Leave puts a draft into the outbox, as a run would that crashed before sending it.
+func (o *Outbox) Leave(reference string, d *Draft) error {
+	s := &slip{ID: d.ID(), Trade: o.summary(o.member.keys, d.ID(), d.trade.To, d.trade.Body), Draft: d.trade}
+	return disk.CreatePlain(o.path(reference), wire.Marshal(s))
 }

@@ -8,7 +8,7 @@
 
 **Fix.** Both SDKs open each new split by the readers' own rule before they send it. Opening it after the receipt would be too late, because the ID is then spent. If it does not open, the SDK splits again, in Go with new tables. A second failure means a draft that was itself miscomputed, or a broken machine: the call ends with `malformed`, and `Flush` goes on to the other drafts and reports that one.
 
-**Tests.** Without the fix, `TestAMiscomputedSplitIsNeverSent`, which spoils the table for the vault key, printed "the draft is gone, and reading its trade gives malformed_trade". `TestAMiscomputedDraftIsNeverSent` and `TestTypeScriptSendsNoSplitThatDoesNotOpen` got receipts. No test spoils a single split in TypeScript.
+**Tests.** Without the fix, `TestAMiscomputedSplitIsNeverSent`, which spoils the table for the vault key, printed "the draft is gone, and reading its trade gives malformed_trade". `TestAMiscomputedDraftIsNeverSent` and `TestTypeScriptSendsNoSplitThatDoesNotOpen` got receipts. `TestAMiscomputedDraftHoldsUpNoOther` covers `Flush`. No test spoils a single split in TypeScript.
 
 **Cost.** Every save pays one opening. `BenchmarkTrade` gives 0.27 ms for that at 64 seats and 2 KB, beside 0.09 ms for the draft and 0.19 ms for the split, on a shared machine.
 
