@@ -8,7 +8,7 @@
 
 **Fix.** `Outbox.SubmitTo` takes the name, and the body as a function of the two addresses. A known reference is matched against every address that the name has had, and every key that the member has had. `Outbox.Submit` does the same for an address that is on the roster. If the old draft is proven unsaved after its keys were retired, it can never bind, and the reference passes to one new draft. `sealed member replace-key` changes the key inside the profile, which so keeps its outbox and the old key. `submit --ref` and the example use all this. An outbox that is lost still cannot know its references. TypeScript has no outbox: there `save` refuses such a draft only once it is proven unsaved.
 
-**Tests.** The transcripts `reference.txt` and `replaced-key.txt` are the review's cases. Without the fix the first printed `replayed: the reference "order-17" belongs to a different trade`. `TestAReferenceOutlastsTheKeysOfEitherParty` has a body that holds the keys, and `TestATradeInDoubtBindsOnceAcrossNewKeys` has four processes retry a trade that was or was not saved. With only the new command and a `SubmitTo` that resolves and submits, they printed `replayed`, and `malformed` for a draft of the old key.
+**Tests.** The transcripts `reference.txt` and `replaced-key.txt` are the review's cases. Without the fix the first printed `replayed: the reference "order-17" belongs to a different trade`. `TestAReferenceOutlastsTheKeysOfEitherParty` has a body that holds the keys, and `TestATradeInDoubtBindsOnceAcrossNewKeys` has four processes retry a trade that was or was not saved. With only the new command and a `SubmitTo` that resolves and submits, they printed `replayed`, and `malformed` for a draft of the old key. By hand, on real processes, the example controller then gave one trade before and after each party's change of keys.
 
 **Cost.** A reference that does not match costs one `Tip` call before it is refused. The slip's format is as it was.
 
