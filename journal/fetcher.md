@@ -34,7 +34,7 @@ The constants were tuned on the same simulator that now tests them, so it is wea
 
 `make test-seeds` runs four ledgers, four link speeds, eight kinds of liar and none, and eight seeds. In the worst of those runs 64% of the bytes were new, and the slowest took 57% of the time allowed.
 
-The ledger on a busy machine goes beyond what was asked, and has looser terms: 10 s more, and level means within 5 s. Its case with no pool mate misses them, and is left out of the test and stated as a limit.
+The ledger on a busy machine goes beyond what was asked, and has looser terms: 10 s more, and level means within 5 s. Its case with no pool mate misses them, and was left out of the test until [bug 73](bugs/73-window-ceiling.md) was fixed.
 
 `make test-narrow` has real nodes miss 20 s at 500 trades a second. It has no liars. Each cell is the time until blocks and columns were in, and the bytes taken in, in one run on a heavily shared machine.
 

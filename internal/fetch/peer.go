@@ -54,8 +54,11 @@ func (p *peer) hasRoom(now time.Time, class, window int) bool {
 // preferable is inGoodStanding for a peer whose answer is much cheaper than the others'. It is
 // worth another try sooner, and worth keeping while it answers most requests in time.
 func (p *peer) preferable(now time.Time) bool {
-	return !now.Before(p.skipped) && (p.late == 0 || now.Sub(p.served) < maxPatience)
+	return !now.Before(p.skipped) && (p.late == 0 || p.serves(now))
 }
+
+// serves reports whether the peer has just answered in time.
+func (p *peer) serves(now time.Time) bool { return now.Sub(p.served) < maxPatience }
 
 func (p *peer) avoid(now time.Time, penalty time.Duration) {
 	p.earned = 0

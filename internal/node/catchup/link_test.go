@@ -10,6 +10,7 @@ import (
 // A link is shared evenly by the replies on it, even those that nobody waits for now.
 type link struct {
 	rate     float64 // bytes a second
+	queue    float64 // if not zero, a reply that finds more bytes than this on the link is dropped, and sent again
 	received int
 	replies  []*transfer
 	since    time.Time // when the replies were last brought up to date
@@ -29,7 +30,22 @@ func (l *link) carry(w *world, bytes int, arrive func()) {
 		arrive()
 		return
 	}
+	l.offer(w, bytes, arrive, retransmission)
+}
+
+// retransmission is TCP's shortest timeout on Linux, which doubles with each loss.
+const retransmission = 200 * time.Millisecond
+
+func (l *link) offer(w *world, bytes int, arrive func(), timeout time.Duration) {
 	l.advance(w)
+	waiting := 0.0
+	for _, t := range l.replies {
+		waiting += t.left
+	}
+	if l.queue > 0 && waiting > l.queue {
+		w.after(timeout, func() { l.offer(w, bytes, arrive, 2*timeout) })
+		return
+	}
 	l.replies = append(l.replies, &transfer{float64(bytes), func() { l.received += bytes; arrive() }})
 	l.advance(w)
 }

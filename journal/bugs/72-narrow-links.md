@@ -1,0 +1,19 @@
+# 72. A node on a narrow link that drops packets fetches too much, and `make test-narrow` fails
+
+**Status: fixed in part.**
+
+**How it showed.** `make test-narrow` has real nodes return over links of 250 KB/s with a queue of 30 KB. Of 34 such nodes in a review's runs, 22 took in over twice their backlog and 9 missed F3's time. No trade is at risk, and the link is a twentieth of what a node needs at the peak.
+
+**Cause.** A short queue drops packets before it delays them. The answers that came in time went on opening the window, to 380 KB, and slow answers whose piece had come meanwhile were ignored. Losses then made the pool mate late, and columns were rebuilt at 22 times the bytes.
+
+**Fix.** Three rules changed. Every slow answer shrinks the window, down to 32 KiB. At low rates, a late answer cuts the window to what keeps up the recent rate, which a liar gains little by forging. And a late copy from a pool mate that answers others in time is waited for up to 4 s.
+
+That cures the case of small batches. It does not cure batches of about 40 KB. In the simulator those fail on 7 seeds of 16 where all 16 did, and they also fail over a queue that drops nothing, on 11 seeds where 14 did. So loss is not the only cause. We guess that once one rebuild has begun, its parts make every copy late. In one real run with 122 batches in the backlog, all six nodes at 250 KB/s passed, in 14 to 19 s of the 48 allowed and with at most 1.5 times their backlog. In a second, on a busier machine that made 77 larger batches, they took 25, 25, 27, 50, 53 and 58 s, and four missed the bytes. Six nodes of the old build beside them took 22, 31, 53, 55, 58 and 74 s, and five missed the bytes. All six at 1 MB/s passed. So `make test-narrow` can still fail.
+
+These attempts failed. Halving the window on a slow answer lets liars that answer in 0.8 s starve a fast link. A floor of 8 or 16 KiB changed nothing in the simulator. The cut at all rates made `TestRebuildingEveryColumnOnABusyMachine` fail. Trusting a mate for 4 s after each timely answer left 2 seeds of 16 failing in place of 7, and would give a lying mate more hold.
+
+**Tests.** The simulator's link can now drop replies, which are sent again as TCP would. `TestANodeReturnsOverANarrowLinkThatDropsPackets` failed on all 16 seeds without the fix, with about 3.6 times the backlog taken in, and now takes at most 1.3 times. `TestLargeBatchesCrossANarrowLink` shows what is left, and is expected to fail. `TestANodeReturnsOverANarrowLink` is the control, with small batches and a queue that drops nothing.
+
+**Cost.** A lying pool mate that answers some requests in time can delay another column by 4 s in place of 1 s, also one that a vote waits for. A node that is short of CPU fetches with a smaller window. The effect on the slowest trades under load was not measured.
+
+**Attempts to break it.** None yet.
