@@ -57,6 +57,7 @@ func (n rekeyCensor) Handle(m peer.Method, h peer.Handler) {
 // At 64 seats such a row lasts for up to 23 s. Five turns last long enough only once the timeouts
 // have grown, so an outage comes first. From the request on, the network loses and delays nothing.
 func TestLiarsInARowLeaveNoPromptDealerWithoutKeys(t *testing.T) {
+	t.Parallel()
 	const seats, faulty = 16, 5
 	for name, turn := range map[string]time.Duration{"control with a row of 4 s": time.Second, "a row of 10 s": 2500 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {

@@ -36,6 +36,7 @@ func (r *handoverRig) draw(witness *Process) {
 // A sitting dealer loses its key file and nothing else, so it does not count in its committee, but it
 // cannot offer. The one liar falls silent once a handover has closed. The operator then resets the node.
 func TestALiarTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		down      bool // the dealer returns only after the handovers
 		refreshes int
@@ -118,9 +119,13 @@ func (r *handoverRig) mustResume() {
 	}
 }
 
-func TestSavingResumesWithinAMinuteOfASecondLossOfKeys(t *testing.T) { loseKeysToRefreshes(t, 2) }
+func TestSavingResumesWithinAMinuteOfASecondLossOfKeys(t *testing.T) {
+	t.Parallel()
+	loseKeysToRefreshes(t, 2)
+}
 
 func TestSavingResumesWithinAMinuteOfAThirdLossOfKeys(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 51, `up for a minute, and nothing is saved`, func(t *testing.T) { loseKeysToRefreshes(t, 3) })
 }
 
@@ -145,9 +150,13 @@ func returnWithoutKeys(t *testing.T, duringADraw bool) {
 	})
 }
 
-func TestSavingResumesWithinAMinuteOfALateWinnersReturn(t *testing.T) { returnWithoutKeys(t, false) }
+func TestSavingResumesWithinAMinuteOfALateWinnersReturn(t *testing.T) {
+	t.Parallel()
+	returnWithoutKeys(t, false)
+}
 
 func TestSavingResumesWithinAMinuteOfALateWinnersReturnDuringADraw(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 52, `up for a minute, and nothing is saved`, func(t *testing.T) { returnWithoutKeys(t, true) })
 }
 
@@ -174,9 +183,11 @@ func readWithADealerThatWasDown(t *testing.T, duringAHandover bool) {
 }
 
 func TestAThresholdWithADealerThatWasDownRebuildsATrade(t *testing.T) {
+	t.Parallel()
 	readWithADealerThatWasDown(t, false)
 }
 
 func TestAThresholdWithADealerThatMissedAHandoverRebuildsATrade(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 91, `in reach, and cannot serve a trade`, func(t *testing.T) { readWithADealerThatWasDown(t, true) })
 }

@@ -42,6 +42,7 @@ func (r *handoverRig) mustRebuild(held *atomic.Bool) {
 // One dealer of each committee loses its data folder. The next follows only when the last has keys and
 // a vault share again, in a later committee that has sealed a block. Requests for columns are slow meanwhile.
 func TestOneWipeInEachEpochLosesNoTrade(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
 		t.Run(name, func(t *testing.T) {
 			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
@@ -69,6 +70,7 @@ func TestOneWipeInEachEpochLosesNoTrade(t *testing.T) {
 // columns are slow. The attacker has the committee renewed twice, wipes the dealer that it
 // leaves, and then takes and wipes another. Draws do not allow that, and refreshes must not.
 func TestALiarThatAsksForRefreshesLosesNoOldTrade(t *testing.T) {
+	t.Parallel()
 	for name, byDraw := range map[string]bool{"control with draws": true, "refreshes": false} {
 		t.Run(name, func(t *testing.T) {
 			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
@@ -143,6 +145,7 @@ func (r *handoverRig) awaitRefresh(epoch uint64, held *atomic.Bool, limit time.D
 // One dealer of four loses its disk in each of three epochs. Requests for columns are slow, but go
 // through in the end, so all three losses happen and every dealer must come back.
 func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
 		t.Run(name, func(t *testing.T) {
 			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
@@ -164,6 +167,7 @@ func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
 // In each epoch two dealers of seven fail. One loses its history and keeps its keys, and the other
 // loses its keys and so asks for a refresh, as any liar may. The trade is over 100 blocks old.
 func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
 		t.Run(name, func(t *testing.T) {
 			withSlowRepairs(t, 7, func(r *handoverRig, held *atomic.Bool) {
