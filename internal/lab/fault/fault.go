@@ -52,6 +52,7 @@ type fault struct {
 	number  int
 	victims []devnet.Process // as in Victims
 	picked  chan struct{}    // closed once those are known
+	done    chan struct{}    // closed once they have been let go, or the fault has failed
 	active  bool
 	knocks  map[devnet.Process]peer.Addr // of a partition's quiet victims
 }
@@ -72,13 +73,18 @@ func Prepare(c *devnet.Cluster, processes []devnet.Process, powerLoss bool) (err
 
 // New returns a Director once it has caught up with the running cluster's ledger.
 func New(ctx context.Context, c *devnet.Cluster, w *workload.Workload, local []devnet.Process, log *slog.Logger) (*Director, error) {
-	d := &Director{cluster: c, workload: w, local: local, log: log}
-	for i, f := range w.Faults {
-		d.faults = append(d.faults, &fault{Fault: history.Fault{Fault: f}, number: i, picked: make(chan struct{})})
-	}
+	d := newDirector(c, w, local, log)
 	ctx, d.stop = context.WithCancel(ctx)
 	d.ledger = watch(ctx, c, d.faulty)
 	return d, d.ledger.await(ctx, time.Minute, "a node that has caught up", func(s *sight) bool { return s.current })
+}
+
+func newDirector(c *devnet.Cluster, w *workload.Workload, local []devnet.Process, log *slog.Logger) *Director {
+	d := &Director{cluster: c, workload: w, local: local, log: log}
+	for i, f := range w.Faults {
+		d.faults = append(d.faults, &fault{Fault: history.Fault{Fault: f}, number: i, picked: make(chan struct{}), done: make(chan struct{})})
+	}
+	return d
 }
 
 // Run calls load, and applies the faults beneath it from start on. It returns once
@@ -117,6 +123,7 @@ func (d *Director) Run(ctx context.Context, start time.Time, load func()) []hist
 func (d *Director) play(ctx context.Context, f, earlier *fault, over <-chan struct{}) error {
 	picked := sync.OnceFunc(func() { close(f.picked) })
 	defer picked()
+	defer close(f.done)
 	if f.Kind == workload.OldDisk {
 		d.sleep(ctx, f.At.Duration()/2)
 		if err := d.rememberDisks(f); err != nil {
@@ -135,6 +142,7 @@ func (d *Director) play(ctx context.Context, f, earlier *fault, over <-chan stru
 		return err
 	}
 	picked()
+	d.keepApart(ctx, f)
 
 	f.Began = time.Since(d.start)
 	d.log.Info("fault", "at", f.Began.Round(time.Millisecond), "kind", f.Kind, "victims", f.roll())
@@ -156,6 +164,30 @@ func (d *Director) play(ctx context.Context, f, earlier *fault, over <-chan stru
 		err = errors.Join(err, d.release(ctx, f))
 	}
 	return err
+}
+
+// keepApart waits for any fault that should have let go of one of f's victims by now, and has overrun
+// on a busy machine. The victim then gets the time between the two that the workload gives it.
+func (d *Director) keepApart(ctx context.Context, f *fault) {
+	for _, other := range d.faults {
+		gap := (f.At - other.At - other.For).Duration()
+		// A fault on the incoming dealers goes by the ledger, and not by the schedule.
+		if other.For == 0 || gap < 0 || other.Who == workload.Incoming || !d.shareAVictim(f, other) {
+			continue
+		}
+		select {
+		case <-other.done:
+		default:
+			<-other.done
+			follow.Sleep(ctx, gap)
+		}
+	}
+}
+
+func (d *Director) shareAVictim(f, other *fault) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(f.victims, func(p devnet.Process) bool { return slices.Contains(other.victims, p) })
 }
 
 func (d *Director) sleep(ctx context.Context, until time.Duration) {
