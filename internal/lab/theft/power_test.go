@@ -1,6 +1,7 @@
 package theft
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,11 +11,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/watermark"
 )
 
@@ -104,6 +107,72 @@ func cutAtWrites(t *testing.T, struck int, first, stride int32) (cuts int32) {
 	s.save()
 	s.readAll()
 	return cuts
+}
+
+// The run that has lost its power goes on until it is stopped. Here it makes a key that its disk never
+// gets, and proposes a block with that rekey. The next run must find no trace of the block, or the
+// ledger would take a key that nobody holds.
+func TestNothingDoneWithoutPowerReachesTheNextRun(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, seats)
+	nodes := s.Nodes()
+	var armed atomic.Bool
+	rekeying, cut := make(chan struct{}), make(chan struct{})
+	s.beforeWrite = func(p devnet.Process, _, path string) {
+		if p == nodes[0] && strings.HasPrefix(path, s.KeyPath(p)) && !strings.HasSuffix(path, watermark.Suffix) && armed.Swap(false) {
+			close(rekeying)
+			select {
+			case <-cut:
+			case <-t.Context().Done():
+			}
+		}
+	}
+	s.network = func(_ devnet.Process, n peer.Network) peer.Network { return linksUp{n} }
+	s.up()
+	armed.Store(true)
+	s.call(nodes...)
+	<-rekeying
+	s.reach("taken the others' offers", func() bool {
+		return strings.HasPrefix(s.state.Handover.Status().Waiting, "3 of 4") || s.state.Committee.Round > 1
+	}, nodes...)
+	s.reach("given the node its turn", func() bool {
+		c := s.state.Committee
+		next := c.Turns()[s.state.Tip.Turn.AfterBlock(c.Size()).Place(c.Size())]
+		if c.Seats[next].Key == nodes[0].Key {
+			return true
+		}
+		s.save()
+		return false
+	}, nodes...)
+	abandoned := s.diskOf(nodes[0])
+	s.cutPower(0, nodes...)
+	close(cut)
+	time.Sleep(time.Second) // for the old run to propose
+	s.stop(nodes...)
+	if file, _, err := keyring.ReadKeyFile(abandoned, s.KeyPath(nodes[0])); err == nil && file.Pending != nil {
+		lost := file.Pending.Key.Public()
+		for path, log := range s.engineLogs(nodes[0]) {
+			if bytes.Contains(log, lost[:]) {
+				t.Errorf("%s holds a key that was made without power", filepath.Base(path))
+			}
+		}
+	}
+	// The others forget that they have waited for this proposer.
+	for _, p := range nodes[1:] {
+		s.setEngineLogs(p, nil)
+	}
+	s.start(nodes...)
+	s.reachRound(2, nodes[1:]...)
+	s.neverAlarmed(nodes...)
+	s.settle(nodes...)
+}
+
+// linksUp has a dealer wait for a proposer that it has not dialled yet, and so for a restarted one.
+type linksUp struct{ peer.Network }
+
+func (n linksUp) Up(to peer.Addr) bool {
+	n.Network.Up(to) // which dials
+	return true
 }
 
 // Each old dealer loses power as it finishes its erasure, and then every other node does.
