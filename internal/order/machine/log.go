@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ type History struct {
 	Blocks    []*Block
 	// Damaged counts the bytes that were dropped from the log's end.
 	Damaged int
+	// Unreadable is the error of a read that failed. The log was dropped from there on.
+	Unreadable error
 }
 
 // A Log is the file in which one machine after another logs its input. Each height's records
@@ -44,7 +47,7 @@ func marker() []byte {
 }
 
 // Recover makes the log fit to start a machine from, and returns what it holds of that height.
-// A log that is missing is created, and one that is damaged is cut short.
+// A log that is missing is created, and one that is damaged or unreadable is cut short.
 func (l *Log) Recover(rules *Rules, height uint64) (history History, err error) {
 	if l.finished != 0 && l.finished < height {
 		err = reset(l.Path)
@@ -74,15 +77,15 @@ func recoverLog(rules *Rules, height uint64, path string) (History, error) {
 	if err != nil {
 		return History{}, err
 	}
-	var log []byte
-	for _, name := range append(rotated, path) {
-		data, err := os.ReadFile(name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return History{}, err
-		}
-		log = append(log, data...)
+	log, unreadable, err := readLog(append(rotated, path))
+	if err != nil {
+		return History{}, err
 	}
 	history, good := parse(rules, height, log)
+	history.Unreadable = unreadable
+	if len(good) == 0 && unreadable != nil {
+		good = marker() // in a new file, since a write over a bad sector may fail too
+	}
 	if len(good) == 0 {
 		err = reset(path)
 	} else {
@@ -98,6 +101,27 @@ func recoverLog(rules *Rules, height uint64, path string) (History, error) {
 		return History{}, err
 	}
 	return history, disk.SyncDir(disk.OS, filepath.Dir(path))
+}
+
+// readLog joins a log's files, up to the first read that fails. That is damage like any other, for
+// which the signing record and the spare make up. A file that cannot be opened is an error.
+func readLog(names []string) (log []byte, unreadable, err error) {
+	for _, name := range names {
+		f, err := os.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		data, unreadable := io.ReadAll(f)
+		_ = f.Close() // nothing was written
+		log = append(log, data...)
+		if unreadable != nil {
+			return log, unreadable, nil
+		}
+	}
+	return log, nil, nil
 }
 
 // rotatedFrom lists, oldest first, the files that CometBFT cut from the log at path.

@@ -1,0 +1,15 @@
+# 55. A bad sector in the engine's log stopped a node at every start
+
+**Status: fixed.**
+
+**How it showed.** By reading, and then in a test. A dealer whose `wal-*` could not be read stopped as soon as it had a block to vote on, and did so again after each restart.
+
+**Cause.** Recovery dropped the log from its first bad checksum on, but took a failed read for a fatal error. Yet the log can be lost with no harm: the signing record holds the lock, and the spare holds the locked block.
+
+**Fix.** A failed read ends the log, as a bad checksum does, and the node logs a warning. What came before is written to a new file, even if that is nothing, because a write over a bad sector can fail too. A log that cannot be opened still stops the node, since it may be whole.
+
+**Tests.** `TestStartsFromALogWithABadSector` puts a file that gives a real `EIO` in each of three places, and without the fix printed `recovering …/wal: read …/wal: input/output error` for each. `TestALogThatCannotBeOpenedIsKept` holds the other rule. No real disk with a bad sector was tried.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
