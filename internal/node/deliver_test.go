@@ -2,14 +2,19 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/sign"
 )
 
 // A batch with one bad trade is never ordered whole. If it reaches a dealer after
@@ -31,4 +36,44 @@ func TestBatchesThatComeAfterTheirBlocksCostNoQuota(t *testing.T) {
 			t.Fatalf("batch %d: ackless is %v, and the error %v", i, ackless, err)
 		}
 	}
+}
+
+// A certificate that overtakes its batch waits for it. A lying gateway sends, over and over,
+// the certificate of a batch that it has kept from this dealer.
+func TestAGatewayCannotTakeAnothersPlacesForCertificates(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	honest, liar := l.Gateway.Public(), sign.PublicKey{1}
+	withheld, late := l.Offer(nil, l.Draft()), l.Offer(nil, l.Draft())
+	synctest.Test(t, func(t *testing.T) {
+		dealer := bareDealer(t, l)
+		dealer.ctx, dealer.signers, dealer.verified = t.Context(), l.State.Committee.SigningKeys(), make(map[digest.Hash]bool)
+		dealer.awaiting = make(map[sign.PublicKey]int)
+		n := dealer.node
+		n.now().gateways[liar] = true
+		certify := func(from sign.PublicKey, o ledger.Offer) {
+			if _, err := n.certify(t.Context(), peer.Caller{Key: from}, &batch.Offer{Certificate: *o.Certificate, Beat: time.Second}); err != nil {
+				t.Error(err)
+			}
+		}
+		for range 1000 {
+			certify(liar, withheld)
+		}
+		certify(honest, late)
+		synctest.Wait()
+		if got := dealer.awaiting[liar]; got != maxAwaiting {
+			t.Errorf("%d of the liar's certificates wait, want %d", got, maxAwaiting)
+		}
+		for _, o := range []ledger.Offer{late, withheld} {
+			if err := n.keepManifest(o.Certificate.Batch, o.Manifest); err != nil {
+				t.Fatal(err)
+			}
+		}
+		synctest.Wait()
+		if dealer.wants(late.Certificate) {
+			t.Error("the honest gateway's certificate was dropped")
+		}
+		if len(dealer.awaiting) > 0 {
+			t.Errorf("places are still taken: %v", dealer.awaiting)
+		}
+	})
 }

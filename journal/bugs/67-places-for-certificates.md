@@ -1,0 +1,15 @@
+# 67. A lying gateway filled a dealer's places for certificates
+
+**Status: fixed.**
+
+**How it showed.** By reading, and then in a test. A certificate that reaches a dealer before its batch waits for it in one of 64 places. A lying gateway sent the certificate of a withheld batch over and over, and took them all. The dealer then dropped an honest gateway's early certificate, and could not propose it.
+
+**Cause.** All gateways shared the places.
+
+**Fix.** Each gateway has 64 of its own.
+
+**Tests.** `TestAGatewayCannotTakeAnothersPlacesForCertificates` printed `the honest gateway's certificate was dropped` without the fix. It also checks that the liar is held to 64, and that every place is given back.
+
+**Cost.** A dealer may wait for, or fetch, 64 manifests for each gateway in the registry, where it was 64 in all.
+
+**Attempts to break it.** None yet.
