@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
 
@@ -75,7 +74,7 @@ func (c Chain) VoteBytes(kind Kind, height uint64, round int, id BlockID) []byte
 
 // SignVote signs a vote. It remembers nothing: not signing twice is up to the caller.
 func (c Chain) SignVote(key *sign.PrivateKey, kind Kind, height uint64, round int, id BlockID) sign.Signature {
-	return sign.Signature(ed25519.Sign(key.Std(), c.VoteBytes(kind, height, round, id)))
+	return key.SignBytes(c.VoteBytes(kind, height, round, id))
 }
 
 // ProposalBytes returns what a proposer signs: the engine's CanonicalProposal in protobuf,
@@ -96,7 +95,7 @@ func (c Chain) ProposalBytes(height uint64, round, polka int, id BlockID) []byte
 
 // SignProposal signs a proposal. Like SignVote, it remembers nothing.
 func (c Chain) SignProposal(key *sign.PrivateKey, height uint64, round, polka int, id BlockID) sign.Signature {
-	return sign.Signature(ed25519.Sign(key.Std(), c.ProposalBytes(height, round, polka, id)))
+	return key.SignBytes(c.ProposalBytes(height, round, polka, id))
 }
 
 // blockField appends a block's ID as a protobuf field, which is left out for no block.

@@ -40,7 +40,28 @@ func (k *PrivateKey) Public() PublicKey { return PublicKey(k[32:]) }
 func (k *PrivateKey) Std() ed25519.PrivateKey { return k[:] }
 
 // Sign signs a labelled digest.
-func (k *PrivateKey) Sign(h digest.Hash) Signature { return Signature(voi.Sign(k[:], h[:])) }
+func (k *PrivateKey) Sign(h digest.Hash) Signature { return k.SignBytes(h[:]) }
+
+// SignBytes signs a message whose format is not ours to choose, such as a vote of CometBFT's.
+func (k *PrivateKey) SignBytes(message []byte) Signature { return k.signChecked(message, voi.Sign) }
+
+// signAttempts bounds how often a signature that fails its checks is made again.
+const signAttempts = 3
+
+// signChecked releases no miscomputed signature. Ed25519 derives its nonce from the message, so a right and
+// a wrong signature of one message give the key away, and peers can have a message signed again and again.
+//
+// Both checks are needed. A fault in the nonce leaves a signature that verifies, and a fault that lasts, as
+// in the key's public half, leaves two that agree. If it lasts, the result is all zeros, which no sound key verifies.
+func (k *PrivateKey) signChecked(message []byte, compute func(voi.PrivateKey, []byte) []byte) Signature {
+	for range signAttempts {
+		s, again := Signature(compute(k[:], message)), Signature(compute(k[:], message))
+		if s == again && voi.VerifyWithOptions(k[32:], message, s[:], zip215) {
+			return s
+		}
+	}
+	return Signature{}
+}
 
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
