@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -42,5 +45,20 @@ func TestACheckEndsWhenItsRoundDoes(t *testing.T) {
 	err := voter.Check(ctx, l.State.Tip.Height+1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
 	if len(voter.verified) > 1 {
 		t.Errorf("a check that was ended went on to verify %d certificates (%v)", len(voter.verified), err)
+	}
+}
+
+// Most seats can overrule a dealer's refusal of a date. That must not carry an expired decree with it.
+func TestOnlyARefusalOfTheDateCanBeOverruled(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.State = ledger.NewState(l.Genesis)
+	voter := bareDealer(t, l)
+	for life, yields := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
+		header := ledger.Header{TimeMs: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
+		note := l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: uint64(time.Now().Add(life).UnixMilli())})
+		err := voter.Check(t.Context(), 1, 1, wire.Marshal(&header), wire.Marshal(&ledger.Body{Notes: []ledger.Note{note}}))
+		if err == nil || errors.Is(err, order.ErrAhead) != yields {
+			t.Errorf("a block that is dated ahead, with a decree that expires in %v: %v", life, err)
+		}
 	}
 }
