@@ -1,0 +1,133 @@
+//go:build !race
+
+package sim
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+)
+
+// mustServe stops every node but these, and reads the last trade.
+func (r *handoverRig) mustServe(left ...*Process) {
+	for _, p := range r.Nodes() {
+		if !slices.Contains(left, p) {
+			p.Crash()
+		}
+	}
+	for _, p := range left {
+		if !p.Up() {
+			p.Start()
+		}
+	}
+	if err := r.read(r.trades[len(r.trades)-1], time.Minute); err != nil {
+		r.t.Errorf("%d honest dealers are in reach, and cannot serve a saved trade: %v\n%s", len(left), err, r.describe())
+	}
+}
+
+// Two dealers of seven are down while a trade is saved. Then only they and one other are in reach.
+func readFromDealersThatWereAway(t *testing.T, timeToRepair bool) {
+	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		nodes[0].Crash()
+		nodes[1].Crash()
+		must(t, r.save(time.Minute))
+		time.Sleep(time.Second) // so that no dealer that is up has missed the seal
+		if timeToRepair {
+			nodes[0].Start()
+			nodes[1].Start()
+			time.Sleep(30 * time.Second)
+		}
+		r.mustServe(nodes[:3]...)
+	})
+}
+
+func TestAThresholdThatHadTimeToRepairServesATrade(t *testing.T) {
+	t.Parallel()
+	readFromDealersThatWereAway(t, true)
+}
+
+func TestAThresholdThatWasAwayWhenATradeWasSavedServesIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 89, `in reach, and cannot serve a saved trade`, func(t *testing.T) { readFromDealersThatWereAway(t, false) })
+}
+
+// lostDeliveries is a network on which batches do not reach some dealers.
+type lostDeliveries struct {
+	peer.Network
+	lost func(to peer.Addr) bool
+}
+
+func (n lostDeliveries) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if (m == remote.Deliver || m == remote.Store) && n.lost(to) {
+		return nil, code.Unavailable.Errorf("the request timed out")
+	}
+	return n.Network.Call(ctx, to, m, request)
+}
+
+// A standby is drawn just after a trade is saved. If its pool is slow, that has missed the batch, and has had
+// no answer to its requests for columns. Then only it and one other new dealer of four are in reach.
+func readFromANewDealer(t *testing.T, slow bool) {
+	var held atomic.Bool
+	var pool []*Process
+	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		if slices.Contains(pool, p) {
+			return slowRepairs{links, &held}
+		}
+		return lostDeliveries{links, func(to peer.Addr) bool {
+			return held.Load() && slices.ContainsFunc(pool, func(p *Process) bool { return p.Key == to.Key })
+		}}
+	}
+	Run(t, Options{Seats: 4, Pool: 3, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+		for _, p := range c.Nodes() {
+			if _, seat, _ := c.Genesis.Node(p.Key); seat == 0 {
+				pool = append(pool, p)
+			}
+		}
+		r := newHandoverRig(t, c)
+		dealerOf := func(seat int) *Process {
+			nodes := c.Nodes()
+			return nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.Status().Dealer && p.Status().Seat == seat })]
+		}
+		for before := dealerOf(0); dealerOf(0) == before; {
+			held.Store(false)
+			time.Sleep(30 * time.Second)
+			held.Store(slow)
+			must(t, r.save(time.Minute))
+			epoch := before.Status().Epoch + 1
+			r.callRound()
+			r.require("the next committee", func() bool {
+				return !slices.ContainsFunc(c.Nodes(), func(p *Process) bool {
+					s := p.Status()
+					return s.TipEpoch < epoch || s.Dealer && !s.Vault
+				})
+			})
+		}
+		time.Sleep(30 * time.Second)
+		left := []*Process{dealerOf(0), dealerOf(1)}
+		for _, p := range c.Nodes() {
+			if !slices.Contains(left, p) {
+				p.Crash()
+			}
+		}
+		held.Store(false)
+		r.mustServe(left...)
+	})
+}
+
+func TestANewDealerServesTheLastTradeBeforeItsDraw(t *testing.T) {
+	t.Parallel()
+	readFromANewDealer(t, false)
+}
+
+func TestANewDealerWhoseRepairsWereSlowServesTheLastTradeBeforeItsDraw(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 90, `in reach, and cannot serve a saved trade`, func(t *testing.T) { readFromANewDealer(t, true) })
+}
