@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/share"
 )
 
@@ -163,4 +164,14 @@ func TestABusyLedgersTablesOfIDsAreNeverRewritten(t *testing.T) {
 	if _, compactions := tablesAfter(t, 6, leastTableIDs); compactions > 0 {
 		t.Errorf("the index was compacted %d times", compactions)
 	}
+}
+
+// Pebble keeps about 630 bytes in memory for each table, so their number must not follow the checkpoints'.
+func TestABusyLedgerLeavesFewTablesOfIDs(t *testing.T) {
+	knownbug.Fails(t, 46, `checkpoints leave \d+ tables`, func(t *testing.T) {
+		const checkpoints = 16
+		if tables, _ := tablesAfter(t, checkpoints, leastTableIDs); tables > checkpoints/2 {
+			t.Errorf("%d checkpoints leave %d tables", checkpoints, tables)
+		}
+	})
 }
