@@ -43,7 +43,6 @@ func (p *Participant) TakeReset(s *State, reset *ratchet.File, nowMs uint64) err
 		reset.Erase()
 		return err
 	}
-	reset.Voted = p.key.Voted
 	p.key.Erase()
 	p.key, p.verdict, p.keyDirty, p.courier = reset, ratchet.Resetting, true, courier{}
 	return nil

@@ -546,3 +546,33 @@ func TestASeatSpeaksOnlyUnderItsOwnKey(t *testing.T) {
 	s = m.head()
 	refuses(&Accept{Dealers: s.chosen()}, s.offers[2].Signing, s.sitting.Seats[1].Signing, id, s.NodeKey(id))
 }
+
+// The thief copies one data folder in each of two epochs, and never a key file. It tries all the bytes of
+// the first as that dealer's node key, to ask for a refresh and to offer keys of its own in it.
+func TestACopyOfADataFolderWinsNoLaterShare(t *testing.T) {
+	m, th := settled(t, 4, 1)
+	copyFolder := func(nd *node) {
+		for _, k := range secretsOn(t, nd.disk()) {
+			th.keepSecrets(k)
+		}
+	}
+	victim := m.dealer(0)
+	victim.disturbed = true
+	copyFolder(victim)
+	for rest := victim.disk(); len(rest) >= 32; rest = rest[1:] {
+		th.keepNodeKey(victim, sign.KeyFromSeed([32]byte(rest)))
+	}
+	key := th.nodeKey(victim)
+	th.send(m.head().Scope().Sign(victim.seat, key, new(Ask)))
+	m.post(m.dealer(2), new(Ask)) // so that there is a refresh in any case
+	m.untilPhase(Keying)
+	th.rekey(victim, key, nil, th.offer(victim.seat))
+	m.untilEpoch(2, 15_000)
+	m.run(1_000)
+	if copyFolder(m.dealer(1)); th.opensVault() {
+		t.Fatal("one data folder of each epoch gives the vault key")
+	}
+	if copyFolder(m.dealer(2)); !th.opensVault() {
+		t.Fatal("two of one epoch should be enough")
+	}
+}

@@ -40,7 +40,7 @@ type Secrets struct {
 	Seat    int
 	Seated  bool // that attempt closed, with these keys
 	// Late says that the seat offered nothing in time. Signing is then the node key that it
-	// had at the closing block, and there are no other keys for the seat.
+	// had at the closing block, and there are no other secrets.
 	Late bool
 	// Position is that of the node's key when the secrets were made. They are offered in the
 	// rekey that follows it. If the node has been reset since, they may be a thief's too.
@@ -51,10 +51,6 @@ type Secrets struct {
 	// it opens this seat's sub-shares of one attempt, and no other seat's.
 	Delivery, Resharing group.Scalar
 	Shares              *Pair
-
-	// NodeKeys are copies of the node's key and its pending one, or zero. If the key file is lost,
-	// the dealer votes with them as a late winner. It never signs a rekey or a request with them.
-	NodeKeys nodeKeys
 }
 
 func mustRead(rand io.Reader, random []byte) {
@@ -73,7 +69,11 @@ func newSecrets(sc Scope, seat int, at ratchet.Position, rand io.Reader) *Secret
 
 // signs reports whether these are the secrets behind a signing key on the ledger.
 // They may not be, if the node lost its disk while an earlier offer was on its way.
-func (k *Secrets) signs(public sign.PublicKey) bool { return seedOf(&k.Signing, public) }
+func (k *Secrets) signs(public sign.PublicKey) bool {
+	key := sign.KeyFromSeed(k.Signing)
+	defer clear(key[:])
+	return key.Public() == public
+}
 
 // Erase zeroes the secrets.
 func (k *Secrets) Erase() {
@@ -98,7 +98,7 @@ type Saved struct {
 
 const (
 	maxSecrets  = 1024 // far more than a node holds at once
-	secretsSize = 352  // bounds one encoded Secrets
+	secretsSize = 288  // bounds one encoded Secrets
 )
 
 // Marshal encodes into a buffer that need not grow, which would leave copies behind.
@@ -107,7 +107,7 @@ func (f *Saved) Marshal() []byte {
 }
 
 func (f *Saved) Code(c *wire.Codec) {
-	c.Version(3)
+	c.Version(2)
 	f.Ledger.Code(c)
 	f.Identity.Code(c)
 	c.U64(&f.Progress)
@@ -133,7 +133,4 @@ func (k *Secrets) Code(c *wire.Codec) {
 	k.Delivery.Code(c)
 	k.Resharing.Code(c)
 	wire.Optional(c, &k.Shares)
-	for i := range k.NodeKeys {
-		c.Fixed(k.NodeKeys[i][:])
-	}
 }

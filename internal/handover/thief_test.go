@@ -63,10 +63,6 @@ func (th *thief) keepNodeKey(nd *node, key *sign.PrivateKey) *sign.PrivateKey {
 func (th *thief) keepSecrets(k *Secrets) {
 	signing := sign.KeyFromSeed(k.Signing)
 	th.keys[signing.Public()] = signing
-	for _, seed := range k.NodeKeys {
-		spare := sign.KeyFromSeed(seed)
-		th.keys[spare.Public()] = spare
-	}
 	if !k.Late {
 		th.resharing[new(group.Point).BaseMul(&k.Resharing).Encode()] = new(k.Resharing)
 	}

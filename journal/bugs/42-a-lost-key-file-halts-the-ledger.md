@@ -1,19 +1,30 @@
-# 42. A liar turned one lost key file into a halt for good
+# 42. A liar turns one lost key file into a halt for good
 
-**Status: fixed.**
+**Status: open.**
 
-**How it showed.** In a review, one sitting dealer of four lost its key file and nothing else. It still voted. The liar asked for a refresh, and fell silent once that had closed. No block was ever made again, so the operator's reset could not be ordered.
+**How it showed.** In a review, one sitting dealer of four lost its key file and nothing else. It still voted. The liar asked for a refresh, and fell silent once that had closed. No block was ever made again, so the operator's reset could not be ordered. A draw that seats that node again has the same effect. At 64 seats it takes 21 silent dealers beside the one that is locked out.
 
-**Cause.** A dealer without its node key cannot offer, and a seat that has not offered votes with its node key. So any liar could have a working voting key replaced by the one key that its dealer had lost.
+**Cause.** A dealer without its node key cannot offer, and a seat that has not offered votes with its node key. So any liar can have a working voting key replaced by the one key that its dealer has lost.
 
-**Fix.** A sitting dealer keeps spares of its node key and its pending one with its epoch's secrets, which lie in the data folder. It uses them for one thing: to vote as a late winner, after a refresh or a draw that seats it again. The alarm and the reset are as before, and the ledger's rules do not change. A spare begins a signing record only if the node has no secrets of that epoch, and its key file does not show a vote in it. A reset now keeps that entry of the key file.
+**Fix.** One was built, and undone. A sitting dealer kept a spare of its node key with its epoch's secrets, and voted with that as a late winner. That ended the halt in the review's case, but it gave the node key to whoever copied the data folder: see below.
 
 Two other designs were rejected. To let a seat keep its voting key through a refresh would let one copy of a dealer vote in later committees, even after a rekey. To let the operator's key name a voting key off the ledger would change the seal for every verifier.
 
-A standby has no spare, since its data folder holds no secret. One that is drawn while it is locked out counts among the 21, as the fault model says, and so does a dealer that loses its key file and its data folder. With 22 such seats the ledger stops (bug 96).
+Two are left to try, and neither has been built.
 
-**Tests.** `TestALiarTurnsNoLostKeyFileIntoAHaltForGood` runs whole nodes. Without the fix its four cases printed `ten minutes after the reset nothing is saved`: one refresh, two, two while the dealer is down, and a draw. `TestADealerVotesWheneverItLosesItsKeyFile` moves the loss through a handover. `TestARekeyErasesTheSpareOfTheOldKey` and `TestADealerThatVotesByASpareIsNewlySeatedOnce` guard the fix's own risks. The lab's search of the disks allowed a node key among the secrets only for a late winner. It now allows a spare too, on the terms of the key file: not once the ledger has replaced it, and not in a closed epoch's file.
+- *A spare that cannot rekey.* Each rekey would name a second key, with which a late winner votes and which signs nothing else. Only that one would have a spare.
+- *A sealed spare.* The spare would be encrypted under a secret that the key file holds and that the operator's key can derive, so that a reset file opens it.
 
-**Cost.** A dealer writes its epoch's secrets three more times in a round: twice for its rekey after the draw, and once when its offer is taken. A copy of a dealer's data folder now includes its node key, and the model already counts any copy of its files as exposure. The spares are erased with the epoch, so a locked-out dealer that also loses power between that erasure and its next save has none.
+Either spare must lie in a file that is not erased with an epoch.
 
-**Attempts to break it.** None yet.
+**Tests.** `TestARefreshTurnsNoLostKeyFileIntoAHaltForGood` and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes. They are expected to fail, with `ten minutes after the reset nothing is saved`. Their control is `TestAResetCuresALostKeyFileBesideASilentLiar`. `TestACopyOfADataFolderWinsNoLaterShare` holds any later fix to what the first one broke.
+
+**Cost.** None.
+
+**Attempts to break it.** An independent review broke the fix that was built, and undid it.
+
+- A thief copied one data folder of four, and no key file. With the spare it offered its own keys for that seat in a refresh, and was dealt the seat's next share. One data folder of the next epoch then gave it the vault key. `TestACopyOfADataFolderWinsNoLaterShare` printed `one data folder of each epoch gives the vault key` with the spare, and passes without it. The counting rule allows this, since any copy exposes a node, and the true node raises its alarm. But a snapshot or a discarded disk is the likeliest copy, and a lost vault key is worse than a halt.
+- The lab's search of the disks had been changed to allow the spare. That was less strict, since it had allowed a node key in the data folder only to a late winner, which has no share. It is as it was again.
+- By reading, the fix was also incomplete. The spare was erased with its epoch before the next epoch's secrets were saved, so a crash between the two, which the attacker may cause, brought the halt back.
+
+The undoing has had no second reader.

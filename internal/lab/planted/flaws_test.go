@@ -69,7 +69,7 @@ var flaws = []flaw{
 		{"internal/config/config.go", "inside(n.Dir, n.Key)", "false"},
 	}, "config.TestTheKeyFileLiesOutsideTheDataFolder"},
 	{"K2 an offer is sent before its keys are saved", []edit{
-		{dutiesGo, "k.NodeKeys, p.dirty = nodeKeys{p.key.Pending.Key.Seed()}, true", "k.NodeKeys = nodeKeys{p.key.Pending.Key.Seed()}"},
+		{dutiesGo, "p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true", "p.saved.Secrets = append(p.saved.Secrets, k)"},
 	}, "handover.TestStorms" + heists},
 	{"K2 a refused offer is repeated", []edit{
 		{dutiesGo, "k != nil && k.Position != p.key.Position", "false"},

@@ -52,15 +52,9 @@ const (
 
 // useIn returns the use that could allow f in a place of its owner's, and what it is to keep
 // f there once that has ended.
-func (f *find) useIn(place string, sitting uint64) (u use, violation string) {
-	epoch, inKeyring := keyring.EpochOf(place)
-	// A dealer keeps a spare of its node key with the secrets of an epoch, until the ledger replaces it.
-	spare := inKeyring && strings.HasPrefix(place, keyring.Prefix+"-") && f.asNodeKey != never && f.inSeat != lasting
+func (f *find) useIn(place string) (u use, violation string) {
+	_, inKeyring := keyring.EpochOf(place)
 	switch {
-	case spare && epoch < sitting:
-		return ended, unerased
-	case spare:
-		return f.asNodeKey, keyKept
 	case inKeyring && f.inSeat != never:
 		return f.inSeat, unerased
 	case strings.TrimSuffix(place, disk.DraftSuffix) == keyFilePlace && f.asNodeKey != never:
@@ -211,7 +205,7 @@ func (r *Run) searchOne(n *needles[*find], s *check.Suspect) error {
 	scan := func(place, counter string, data []byte) {
 		r.Checked(counter, len(data))
 		n.find(data, func(f *find) {
-			switch u, violation := f.useIn(place, r.Order.Sitting()); {
+			switch u, violation := f.useIn(place); {
 			case f.member && s.Data == "" && (place == "log" || place == tap.Submit):
 			case f.member:
 				r.Add(named, "%s, in the %s of %s", f.what, place, s.Name)
