@@ -26,6 +26,14 @@ func (r *Rekey) Offer() *Offer {
 	return offer
 }
 
+// CheckExpiry reports whether a block with this time may order r.
+func (r *Rekey) CheckExpiry(timeMs uint64) error {
+	if r.Expired(timeMs) {
+		return code.Replayed.Errorf("the reset of %v has expired; make a new one", r.Node)
+	}
+	return nil
+}
+
 // RekeyIn returns the rekey or reset that an encoded note is, or nil.
 func RekeyIn(note []byte) *Rekey {
 	var n Note
@@ -101,8 +109,8 @@ func (s *State) screenRekey(r *Rekey) error {
 // applyRekey takes the next key whatever becomes of the offer inside. A node signs no
 // other rekey until this one is taken, so a late offer would otherwise stop its ratchet.
 func (s *State) applyRekey(r *Rekey, env Env) error {
-	if r.Expired(env.TimeMs) {
-		return code.Replayed.Errorf("the reset of %v has expired; make a new one", r.Node)
+	if err := r.CheckExpiry(env.TimeMs); err != nil {
+		return err
 	}
 	keys, err := s.keys.Apply(s.rules.Ledger, &r.Note, s.drawsEnded())
 	if err != nil {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"log/slog"
 	"math"
 	"strings"
@@ -13,10 +15,13 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
@@ -57,6 +62,35 @@ func TestABackdatedBlockCannotOrderAnExpiredDecree(t *testing.T) {
 		}
 	}
 	// Dealers may be locked on the block, and have lost the votes that show it.
+	if err := check(expired); err != nil {
+		t.Errorf("after every seat has had its turn, the height must be able to end: %v", err)
+	}
+}
+
+// The same proposer has a copy of a reset that was never used.
+func TestABackdatedBlockCannotOrderAnExpiredReset(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.State = ledger.NewState(l.Genesis) // whose time is 1970
+	voter := bareDealer(t, l)
+	check := func(expiry time.Time) error {
+		reset := ratchet.Reset(l.State.Ledger, l.State.Committee.Seats[2].Key, 1, uint64(expiry.UnixMilli()), l.Operator, rand.Reader)
+		note := ledger.Note{Handover: (&handover.Rekey{Note: reset.Pending.Note}).Encode()}
+		b, _, err := l.State.Compose(ledger.Proposal{Notes: []ledger.Note{note}}, voter.node.store)
+		if err != nil || len(b.Body.Notes) != 1 {
+			t.Fatalf("the proposer could not compose its block: %v", err)
+		}
+		return voter.Check(t.Context(), 1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
+	}
+	if err := check(time.Now().Add(time.Hour)); err != nil {
+		t.Errorf("before the expiry: %v", err)
+	}
+	expired := time.Now().Add(-time.Hour)
+	for round := range int(l.Genesis.Size()) {
+		// The voter must give way to a majority, or liars' resets would set a fast clock against every block.
+		if err := check(expired); code.Of(err) != code.Replayed || !errors.Is(err, order.ErrAhead) {
+			t.Fatalf("an hour after the reset's expiry, in round %d: %v", round, err)
+		}
+	}
 	if err := check(expired); err != nil {
 		t.Errorf("after every seat has had its turn, the height must be able to end: %v", err)
 	}
