@@ -9,7 +9,8 @@ import (
 
 // registry gets the registry, without its pools, from one gateway and proves it
 // against the verified header h. If a decree has changed the registry since h, it
-// proves the later one, and returns the later header instead of h.
+// proves the later one, and returns the later header instead of h. An honest gateway
+// gives that of the tip, so one from before the pinned committee was named has to be confirmed.
 func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (record *ledger.RegistryRecord, at *ledger.Header, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -27,6 +28,11 @@ func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (re
 	})
 	if err != nil {
 		return nil, nil, err
+	}
+	if v := m.ledger.verifier; at != h && !v.LatestProven().NamedBy(at) {
+		if err := m.confirm(ctx, g, at, v.Pin().Epoch); err != nil {
+			return nil, nil, err
+		}
 	}
 	return &proof.Record, at, nil
 }

@@ -8,12 +8,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
@@ -38,6 +40,8 @@ type thief struct {
 	*fake
 	forge atomic.Pointer[func(*share.Split) ([]byte, error)]
 	last  atomic.Pointer[[]byte] // the last receipt that it forged
+
+	registry atomic.Pointer[ledger.RegistryProof] // that it serves in place of the true one
 }
 
 func newThief(t *testing.T, w *readtest.World) *thief {
@@ -76,6 +80,14 @@ func (p *thief) Lookup(ctx context.Context, r *api.LookupRequest) (*api.LookupRe
 		return &api.LookupResponse{Receipt: *receipt}, nil
 	}
 	return p.fake.Lookup(ctx, r)
+}
+
+// Registry gives the true one at every third call, which is when a settlement holds it against a proven tip.
+func (p *thief) Registry(ctx context.Context, r *api.RegistryRequest) (*api.RegistryResponse, error) {
+	if forged := p.registry.Load(); forged != nil && p.count(api.GatewayServiceRegistryProcedure)%3 != 0 {
+		return &api.RegistryResponse{Proof: wire.Marshal(forged)}, nil
+	}
+	return p.fake.Registry(ctx, r)
 }
 
 // newRobbedSite returns a site in epoch 4 whose bad gateway is a thief, and a block of epoch 1.
@@ -349,12 +361,58 @@ func TestOldChainSharesDoNotFoolARunningReader(t *testing.T) {
 	mustBeSaved(t, s, "Submit", submit(t, m))
 }
 
+// The profile was given a new roster while the controller was off, and its pin is later than the checkpoint.
+func TestOldChainSharesDoNotFoolAControllerWithANewRoster(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint"), Patience: ample}
+	l := s.connect(t, o)
+	submit(t, l.Member(readtest.Author))
+	l.Close()
+	s.Handover()
+	o.Roster = &client.Roster{Pin: new(s.Verifier.Pin())}
+	s.Handover()
+	s.Handover()
+	thief.usesOldChainShares(s, early, committee.Version)
+	mustBeSaved(t, s, "Submit", submit(t, s.connect(t, o).Member(readtest.Author).Via("bad")))
+}
+
+// These calls never ask who sits, and prove no tip. They learn the sitting committee from what it has sealed.
+func TestOldChainSharesDoNotFoolAMemberThatOnlyWatches(t *testing.T) {
+	for name, watch := range map[string]func(*testing.T, *client.Member, client.ID) error{
+		"Lookup": func(t *testing.T, m *client.Member, id client.ID) error {
+			_, err := m.Lookup(within(t, ample), id)
+			return err
+		},
+		"Find": func(t *testing.T, m *client.Member, _ client.ID) error {
+			for _, err := range m.Find(within(t, ample), 2, true) {
+				return err
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, thief, early := newRobbedSite(t)
+			drafts, _ := s.Trade(1, 100)
+			m := s.connect(t, client.Options{Patience: ample}).Member(readtest.Counterparty).Via("bad")
+			if err := watch(t, m, drafts[0].ID()); err != nil {
+				t.Fatal(err)
+			}
+			thief.usesOldChainShares(s, early, committee.Version)
+			mustBeSaved(t, s, "Submit", submit(t, m))
+		})
+	}
+}
+
 // Only a member that knows a recent committee goes from epoch to epoch.
 func TestAControllerPaysOneFetchForEachEpochThatItMissed(t *testing.T) {
 	for name, c := range map[string]struct {
 		age     time.Duration // of its checkpoint
 		fetches int
-	}{"back after a day": {24 * time.Hour, 5}, "back after a year": {365 * 24 * time.Hour, 1}} {
+	}{
+		"back after a day":          {24 * time.Hour, 5},
+		"back after a year":         {365 * 24 * time.Hour, 1},
+		"back with its clock unset": {-50 * 365 * 24 * time.Hour, 1},
+	} {
 		s := newSite(t, 4)
 		s.bad.stop()
 		s.HandoverAgo(c.age)
@@ -428,6 +486,87 @@ func TestOldVotingKeysDoNotForgeAnOldBlock(t *testing.T) {
 			t.Errorf("Settle gave a trade of a forged block, or the error %v", err)
 		}
 		break
+	}
+}
+
+// forgesTheTip puts the sitting dealers' true claims beside a header that the keys of early's epoch have sealed.
+// Claims give only a height, and just after a handover that is one which an earlier epoch could have reached.
+func (s *site) forgesTheTip(early *readtest.Block) vice {
+	return vice{tip: func(challenge digest.Hash) (*attest.TipProof, error) {
+		p, err := s.good.honestTip(challenge)
+		if err == nil {
+			p.Tip = *s.Reseal(early, func(h *ledger.Header) { h.Height = p.Tip.Header.Height }).Sealed()
+		}
+		return p, err
+	}}
+}
+
+// newRobbedGrid returns a grid that has just handed over, and a block of epoch 1. Since that
+// block another trade has been saved, and bob's keys have been replaced.
+func newRobbedGrid(t *testing.T) (*grid, *readtest.Block) {
+	g := newGrid(t)
+	_, early := g.Trade(1, 100)
+	g.Handover()
+	g.Handover()
+	g.Trade(1, 100)
+	g.replaceKeys("bob", newBob)
+	g.Handover()
+	return g, early
+}
+
+func TestOldVotingKeysDoNotForgeTheTip(t *testing.T) {
+	g, early := newRobbedGrid(t)
+	g.bad.set(g.forgesTheTip(early))
+	m := g.connect(t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author).Via("bad")
+	if to, err := m.Resolve(within(t, ample), "bob"); err != nil || to != addressOf(newBob) {
+		t.Errorf("Resolve gave keys that are retired, or the error %v", err)
+	}
+	if end, err := m.End(within(t, ample)); err != nil || end != 3 {
+		t.Errorf("End gave position %d, and not 3: %v", end, err)
+	}
+}
+
+// forgesTheRegistry has the thief serve a changed registry, under a header of early's epoch and the tip's height.
+func (p *thief) forgesTheRegistry(s *site, early *readtest.Block, change func(*ledger.RegistryRecord)) {
+	height := uint64(len(s.Blocks()))
+	record := wire.Clone(&s.Registry(height).Record)
+	change(record)
+	b := s.Reseal(early, func(h *ledger.Header) { h.Height, h.Registry = height, record.Digest() })
+	p.registry.Store(&ledger.RegistryProof{Header: b.Header, Seal: b.Seal, Record: *record})
+}
+
+// The stranger's true grant covers every trade, and the forged one leaves out position 2.
+func TestOldVotingKeysDoNotHideAGrant(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	s.Grant(readtest.Stranger, 1)
+	s.Trade(2, 100)
+	s.Handover()
+	thief.forgesTheRegistry(s, early, func(r *ledger.RegistryRecord) { r.Grants[len(r.Grants)-1].From = 3 })
+	got, err := positionsOf(s.pinned(t, readtest.Stranger).Settle(within(t, ample), 2, false), nil)
+	if err != nil || !slices.Equal(got, []uint64{2, 3}) {
+		t.Errorf("Settle gave the positions %v, and the error %v", got, err)
+	}
+}
+
+// writesOffTheFirstTrade has the thief forge a write-off, and relay no query for a trade.
+func (p *thief) writesOffTheFirstTrade(s *site, early *readtest.Block) {
+	p.forgesTheRegistry(s, early, func(r *ledger.RegistryRecord) { r.WrittenOff = ledger.Spans{{First: 1, Last: 1}} })
+	p.set(vice{read: func(q *read.Query) *api.ReadResponse {
+		if len(q.Trades) > 0 {
+			return new(api.ReadResponse)
+		}
+		return nil
+	}})
+}
+
+func TestOldVotingKeysDoNotForgeAWriteOff(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	thief.writesOffTheFirstTrade(s, early)
+	m := s.through(t, s.bad).Member(readtest.Counterparty)
+	for thief.count(api.GatewayServiceRegistryProcedure) < 2 {
+		if _, err := m.Read(within(t, 3*patience), early.Manifest.ID(0)); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("Read gave the error %v", err)
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func TestTypeScriptOutlivesJunkAfterAHandshake(t *testing.T) {
 func TestTypeScriptGoesRoundAnOddAddress(t *testing.T) {
 	s, ts := scripted(t, 4)
 	gateways := []*fake{s.good}
-	for i, address := range []string{"127.0.0.256:7000", "[::1%lo]:1"} {
+	for i, address := range []string{"127.0.0.256:7000", "[::1%lo]:1", "127.0.0.1:99999", "127.0.0.1:port", "127.0.0.1:"} {
 		gateways = append(gateways, &fake{Gateway: client.Gateway{Name: fmt.Sprint("odd", i), Address: address, Key: sign.NewKey().Public()}})
 	}
 	profile := s.profile(t, ann, gateways...)

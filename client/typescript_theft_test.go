@@ -5,10 +5,15 @@
 package client_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
 )
@@ -46,9 +51,7 @@ func TestTypeScriptIsNotFooledByOldChainShares(t *testing.T) {
 	thief.usesOldChainShares(s, early, committee.Version)
 	restarted := profile + "/." // another member, which has only the checkpoint
 	for _, profile := range []string{profile, restarted} {
-		var got reply
-		must(t, ts.in.Encode(request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 2000}), ts.out.Decode(&got))
-		if got.Code == "" {
+		if ts.fooled(profile) {
 			t.Fatal("it took a receipt from the thief's committee")
 		}
 	}
@@ -71,5 +74,59 @@ func TestTypeScriptTakesNoForgedLookUp(t *testing.T) {
 	lookup.TimeoutMs = 1000
 	for before := thief.count(reads); thief.count(reads) == before; {
 		ts.expect(code.Unavailable, lookup)
+	}
+}
+
+// fooled reports whether a member takes a receipt from the thief, who is its only gateway.
+func (s *script) fooled(profile string) bool {
+	var got reply
+	must(s.T, s.in.Encode(request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 2000}), s.out.Decode(&got))
+	return got.Code == ""
+}
+
+// The profile was given a new roster while the controller was off, and its pin is later than the checkpoint.
+func TestTypeScriptWithANewRosterIsNotFooledByOldChainShares(t *testing.T) {
+	s, thief, early, ts, profile := robbed(t)
+	s.Handover()
+	path := filepath.Join(profile, "roster")
+	roster, err := client.LoadRoster(path, s.Genesis)
+	must(t, err)
+	roster.Pin = new(s.Verifier.Pin())
+	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, roster.Digest())}
+	must(t, os.Remove(path), roster.Save(path))
+
+	thief.usesOldChainShares(s, early, committee.Version)
+	if ts.fooled(profile + "/.") {
+		t.Fatal("it took a receipt from the thief's committee")
+	}
+	thief.forge.Store(nil)
+	thief.set(vice{})
+	s.Handover()
+	s.Handover()
+	ts.saves(s.Genesis, request{Profile: profile + "/.", Verb: "submit", To: "bob", Body: body})
+}
+
+func TestTypeScriptTakesNoForgedTip(t *testing.T) {
+	t.Parallel()
+	g, early := newRobbedGrid(t)
+	ts, submit := newScript(t), request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: 1000}
+	g.setBoth(g.forgesTheTip(early))
+	for g.calls(api.GatewayServiceTipProcedure) < 3 {
+		ts.expect(code.Unavailable, submit)
+	}
+	if sent := g.calls(submits); sent > 0 {
+		t.Fatalf("a trade was sent %d times to keys that are retired", sent)
+	}
+	g.setBoth(vice{})
+	submit.TimeoutMs = 0
+	ts.saves(g.Genesis, submit)
+}
+
+func TestTypeScriptTakesNoForgedWriteOff(t *testing.T) {
+	s, thief, early, ts, profile := robbed(t)
+	s.Handover()
+	thief.writesOffTheFirstTrade(s, early)
+	for thief.count(api.GatewayServiceRegistryProcedure) < 3 {
+		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
 	}
 }

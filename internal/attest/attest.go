@@ -102,6 +102,10 @@ func (p *TipProof) Verify(v *ledger.Verifier, challenge digest.Hash) error {
 	if err := v.Header(&p.Tip.Header, &p.Tip.Seal); err != nil {
 		return err
 	}
+	// Claims give only a height, and the stolen keys of any past epoch can seal a header just below the dealers' first.
+	if h := &p.Tip.Header; h.Epoch < p.Epoch && !dealers.NamedBy(h) {
+		return code.BadBlock.Errorf("block %d is neither of epoch %d nor the one that named its dealers", h.Height, p.Epoch)
+	}
 	asked, ok := p.Inclusion.root(challenge)
 	if !ok {
 		return code.BadBlock.Errorf("the proof of the tip does not include the challenge")

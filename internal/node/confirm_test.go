@@ -3,6 +3,7 @@ package node_test
 import (
 	"testing"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
@@ -48,5 +49,38 @@ func TestDealersConfirmOnlyTheirOwnBlocks(t *testing.T) {
 	}
 	if confirmed < 2 {
 		t.Errorf("%d dealers confirm the true header", confirmed)
+	}
+}
+
+// The recipient has slept through three handovers, and must fetch each committee in turn. Then
+// all nodes stop, and only a threshold of the sitting dealers start again.
+func TestAThresholdOfDealersConfirmsOldBlocks(t *testing.T) {
+	c := newCluster(t, 4, 8).up()
+	c.save(1)
+	c.readAll(client.AnyRoad)
+	first := c.saved[0].Receipt
+	for range 3 {
+		ok(t, c.Handover(c.ctx))
+	}
+	c.save(1)
+	c.whole(c.Nodes()...)
+	survivors := c.dealers()[:2]
+	for _, p := range survivors {
+		c.until(p, "got a vault share", func(s *remote.StatusReply) bool { return s.Vault })
+	}
+	c.stop(c.Nodes()...)
+	c.start(survivors...)
+
+	c.readAll(client.AnyRoad)
+	found, err := c.recipient.Lookup(c.ctx, first.ID)
+	ok(t, err)
+	if found.Position != first.Position {
+		t.Errorf("the receipts are %+v and %+v", first, found)
+	}
+	for entry, err := range c.recipient.Find(c.ctx, 1, true) {
+		if err != nil || entry.ID != first.ID {
+			t.Errorf("Find gave %+v: %v", entry, err)
+		}
+		break
 	}
 }

@@ -12,4 +12,4 @@
 
 **Cost.** Saving a draft again in a later epoch takes one more round trip, and 22 sitting dealers where one was enough. A new trade pays nothing, even across a handover. The format of a query gains one case.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried to forge a confirmation at 64 seats, with 21 liars and a gateway that copied their answers to other seats and added honest answers about the true header. The count stayed at 21. It tried to block one with 21 liars of each of ten kinds and 21 dealers down, in Go and TypeScript, and that took two queries at most. On real nodes a bare threshold confirmed after a restart (`TestAThresholdOfDealersConfirmsOldBlocks`). Those attacks went by `Lookup`, which shares the query with `Save`. By reading only: the query carries a random key and a height, so dealers learn that some caller of that gateway asks about that block, but not who, nor which trade. Overload was not tried.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the search for the tip and the following of blocks, for a pinned gateway that is left with the founders or that a liar feeds old true blocks, and found no hole. It ran the gateway's tests, and no new attack.

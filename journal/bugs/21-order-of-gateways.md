@@ -12,4 +12,4 @@
 
 **Cost.** A hedge mostly costs a handshake. After 10 s a hedge may go again to a gateway that is down.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read both SDKs for any other state that outlasts a call, and for a close that could cut a call short, and found only the marks that are named above. It mounted no new attack. It checked the change to `TestAControllerStaysWithAGatewayThatIsSeldomSlow`: workload and timing are the same, the bound of 16 copies is exactly the number of slow trades, and so a hedge to a third gateway still fails it unless another slow trade got none. It passed 200 runs of 200.

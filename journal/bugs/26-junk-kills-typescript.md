@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the socket's whole life, and found no moment without an error listener. It reran the attack, and mounted no new one.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave both SDKs 21 forms of one receipt in JSON, with escaped, repeated, missing and inherited names, other forms of numbers and times, and bytes before and after. They agreed on each.

@@ -12,4 +12,4 @@
 
 **Cost.** Every save pays one opening. `BenchmarkTrade` gives 0.27 ms for that at 64 seats and 2 KB, beside 0.09 ms for the draft and 0.19 ms for the split, on a shared machine.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked for sound trades that the check would hold back. Those of 1 and 65,536 bytes, to another member and to oneself, were saved by both SDKs. It checked the change to `hide` in `cmd/sealed/hidden_test.go`: the cheat sends the same draft, goes on until it has a verified receipt for that ID, and the script is unchanged.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review added a port out of range, one that is no number and an empty one to the test. Each failed only its own gateway's calls.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read every way out of `Failover.run`, and each removes the listener. It reran the test, and mounted no new attack.

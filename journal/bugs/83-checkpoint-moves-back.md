@@ -12,4 +12,4 @@
 
 **Cost.** The Go SDK checks one more proof at each handover, in the background. A process that is killed while it writes delays the next write, and so that Ledger's `Close`, by 5 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read both writers for a lock that is left behind and for writes that cross, and found only the limit that is named above. It reran the tests, `TestACheckpointNeverMovesBack` also under the race detector, and mounted no new attack.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review checked the argument and found it sound: whoever must be able to use any one gateway can be driven to each, and its address names it there. Run as an ordinary test, the expected failure prints its symptom and nothing else, and the control passes. That test silences the honest gateway, which a member cannot tell from a delay.

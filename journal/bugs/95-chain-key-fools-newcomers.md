@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran both expected failures as ordinary tests, and each prints its symptom and nothing else. It found that the argument shows less than that no fix exists. It holds for someone with only genesis, against a thief of voting keys. But the member in `TestOldChainSharesDoNotFoolANewcomer` has a roster that pins the sitting committee, and would be safe if it went from that pin one seal at a time. That fix has not been tried. To keep a newcomer's cost bounded it needs a date for the pin that the thief cannot choose, which a roster does not carry today.
