@@ -102,11 +102,15 @@ func (o *Outbox) submit(ctx context.Context, reference string, ord *order) (*Rec
 			break
 		}
 		receipt, failure := o.save(ctx, path, s, from, to)
-		if !errors.Is(failure, errRetired) {
+		switch {
+		case failure == errPassedOn:
+			s, err = o.load(path)
+		case errors.Is(failure, errRetired):
+			// That draft can never bind, so a new one makes no second trade.
+			s, err = o.write(path, ord, s)
+		default:
 			return receipt, failure
 		}
-		// That draft can never bind, so a new one makes no second trade.
-		s, err = o.write(path, ord, s)
 	}
 	return nil, err
 }
@@ -146,7 +150,7 @@ func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
 	return s, err
 }
 
-// replace overwrites a slip, if it is still that of the trade with this ID.
+// replace overwrites a slip, if it still holds the draft of the trade with this ID.
 func (o *Outbox) replace(path string, id ID, data []byte) error {
 	unlock, err := disk.LockPlain(path)
 	if err != nil {
@@ -154,7 +158,7 @@ func (o *Outbox) replace(path string, id ID, data []byte) error {
 	}
 	defer unlock()
 	s, err := o.load(path)
-	if err != nil || s.ID != id {
+	if err != nil || s.ID != id || s.Draft == nil {
 		return err
 	}
 	return disk.ReplacePlain(path, data)
@@ -213,7 +217,9 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 			continue
 		}
 		receipt, err := o.save(ctx, path, s, o.authorOf(s).Address(), s.Draft.To)
-		if receipt != nil {
+		if err == errPassedOn {
+			continue // whoever wrote the new draft is saving it
+		} else if receipt != nil {
 			receipts = append(receipts, receipt)
 		} else if !errors.Is(err, errRetired) && !errors.Is(err, code.Malformed) { // those are this draft's fault alone
 			return receipts, errors.Join(err, passedOver)
@@ -236,6 +242,9 @@ func (o *Outbox) Forget(reference string) error {
 	return os.Remove(path)
 }
 
+// errPassedOn says that a trade binds nobody, and that its reference has another draft by now.
+var errPassedOn = errors.New("the reference has passed to another draft")
+
 // save returns the receipt of a slip's trade between two addresses, with the error of Binds.
 func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Address) (*Receipt, error) {
 	receipt, err := o.receipt(ctx, s, from, to)
@@ -247,6 +256,13 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	if s.Draft != nil && !errors.Is(err, code.StaleRoster) {
 		// If this fails the draft stays, and saving it again gives the same receipt.
 		_ = o.dropDraft(path, s)
+	}
+	// A retry may have passed the reference to a new draft while this one was in flight. That one
+	// may bind, so the caller must not be told to make the trade again. No slip is passed on without its draft.
+	if errors.Is(err, code.UnknownMember) {
+		if now, _ := o.load(path); now != nil && now.ID != s.ID {
+			return nil, errPassedOn
+		}
 	}
 	return receipt, err
 }

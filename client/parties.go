@@ -16,7 +16,7 @@ import (
 // Call it for each trade, and keep no address for later.
 func (m *Member) Resolve(ctx context.Context, name string) (Address, error) {
 	r, inForce := m.ledger.Roster(), RosterRef{}
-	if r == nil || m.ledger.followsRoster() {
+	if m.ledger.followsRoster() {
 		var err error
 		r, inForce, err = m.rosterInForce(ctx)
 		if err != nil {
@@ -29,11 +29,11 @@ func (m *Member) Resolve(ctx context.Context, name string) (Address, error) {
 	return Address{}, code.UnknownMember.Errorf("%q is not on the roster in force; check the name", name)
 }
 
-// followsRoster reports whether the Ledger's trades are held to the roster in force. One that
-// was given no roster, or a list of addresses with no number, goes by addresses alone.
+// followsRoster reports whether the Ledger's trades are held to the roster in force. One that was given
+// no roster fetches it. Only a list of addresses with no number, which no decree can name, exempts it.
 func (l *Ledger) followsRoster() bool {
 	r := l.Roster()
-	return r != nil && r.Number > 0
+	return r == nil || r.Number > 0
 }
 
 // rosterInForce returns what a tip that is proven during the call names, and a roster that covers it.
@@ -55,7 +55,11 @@ func (m *Member) awaitedTip(ctx context.Context, g *gateway) (*ledger.Header, er
 	return tip, err
 }
 
+// rosterAt returns a roster that covers a tip. If that names none yet, the result may be nil.
 func (m *Member) rosterAt(ctx context.Context, tip *ledger.Header) (*Roster, error) {
+	if tip.Roster.Number == 0 {
+		return m.ledger.Roster(), nil
+	}
 	r := m.covering(ctx, tip.Roster)
 	if r == nil {
 		return nil, code.StaleRoster.Errorf("the ledger's roster %d is in force, and no gateway has served it; "+

@@ -347,3 +347,76 @@ func TestAKeptDraftThatIsSavedNeedsNoQuorum(t *testing.T) {
 		t.Error(receipts, err)
 	}
 }
+
+// bare opens an outbox as a process that was given no roster.
+func (g *grid) bare(dir string) (*client.Member, *client.Outbox) {
+	m := g.connect(g.t, client.Options{}).Member(readtest.Author)
+	o, err := m.Outbox(dir)
+	g.must(err)
+	return m, o
+}
+
+// Such a process can trade by name, since it fetches the roster. So it must be as careful after a restart.
+func TestAProcessWithNoRosterIsHeldToTheOneInForce(t *testing.T) {
+	t.Parallel()
+	g, dir, ctx := newGrid(t), t.TempDir(), within(t, ample)
+	_, o := g.bare(dir)
+	first, err := o.SubmitTo(ctx, "by name", "bob", namingBoth)
+	g.must(err)
+	_, o = g.bare(dir)
+	if r, err := o.SubmitTo(ctx, "by name", "bob", namingBoth); err != nil || r.ID != first.ID {
+		t.Errorf("the same call after a restart: %v", err)
+	}
+
+	profile := g.install(1)
+	id := g.leavePending(profile, false)
+	g.replaceKeys("bob", newBob)
+	_, o = g.bare(filepath.Join(profile, "outbox"))
+	_, err = o.Flush(ctx)
+	if _, absent := g.Receipt(id); absent == nil || !errors.Is(err, client.ErrUnknownMember) {
+		t.Errorf("Flush sent a trade to a retired key, with the error %v", err)
+	}
+	m, _ := g.bare(dir)
+	if _, err := m.Submit(ctx, counterparty, body); !errors.Is(err, client.ErrUnknownMember) {
+		t.Errorf("for a trade that binds nobody, Submit gives %v", err)
+	}
+}
+
+// A gateway holds a split back until the counterparty's keys are retired and a retry has made the trade anew.
+// If the first caller were told that its trade binds nobody, it would make it a second time.
+func TestAReferenceThatPassedToANewDraftIsNotCalledVoid(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, ctx := g.install(1), within(t, ample)
+	held, release := make(chan struct{}), make(chan struct{})
+	arrived := sync.OnceFunc(func() { close(held) })
+	g.bad.set(vice{gate: func(_ context.Context, procedure string) error {
+		if procedure == submits {
+			arrived()
+			<-release
+		}
+		return nil
+	}})
+	through := func(gateway *fake) *client.Outbox {
+		l, err := client.Connect(g.Genesis, client.Options{Roster: g.first, Gateways: []client.Gateway{gateway.Gateway}})
+		g.must(err)
+		t.Cleanup(l.Close)
+		o, err := l.Member(readtest.Author).Outbox(filepath.Join(profile, "outbox"))
+		g.must(err)
+		return o
+	}
+	var late *client.Receipt
+	var lateErr error
+	var first sync.WaitGroup
+	slow := through(g.bad)
+	first.Go(func() { late, lateErr = slow.SubmitTo(ctx, "order", "bob", namingBoth) })
+	<-held
+	g.replaceKeys("bob", newBob)
+	binding, err := through(g.good).SubmitTo(ctx, "order", "bob", namingBoth)
+	close(release)
+	first.Wait()
+	g.must(err)
+	if lateErr != nil || late.ID != binding.ID {
+		t.Errorf("the reference has a trade that binds, and its first caller is told: %v", lateErr)
+	}
+}

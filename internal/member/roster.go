@@ -237,8 +237,11 @@ func (r *Roster) ByName(name string) (Card, bool) {
 }
 
 // Holder finds the card that a name has under the roster of this number, which r must cover.
-// Under number 0 that is its card on the first roster.
+// Under number 0 that is its card on the first roster. A nil roster has none.
 func (r *Roster) Holder(name string, number uint64) (Card, bool) {
+	if r == nil {
+		return Card{}, false
+	}
 	last, ok := r.byName[name]
 	for i := last; ok && i >= 0; i-- {
 		if c := r.Cards[i]; c.Name == name && c.Since <= number {
