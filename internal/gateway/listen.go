@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
 )
 
 // Browsers is an optional second listener: see api.OpenToBrowsers.
@@ -37,9 +36,9 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 		})
 	}
 	if b := g.Browsers; b != nil {
-		listener, err := g.Sockets.Listen(b.Listen)
+		listener, err := g.listenOn("browsers.listen", b.Listen)
 		if err != nil {
-			return code.BadConfig.Errorf("browsers.listen: %v; stop whatever uses that port, or choose another", err)
+			return err
 		}
 		defer listener.Close()
 		server := api.NewServer(g.Key, service, g.gate, g.Log)

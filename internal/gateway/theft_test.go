@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
@@ -37,6 +39,8 @@ type robbedNodes struct {
 	liar    sign.PublicKey
 	lie     atomic.Pointer[remotetest.Dealer] // the history that the liar serves
 	later   atomic.Pointer[[]byte]            // or else just a committee, which it says is the latest
+
+	rosterComesLate bool // the gateway follows the ledger before it has the file
 }
 
 const thiefAddress = "thief:1"
@@ -102,14 +106,14 @@ func (n *robbedNodes) start(t *testing.T) (*api.Client, *api.StatusResponse, <-c
 	}
 	path := filepath.Join(t.TempDir(), "roster.json")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil || roster.Save(path) != nil {
+	if err != nil || !n.rosterComesLate && roster.Save(path) != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	exited, done := make(chan error, 1), make(chan struct{})
 	go func() {
 		defer close(done)
-		exited <- serve(ctx, Config{Genesis: n.Genesis, Key: n.Gateway, Roster: path, Network: n}, listener)
+		exited <- serve(ctx, Config{Genesis: n.Genesis, Key: n.Gateway, Roster: path, Network: n, Metrics: prometheus.NewRegistry()}, listener)
 	}()
 	c := connect(api.Audience{Ledger: n.State.Ledger, Gateway: n.Gateway.Public()}, listener.Addr().String())
 	t.Cleanup(func() { cancel(); <-done; c.Close() })
@@ -123,6 +127,9 @@ func (n *robbedNodes) start(t *testing.T) (*api.Client, *api.StatusResponse, <-c
 		status, _ := c.Status(call)
 		if stop(); status.GetReady() {
 			return c, status, exited
+		}
+		if n.rosterComesLate && status.GetHeight() > 0 && roster.Save(path) != nil {
+			t.Fatal("the roster cannot be written")
 		}
 	}
 }
@@ -185,5 +192,19 @@ func TestOldVotingKeysDoNotFoolAStartingGateway(t *testing.T) {
 					status.Epoch, status.Height, n.State.Committee.Epoch, n.State.Tip.Height)
 			}
 		})
+	}
+}
+
+// A gateway may start without its roster's file, and has no pin until that comes.
+func TestOldVotingKeysDoNotFoolAGatewayWhoseRosterComesLate(t *testing.T) {
+	for _, steal := range []bool{false, true} {
+		n := newRobbedNodes(t)
+		n.liar, n.rosterComesLate = n.Genesis.Founders().Seats[0].Key, true
+		if steal {
+			n.forgeEpochTwo(committee.Version)
+		}
+		if _, status, _ := n.start(t); status.Epoch != n.State.Committee.Epoch || status.Height != n.State.Tip.Height {
+			t.Errorf("with theft = %v, the gateway is ready in epoch %d at block %d", steal, status.Epoch, status.Height)
+		}
 	}
 }
