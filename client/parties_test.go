@@ -348,6 +348,24 @@ func TestAKeptDraftThatIsSavedNeedsNoQuorum(t *testing.T) {
 	}
 }
 
+func TestOneGatewayCannotKeepANameFromResolving(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.replaceKeys("bob", newBob)
+	g.bad.roster.Store(g.first)
+	vices := []vice{{}, hung, {tip: func(digest.Hash) (*attest.TipProof, error) { return new(attest.TipProof), nil }}}
+	for _, lie := range []error{client.ErrTooOld, client.ErrUnknownMember, client.ErrStaleRoster, client.ErrUnconfirmed, client.ErrOverloaded} {
+		vices = append(vices, refusing(lie))
+	}
+	for i, v := range vices {
+		g.bad.set(v)
+		m := g.connect(t, client.Options{Roster: g.first}).Member(readtest.Author).Via("bad")
+		if to, err := m.Resolve(within(t, ample), "bob"); err != nil || to != addressOf(newBob) {
+			t.Errorf("vice %d: %v, %v", i, to, err)
+		}
+	}
+}
+
 // bare opens an outbox as a process that was given no roster.
 func (g *grid) bare(dir string) (*client.Member, *client.Outbox) {
 	m := g.connect(g.t, client.Options{}).Member(readtest.Author)

@@ -126,6 +126,14 @@ func TestTypeScriptLeavesARemovedGatewayAlone(t *testing.T) {
 	newScript(t).expect(code.UnknownID, request{Profile: c.ProfileDir("m0"), Verb: "read", TimeoutMs: 20_000})
 }
 
+func TestTypeScriptWithNoRosterReportsATradeThatBindsNobody(t *testing.T) {
+	c := newCluster(t, devnet.Options{Dealers: 4})
+	must(t, c.Up(within(t, 5*time.Minute)))
+	draft, err := openMember(t, c, "m0").Prepare(addressOf(stranger), body)
+	must(t, err)
+	newScript(t).expect(code.UnknownMember, request{Profile: c.ProfileDir("m0"), NoRoster: true, Verb: "save", Draft: client.MarshalDraft(draft)})
+}
+
 func TestTypeScriptInABrowser(t *testing.T) {
 	browser, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	if err != nil && os.Getenv("CHROMIUM") == "" {

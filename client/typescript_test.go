@@ -57,6 +57,7 @@ type request struct {
 	Road       string          `json:"road,omitempty"`
 	TimeoutMs  int64           `json:"timeoutMs,omitempty"`
 	PatienceMs int64           `json:"patienceMs,omitempty"`
+	NoRoster   bool            `json:"noRoster,omitempty"`
 }
 
 type reply struct {
