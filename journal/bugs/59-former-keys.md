@@ -12,4 +12,4 @@
 
 **Cost.** `find` makes one more trial of each commitment for each former key.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read both clients, and found no way to make a former key sign or be shown to a gateway. It ran no new attack.

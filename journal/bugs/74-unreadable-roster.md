@@ -12,4 +12,4 @@
 
 **Cost.** One failed system call a second, and one for each unknown caller, while the file is unreadable.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried a file that was missing from the start, was deleted, became a folder, became a loop of links, or was cut short. The gateway kept its roster each time, and took the next good one.

@@ -12,4 +12,4 @@
 
 **Cost.** None to the system. In a workload whose fault strikes a gateway at the very start, a few reads try that gateway first.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change. The reads, their number, their timing and their checks are as they were, and only the gateway that the first ones try first differs. So the test is stricter than it was.

@@ -1,0 +1,15 @@
+# 102. A closed client could still write its checkpoint
+
+**Status: fixed.**
+
+**How it showed.** On a busy machine, `TestACheckpointNeverMovesBack` failed once as it cleaned up, with "directory not empty".
+
+**Cause.** Calls share the fetch of a committee, so that fetch can outlast the call that began it. `Close` waited for the writes that had begun, but a fetch that ended afterwards could begin another. This was found by reading, and the first failure was not reproduced.
+
+**Fix.** No write begins after `Close`.
+
+**Tests.** `TestAClosedLedgerWritesNoCheckpoint` printed "the folder holds [- checkpoint]" without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
