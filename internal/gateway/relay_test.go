@@ -320,3 +320,25 @@ func TestAGatewayForgetsTheDecreesThatItRelayed(t *testing.T) {
 		t.Error("another decree renewed the allowance")
 	}
 }
+
+// A member has made the honest dealers look slow, so the liars rank first and the usual wait is 2 s.
+// A reader that lacks one share asks for two answers, and takes none to mean that every dealer is silent.
+func TestSilentLiarsAreNotTheOnlyOnesAskedForAReadsLastShare(t *testing.T) {
+	simulate(t, 16, func(t *testing.T, r *rig) {
+		e := r.gateway.Load().sitting.Load()
+		for seat, d := range e.dealers {
+			if seat < e.scope.Size.Faulty() {
+				r.set(paused, seat)
+			} else {
+				d.answerDelay.Store(int64(time.Second))
+			}
+		}
+		e.survey()
+		q := &read.Query{Epoch: 1, Trades: []int{0}, Secret: read.VaultShares, Text: read.ProvenPieces}
+		answers, err := r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(q), Want: 2})
+		r.must(err)
+		if len(answers) == 0 {
+			t.Error("no dealer answered, though 11 would have")
+		}
+	})
+}
