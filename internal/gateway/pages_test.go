@@ -87,6 +87,12 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 				if lost > 0 {
 					t.Errorf("%d of %d pages were ended on their way", lost, pages)
 				}
+
+				// They may also keep still until a page is on its way, so that nobody has lately been turned away.
+				time.Sleep(11 * time.Second)
+				if size, ended := page(squat); ended {
+					t.Errorf("a page of %d bytes was ended after a lull", size)
+				}
 			})
 		})
 	}
