@@ -122,6 +122,9 @@ func (t *Tally) Lost() (lost Bitmap) {
 	return lost
 }
 
+// Accepted reports whether a quorum has accepted the i-th trade, though its certificate may be held back.
+func (t *Tally) Accepted(i int) bool { return t.accept(t.acked, i) }
+
 // Done reports whether every trade is certified or lost.
 func (t *Tally) Done() bool { return t.certified.Len()+t.Lost().Len() == len(t.refusers) }
 

@@ -115,6 +115,9 @@ func (e *epoch) step() (next time.Time) {
 		e.g.door.saved(t.visit.places, time.Since(t.began), 0) // a quorum has done its part, which is all that the window paces
 		e.g.door.setAside(t.visit)
 	}
+	for _, t := range out.Overdue {
+		t.member.halveCredit()
+	}
 	e.fail(out.Failed)
 	for _, c := range out.CallUps {
 		s := e.shipments[c.Batch.ID]

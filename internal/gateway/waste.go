@@ -11,6 +11,10 @@ import (
 // for seconds, and costs the dealers as much as any other. Two rules keep such trades from crowding
 // out the rest. One in doubt gives its places back. And while many have lately been dealt in vain,
 // a member may have only one trade more than it has earned by trades that were saved.
+//
+// The window cannot pace trades that have given their places back. Yet if liars refuse every share, all
+// trades are in doubt until the slowest honest dealer answers, and too many would each wait for it in vain.
+// So credit also applies while many are in doubt, and each trade that is overdue halves its member's.
 const (
 	toleratedWaste = 1 << 11 // places
 	wasteTicks     = 240     // in which waste fades to about a third
@@ -24,7 +28,8 @@ func (d *door) bars(member *account, holds int, now time.Time) error {
 		return &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
 	}
 	others := int64(member.trades.Held()-holds) + member.doubted.Load()
-	if d.waste.Load() > toleratedWaste && others > member.credit.Load() {
+	rationed := d.waste.Load() > toleratedWaste || d.doubtful.Taken() > toleratedWaste
+	if rationed && others > member.credit.Load() {
 		return overloaded(barredRetry)
 	}
 	// A suspect may have been framed, so it gives way only to others, and is never shut out.
@@ -82,3 +87,5 @@ func (d *door) fadeWaste() {
 func (a *account) earn(places int) {
 	a.credit.Store(min(max(a.credit.Load()+int64(places), 0), admission.MaxWindow))
 }
+
+func (a *account) halveCredit() { a.credit.Store(a.credit.Load() / 2) }

@@ -10,6 +10,6 @@
 
 **Tests.** `TestTradesInDoubtKeepNoHonestTradeOut` checks both rules on a small scale. Without the fix it printed `50 of 50 honest trades were turned away`. `TestATradeInDoubtIsStillSavedAndLeavesNothingHeld` checks that a framed member loses nothing. `make test-overloads` runs the review's own case, `TestAStormOfTradesInDoubtKeepsNoHonestTradeOut`. On the fix it saved all 700, with a p99 under 0.3 s.
 
-**Cost.** During such a storm, and for some minutes after it, a busy member starts slowly at a gateway that has saved none of its trades: its trades in flight double with each round of receipts. A gateway can hold 32,768 more calls. The window no longer sees how late a dealer is that liars make necessary by refusing every share.
+**Cost.** During such a storm, and for some minutes after it, a busy member starts slowly at a gateway that has saved none of its trades: its trades in flight double with each round of receipts. A gateway can hold 32,768 more calls. The window no longer sees how late a dealer is that liars make necessary by refusing every share ([bug 100](100-unpaced-doubt.md)).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review had a liar refuse every share beside an overloaded honest dealer, and saving collapsed. That is [bug 100](100-unpaced-doubt.md), which is fixed in part. Its fix also takes a cheater's credit away within seconds. On that fix the review ran `TestAStormOfTradesInDoubtKeepsNoHonestTradeOut` again, which passed. By reading, it found no place that is given back twice or never.

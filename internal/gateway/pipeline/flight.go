@@ -20,6 +20,8 @@ const (
 	laterLinger = 150 * time.Millisecond
 	// How long after a quorum a slow dealer is still served. Later it must repair its column.
 	maxLateness = 10 * time.Second
+	// How long after a quorum has answered a trade is overdue, if no quorum has accepted it.
+	overdueAfter = 2 * time.Second
 
 	firstRepeat = time.Second
 	maxRepeat   = 3 * time.Second
@@ -46,6 +48,7 @@ type flight[T any] struct {
 	acked   time.Time // when a quorum had answered
 	linger  time.Time // until when doubt holds back a certificate
 	doubted bool      // its uncertified trades have been listed as Doubted
+	overdue bool      // and later as Overdue
 	closed  bool      // no seat is waited for
 
 	offers    []offer
@@ -149,6 +152,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	}
 	p.reviewReserve(f, now)
 	p.listDoubted(f, now)
+	p.listOverdue(f, now)
 	// No trade is lost while a quorum of seats have not been heard from.
 	if changed && f.tally.Waiting().Len() < p.scope.Size.Quorum() {
 		for i := range f.tally.Lost().Each() {
@@ -180,6 +184,19 @@ func (p *Pipeline[T]) listDoubted(f *flight[T], now time.Time) {
 	for i := range f.open.Each() {
 		if !slices.ContainsFunc(f.offers, func(o offer) bool { return o.trades.Has(i) }) {
 			p.out.Doubted = append(p.out.Doubted, f.slots[i].ticket)
+		}
+	}
+}
+
+// listOverdue lists, once, the trades that have waited too long for a straggler.
+func (p *Pipeline[T]) listOverdue(f *flight[T], now time.Time) {
+	if f.overdue || !f.doubted || f.tally.Done() || !p.due(f.acked.Add(overdueAfter), now) {
+		return
+	}
+	f.overdue = true
+	for i := range f.open.Each() {
+		if !f.tally.Accepted(i) {
+			p.out.Overdue = append(p.out.Overdue, f.slots[i].ticket)
 		}
 	}
 }

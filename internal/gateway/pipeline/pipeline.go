@@ -66,6 +66,8 @@ type Output[T any] struct {
 	// stragglers, which a cheater can arrange at will, so they must hold up no other. Each is listed
 	// once, and may be in Failed too.
 	Doubted []T
+	// Overdue lists, likewise, those of them that still wait for a straggler after seconds.
+	Overdue []T
 	Failed  []Failure[T]
 	// Acked lists batches that a quorum has answered: the rest are no longer vital.
 	Acked []batch.ID

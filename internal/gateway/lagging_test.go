@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/gateway/admission"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A slowSeat is dealers of whom one checks so many trades a second, one batch after another.
+type slowSeat struct {
+	*fakeDealers
+	seat, perSecond int
+	turn            chan struct{}
+}
+
+func (n slowSeat) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	var d batch.Delivery
+	if m == remote.Deliver && to.Key == n.Signing[n.seat] && wire.Unmarshal(request, &d) == nil {
+		select {
+		case n.turn <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		time.Sleep(time.Duration(d.Manifest.Count) * time.Second / time.Duration(n.perSecond))
+		<-n.turn
+	}
+	return n.fakeDealers.Call(ctx, to, m, request)
+}
+
+// overloadOneDealer has members with full credit offer so many trades a second, each charged so many
+// places. A liar refuses every share, so each trade needs the dealer that can check only so many.
+func overloadOneDealer(t *testing.T, members, offered, places, capacity int) {
+	const onset, measured = 30 * time.Second, 25 * time.Second
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.startGatewayOn(slowSeat{r.fakeDealers, 3, capacity, make(chan struct{}, 1)})
+		for member, keys := range r.members[:members] {
+			r.must(r.submitter(member, 1)(r.ctx, r.split(r.draft(member)))) // which opens its account
+			r.gateway.Load().members.account(keys.Signer().Public()).earn(admission.MaxWindow)
+		}
+		r.set(refusing, 0)
+		load, stop := context.WithCancel(r.ctx)
+		var calls sync.WaitGroup
+		var saved atomic.Int64
+		sent := 0
+		offer := func(lasts time.Duration) {
+			for began := time.Now(); time.Since(began) < lasts; time.Sleep(time.Second / time.Duration(offered)) {
+				submit, split := r.submitter(sent%members, places), r.split(r.draft(sent%members))
+				sent++
+				calls.Go(func() {
+					if submit(load, split) == nil {
+						saved.Add(1)
+					}
+				})
+			}
+		}
+		offer(onset)
+		saved.Store(0)
+		offer(measured)
+		stop()
+		calls.Wait()
+		could := int64(capacity) * int64(measured/time.Second)
+		report := t.Logf
+		if saved.Load() < could*4/5 {
+			report = t.Errorf
+		}
+		report("%d trades were saved, where the slowest dealer could check %d", saved.Load(), could)
+	})
+}
+
+func TestTradesThatNeedAnOverloadedDealerArePaced(t *testing.T) {
+	t.Parallel()
+	t.Run("few members", func(t *testing.T) { overloadOneDealer(t, 8, 30, 64, 10) })
+	// One trade of each member is twenty seconds of that dealer's work.
+	t.Run("many members", func(t *testing.T) {
+		knownbug.Fails(t, 100, `trades were saved, where`, func(t *testing.T) { overloadOneDealer(t, rigMembers, 30, 256, 2) })
+	})
+}
