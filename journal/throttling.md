@@ -13,7 +13,7 @@ of the liars, who may adapt as they please.
 All figures are from a seeded simulation with 64 seats, 21 liars and Zipf senders, so they do not depend on the machine:
 `go test ./internal/gateway/throttle -v`.
 
-## Bad trades until the cheater is throttled
+## Bad trades until the cheater is convicted
 
 Medians of 9 seeds, one bad trade in each batch. 40 trades a batch is near what a gateway sees at 1,000 a second in all, and 400 near the peak.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Under overload, an honest member that is slow to read may lose its receipt and have to send again, which is safe. Honest trades can still be turned away for the moment in which a burst of good trades fills the pipeline.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried, by reading only, to lengthen the protection by a trade that is saved already, by a second call for the same trade, and by a slow request. The first is still protected for up to 2 s while its receipt is looked up, but a member does not decide how long that takes. The others give way at once.

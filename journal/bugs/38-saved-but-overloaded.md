@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the other ways in which a call for a trade ends. A trade that was sent on and then made to give way is told `unavailable`. A full gateway can still say `overloaded` to a trade that an earlier call saved, before it has read it, so the specification now says that the code speaks only of this call.

@@ -14,4 +14,4 @@ The gateway does not know the size of the trade or of its neighbours, so the bou
 
 **Cost.** A read of a large trade that has reached the second rung takes up to five calls where it took one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked, by reading only, for an honest answer above the bound, and for a reader that an emptied answer would stop, in Go or in TypeScript. It found neither.

@@ -12,4 +12,4 @@
 
 **Cost.** A stream that is behind because its own link is slow, or whose clock is ahead, goes round all the gateways and so connects to each.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the fix, and ran its test under the race detector on a busy machine. A gateway that gives blocks just twice as fast as they were made keeps its turn. A stream then does catch up, but takes as long as it was behind.

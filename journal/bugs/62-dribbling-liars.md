@@ -12,4 +12,4 @@
 
 **Cost.** Some reads take the vault where patience would have brought key shares, which costs each dealer one more multiplication. A reader that insists on key shares, or has only the ex-dealers to ask, can still be held up in this way.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked, by reading only, for a read that key shares would serve and the vault would not. Within the model there is only the case that the fix goes back for. A response that the gateway cuts short for its size also sends a reader to the vault, which costs it only time.

@@ -14,4 +14,4 @@ Hundreds of members with a few large bad trades each can still use up the quota 
 
 **Cost.** One more check for each trade when its batch is cut.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review checked, by reading only, that a trade which is barred at the cut gives back its places once, is never dealt, and does not take its member's last trade with it. It found no fault.

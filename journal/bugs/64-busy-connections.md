@@ -12,4 +12,4 @@
 
 **Cost.** Members can keep about 1,300 connections from counting, since the gateway serves at most 83,968 calls at once.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked, by reading only, for a way to keep many connections from counting. It found none beyond the stated cost.

@@ -12,4 +12,4 @@
 
 **Cost.** A cheater who spoils at most f shares, and whose trades are saved all the same, is no longer turned away, and each such trade can cost a second certificate. It could already avoid conviction by using a rare size. A busy member that is framed gets less than its fair share of an overloaded gateway.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review checked the three replaced tests, which keep their workloads, seeds and limits, and are as strict. The tests that liars frame nobody look for a conviction, so they still test something. No planted bug concerns throttling. On real processes, `complaint_storm` saved every honest trade with no violation, and none was refused or throttled: at scale 0.01 on 64 dealers, and at scale 0.2 on seven, with victims to match. In the second, 157 attempts among 262,120 honest trades were told `overloaded` and sent again. The machine was too busy for the runs to say anything of the 1 s target.

@@ -14,4 +14,4 @@ This does not help if every gateway that had the block has restarted, since a ga
 
 **Cost.** One new method between gateways and dealers. While the ledger stands still and reads fall short, each gateway sends each dealer one block a second.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review had a lying gateway send four dealers 1,200 forged next blocks by the new method, between honest trades. The dealers refused them, and the ledger went on: `TestAGatewayCannotOfferAForgedBlock`. Each costs a dealer the check of a seal, and they are not rationed. By reading, the last block is enough, since any threshold includes a dealer that voted for it and so has the one before. The review also checked that `hideOutcome` is as strict as it was.
