@@ -10,8 +10,8 @@
 
 Another fix was rejected, in which a dealer that lacks a column never offers. Beside 21 silent liars, one such dealer without keys stops saving.
 
-**Tests.** Each runs whole nodes, has a control that passes, and printed `no committee had more faulty dealers than it may, and a saved trade is lost` without the fix: `TestOneWipeInEachEpochLosesNoTrade`, `TestALiarThatAsksForRefreshesLosesNoOldTrade`, `TestWipedDealersReturnWithTheirColumns` and `TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade`. No test cuts the power between a fetch and its sync.
+**Tests.** Each runs whole nodes, has a control that passes, and printed `no committee had more faulty dealers than it may, and a saved trade is lost` without the fix: `TestOneWipeInEachEpochLosesNoTrade`, `TestALiarThatAsksForRefreshesLosesNoOldTrade`, `TestWipedDealersReturnWithTheirColumns` and `TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade`. No test in the suite cuts the power between a fetch and its sync.
 
 **Cost.** A refresh lapses, as a draw does, while more than 21 dealers are silent or lack an old column. So a batch that is lost for good blocks refreshes until it is written off. A dealer syncs its history once more before it offers.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review had a dealer without its history fetch its column while a refresh waited for its offer, and cut its power at each of the next 40 writes. No refresh closed on its offer unless the column had survived. That test was not kept. By reading, one window is left: a dealer that takes its seat and offers in one step saves the offer just before it syncs its history, and repeats that offer after a crash. It was not reproduced. Also by reading, the argument needs a dealer that loses its history after its offer to count in the incoming committee.

@@ -19,4 +19,4 @@ For the fourth, a re-sharing carries the hash of the keys that it is sealed to, 
 
 **Cost.** A re-sharing grows by 32 bytes, and by 96 more in a snapshot. Each true complaint is checked twice. A node in doubt has no shares until a refresh.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review flipped every bit of one node's snapshot in turn, at 4 seats, during a handover and after it, while a liar sent that node a false plea. Of 76,128 snapshots, 54,262 decoded, and none drew a complaint, a plea or an answer. With the check of the signature taken out, a shorter form of that attack and `TestOneFlippedBitGivesAwayNoSubShare` both failed. Faults in the arithmetic were not tried.

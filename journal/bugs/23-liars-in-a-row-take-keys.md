@@ -12,8 +12,8 @@ The first attempt waited for any missing winner's rekey, whenever it came. By re
 
 A second attempt had dealers pass those rekeys on, lest a liar tell only dealers whose turns are far off. It made no difference and was taken out. To hold the wait open a liar must tell 22 honest dealers, and that many make the others take their turns with empty blocks. At 16 seats such a rekey was ordered after 0.7 s either way.
 
-**Tests.** `TestLiarsInARowLeaveNoPromptDealerWithoutKeys` runs 16 whole nodes. Without the fix it printed `the refresh took their keys from [n0 n3 n4 n7], who had offered new ones at once`. `TestADealerWaitsOnlyForWinnersThatItHeardInTime` pins the rule and its bounds. Nothing was run at 64 seats.
+**Tests.** `TestLiarsInARowLeaveNoPromptDealerWithoutKeys` runs 16 whole nodes. Without the fix it printed `the refresh took their keys from [n0 n3 n4 n7], who had offered new ones at once`. `TestADealerWaitsOnlyForWinnersThatItHeardInTime` pins the rule and its bounds. No test in the suite has 64 seats.
 
 **Cost.** A lying winner can add 4 s to a handover, and the turns that it takes to order two of its rekeys. No format changes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the test's row at 64 seats, with 21 liars that took 0.8 s each after an outage. The refresh took 16 s, and nobody lost keys. By reading, it looked for a rekey that waits on an agenda and can never be ordered, by which a liar could hold every wait open, and found none. Nor can 21 turns reach the limit of 45 s, since a block counts for at most 2 s.

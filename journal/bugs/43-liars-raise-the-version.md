@@ -14,4 +14,4 @@ Two tests demanded the old rule, and were replaced. `TestTheVersionRisesOnlyByDe
 
 **Cost.** One winner that is late, lags or lies puts a rise off until a later handover. A liar can do so whenever it is drawn, until the authority replaces it. Saving goes on meanwhile. Only the winners of that handover are known to support the version, so operators must still upgrade the standbys first.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the rule and the two replaced tests, and found no way round it. The table keeps each old case, or its like at the new boundary. The rolling upgrade keeps its limit and its checks of trades, and passed three times. It no longer covers an old build that stops while it holds the keys of a new seat, which now takes a downgrade in the middle of a handover, and its old node returns on a folder that it has refilled.

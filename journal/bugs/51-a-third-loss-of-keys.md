@@ -18,4 +18,4 @@ One rule would cure this and bug 52, since what sets the victim apart is that sa
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the test 15 times, and it failed as described each time. Given longer, saving resumed by itself after 127 s.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the test 15 times, and it failed as described each time. Given longer, saving resumed by itself after 91 s.

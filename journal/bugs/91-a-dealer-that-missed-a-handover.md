@@ -18,4 +18,4 @@ Publicly verifiable encryption would cure the first, and a copy of all ciphertex
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the test 15 times, and it failed as described each time. The read succeeded once a third dealer was back. It found no gap in the argument, which rightly stops short of saying that no fix exists.

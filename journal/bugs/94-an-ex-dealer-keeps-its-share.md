@@ -14,4 +14,4 @@ Such a node shows as overdue, so that its operator can reconnect it or destroy i
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the argument and found no gap. To keep the share in memory alone, or to erase that copy by a clock, fails by the same two runs.
