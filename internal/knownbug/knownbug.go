@@ -77,8 +77,9 @@ func run(t *testing.T, e expectation, body func(*testing.T)) {
 
 // judge says how a run of the named test ended, and whether that is what the bug leads one to expect.
 func (e expectation) judge(name string, output []byte, failed bool) (verdict string, expected bool) {
+	raced, hung := bytes.Contains(output, []byte("WARNING: DATA RACE")), bytes.Contains(output, []byte("panic: test timed out"))
 	switch {
-	case failed && e.symptom.Match(output) && !bytes.Contains(output, []byte("WARNING: DATA RACE")):
+	case failed && e.symptom.Match(output) && !raced && !hung:
 		return "failed, as expected", true
 	case failed:
 		return "FAILED FOR ANOTHER REASON", false

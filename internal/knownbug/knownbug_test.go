@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -43,6 +44,15 @@ func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 		line, err := os.ReadFile(file)
 		if !strings.HasPrefix(string(line), "bug 7: "+t.Name()) || !strings.Contains(string(line), specimen.verdict) {
 			t.Errorf("the test that %s was reported as %q (%v), want %q", name, line, err, specimen.verdict)
+		}
+	}
+}
+
+func TestTheSymptomExcusesNoRaceAndNoHang(t *testing.T) {
+	e := expectation{bug: 7, symptom: regexp.MustCompile("trade is lost")}
+	for _, rest := range []string{"WARNING: DATA RACE", "panic: test timed out after 9m0s"} {
+		if verdict, expected := e.judge("TestX", []byte("a trade is lost\n"+rest), true); expected {
+			t.Errorf("with %q, the test %s", rest, verdict)
 		}
 	}
 }
