@@ -10,8 +10,8 @@
 
 The review's fix closed a link whose reply was unfinished a second after its call. That was not taken, because on a narrow link honest replies often outlast their calls, and the other calls on that link would fail with it.
 
-**Tests.** `TestAReplyHoldsNoRoomOnceItsCallHasEnded` has 24 peers trickle at a process that only asks, as a gateway does. Without the fix it printed `162031 KiB are still held`. `TestAnAbandonedReplyDoesNotCostItsLink` guards the narrow link, and `TestACallerCanLowerTheLimitOnAReply` the lower limit. `TestUnfinishedRepliesDoNotAddUp`, in `make test-mob`, is the review's attack on a real dealer. Without the fix it printed `went from 83 to 2407 MiB in 27s`, and with it `asked for 738 replies, and went from 86 to 349 MiB in 1m20s`. No attack was run against a real gateway.
+**Tests.** `TestAReplyHoldsNoRoomOnceItsCallHasEnded` has 24 peers trickle at a process that only asks, as a gateway does. Without the fix it printed `162031 KiB are still held`. `TestAnAbandonedReplyDoesNotCostItsLink` guards the narrow link, and `TestACallerCanLowerTheLimitOnAReply` the lower limit. `TestUnfinishedRepliesDoNotAddUp`, in `make test-mob`, is the review's attack on a real dealer. Without the fix it printed `went from 83 to 2407 MiB in 27s`, and with it `asked for 738 replies, and went from 86 to 349 MiB in 1m20s`.
 
 **Cost.** Each reply of over 16 KiB is copied once more in memory.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried the attack on a real gateway, which had too few dealers and so turned to 537 lying standbys. It is kept as `TestUnfinishedRepliesDoNotAddUpAtAGateway`, in `make test-mob`. The gateway had at most 384 MiB in 80 s. With the fix taken out it passed 600 MiB, and the attack was called off. The review also ran 64 real dealers with bursts of 65,000-byte trades, five wiped disks, a paused gateway and a handover. No honest reply was over its limit, and all 1,500 trades were saved and read again.

@@ -98,3 +98,31 @@ func TestUnfinishedRepliesDoNotAddUp(t *testing.T) {
 		t.Error("the attack was called off")
 	}
 }
+
+// A gateway that finds too few dealers turns to the standbys, which never finish their replies.
+func TestUnfinishedRepliesDoNotAddUpAtAGateway(t *testing.T) {
+	const limit = 600 // MiB
+	s := newScene(t)
+	liars, junk := s.tricklers(), make([]byte, remote.Blocks.MaxReply)
+	var asked atomic.Int32
+	for _, liar := range liars {
+		for _, m := range []peer.Method{remote.Status, remote.Tip, remote.Blocks, remote.Block, remote.Registry, remote.Manifest, remote.Committee} {
+			liar.Handle(m, func(context.Context, peer.Caller, []byte) ([]byte, error) {
+				asked.Add(1)
+				return junk[:m.MaxReply], nil
+			})
+		}
+	}
+	must(t, s.Kill(s.victim))
+	s.victim = s.Where(devnet.Process.IsGateway)[0]
+	must(t, s.Kill(s.victim))
+	must(t, s.Start(s.victim))
+	ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
+	defer cancel()
+	for follow.Sleep(ctx, 125*time.Millisecond) && s.peak() < limit {
+	}
+	t.Logf("the gateway asked for %d replies, and had at most %d MiB", asked.Load(), s.peak())
+	if s.peak() >= limit || asked.Load() < standbys {
+		t.Error("the attack was called off, or never began")
+	}
+}
