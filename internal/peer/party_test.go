@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -227,4 +229,91 @@ func FuzzIntroduction(f *testing.F) {
 			t.Error("it decodes, but is too long to send")
 		}
 	}, &introduction{proofs: make([]proof, MaxShown)})
+}
+
+// A starting node cannot tell which IDs are true, and anyone can state a new one on each link.
+func TestAStartingNodeKeepsOnlySoManyLinks(t *testing.T) {
+	t.Parallel()
+	key := sign.NewKey()
+	server, err := New(key, Options{Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	for range maxWhileStarting + maxStrangers {
+		conn := dialRaw(t, Addr{Address: server.Address()})
+		conn.Write(header{kind: kindPing}.append(nil))
+		if _, err := next(conn); err != nil {
+			t.Fatal(err)
+		}
+	}
+	open := slices.DeleteFunc(slices.Clone(server.hosted()), func(g *guest) bool { return g.ctx.Err() != nil })
+	if len(open) > maxWhileStarting {
+		t.Errorf("the starting node keeps %d links", len(open))
+	}
+}
+
+// Every node of an idle ledger asks its seeds now and then, and is a stranger there. If those
+// that are put out came back unasked, they would keep putting out each other and everyone else.
+func TestThoseWhoHaveAskedASeedDoNotCrowdIt(t *testing.T) {
+	t.Parallel()
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	server.Admit(func(Party) Standing { return Stranger })
+	seed := Addr{Address: to.Address}
+	var nodes []*Links
+	for range 3 * maxStrangers {
+		node, _ := start(t, sign.NewKey(), "")
+		eventually(t, "the seed answers", func() bool { return errOf(node.Call(t.Context(), seed, public, nil)) == nil })
+		nodes = append(nodes, node)
+	}
+
+	slow := Method{ID: 5, Name: "slow", Lane: Fetch, MaxReply: 1, Public: true}
+	_, release := blocks(server, slow)
+	time.AfterFunc(2*maxBackoff, release)
+	auditor, _ := start(t, sign.NewKey(), "")
+	if _, err := auditor.Call(t.Context(), seed, slow, nil); err != nil {
+		t.Fatalf("the auditor was put out: %v", err)
+	}
+	eventually(t, "a node that was put out is answered again", func() bool { return errOf(nodes[0].Call(t.Context(), seed, public, nil)) == nil })
+}
+
+// Only so many links are strangers', which bounds a queue for a public method that has no reply.
+// A standby must not join that queue as a stranger, and then free the link's place by proving its key.
+func TestProvingAKeyLeavesNoStrangersMessageWaiting(t *testing.T) {
+	server, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	server.Admit(func(p Party) Standing { return map[bool]Standing{true: Outsider}[p.Holds(p.ID)] })
+	decree := Method{ID: 5, Name: "decree", Lane: Bulk, Public: true}
+	var waiting sync.Map
+	server.Handle(decree, func(ctx context.Context, _ Caller, _ []byte) ([]byte, error) {
+		waiting.Store(ctx, true)
+		<-ctx.Done()
+		return nil, nil
+	})
+	count := func() (all, open int) {
+		for ctx := range waiting.Range {
+			if all++; ctx.(context.Context).Err() == nil {
+				open++
+			}
+		}
+		return all, open
+	}
+	for range 2 * maxStrangers {
+		key, conn := sign.NewKey(), dialTLS(t, to)
+		if _, err := exchange(conn, introduction{}); err != nil {
+			t.Fatal(err)
+		}
+		var frames []byte
+		for call := range uint32(forStrangers.calls) {
+			frames = header{kind: kindCall, method: decree.ID, call: call}.append(frames)
+		}
+		here, _ := bindingOf(conn, true)
+		proof := wire.Marshal(new(here.introduce(key.Public(), []sign.PrivateKey{*key}, introduction{})))
+		frames = append(header{kind: kindIntroduction, size: uint32(len(proof))}.append(frames), proof...)
+		before, _ := count()
+		conn.Write(header{kind: kindMessage, method: echo.ID}.append(frames)) // which has the link judged again
+		eventually(t, "a call arrives", func() bool { all, _ := count(); return all > before })
+	}
+	if _, open := count(); open > maxStrangers {
+		t.Errorf("%d requests of strangers are waiting", open)
+	}
 }

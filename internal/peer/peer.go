@@ -79,8 +79,8 @@ type Caller struct {
 // breaks. A [code] error reaches the caller intact; any other is only logged.
 //
 // Each call has a goroutine of its own. One-way messages are handled in order
-// on the link's reader, so a slow handler holds up that peer's lane. So is a large
-// call of a method that has no reply.
+// on the link's reader, so a slow handler holds up that peer's lane. So is a call
+// of a method that has no reply, if it is large or a stranger's.
 type Handler func(ctx context.Context, from Caller, request []byte) ([]byte, error)
 
 // A Network is what the roles need of [Links]. It is safe for concurrent use.

@@ -8,10 +8,10 @@
 
 **Fix.** Dealers have a public method, `decree`, and `apply` sends each decree to every sitting dealer as well as to the gateways. A decree carries its own signatures, and only one that could go in the next block is kept.
 
-That lets anyone have a dealer check signatures, which the review's fix did not ration. A limit that refuses would let a flood of forgeries crowd out the authority's decree, so the ration is a queue: one check at a time, 2 ms apart, in order of arrival. Strangers have 32 links with at most five requests in hand on each, so a decree waits behind at most 160. Callers that have standing are refused, because standbys could make the queue thousands long. A flood of links from many addresses can still put the authority out like any stranger, which is [bug 69](69-one-host-crowds-links.md). It would have to do so at every honest dealer.
+That lets anyone have a dealer check signatures, which the review's fix did not ration. A limit that refuses would let a flood of forgeries crowd out the authority's decree, so the ration is a queue: one check at a time, 2 ms apart, in order of arrival. Strangers have 32 links with one decree in hand on each, so a decree waits behind at most 32. Callers that have standing are refused, because standbys could make the queue thousands long. A flood of links from many addresses can still put the authority out like any stranger, which is [bug 69](69-one-host-crowds-links.md). It would have to do so at every honest dealer.
 
-**Tests.** `TestTranscripts/lost-gateway` kills the only gateway of real processes, admits another, removes the old one, and reads and saves again. Without the fix it printed the line above. `TestForgedDecreesAreRationedAndStarveNoTrueOne` has 160 forgers at work in simulated time, and the true decree is kept within half a second. Without the pause it printed `5159 forgeries were checked in a second`. That flood was not run over real links.
+**Tests.** `TestTranscripts/lost-gateway` kills the only gateway of real processes, admits another, removes the old one, and reads and saves again. Without the fix it printed the line above. `TestForgedDecreesAreRationedAndStarveNoTrueOne` has 160 forgers at work in simulated time, and the true decree is kept within half a second. Without the pause it printed `5159 forgeries were checked in a second`.
 
 **Cost.** The protocol has one more method. Strangers can have a dealer check up to 500 decrees a second.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found a way round the bound on the queue, which was then 160. A standby could make four calls as a stranger and then prove its key, so that its link left the strangers' 32 places while the calls went on waiting. By arithmetic, 536 standbys could so delay each decree by over half a minute. With 64 links, `TestProvingAKeyLeavesNoStrangersMessageWaiting` printed `256 requests of strangers are waiting`. A link now reads nothing more until a stranger's decree has been handled. This mend has had no second reader. The review then had 24 strangers flood each of seven real dealers with false decrees, with the gateway dead, and `apply` took 0.4 s.
