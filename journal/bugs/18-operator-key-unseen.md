@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried to hide text from the holders, with a terminal's control codes in a member's name and in the addresses of a node and a gateway. The name was refused, and the addresses were shown escaped. The first test failed again with the operator key left out.

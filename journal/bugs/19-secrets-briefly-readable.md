@@ -12,4 +12,4 @@
 
 **Cost.** Up to three more system calls when a file is made or opened for writing.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read every place where the programs create a file, and listed the modes in a real cluster's folders. Only configs, logs and process IDs were open to others. The test failed again when files were created for all to read.

@@ -12,4 +12,4 @@
 
 **Cost.** A node that is still starting no longer redials a peer at once when that peer calls. It waits for its backoff, which is at most a second.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read every use of a link's stated ID, and found none that serves a request under it. The first test failed again with the fix taken out. The review did find that a starting node took any number of links, which is [bug 99](99-links-of-a-starting-node.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried to have an honest link closed. In the run of 64 real dealers that [bug 24](24-unfinished-replies.md) describes, none reached the limit. By reading, TLS allows no data between the parts of a handshake message, so a liar cannot renew the limit within one. The first test failed again with the fix taken out.

@@ -12,4 +12,4 @@
 
 **Cost.** None at run time.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked for other places that name a release. The container image and the README name the same one. The modules of the development tools allow older ones, but build nothing that is deployed.

@@ -12,4 +12,4 @@
 
 **Cost.** A node's status has eight more bytes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried for a false alarm, since idle links close after five minutes. A real cluster that had been idle for seven minutes still said `saving yes`. By reading, a dealer probes its links every second while the ledger is idle, so a partition shows then too.

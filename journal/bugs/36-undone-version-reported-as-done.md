@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the check for each act, and found no other whose undoing it misses. It ran no attack.

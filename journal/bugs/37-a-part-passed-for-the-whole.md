@@ -12,4 +12,4 @@
 
 **Cost.** One more round of questions for each command.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read both commands for a gap that they would miss, at the start, in the middle or at the end, and found none. It ran no attack.

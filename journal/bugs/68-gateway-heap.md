@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the fix for a way to renew a decree's allowance by replays. It found none, since only a full allowance is forgotten. The test failed again with the fix taken out. The 1,000 handovers were not run again.

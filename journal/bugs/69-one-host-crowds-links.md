@@ -14,4 +14,4 @@ What remains is a flood from several origins that each stay within eight links. 
 
 **Cost.** Callers that share an address with a flood, as behind one NAT, give way with it. A full node counts its links by origin at each new one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review took the fix out, and both tests failed again. It found two more ways to crowd a node's links, and mended them: honest nodes that shared a seed ([bug 3](03-forwarded-addresses.md)), and strangers at a starting node ([bug 99](99-links-of-a-starting-node.md)). By reading, a liar whose name resolves to an honest node has honest callers crowd it from their own addresses, so the flood that remains needs no addresses of the liar's own.

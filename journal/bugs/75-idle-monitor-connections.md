@@ -12,4 +12,4 @@
 
 **Cost.** During a flood, a long request such as a profile can be cut off.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the fix for a connection that escapes the count, and found none. The console's server has no such bound, but listens only on the loopback and is no part of a node. It ran no attack.

@@ -12,4 +12,4 @@
 
 **Cost.** A damaged checkpoint must be moved away before `committee --out` can replace it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review pointed `committee --out` at a symbolic link to a key, and at a folder. Both were refused. `TestOnlyTheFoundingKeyIsDestroyed` failed again with the fix taken out.

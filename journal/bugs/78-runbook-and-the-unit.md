@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the changes to the unit and the runbook, and found no fault. It did not run the unit either.

@@ -12,4 +12,4 @@
 
 **Cost.** With no quorum in reach, a machine whose clock is over a minute slow can end a walk before the node's tip, and one whose clock is over 30 s slow may not notice the end.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the walk for another way to keep it running, and found none beyond the wrong clocks named above. The test failed again with the fix taken out.
