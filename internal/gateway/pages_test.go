@@ -118,7 +118,10 @@ func TestHundredsOfMembersCannotStarveSettlementOfOldBlocks(t *testing.T) {
 			for range greedy {
 				go func() {
 					for member := new(account); attack.Err() == nil; {
-						if fetch(member) != nil {
+						// One whose wait has run out asks again at once. Otherwise its place in the
+						// queue would stay free or not, by the order in which goroutines wake.
+						asked := time.Now()
+						if fetch(member) != nil && time.Since(asked) == 0 {
 							time.Sleep(pageTime)
 						}
 					}
