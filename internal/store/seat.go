@@ -9,7 +9,7 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// seatSamples is how many columns ClaimSeat reads. They are in the order of their batches' IDs, which are hashes.
+// seatSamples is how many columns ClaimSeat reads.
 const seatSamples = 16
 
 // ErrOtherSeat means that a history was kept by a node of another seat.
@@ -26,11 +26,7 @@ func (s *Store) ClaimSeat(seat int) error {
 	if claimed := s.seat.Load(); claimed != nil && *claimed == seat {
 		return nil
 	}
-	var places []segment.Place
-	err := s.index.each(columns.start(), columns.end(), func(_, value []byte) bool {
-		places = append(places, placeIn(value))
-		return len(places) < seatSamples
-	})
+	places, err := s.sampleColumns()
 	if err != nil {
 		return err
 	}
@@ -52,6 +48,24 @@ func (s *Store) ClaimSeat(seat int) error {
 	}
 	s.seat.Store(&seat)
 	return nil
+}
+
+// sampleColumns returns the places of a few records of columns. It begins at the tip's hash and wraps
+// around, because a forger could fill any fixed stretch of IDs with batches that show no seat.
+func (s *Store) sampleColumns() (places []segment.Place, err error) {
+	from := columns.start()
+	if tip := s.tip.Load(); tip != nil {
+		from = columns.of(batch.ID(tip.Header.Hash()))
+	}
+	take := func(_, value []byte) bool {
+		places = append(places, placeIn(value))
+		return len(places) < seatSamples
+	}
+	err = s.index.each(from, columns.end(), take)
+	if err == nil && len(places) < seatSamples {
+		err = s.index.each(columns.start(), from, take)
+	}
+	return places, err
 }
 
 // seatIn returns the seat of a record that holds a single column. Several columns

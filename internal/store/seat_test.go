@@ -75,3 +75,15 @@ func TestTheCheckerFindsColumnsOfAnotherSeat(t *testing.T) {
 		t.Errorf("once the node has fetched its own, the scrub finds %d", found)
 	}
 }
+
+// A forger can give its batches the lowest IDs, and what a node keeps of those shows no seat.
+func TestForgedBatchesDoNotHideWhoseHistoryItIs(t *testing.T) {
+	t.Parallel()
+	s := withSeats(t, func(int) []int { return []int{5} })
+	for i := range 2 * seatSamples {
+		must(t, s.PutColumns(batch.ID{3: byte(i)}, []batch.Column{{Seat: 1}, {Seat: 2}}))
+	}
+	if err := s.ClaimSeat(6); !errors.Is(err, ErrOtherSeat) {
+		t.Errorf("seat 6 claims the columns of seat 5: %v", err)
+	}
+}
