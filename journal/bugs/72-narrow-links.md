@@ -6,7 +6,7 @@
 
 **Cause.** A short queue drops packets before it delays them. The answers that came in time went on opening the window, to 380 KB, and slow answers whose piece had come meanwhile were ignored. Losses then made the pool mate late, and columns were rebuilt at 22 times the bytes.
 
-**Fix.** Three rules changed. Every slow answer shrinks the window, down to 32 KiB. At low rates, a late answer cuts the window to what keeps up the recent rate, which a liar gains little by forging. And a late copy from a pool mate that answers others in time is waited for up to 4 s.
+**Fix.** Three rules changed. Every slow answer shrinks the window, down to 32 KiB. At low rates, a late answer cuts the window to what keeps up the recent rate. And a late copy from a pool mate that answers others in time is waited for up to 4 s.
 
 That cures the case of small batches. It does not cure batches of about 40 KB. In the simulator those fail on 7 seeds of 16 where all 16 did, and they also fail over a queue that drops nothing, on 11 seeds where 14 did. So loss is not the only cause. We guess that once one rebuild has begun, its parts make every copy late. In one real run with 122 batches in the backlog, all six nodes at 250 KB/s passed, in 14 to 19 s of the 48 allowed and with at most 1.5 times their backlog. In a second, on a busier machine that made 77 larger batches, they took 25, 25, 27, 50, 53 and 58 s, and four missed the bytes. Six nodes of the old build beside them took 22, 31, 53, 55, 58 and 74 s, and five missed the bytes. All six at 1 MB/s passed. So `make test-narrow` can still fail.
 
@@ -16,4 +16,6 @@ These attempts failed. Halving the window on a slow answer lets liars that answe
 
 **Cost.** A lying pool mate that answers some requests in time can delay another column by 4 s in place of 1 s, also one that a vote waits for. A node that is short of CPU fetches with a smaller window. The effect on the slowest trades under load was not measured.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that the fix caused a new bug. A node that rebuilds every column at 500 trades a second, on a fast link whose messages take up to 200 ms longer, missed F3's time in 15 runs of 80, and in none before the fix. In one of those runs nobody was late on purpose. The cut after a late answer follows the quickest answer, so with erratic delays it lowered the rate, and the next cut was deeper. `TestLateAnswersDoNotStarveARebuildOnAFastLink` printed `the node has 212 of 217 blocks, and the columns of 60`.
+
+The cut now applies up to 512 KiB/s, where it applied up to 2 MiB/s. All 80 runs then passed, as did 32 at a half and a quarter of that load, though they still take about a third to a half longer than before the fix. Leaving the cut out, or basing it on the median or the jitter, made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail. The mend has had no second reader, and `make test-narrow` was not run on it. A pool mate that is late with some of its answers did not make a node miss F3; what it costs a vote was not measured.

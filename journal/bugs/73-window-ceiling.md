@@ -12,4 +12,4 @@
 
 **Cost.** A node that is far behind on a fast link may have 16 MiB more in flight. The effect on live trades under load was not measured.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran this scenario beside 21 liars that are late by 0.8 to 3.9 s with all, half or an eighth of their answers. At the peak every run met F3. At 500 trades a second some did not, which came from the fix for [bug 72](72-narrow-links.md) and is mended there. The only change to `TestCatchingUpOverAnyLink` is that an exemption is gone.

@@ -286,3 +286,27 @@ func TestRebuildingEveryColumnOnABusyMachine(t *testing.T) {
 		})
 	}
 }
+
+// A fitful liar serves what it is asked for, and is late with every so many answers.
+type fitful struct {
+	withholder
+	answers *int
+	every   int
+}
+
+func (f fitful) serve(w *world, had uint64, _ time.Duration, reply func(uint64, bool)) {
+	*f.answers++
+	var delay time.Duration
+	if *f.answers%f.every == 0 {
+		delay = 1200 * time.Millisecond
+	}
+	w.after(delay, func() { reply(min(had+replyBlocks, w.sealed), true) })
+}
+
+// With erratic delays, the quickest answer takes far less than the usual one. If late answers cut the
+// window to what the quickest would need, the rate falls, and the next cut is deeper.
+func TestLateAnswersDoNotStarveARebuildOnAFastLink(t *testing.T) {
+	t.Parallel()
+	c := contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}
+	catchUpOver(t, c, 20, func() liar { return fitful{answers: new(int), every: 2} }, true, 1)
+}
