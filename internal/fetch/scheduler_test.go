@@ -233,6 +233,7 @@ func TestEverySearchEndsExactlyOnce(t *testing.T) {
 
 // The patience is how long a node waits for a source before it turns to another. All that f dealers and every
 // standby can do, by late answers or by none, is to raise it to its ceiling until honest dealers are next heard.
+// They can put that off: see TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind in package catchup.
 func TestLiarsCannotRaiseThePatienceFarOrForLong(t *testing.T) {
 	for name, lie := range map[string]Outcome{"late": Whole, "silent": silence} {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,6 @@
 # 71. Lying standbys kept a restarted dealer behind
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **How it showed.** In the simulator of catch-up, a review restarted a dealer five minutes behind, on a link without limit, beside 21 lying dealers and 536 standbys that claim a later epoch and then stall. It took 17 to 85 s to be level, where F3 allows 10 s.
 
@@ -8,10 +8,14 @@
 
 **Fix.** Every other turn goes to the hints of the latest dealers that the node knows, and a reply to a range cannot lower the goal. That still falls once f + 1 dealers have nothing more, or none has a range.
 
-**Tests.** `TestLyingStandbysCannotKeepADealerBehind` runs eight seeds in each of four cases. With replies of up to 256 blocks, as real nodes send, it allows 10 s: without the fix it printed `seed 6: after 37.4s the dealer is at block 1687 of 1688`, and with it no seed takes over 2 s. The review's own case cuts every reply to 16 blocks, so that a range takes several round trips. There the fix brings 17 to 85 s down to 5 to 11 s, against 2 to 12 s with no lying standby. A limit of 10 s was tried for that case and missed by 2 runs of 16, one of them with no lying standby. It allows 15 s; the review had allowed a minute.
+**Tests.** `TestLyingStandbysCannotKeepADealerBehind` runs eight seeds in each case. With replies of up to 256 blocks, as real nodes send, it allows 10 s: without the fix it printed `seed 6: after 37.4s the dealer is at block 1687 of 1688`, and with it no seed takes over 2 s. The review's own case cuts every reply to 16 blocks, so that a range takes several round trips. There the fix brings 17 to 85 s down to 5 to 11 s, against 2 to 12 s with no lying standby. A limit of 10 s was tried for that case and missed by 2 runs of 16, one of them with no lying standby. It allows 15 s; the review had allowed a minute.
 
-`TestLiarsCannotRaiseThePatienceFarOrForLong` succeeds the test that liars cannot raise the lag, which commit 182f9ab deleted with the mechanism that it tested. It passes with and without this fix, and it is weaker than its forerunner. That one showed that f dealers and every standby could not lengthen a wait at all. They can raise the fetcher's patience from 250 ms to 1 s, because a node on a narrow link times too few dealers to wait for f + 1. The new test shows that this is all: a vote's wait does not change, and three prompt dealers undo it.
+`TestLiarsCannotRaiseThePatienceFarOrForLong` succeeds the test that liars cannot raise the lag, which commit 182f9ab deleted with the mechanism that it tested. It passes with and without this fix, and it is weaker than its forerunner. That one showed that f dealers and every standby could not lengthen a wait at all. They can raise the fetcher's patience from 250 ms to 1 s, because a node on a narrow link times too few dealers to wait for f + 1. The new test shows that a vote's wait does not change, and that three prompt dealers undo it once they are asked.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that a part of the bug remains. Liars that stall, trickle or drip, beside 536 stalling standbys, cost at most 7.8 s on 100 seeds each. But dealers and standbys that send true blocks after 0.9 s kept the dealer behind for over 10 s on 4 seeds of 40, and for 51 s at worst; lying dealers alone did so on 1 seed. By reading, those that answer first raise the patience and become the peers that have lately served the node, which it draws 256 times as often as others, so it seldom asks the honest dealers that would undo both. So the heir of the deleted test is weaker in a way that matters. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` is expected to fail.
+
+The review tried three ways of drawing the sources of ranges evenly: one time in four, every other time while the patience is raised, and always. They brought the worst seed to 23, 19 and 11 s, but each made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail, so none was kept.
+
+It also judged the limit of 15 s to be looser than F3, and it had been set after 10 s was missed. `TestShortRepliesDoNotKeepADealerBehind` now holds that case to 10 s, and is expected to fail. The check at 15 s stays beside it, with its seeds. The lying dealers of the passing case send more than they are asked for, which helps the node, so a case was added in which they do not.

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/node/catchup"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -106,4 +108,19 @@ func TestALookoutAsksLittle(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A liar that is asked can pad its status, claim a later epoch, and send junk for a proof. None of that counts against the window.
+func TestLyingCallersCannotFloodANarrowLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 104, `liars may send`, func(t *testing.T) {
+		const seconds, linkRate = 60, 250_000
+		b, asked := newLookoutBench(0), 0
+		for range seconds {
+			asked += len(b.step(b.nodes[43:]).Nodes)
+		}
+		if rate := asked * (remote.Status.MaxReply + remote.Committee.MaxReply) / seconds; rate > linkRate {
+			t.Errorf("liars may send %d bytes a second to a node whose link carries %d", rate, linkRate)
+		}
+	})
 }

@@ -39,6 +39,7 @@ type world struct {
 
 	blockBytes int
 	replyLimit uint64   // the most blocks in a reply, if they list nothing
+	fit        uint64   // the blocks in a full reply to the pull that a liar is now given
 	contents   contents // what a block lists, if anything
 	steps      bool     // whether standbys follow in steps, and not block by block
 	loss       float64
@@ -298,6 +299,7 @@ func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 	serve = func() {
 		switch {
 		case from.liar != nil:
+			w.fit = fit
 			from.liar.serve(w, had, pull.Wait, reply)
 		case from.tip <= had && w.now.Before(deadline):
 			w.after(blockEvery/2, serve)
