@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran 10,000 searches of every kind through a real fetcher under the race detector, in simulated time, with callers that give up and peers that fail, lie or stall at the moments when requests become late. Every search ended, and nothing was left in the window. `TestEverySearchEndsExactlyOnce` failed with the fix taken out. The attack on real processes was not run again.

@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the list of tables at each start. No format changes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review flipped a bit at 457 places throughout the manifest, in stores of three lengths that had been restarted up to twice, and started each store twice. None denied a saved trade or failed to start. `TestAFlippedBitInTheIndexManifestHidesNoSavedTrade` failed with the fix taken out.

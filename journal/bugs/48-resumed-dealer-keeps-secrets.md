@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the two paths that move the tip, also for a resumption over several closing blocks, and found no term that is left without a grace. The test passed three more times, and failed with the fix taken out. No new attack was run.

@@ -12,4 +12,4 @@
 
 **Cost.** While a peer stalls a search that no dealer can meet, each dealer is asked up to twice a second, within the window.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran 10,000 searches of every kind through a real fetcher under the race detector, in simulated time, with callers that give up and peers that fail, lie or stall at the moments when requests become late. Every search ended, and nothing was left in the window. Half of those searches were persistent. Its attack did not measure what many lost batches beside one staller cost other searches.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the fix and found no hole. The test failed with the fix taken out. No new attack was run.

@@ -12,4 +12,4 @@
 
 **Cost.** None while reads succeed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read `add` and `Store.Append`, and found that the failed read comes before anything is written, so that a second attempt is safe. It ran the test eight times under the race detector. No new attack was run.
