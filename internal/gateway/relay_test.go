@@ -54,8 +54,10 @@ func testLookup(t *testing.T, r *rig) {
 	r.want(code.Unavailable, err)
 }
 
-func TestRead(t *testing.T) {
-	r := newRig(t, 10)
+// A gateway gives up on dealers that are silent for 300 ms, as honest ones can be on a busy machine.
+func TestRead(t *testing.T) { simulate(t, 10, testRead) }
+
+func testRead(t *testing.T, r *rig) {
 	ask := func(epoch uint64, want uint32, avoid quorum.Seats) (answered quorum.Seats, err error) {
 		answers, err := r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: epoch}), Want: want, Avoid: uint64(avoid)})
 		for _, a := range answers {
@@ -72,6 +74,7 @@ func TestRead(t *testing.T) {
 		if used |= answered; err != nil || answered.Len() != 4 || used.Has(0) {
 			t.Fatalf("%d answers, and the seats asked so far were %010b: %v", answered.Len(), used, err)
 		}
+		time.Sleep(5 * time.Millisecond) // a read takes no simulated time
 	}
 
 	r.set(dead, 0, 1, 2)
@@ -98,8 +101,9 @@ func TestRead(t *testing.T) {
 }
 
 // A reader must hear that the grace is over, and not wait for ex-dealers that keep silent.
-func TestReadAfterTheGrace(t *testing.T) {
-	r := newRig(t, 10)
+func TestReadAfterTheGrace(t *testing.T) { simulate(t, 10, testReadAfterTheGrace) }
+
+func testReadAfterTheGrace(t *testing.T, r *rig) {
 	r.handOver()
 	r.until(r.client, "epoch 2 sits", func(s *api.StatusResponse) bool { return s.Epoch == 2 })
 	ask := func() ([]*api.Answer, error) {
