@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -48,17 +49,50 @@ func TestACheckEndsWhenItsRoundDoes(t *testing.T) {
 	}
 }
 
+// composed returns the block that a proposer in the voter's state would make.
+func composed(t *testing.T, voter *term, timeMs uint64, notes ...ledger.Note) *ledger.Block {
+	b, _, err := voter.node.now().Compose(ledger.Proposal{TimeMs: timeMs, Notes: notes}, voter.node.store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
 // Most seats can overrule a dealer's refusal of a date. That must not carry an expired decree with it.
 func TestOnlyARefusalOfTheDateCanBeOverruled(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	l.State = ledger.NewState(l.Genesis)
 	voter := bareDealer(t, l)
 	for life, yields := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
-		header := ledger.Header{TimeMs: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
 		note := l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: uint64(time.Now().Add(life).UnixMilli())})
-		err := voter.Check(t.Context(), 1, 1, wire.Marshal(&header), wire.Marshal(&ledger.Body{Notes: []ledger.Note{note}}))
+		b := composed(t, voter, uint64(time.Now().Add(10*time.Minute).UnixMilli()), note)
+		b.Body.Notes = []ledger.Note{note} // even if it has expired
+		err := voter.Check(t.Context(), 1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
 		if err == nil || errors.Is(err, order.ErrAhead) != yields {
 			t.Errorf("a block that is dated ahead, with a decree that expires in %v: %v", life, err)
+		}
+	}
+}
+
+// A dealer votes for a block whose date most seats accept. It must have checked the rest, or whoever
+// holds most voting keys, and not a quorum, could have any header sealed by dating it ahead.
+func TestDatingABlockAheadHidesNoOtherFault(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.State = ledger.NewState(l.Genesis)
+	voter := bareDealer(t, l)
+	for _, timeMs := range []uint64{uint64(time.Now().Add(time.Hour).UnixMilli()), math.MaxInt64, math.MaxUint64} {
+		var notes []ledger.Note
+		if tick, due := l.State.Due(timeMs); due {
+			notes = append(notes, tick)
+		}
+		b := composed(t, voter, timeMs, notes...)
+		check := func() error { return voter.Check(t.Context(), 1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body)) }
+		if err := check(); !errors.Is(err, order.ErrAhead) {
+			t.Errorf("a sound block that is dated %d: %v", timeMs, err)
+		}
+		b.Header.Registry[0]++
+		if err := check(); err == nil || errors.Is(err, order.ErrAhead) {
+			t.Errorf("most seats could have this dealer vote for a false registry: %v", err)
 		}
 	}
 }
