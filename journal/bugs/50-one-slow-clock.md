@@ -6,14 +6,18 @@
 
 **Cause.** Each dealer took its own clock for the truth, whatever the others said.
 
-**Fix.** A dealer that refuses a block for its date alone withholds its prevote, and gives it once more than half of the seats have prevoted that block. At least 12 of those are honest, and have made the whole check. The expiry of a decree is checked first, and is never overruled in this way.
+**Fix.** A dealer that refuses a block for its date alone withholds its prevote, and gives it once more than half of the seats have prevoted that block. At least 12 of those are honest. Everything else in the block is checked first, the expiry of a decree included, and is never overruled in this way.
 
 Two other fixes were tried and dropped. In one, proposers dated their blocks by the half-speed clock whenever the timeouts had grown. That dated a receipt 64 s before its trade was sent, with no wrong clock at all. In the other, f+1 prevotes overruled a clock. One honest dealer with a fast clock then let the liars date the ledger as far ahead as that clock, and a ledger's time never runs backwards.
 
-Some such trade is forced. A dealer with a slow clock cannot tell k honest prevotes from those of liars and fast clocks. So if k prevotes overrule it, 43 − k slow clocks are allowed for, and k − 22 fast ones. A majority gives 10 and 11. With 4 seats a majority is a quorum, so nothing changes there.
+Some such trade is forced. A dealer with a slow clock cannot tell k honest prevotes from those of liars and fast clocks. So if k prevotes overrule it, 43 − k slow clocks are allowed for, and k − 22 fast ones. A majority gives 10 and 11. With 4 seats a majority is a quorum, so nothing changes there. What more wrong clocks do is [bug 103](103-many-wrong-clocks.md), which is open.
 
 **Tests.** `TestSlowClocksStopNoBlock` runs the real engines beside dead, silent and late liars, with one slow clock and with as many as are allowed for. Without the fix it printed `a batch waited 9.504s, and 9 honest proposers lost their round` for one, and `a batch waited 3m3s` for two of 13. `TestLiarsAndAFewFastClocksCannotDateABlockAhead` printed `12 of the liars' blocks were sealed` with the threshold at f+1. `TestOnlyARefusalOfTheDateCanBeOverruled` holds the node's part, and `TestAnOutageDoesNotBackdateLaterReceipts` guards against the first failed fix. No real process was run with a wrong clock.
 
-**Cost.** To date the ledger ahead, 21 liars need 12 honest dealers with fast clocks, where they needed 22. A dealer with a slow clock votes one message later than the rest. A proposer with a fast clock now uses up the wait for a proposal, 220 ms, where it was refused at once.
+**Cost.** To date the ledger ahead, 21 liars need 12 honest dealers with fast clocks, where they needed 22. A dealer with a slow clock votes one message later than the rest. A proposer with a fast clock now uses up the wait for a proposal, 220 ms, where it was refused at once. In the simulator at 22 seats, with no liar and 7 fast clocks, the longest wait for a block went from 0.2 s to 0.6 s. Beside 7 dead dealers, 7 fast clocks stalled saving for 16 s at a time before the fix, and for 44 s with it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried twelve kinds of liar beside two slow clocks of 13, on near, distant and busy machines. No honest proposer lost a round. Twelve runs with crashes, lost logs, liars and one slow clock of 7 all resumed. It measured the cost of fast clocks, above.
+
+It found one hole. A dealer stopped checking a block at its date, so 33 voting keys could have had honest dealers seal any header by dating it ahead, where that took 43. That is beyond 21 liars, but the threat model counts on 43. `TestDatingABlockAheadHidesNoOtherFault` printed `most seats could have this dealer vote for a false registry`. The date is now refused last. `TestOnlyARefusalOfTheDateCanBeOverruled` now composes a sound block where it had an empty header, and the simulator's dealers likewise check a block before they refuse its date. This mend has had no second reader.
+
+The review judged the old bug the worse one, and kept the fix. One slow clock stopped saving. Twelve fast ones beside 21 liars misdate receipts and slow the rounds, but trades are saved and time does not run backwards.
