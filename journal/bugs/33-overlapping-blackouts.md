@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change. No limit, workload or seed changed. A fault is put off only while another that should have ended still holds one of its victims, and it then lasts as long as ever. Such faults wait only for earlier ones, so they cannot wait for each other. Faults in the shipped workloads that are scheduled apart are at least 5 s apart. The test passed three runs under the race detector on a busy machine.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and found that it bends no limit, timing, workload or seed. The rig removes only what the engine logged after the cut, which no real machine could have written. The test passed three runs under the race detector on a busy machine.

@@ -14,4 +14,4 @@ Rationing such returns for the whole committee would bound that harm, but liars 
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** There is no fix to break. An independent review ran the test 12 times on a busy machine, twice under the race detector. Each run showed a wait of 28.3 s at level 6, and the control passed.

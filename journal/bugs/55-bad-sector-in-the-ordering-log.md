@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the recovery for a crash between its steps, and the reading of the spare copies for the same bug, and found nothing. A read that fails only once also costs the rest of the log, which is no worse than the lost logs of `TestLocksHoldThroughCrashesBesideLiars`. It ran the two tests under the race detector, and no new attack.

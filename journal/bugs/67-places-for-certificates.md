@@ -12,4 +12,4 @@
 
 **Cost.** A dealer may wait for, or fetch, 64 manifests for each gateway in the registry, where it was 64 in all.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the code for a way round, and found none. Only gateways of the registry have places. One that replays another's certificate fills its own, and a place is given back however the wait ends. It ran no new attack.

@@ -12,4 +12,4 @@
 
 **Cost.** `BenchmarkSign` takes about 85 µs, from 18 µs, on a busy machine. A dealer signs once for a batch and twice for a block, and not for each trade. By arithmetic, 60 batches, 17 blocks and 50 attestations a second cost it 1% of a core more. Each denial of a trade costs it those 67 µs too, and so does each draft cost a controller. That is cheap enough to guard every signature, so no caller has to know whether its message can be repeated.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review flipped each of the 512 bits of eight keys. Every signature came out as zeros, which did not verify. Sound keys sign as the standard library does. With either check taken out, one of the two tests fails. It found no other signing with Ed25519 in Go outside TLS. By reading, the TypeScript client is not guarded, and signs only tokens and drafts, which hold fresh randomness.
