@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -94,5 +97,56 @@ func TestDatingABlockAheadHidesNoOtherFault(t *testing.T) {
 		if err := check(); err == nil || errors.Is(err, order.ErrAhead) {
 			t.Errorf("most seats could have this dealer vote for a false registry: %v", err)
 		}
+	}
+}
+
+// While the dealers re-share, a lying proposer fills its block with copies of its own re-sharing, which
+// fails only the last check. Composing cannot be ended midway, so it must stop at the first of them.
+// Allocations stand for work, since they do not depend on how busy the machine is.
+func TestACheckEndsAtTheFirstBadNote(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	s, from := l.State, len(l.Blocks)
+	var signers []sign.PrivateKey
+	for _, key := range l.Signers() {
+		signers = append(signers, *key)
+	}
+	l.Handover()
+	var bad ledger.Note
+	for _, b := range l.Blocks[from:] {
+		for _, note := range b.Body.Notes {
+			var n handover.Note
+			_ = wire.Unmarshal(note.Handover, &n) // a decree leaves it empty
+			if r, ok := n.Body.(*handover.Resharing); ok {
+				r.Recipients[0] ^= 1
+				bad.Handover = s.Handover.Scope().Sign(n.Seat, &signers[n.Seat], r)
+			}
+		}
+		if bad.Handover != nil {
+			break
+		}
+		var err error
+		if _, s, err = s.Compose(ledger.Proposal{TimeMs: b.Header.TimeMs, Notes: b.Body.Notes}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.State = s
+	voter := bareDealer(t, l)
+	work := func(copies int) float64 {
+		b := ledger.Block{Header: ledger.Header{TimeMs: s.Tip.TimeMs}, Body: ledger.Body{Notes: slices.Repeat([]ledger.Note{bad}, copies)}}
+		header, body := wire.Marshal(&b.Header), wire.Marshal(&b.Body)
+		check := func() {
+			if voter.Check(t.Context(), s.Tip.Height+1, 1, header, body) == nil {
+				t.Error("the block passed")
+			}
+		}
+		least := math.Inf(1)
+		for range 10 { // other goroutines allocate too
+			least = min(least, testing.AllocsPerRun(1, check))
+		}
+		return least
+	}
+	one := work(1) - work(0)
+	if all := work(ledger.MaxNotes); all > one*ledger.MaxNotes/4 {
+		t.Errorf("one bad note costs %v allocations, and a block full of them %v", one, all)
 	}
 }
