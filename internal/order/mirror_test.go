@@ -3,6 +3,8 @@ package order
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,9 +13,11 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/wire"
 )
 
 func openMirror(t testing.TB, keys disk.FS) *watermark.File {
@@ -118,6 +122,31 @@ func TestNoRollbackOfOneDiskMakesTheSignerForget(t *testing.T) {
 	}
 }
 
+// A crash leaves a signature in the data folder alone, so it never left. The dealer starts on an earlier
+// folder and signs something else. Then the folder of the crash is put back.
+func TestAFolderWithASignatureThatNeverLeftContradictsNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ unsent, sent mark }{
+		"at the same position": {mark{position{5, 0, 1}, blockA}, mark{position{5, 0, 1}, blockB}},
+		"beyond a lock":        {mark{position{5, 1, 1}, blockA}, mark{position{5, 0, 2}, blockB}},
+	} {
+		data, keys := disktest.NewMem(), disktest.NewMem()
+		s := startMirrored(t, data, keys, false)
+		earlier, keys := data.Crash(), keys.Crash()
+		check(t, s.claim(c.unsent))
+		s = startMirrored(t, earlier, keys, true)
+		check(t, s.claim(c.sent))
+
+		r := startMirrored(t, data.Crash(), keys.Crash(), true).remembered()
+		if slices.Contains(r.votes[:], c.unsent) {
+			t.Errorf("%s: it would send a vote that contradicts one that has left", name)
+		}
+		if r.lock != s.remembered().lock || r.allows(c.sent.position) {
+			t.Errorf("%s: it has forgotten what it signed", name)
+		}
+	}
+}
+
 func TestNoSignatureLeavesIfTheMirrorFails(t *testing.T) {
 	broken, fail := errors.New("broken"), false
 	s := startMirrored(t, disktest.NewMem(), disktest.Intercept(disktest.NewMem(), func(op, _ string, do func() error) error {
@@ -185,4 +214,86 @@ func TestAnOldFolderDoesNotForkTheOrder(t *testing.T) {
 	eventually(t, "the three have decided or stalled", func() bool { return other.height() >= firstHeight || asked.Load() > 30 })
 	first.start()
 	c.reach(firstHeight, c.dealers...)
+}
+
+// A dealer precommits one block in round 0, and in round 1 another, which may revoke a grant and be sealed.
+// It restarts with its log as it was after round 0, and so replays its precommit for the first block.
+// The node forgets a revocation when it is told of another block, so it must not be told of the first.
+func TestAnEarlierRoundDoesNotTakeThePlaceOfAPrecommit(t *testing.T) {
+	t.Parallel()
+	inWild(t, scenario{Seats: 7, Seed: 1}, []int{0, 1, 2, 3, 4, 5, 6}, func(w *wild) {
+		const victim = 6
+		w.mute = true
+		bodies := []string{"harmless", "revocation"}
+		polka := func(round int) {
+			e := w.seats[victim].engine.Load()
+			c := content{wire.Marshal(&stamp{turn: viewOf(e).h.turn(round), kind: goodBlock}), []byte(bodies[round])}
+			id, at := w.learn(e, 1, c), position{1, round, step(seal.Prevote)}
+			e.Receive(round, encode(1, 1, &proposal{round, -1, w.chain.SignProposal(w.keys[round], 1, round, -1, id), c}))
+			e.Receive(0, encode(1, 1, w.votesOf(at, id, w.size.All()&^only(victim))))
+			w.pass(20 * ms)
+		}
+		expect := func(when, want string) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if got := w.announced[victim]; got != want {
+				w.t.Errorf("%s, the node was last told of the block %q, and not of %q", when, got, want)
+			}
+		}
+		w.pass(20 * ms)
+		polka(0)
+		expect("in round 0", "harmless")
+		old, err := os.ReadFile(w.runs[victim].logPath())
+		check(w.t, err)
+		polka(1)
+		expect("in round 1", "revocation")
+
+		w.runs[victim].powerOff()
+		w.runs[victim].log = old
+		w.announced[victim] = "" // it is told again, since it may have lost its watermark
+		w.reboot(victim)
+		w.pass(20 * ms)
+		expect("after the restart", "revocation")
+	})
+}
+
+// The liar's prevote completes a polka for one dealer alone, which locks and then restarts. The liar says no more.
+func restartsWithALock(t *testing.T, onOldFolder bool) {
+	inWild(t, scenario{Seats: 4, Seed: 1}, []int{0, 1, 2, 3}, func(w *wild) {
+		const other, victim = 1, 3
+		w.marked, w.mute = true, true
+		w.reboot(victim)
+		old := w.seats[victim].mem.Crash()
+		w.pass(20 * ms)
+		c := content{header: wire.Marshal(&stamp{kind: goodBlock})}
+		id := w.learn(w.seats[victim].engine.Load(), 1, c)
+		for _, seat := range []int{other, victim} {
+			w.seats[seat].engine.Load().Receive(0, encode(1, 1, &proposal{0, -1, w.chain.SignProposal(w.keys[0], 1, 0, -1, id), c}))
+		}
+		w.pass(20 * ms)
+		w.show(victim, position{1, 0, step(seal.Prevote)}, id)
+		w.pass(500 * ms) // the third dealer prevotes for no block
+
+		r := w.runs[victim]
+		r.powerOff()
+		if onOldFolder {
+			r.left, r.log = old, nil
+		}
+		w.reboot(victim)
+		w.mute = false
+		if !w.makes(time.Minute) {
+			w.describe(victim)
+			w.t.Error("no block in a minute")
+		}
+	})
+}
+
+func TestALockThatOneDealerAloneHasStopsNothing(t *testing.T) {
+	t.Parallel()
+	restartsWithALock(t, false)
+}
+
+func TestALockedDealerOnAnOldFolderStopsNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 101, `no block in a minute`, func(t *testing.T) { restartsWithALock(t, true) })
 }

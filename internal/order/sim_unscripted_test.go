@@ -30,6 +30,8 @@ import (
 var (
 	wildSeeds = flag.Int("unscripted", 20, "seeds of unscripted liars")
 	wildLogs  = flag.Int("lost-logs", 0, "percent of crashes that also lose the log")
+	wildMarks = flag.Bool("watermarks", false, "give each dealer a watermark, on a disk that loses power with the other")
+	wildOld   = flag.Int("old-folders", 0, "percent of crashes after which the engine's folder is as at an earlier start")
 )
 
 // A wildRun is one process of a dealer.
@@ -43,6 +45,8 @@ type wildRun struct {
 	left      *disktest.Mem
 	log       []byte
 	seed      uint64
+
+	marks, marksLeft *disktest.Mem // the watermark's disk, or nil
 }
 
 func (r *wildRun) Synced(_ string, size int64) {
@@ -86,6 +90,9 @@ func (r *wildRun) powerOff() {
 		return
 	}
 	r.off, r.left = true, r.mem.Tear(int(r.seed%3)*50, r.seed)
+	if r.marks != nil {
+		r.marksLeft = r.marks.Tear(int(r.seed>>16%3)*50, r.seed)
+	}
 	data, _ := os.ReadFile(r.logPath())
 	size := min(int(r.synced), len(data))
 	r.log = data[:size+(len(data)-size)*int(r.seed>>8%3)/2]
@@ -111,7 +118,16 @@ type wild struct {
 	cut    [quorum.MaxSeats][quorum.MaxSeats]int // percent lost
 	hidden bool                                  // precommits for a block are lost, so that rounds and locks pile up
 	mute   bool                                  // the network carries nothing, and the test delivers by hand
+	marked bool                                  // dealers that start from now on have a watermark
 	rounds int
+
+	copies    [quorum.MaxSeats][]folderCopy // as each start found the folder
+	announced [quorum.MaxSeats]string       // the body last given to Config.Precommitting, under mu
+}
+
+type folderCopy struct {
+	mem *disktest.Mem
+	log []byte
 }
 
 func (w *wild) boot(seat int) {
@@ -121,18 +137,46 @@ func (w *wild) boot(seat int) {
 	if info, err := os.Stat(r.logPath()); err == nil {
 		r.synced = info.Size()
 	}
+	mirror := w.mirror(r, w.runs[seat])
 	w.runs[seat] = r
+	announce := func(_ uint64, body []byte) error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.announced[seat] = string(body)
+		return nil
+	}
 	e, err := Start(Config{Chain: p.chain, First: 1, Seat: seat, Key: p.keys[seat], Turns: p.turns, Dir: p.folder(), FS: r, Tip: p.tip(),
-		Interval: simInterval, App: r, Network: r, Random: rand.NewPCG(w.random.Uint64(), 0)})
+		Interval: simInterval, App: r, Network: r, Random: rand.NewPCG(w.random.Uint64(), 0), Mirror: mirror, Precommitting: announce})
 	check(w.t, err)
 	p.engine.Store(e)
 	synctest.Wait()
+}
+
+// mirror opens the watermark that the run before left, if dealers have one.
+func (w *wild) mirror(r, before *wildRun) Mirror {
+	if !*wildMarks && !w.marked {
+		return nil
+	}
+	r.marks = disktest.NewMem()
+	if before != nil && before.marks != nil {
+		r.marks = before.marksLeft
+	}
+	mark := openMirror(w.t, disktest.Intercept(r.marks, r.step))
+	check(w.t, mark.Begin(w.chain.Epoch))
+	return mark
 }
 
 func (w *wild) reboot(seat int) {
 	r := w.runs[seat]
 	r.powerOff()
 	r.stop()
+	if *wildOld > 0 {
+		copies := append(w.copies[seat], folderCopy{r.left.Crash(), r.log})
+		w.copies[seat] = copies[max(0, len(copies)-4):]
+		if old := copies[w.random.IntN(len(copies))]; w.random.IntN(100) < *wildOld {
+			r.left, r.log = old.mem.Crash(), old.log
+		}
+	}
 	r.mem = r.left
 	check(w.t, os.WriteFile(r.logPath(), r.log, 0o600))
 	if w.random.IntN(100) < *wildLogs {

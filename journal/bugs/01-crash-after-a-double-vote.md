@@ -12,4 +12,4 @@
 
 **Cost.** None while votes flow. A dealer in that state waits about half a second before it moves on.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran `TestOrderingUnscriptedLiars` once on 1,000 new seeds, from 270105000, with each dealer's watermark on a second disk that also loses power between any two writes. None halted or forked in 182,461 crashes, and the longest wait for two blocks was 52 s. Nor did any of 200 further seeds in which 30% of the crashes also lost the log.

@@ -22,4 +22,11 @@ In `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` the liar
 
 **Cost.** A new file of 12 KB, which must move with the key file. Each signature costs a second sync, in parallel with the first and on the key file's disk. Each block costs a write of one page, and each decree a sync. The effect on latency was not measured. If more than 21 dealers lose their watermarks at once, ordering waits for their operators. A rollback of the watermark along with the folder remains, as [bug 97](97-whole-machine-rollback.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave the dealers of `TestOrderingUnscriptedLiars` a watermark, and put back an earlier engine folder after 30% of their crashes. That found two things.
+
+- A dealer voted twice in 3 of 200 seeds. A crash can leave a vote in the folder alone, so that it never leaves. If the dealer starts on an earlier folder and votes otherwise, and the folder of the crash is put back after that, it sent the first vote too, or forgot a lock. Two records that contradict each other now give the later lock and no vote to send again. Without that, `TestAFolderWithASignatureThatNeverLeftContradictsNothing` printed `it would send a vote that contradicts one that has left` and `it has forgotten what it signed`. With it, the same seeds and 100 more gave no double vote and no fork. This mend has had no second reader.
+- About one seed in ten stopped beside the silent liars, each with a dealer locked at that height. That is [bug 101](101-locked-dealer-on-an-old-folder.md).
+
+It found no halt without a rollback. With one seat of four silent, it cut the power of all other nodes, tearing writes, at each of the first 600 writes of the founding and of a handover, which covers both (`TestABlackoutInTheFoundingBesideASilentSeat`, `TestABlackoutInAHandoverBesideASilentSeat`). No node took its files for old or was locked out, and saving resumed each time.
+
+It also checked the changed tests. The one with the liar is as strict as before: it fails if the node ignores its watermark. By reading, the two fuses leave out only writes that did not exist before, so each earlier crash point remains, and `TestRunbook` still asserts all that it did.
