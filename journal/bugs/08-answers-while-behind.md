@@ -12,4 +12,4 @@
 
 **Cost.** A node that is behind and can catch up answers no reader until it has. While it is held back it asks the dealers that are ahead for their height five times a second.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review restarted only f + 1 dealers after a blackout at each of 30 writes of a block, and they served a reader each time (`TestAThirdOfTheDealersServeAfterABlackout`). It checked that the planted flaw whose text changed is still caught. By reading, it found no way round the rule for a dealer that is starting, and one cost: a height under any key can come from whoever answers at a dealer's address. So somebody who holds the addresses of enough dead dealers to make f + 1 with the liars can keep a restarted dealer from answering, for as long as no quorum is up.

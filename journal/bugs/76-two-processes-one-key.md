@@ -12,4 +12,4 @@
 
 **Cost.** One empty file. The key's folder must be on a file system that has locks.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the test, and otherwise only read the fix. The lock goes by the key file's path, so a link to that file under another name counts as a copy, and is not stopped.

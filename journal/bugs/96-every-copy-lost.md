@@ -18,4 +18,4 @@ And a signing record now has a copy in the [watermark](../../docs/spec/storage.m
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review checked the three arguments, which hold with the two exceptions given, and saw each case fail with its symptom.

@@ -14,4 +14,4 @@ Where honest dealers are in reach, the dealer does catch up before it votes or a
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review checked the argument, which holds, and saw both tests fail with their symptoms.
