@@ -1,4 +1,4 @@
-// Package docs has only this test, which keeps the documents connected to each
+// Package docs has only these tests, which keep the documents connected to each
 // other and to the code.
 package docs
 
@@ -20,6 +20,10 @@ var (
 	unspoken = regexp.MustCompile(`[^\pL\pN _-]`)
 	cited    = regexp.MustCompile(`\b((?:Test|Benchmark|Fuzz)[A-Z]\w*)(…?)`)
 	declared = regexp.MustCompile(`(?m)^func ((?:Test|Benchmark|Fuzz)\w+)`)
+
+	bugFile   = regexp.MustCompile(`^journal/bugs/0*(\d+)-`)
+	bugStatus = regexp.MustCompile(`(?m)^\*\*Status: (fixed|fixed in part|open)\.\*\*$`)
+	bugTest   = regexp.MustCompile(`(?m)^\s*knownbug\.(?:Sometimes)?Fails\(t, (\d+),`)
 )
 
 // files returns the text of the project's files whose names end in suffix. It
@@ -79,5 +83,40 @@ func TestCitedTestsExist(t *testing.T) {
 				t.Errorf("%s cites %s, which does not exist", name, match[0])
 			}
 		}
+	}
+}
+
+// A bug is among the README's known issues, and has a test that is expected to
+// fail, exactly if its journal file says that it is not fixed.
+func TestOpenBugsAreListedAndTested(t *testing.T) {
+	documents := files(t, ".md")
+	_, issues, _ := strings.Cut(documents["README.md"], "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	tested := make(map[string]bool)
+	for _, text := range files(t, "_test.go") {
+		for _, match := range bugTest.FindAllStringSubmatch(text, -1) {
+			tested[match[1]] = true
+		}
+	}
+	for name, text := range documents {
+		if path.Dir(name) != "journal/bugs" {
+			continue
+		}
+		number, status := bugFile.FindStringSubmatch(name), bugStatus.FindAllStringSubmatch(text, -1)
+		if number == nil || len(status) != 1 {
+			t.Errorf("%s needs a number in its name, and one status: fixed, fixed in part or open", name)
+			continue
+		}
+		open := status[0][1] != "fixed"
+		if listed := strings.Contains(issues, "("+name+")"); listed != open {
+			t.Errorf("%s is %s; linked from the README's known issues: %t", name, status[0][1], listed)
+		}
+		if tested[number[1]] != open {
+			t.Errorf("%s is %s; has a test that is expected to fail: %t", name, status[0][1], tested[number[1]])
+		}
+		delete(tested, number[1])
+	}
+	for number := range tested {
+		t.Errorf("a test is expected to fail for bug %s, which has no file in journal/bugs", number)
 	}
 }

@@ -61,7 +61,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |
-| [bugs](bugs.md) | Every bug found in code that had been thought finished, with its fix and test. |
+| [bugs](bugs.md) | The earlier bugs that were found in code that had been thought finished, a line each. |
+| [bugs/](bugs) | The numbered bugs, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the README's [known issues](../README.md#known-issues). |
 | **Around the ledger** | |
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
