@@ -137,12 +137,15 @@ func TestAFolderWithASignatureThatNeverLeftContradictsNothing(t *testing.T) {
 		s = startMirrored(t, earlier, keys, true)
 		check(t, s.claim(c.sent))
 
-		r := startMirrored(t, data.Crash(), keys.Crash(), true).remembered()
-		if slices.Contains(r.votes[:], c.unsent) {
-			t.Errorf("%s: it would send a vote that contradicts one that has left", name)
-		}
-		if r.lock != s.remembered().lock || r.allows(c.sent.position) {
-			t.Errorf("%s: it has forgotten what it signed", name)
+		for _, when := range []string{"put back once", "put back twice"} {
+			keys = keys.Crash()
+			r := startMirrored(t, data.Crash(), keys, true).remembered()
+			if slices.Contains(r.votes[:], c.unsent) {
+				t.Errorf("%s, %s: it would send a vote that contradicts one that has left", name, when)
+			}
+			if r.lock != s.remembered().lock || r.allows(c.sent.position) {
+				t.Errorf("%s, %s: it has forgotten what it signed", name, when)
+			}
 		}
 	}
 }
