@@ -27,4 +27,4 @@ Either spare must lie in a file that is not erased with an epoch.
 - The lab's search of the disks had been changed to allow the spare. That was less strict, since it had allowed a node key in the data folder only to a late winner, which has no share. It is as it was again.
 - By reading, the fix was also incomplete. The spare was erased with its epoch before the next epoch's secrets were saved, so a crash between the two, which the attacker may cause, brought the halt back.
 
-The undoing has had no second reader.
+A second review searched the code and the documents for what the fix had added. The secrets file's format and the lab's search are exactly as they were before it. One line of the changelog still announced the spare, and is removed.

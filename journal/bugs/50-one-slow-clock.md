@@ -18,6 +18,8 @@ Some such trade is forced. A dealer with a slow clock cannot tell k honest prevo
 
 **Attempts to break it.** An independent review tried twelve kinds of liar beside two slow clocks of 13, on near, distant and busy machines. No honest proposer lost a round. Twelve runs with crashes, lost logs, liars and one slow clock of 7 all resumed. It measured the cost of fast clocks, above.
 
-It found one hole. A dealer stopped checking a block at its date, so 33 voting keys could have had honest dealers seal any header by dating it ahead, where that took 43. That is beyond 21 liars, but the threat model counts on 43. `TestDatingABlockAheadHidesNoOtherFault` printed `most seats could have this dealer vote for a false registry`. The date is now refused last. `TestOnlyARefusalOfTheDateCanBeOverruled` now composes a sound block where it had an empty header, and the simulator's dealers likewise check a block before they refuse its date. This mend has had no second reader.
+It found one hole. A dealer stopped checking a block at its date, so 33 voting keys could have had honest dealers seal any header by dating it ahead, where that took 43. That is beyond 21 liars, but the threat model counts on 43. `TestDatingABlockAheadHidesNoOtherFault` printed `most seats could have this dealer vote for a false registry`. The date is now refused last. `TestOnlyARefusalOfTheDateCanBeOverruled` now composes a sound block where it had an empty header, and the simulator's dealers likewise check a block before they refuse its date.
+
+A second review attacked that mend, since a voter now composes blocks of any date. At each block of a handover it had a voter check five dates, up to the largest that a header holds. Each was refused for its date alone, and none stopped the node. The new test fails if the date is refused first. The changed one is as strict: it fails if a refusal of the date hides an expired decree. By reading, the simulator's change only adds the time of a check, and alters no limit, workload or seed.
 
 The review judged the old bug the worse one, and kept the fix. One slow clock stopped saving. Twelve fast ones beside 21 liars misdate receipts and slow the rounds, but trades are saved and time does not run backwards.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** An independent review found the same delay in a block's notes. While the dealers re-share, a liar proposed 256 copies of its own re-sharing, which fails only the last check. At 64 seats one copy took 0.3 ms to refuse and the block 0.2 s, on a busy machine, in a call that cannot be ended. The check now stops at the first note that is refused. Without that, `TestACheckEndsAtTheFirstBadNote` printed `one bad note costs 56 allocations, and a block full of them 13860`. This mend has had no second reader.
+**Attempts to break it.** An independent review found the same delay in a block's notes. While the dealers re-share, a liar proposed 256 copies of its own re-sharing, which fails only the last check. At 64 seats one copy took 0.3 ms to refuse and the block 0.2 s, on a busy machine, in a call that cannot be ended. The check now stops at the first note that is refused. Without that, `TestACheckEndsAtTheFirstBadNote` printed `one bad note costs 56 allocations, and a block full of them 13860`. A second review saw the test fail with the mend taken out, and pass 10 runs under the race detector. By reading, the mend changes no verdict: a block with a note that is left out was refused before too, and a proposer still skips such notes.

@@ -12,4 +12,4 @@
 
 **Cost.** A reset is 8 bytes longer, and must reach the ledger within a day. The machine that makes it needs a clock that is less than a day slow, and a fast one prolongs it by as much.
 
-**Attempts to break it.** An independent review had a lying proposer leave its block's time at that of the block before, which on an idle ledger is up to a round old, and after an outage older. Voters took an expired reset in such a block: `TestABackdatedBlockCannotOrderAnExpiredReset` printed `an hour after the reset's expiry, in round 0: <nil>`. They now also go by their own clocks, as for a decree. Unlike there, a voter gives way to a majority of the seats, because any liar can make resets that have expired only by one honest dealer's fast clock. So an expired reset is sealed only at a height that stalls, or if 12 honest clocks are slow beside 21 liars. This mend has had no second reader.
+**Attempts to break it.** An independent review had a lying proposer leave its block's time at that of the block before, which on an idle ledger is up to a round old, and after an outage older. Voters took an expired reset in such a block: `TestABackdatedBlockCannotOrderAnExpiredReset` printed `an hour after the reset's expiry, in round 0: <nil>`. They now also go by their own clocks, as for a decree. Unlike there, a voter gives way to a majority of the seats, because any liar can make resets that have expired only by one honest dealer's fast clock. So an expired reset is sealed only at a height that stalls, or if 12 honest clocks are slow beside 21 liars. A second review tried blocks with four expired resets, with a live one before an expired one, and with an expired reset beside an expired decree or under a false header. Each was refused, and used up at most one of the height's refusals. The voter would not have given way on the last two. A reset that had expired by less than the slack of the clocks was taken, as intended.
