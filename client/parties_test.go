@@ -438,3 +438,57 @@ func TestAReferenceThatPassedToANewDraftIsNotCalledVoid(t *testing.T) {
 		t.Errorf("the reference has a trade that binds, and its first caller is told: %v", lateErr)
 	}
 }
+
+// No block follows the handover, so every honest proof is by a header of the epoch before.
+func TestAnHonestMemberIsServedJustAfterAHandover(t *testing.T) {
+	t.Parallel()
+	for _, start := range []string{"no roster", "a checkpoint", "a checkpoint and a later pin"} {
+		for _, quorum := range []bool{true, false} {
+			g := newGrid(t)
+			profile, ctx := g.install(1), within(t, ample)
+			id := g.leavePending(profile, true)
+			o := client.Options{Patience: ample}
+			if start != "no roster" {
+				o.Checkpoint = filepath.Join(t.TempDir(), "checkpoint")
+				l := g.connect(t, o)
+				_, err := l.Member(readtest.Author).End(ctx)
+				g.must(err)
+				l.Close()
+			}
+			g.Handover()
+			g.Handover()
+			g.replaceKeys("bob", newBob)
+			if start == "a checkpoint and a later pin" {
+				o.Roster = g.inForce
+			}
+			g.Handover()
+			g.Grant(readtest.Stranger, 1)
+			g.Handover()
+			if !quorum {
+				g.Break(readtest.Faults{Down: 0b11})
+			}
+
+			l := g.connect(t, o)
+			m := l.Member(readtest.Author)
+			outbox, err := m.Outbox(filepath.Join(profile, "outbox"))
+			g.must(err)
+			if receipts, err := outbox.Flush(ctx); err != nil || len(receipts) != 1 || receipts[0].ID != id {
+				t.Errorf("with %s, and quorum = %v, Flush gave %v: %v", start, quorum, receipts, err)
+			}
+			var settled []uint64
+			for trade, err := range l.Member(readtest.Stranger).Settle(ctx, 1, true) {
+				g.must(err)
+				settled = append(settled, trade.Position)
+				break
+			}
+			if !slices.Equal(settled, []uint64{1}) {
+				t.Errorf("with %s, and quorum = %v, Settle gave %v", start, quorum, settled)
+			}
+			if quorum {
+				if to, err := m.Resolve(ctx, "bob"); err != nil || to != addressOf(newBob) {
+					t.Errorf("with %s, Resolve gave %v: %v", start, to, err)
+				}
+			}
+		}
+	}
+}

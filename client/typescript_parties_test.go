@@ -79,3 +79,23 @@ func TestTypeScriptReadsWithAFormerKey(t *testing.T) {
 	must(t, p.ReplaceKey([32]byte{newBob}))
 	ts.reads(p.Dir, drafts[0].ID(), "any", drafts[0].Body)
 }
+
+// No block follows the handover, so the true tip is a header of the epoch before.
+func TestTypeScriptIsServedJustAfterAHandover(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile := g.install(ann)
+	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	save := request{Profile: profile, Verb: "save", Draft: draft}
+	g.Handover()
+	first := ts.saves(g.Genesis, save)
+	for range 3 {
+		g.Handover()
+	}
+	g.Break(readtest.Faults{Down: 0b11})
+	for _, process := range []*script{ts, newScript(t)} {
+		if again := process.saves(g.Genesis, save); again.ID != first.ID {
+			t.Error("a saved trade lost its receipt")
+		}
+	}
+}

@@ -40,6 +40,9 @@ type robbedNodes struct {
 	lie     atomic.Pointer[remotetest.Dealer] // the history that the liar serves
 	later   atomic.Pointer[[]byte]            // or else just a committee, which it says is the latest
 
+	falseRegistry []byte      // the liar's answer to a request for the registry
+	liarAsked     atomic.Bool // until then the honest nodes refuse such a request
+
 	rosterComesLate bool // the gateway follows the ledger before it has the file
 }
 
@@ -67,6 +70,9 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	switch {
 	case later != nil && to.Key == n.liar && m.ID == remote.Tip.ID:
 		return wire.Marshal(&remote.TipReply{Later: *later}), nil
+	case to.Key == n.liar && m.ID == remote.Registry.ID:
+		n.liarAsked.Store(true)
+		return n.falseRegistry, nil
 	case lie != nil && (to.Key == n.liar || to.Address == thiefAddress):
 		node = *lie
 		if seat, sits := lie.Blocks[1].Body.Next.SeatOf(to.Key); sits {
@@ -83,6 +89,10 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 		return node.Tip(request)
 	case remote.Committee.ID:
 		return node.Committee(request)
+	case remote.Registry.ID:
+		if n.liarAsked.Load() {
+			return wire.Marshal(n.registry()), nil
+		}
 	case remote.Blocks.ID:
 		var r remote.BlocksRequest
 		wire.Unmarshal(request, &r)
@@ -207,4 +217,37 @@ func TestOldVotingKeysDoNotFoolAGatewayWhoseRosterComesLate(t *testing.T) {
 			t.Errorf("with theft = %v, the gateway is ready in epoch %d at block %d", steal, status.Epoch, status.Height)
 		}
 	}
+}
+
+func (n *robbedNodes) registry() *ledger.RegistryProof {
+	tip := n.Blocks[len(n.Blocks)-1]
+	return &ledger.RegistryProof{Header: tip.Header, Seal: tip.Seal, Record: *n.State.RegistryRecord().WithoutPools()}
+}
+
+// Just after a handover, old keys can seal a header of the tip's height. Members refuse
+// it, so a gateway that passed it on would let one dealer keep the registry from them.
+func TestOldVotingKeysDoNotKeepTheRegistryFromMembers(t *testing.T) {
+	n := newRobbedNodes(t)
+	n.Handover()
+	n.signers, n.liar = n.Signers(), n.State.Committee.Seats[0].Key
+	forged := n.registry()
+	forged.Header.Epoch = 1
+	chain := ledger.SealChain(n.State.Ledger, n.Proven(1).Committee)
+	forged.Seal = sealtest.Sign(chain, n.oldKeys, forged.Header.Height, wire.Marshal(&forged.Header), nil)
+	n.falseRegistry = wire.Marshal(forged)
+
+	c, _, _ := n.start(t)
+	var err error
+	for range 50 { // the honest nodes that are asked before the liar refuse
+		var data []byte
+		data, err = c.Registry(t.Context(), api.NewCredential(n.Member.Signer()), 0)
+		if err != nil {
+			continue
+		}
+		if !slices.Equal(data, wire.Marshal(n.registry())) {
+			t.Error("the gateway passed on a registry that the keys of epoch 1 had sealed")
+		}
+		return
+	}
+	t.Fatal(err)
 }

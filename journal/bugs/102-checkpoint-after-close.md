@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the fix, and found no hole. A call that learns a committee begins its write before it returns, so `Close` still waits for that one. This test and `TestACheckpointNeverMovesBack` passed 8 times of 8 under the race detector on a busy machine.

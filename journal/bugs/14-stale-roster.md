@@ -14,7 +14,7 @@
 
 **Attempts to break it.** An independent review found two ways round.
 
-- The fix exempted a client that was given no roster, although such a client can trade by name. After a restart its `Flush` sent a kept draft to a retired key, and `Submit` reported nothing for a trade that binds nobody. Such a client now fetches the roster and makes every check, in Go and in TypeScript. Without that, `TestAProcessWithNoRosterIsHeldToTheOneInForce` printed "Flush sent a trade to a retired key", and `TestTypeScriptWithNoRosterReportsATradeThatBindsNobody` got no error. This mend has had no second reader.
+- The fix exempted a client that was given no roster, although such a client can trade by name. After a restart its `Flush` sent a kept draft to a retired key, and `Submit` reported nothing for a trade that binds nobody. Such a client now fetches the roster and makes every check, in Go and in TypeScript. Without that, `TestAProcessWithNoRosterIsHeldToTheOneInForce` printed "Flush sent a trade to a retired key", and `TestTypeScriptWithNoRosterReportsATradeThatBindsNobody` got no error. A second review found no hole in this mend. With no roster, just after a handover and with only a threshold of dealers, `Flush` gave a saved trade's receipt (`TestAnHonestMemberIsServedJustAfterAHandover`). On real nodes with two dealers of four, a retried reference and a read succeeded too.
 - Dealers sign only the tip's height. Just after a handover, a gateway with the voting keys of an earlier epoch put their claims beside a header of its own, which named an old roster. Both clients then took the retired key. That fault lay in the proof of the tip, and was mended with bug 40 (`TestOldVotingKeysDoNotForgeTheTip`). The attack then failed in both clients.
 
 A gateway that hung, served an old roster or an empty proof, or gave one of five false errors could not keep a name from resolving beside an honest one (`TestOneGatewayCannotKeepANameFromResolving`). By reading only: `Tip` waits at no desk that yields to trades, so a flood of trades does not starve it; and a lying gateway can make a client take up to 190 MB of a false roster for each download, once the roster has changed. The changed `controller.txt` is as strict as before: the process still dies with its trade at a gateway, and the retry is still `sealed submit`.

@@ -12,7 +12,7 @@
 
 **Cost.** A reference that does not match costs one `Tip` call before it is refused. The slip's format is as it was.
 
-**Attempts to break it.** An independent review found two ways to a second sale. Neither mend has had a second reader.
+**Attempts to break it.** An independent review found two ways to a second sale. A second review read both mends for a loop, a lost slip or a second sale, and found none. Their tests passed 8 times of 8 under the race detector. By reading, a process with no roster at all needs a quorum to retry a reference by name, even a saved one, and otherwise gets `unavailable`.
 
 - A process that was given no roster got `replayed` for the very same `SubmitTo` after a restart, with no change of keys. It now fetches the roster first (`TestAProcessWithNoRosterIsHeldToTheOneInForce`).
 - A gateway held a split back until the counterparty's keys were retired and a retry had saved a new draft under the same reference. The first caller was then told that its trade "binds nobody" and could be made again. Now it gets the receipt of the reference's new draft, and a slip whose trade was reported is never replaced (`TestAReferenceThatPassedToANewDraftIsNotCalledVoid`).

@@ -12,6 +12,6 @@
 
 **Cost.** A founding has one more decree, and the nodes must run before members are admitted. A gateway whose roster's path is mistyped no longer exits: it logs a warning and stays unready. The simulated clusters judge no trade's parties, and order no roster.
 
-**Attempts to break it.** An independent review found that the fix had opened bug 13 again. A gateway that starts without its roster's file has no pin, and did not take the pin when the file came. With old voting keys, `TestOldVotingKeysDoNotFoolAGatewayWhoseRosterComesLate` printed "the gateway is ready in epoch 2 at block 1099511627776". Such a gateway now starts afresh, within its process, unless the roster pins the very committee that it follows. That drops its connections once, before it has ever been ready. This mend has had no second reader.
+**Attempts to break it.** An independent review found that the fix had opened bug 13 again. A gateway that starts without its roster's file has no pin, and did not take the pin when the file came. With old voting keys, `TestOldVotingKeysDoNotFoolAGatewayWhoseRosterComesLate` printed "the gateway is ready in epoch 2 at block 1099511627776". Such a gateway now starts afresh, within its process, unless the roster pins the very committee that it follows. That drops its connections once, before it has ever been ready. A second review read this mend, and found no hole: the gateway starts afresh at most once for a roster that stays, and registers no metric twice. Its test passed 10 times of 10 under the race detector on a busy machine.
 
 The review also read every test that the fix changed, and every caller that gives a local cluster a decree. The tests are as strict as before, and no decree has become a repeat of the first roster's. By reading only: `Binds` reports nothing for a trade under a header of number 0, which settlement refuses. A member can have a roster then only in a local cluster that is not yet ready, since `apply` writes none before its decree is ordered.
