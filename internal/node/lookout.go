@@ -46,6 +46,7 @@ func (n *node) lookOut() {
 		v := n.now()
 		n.lookout.mu.Lock()
 		look := n.lookout.Step(time.Now(), v.Tip.Height, time.UnixMilli(int64(v.Tip.TimeMs)), v.nodes)
+		prover, claimed := n.lookout.Prover(max(v.Committee.Epoch, proven.Latest().Epoch), v.nodes)
 		n.lookout.mu.Unlock()
 		caughtUp := n.caughtUp.Load()
 		if caughtUp && !look.Stale && n.ahead.Swap(nil) != nil { // what was proven on the way is of no more use
@@ -58,7 +59,10 @@ func (n *node) lookOut() {
 			}
 		}
 		for _, other := range look.Nodes {
-			n.running.Go(func() { n.askIfAhead(other, verifier) })
+			n.running.Go(func() { n.askIfAhead(other) })
+		}
+		if claimed {
+			n.running.Go(func() { n.learnLatest(remote.At(n.Network, prover), verifier) })
 		}
 		n.turnToLatest(verifier)
 		if !follow.Sleep(n.ctx, catchup.LookEvery) {
@@ -67,20 +71,19 @@ func (n *node) lookOut() {
 	}
 }
 
-// askIfAhead asks a node for its status, which is small, and for a proof only if it claims a later committee.
-func (n *node) askIfAhead(other committee.Node, proven *ledger.Verifier) {
+// askIfAhead asks a node for its status, which is small, and tells the lookout what epoch it claims.
+func (n *node) askIfAhead(other committee.Node) {
 	ctx, cancel := context.WithTimeout(n.ctx, callTimeout)
 	defer cancel()
-	from := remote.At(n.Network, other)
-	s, err := from.Status(ctx, remote.StatusRequest{})
+	s, err := remote.At(n.Network, other).Status(peer.WithMaxReply(ctx, catchup.MaxStatus), remote.StatusRequest{})
 	v := n.now()
 	if err != nil || s.Ledger != v.Ledger || s.Height <= v.Tip.Height {
 		return
 	}
 	n.hint(other)
-	if s.Epoch > max(v.Committee.Epoch, proven.Latest().Epoch) {
-		n.learnLatest(from, proven)
-	}
+	n.lookout.mu.Lock()
+	defer n.lookout.mu.Unlock()
+	n.lookout.Claimed(other.Key, s.Epoch)
 }
 
 // learnLatest has one node prove who sits now.

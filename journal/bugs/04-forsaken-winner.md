@@ -16,4 +16,4 @@ Two earlier attempts were dropped. Asking other nodes after eight silent witness
 
 **Cost.** None on a busy ledger. On an idle one, each node asks its seeds and one random node every 15 s, which by arithmetic keeps about 20 more links open in each direction. A seed answers with a whole proof of 24 KB, so one that 600 nodes share sends about 1 MB/s while the ledger is idle. Strangers that call in the names of nodes can raise that to eight questions a second, while the tip is stale.
 
-**Attempts to break it.** An independent review ran the tests of whole nodes three more times, and read the rules as a liar would. It found no way to keep a winner from its committee. It found that liars can use the new questions to flood a narrow link, which is [bug 104](104-lying-callers-flood-a-narrow-link.md). It also noted, by reading, that a thief of old shares of the chain key ([bug 95](95-chain-key-fools-newcomers.md), beyond the fault model) can now give a node with a stale tip false sources from any node, and not only from a seed. That costs time, since every piece proves itself and all nodes remain as a fallback.
+**Attempts to break it.** An independent review ran the tests of whole nodes three more times, and read the rules as a liar would. It found no way to keep a winner from its committee. It found that liars can use the new questions to flood a narrow link, which is [bug 104](104-lying-callers-flood-a-narrow-link.md), and whose fix lengthens the times above beside liars. It also noted, by reading, that a thief of old shares of the chain key ([bug 95](95-chain-key-fools-newcomers.md), beyond the fault model) can now give a node with a stale tip false sources from any node, and not only from a seed. That costs time, since every piece proves itself and all nodes remain as a fallback.

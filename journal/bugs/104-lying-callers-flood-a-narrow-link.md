@@ -1,15 +1,17 @@
 # 104. Lying callers can flood the narrow link of a node with a stale tip
 
-**Status: open.**
+**Status: fixed in part.**
 
-**How it showed.** A review of the fix for bug 4 found it by reading, and counted the questions in a model. It was not run on a real link. While its tip is stale and no block comes in, a node asks up to eight callers a second. A lying node can answer with 64 KiB of status and 120 KiB of false proof, which is 1.5 MB/s in all, or 190 KB/s while blocks come in. That is a quarter of the 45 Mbit/s that a node needs at the peak, and six times a link of 250 KB/s. No trade is at risk.
+**How it showed.** A review of the fix for bug 4 found it by reading, and counted the questions in a model. While its tip is stale and no block comes in, a node asks up to eight callers a second. A lying node could answer with 64 KiB of status and 120 KiB of false proof, which is 1.5 MB/s in all, or 190 KB/s while blocks come in. That is a quarter of the 45 Mbit/s that a node needs at the peak, and six times a link of 250 KB/s. No trade is at risk.
 
 **Cause.** These questions do not go through the fetcher, so its window does not bound them, against F1.
 
-**Fix.** None was attempted. A budget of bytes that suits a narrow link would let the same liars slow a winner's search for its committee on every link, and saving can wait for that search. Putting the questions under the fetcher's window is the likely cure. The fix for bug 4 stays, because that bug stopped the ledger.
+**Fix.** A node still asks as many callers for their status, but takes at most 5 KiB from each, which holds any honest one. Of those that claim a later epoch it asks one a second for the proof. It draws that one among the newest claims, so liars gain nothing by answering first or by claiming beforehand. They can now answer with 170 KB/s at most, or 130 KB/s while blocks come in.
 
-**Tests.** `TestLyingCallersCannotFloodANarrowLink` is expected to fail, with `liars may send`. It multiplies the lookout's questions by the largest replies that a node takes.
+That is still beside the window, and is half of a link of 250 KB/s, so this part is open. An honest proof can take 71 KB, and junk is known only once it has come, so fewer bytes mean fewer proofs. Halving them again would double the time below, for which saving can wait. The fix for bug 4 stays, because that bug stopped the ledger.
 
-**Cost.** None.
+**Tests.** `TestLyingCallersCannotFillANarrowLinkWithJunk` runs whole nodes in simulated time. Without the fix it printed `liars sent 458877 bytes in one second to a node whose link carries 250000` for padded statuses, and 861160 for false proofs. `TestLyingCallersCannotFloodANarrowLink` multiplies the questions among 600 nodes by the largest replies that a node takes, and now passes with its limit unchanged. `TestLyingCallersAddLittleToTheWindow` is expected to fail, with `liars may send`. Nothing was run on a real link.
 
-**Attempts to break it.** There is no fix to break.
+**Cost.** A winner that missed its handover is slower to get an honest proof (`TestALookoutGetsAnHonestProofAmongFalseClaims`, 100 seeds). If only honest dealers call it, that takes 2 s, where it took 1 s. If all 557 liars call too and claim a later epoch, it takes 18 s on average and 77 s at worst. Before, they could make that 6 s and 36 s. In eight runs of `TestAWinnerThatMissedItsHandoverFindsOutThatItSits` the winner still had its epoch within 1.2 s.
+
+**Attempts to break it.** Only its author's, which were liars that pile up claims beforehand, and that hand out old blocks. The fix has had no second reader.

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"context"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -177,4 +179,105 @@ func (n seedCalls) Call(ctx context.Context, to peer.Addr, m peer.Method, reques
 		n.note()
 	}
 	return n.Network.Call(ctx, to, m, request)
+}
+
+// A flooder answers as the test says, and shows the test what its node receives and how it admits callers.
+type flooder struct {
+	peer.Network
+	lie      func(m peer.Method, from peer.Caller, truth []byte) []byte
+	received func(m peer.Method, bytes int)
+	admits   func(func(peer.Party) peer.Standing)
+}
+
+func (n flooder) Admit(admit func(peer.Party) peer.Standing) {
+	n.admits(admit)
+	n.Network.Admit(admit)
+}
+
+func (n flooder) Handle(m peer.Method, h peer.Handler) {
+	n.Network.Handle(m, func(ctx context.Context, from peer.Caller, data []byte) ([]byte, error) {
+		reply, err := h(ctx, from, data)
+		return n.lie(m, from, reply), err
+	})
+}
+
+func (n flooder) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	reply, err := n.Network.Call(ctx, to, m, request)
+	n.received(m, len(reply))
+	return reply, err
+}
+
+// On an idle ledger, strangers call one node in the names of all standbys, and those answer its questions with junk.
+func TestLyingCallersCannotFillANarrowLinkWithJunk(t *testing.T) {
+	t.Parallel()
+	const linkRate = 250_000
+	for name, padded := range map[string]bool{"a padded status": true, "a false proof": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var (
+				mu            sync.Mutex
+				victim        *Process
+				liars         []*Process
+				admits        = make(map[*Process]func(peer.Party) peer.Standing)
+				bytesInSecond = make(map[int64]int)
+				lies          int
+			)
+			wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+				lie := func(m peer.Method, from peer.Caller, truth []byte) []byte {
+					mu.Lock()
+					defer mu.Unlock()
+					if !slices.Contains(liars, p) || from.Key != victim.Key {
+						return truth
+					}
+					var s remote.StatusReply
+					switch {
+					case m == remote.Committee, m == remote.Status && padded:
+						lies++
+						return make([]byte, m.MaxReply)
+					case m == remote.Status && wire.Unmarshal(truth, &s) == nil:
+						s.Height, s.Epoch = s.Height+1000, s.Epoch+1
+						return wire.Marshal(&s)
+					}
+					return truth
+				}
+				received := func(m peer.Method, bytes int) {
+					mu.Lock()
+					defer mu.Unlock()
+					if p == victim && (m == remote.Status || m == remote.Committee) {
+						bytesInSecond[time.Now().Unix()] += bytes
+					}
+				}
+				return flooder{links, lie, received, func(admit func(peer.Party) peer.Standing) {
+					mu.Lock()
+					defer mu.Unlock()
+					admits[p] = admit
+				}}
+			}
+			Run(t, Options{Seats: 4, Pool: 3, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+				for _, p := range slices.Concat(c.Nodes(), c.Gateways) {
+					p.Start()
+				}
+				time.Sleep(20 * time.Second)
+				standbys := nodesWhere(c, func(p *Process) bool { return !p.Status().Dealer })
+				mu.Lock()
+				victim, liars = standbys[0], standbys[1:]
+				admit := admits[victim]
+				mu.Unlock()
+				for range 60 {
+					for _, liar := range standbys[1:] {
+						admit(peer.Party{ID: liar.Key, Holds: func(sign.PublicKey) bool { return false }})
+					}
+					time.Sleep(time.Second / 2)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if lies < len(liars) {
+					t.Errorf("%d liars sent junk only %d times", len(liars), lies)
+				}
+				if most := slices.Max(slices.Collect(maps.Values(bytesInSecond))); most > linkRate {
+					t.Errorf("liars sent %d bytes in one second to a node whose link carries %d", most, linkRate)
+				}
+			})
+		})
+	}
 }

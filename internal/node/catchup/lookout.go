@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	// callersAtOnce is how many callers are asked in one step that follows no new block. Otherwise
 	// one is, because a node that is catching up needs its link for that.
 	callersAtOnce = 8
+
+	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds any status that has no progress in it.
+	MaxStatus = 5 << 10
 )
 
 // A Lookout decides whom a node asks whether a later committee sits than the one that it knows.
@@ -30,6 +34,8 @@ const (
 // also asks its seeds and random nodes. Any number of those may lie, so it would be slow to find the new
 // dealers that way. But they call it if it has a seat among them, under keys that it does not know yet. So it
 // also asks each node in whose name a stranger has called.
+//
+// A proof is large, and a liar can send junk for one. So of those that claim a later committee, one in each step is asked for it.
 //
 // A Lookout is not safe for concurrent use.
 type Lookout struct {
@@ -42,7 +48,13 @@ type Lookout struct {
 
 	callers map[sign.PublicKey]bool // since the last step
 	asked   map[sign.PublicKey]time.Time
+
+	steps  uint64
+	claims map[sign.PublicKey]claim // that are yet to be put to the proof
 }
+
+// A claim is a node's word that the committee of an epoch sits.
+type claim struct{ epoch, step uint64 }
 
 // A Look is what the driver should do now.
 type Look struct {
@@ -53,15 +65,39 @@ type Look struct {
 
 // NewLookout returns the lookout of a node that has just started.
 func NewLookout(self sign.PublicKey, random *rand.Rand, now time.Time) *Lookout {
-	return &Lookout{self: self, random: random, moved: now, callers: make(map[sign.PublicKey]bool), asked: make(map[sign.PublicKey]time.Time)}
+	return &Lookout{
+		self: self, random: random, moved: now,
+		callers: make(map[sign.PublicKey]bool), asked: make(map[sign.PublicKey]time.Time), claims: make(map[sign.PublicKey]claim),
+	}
 }
 
 // Called notes that a stranger has a link open in the name of a node of the ledger. Anyone can state any name.
 func (l *Lookout) Called(id sign.PublicKey) { l.callers[id] = true }
 
+// Claimed notes the epoch that a node stated when it was asked.
+func (l *Lookout) Claimed(id sign.PublicKey, epoch uint64) { l.claims[id] = claim{epoch, l.steps} }
+
+// Prover returns whom to ask for a proof, given the latest epoch that is known. The driver calls it once after each step.
+//
+// It draws among the newest claims. Liars could always be the first to answer, and could pile up claims beforehand.
+func (l *Lookout) Prover(known uint64, nodes []committee.Node) (prover committee.Node, found bool) {
+	maps.DeleteFunc(l.claims, func(_ sign.PublicKey, c claim) bool { return c.epoch <= known })
+	if len(l.claims) == 0 {
+		return prover, false
+	}
+	for _, i := range l.random.Perm(len(nodes)) {
+		if c, claimed := l.claims[nodes[i].Key]; claimed && (!found || c.step > l.claims[prover.Key].step) {
+			prover, found = nodes[i], true
+		}
+	}
+	delete(l.claims, prover.Key)
+	return prover, found
+}
+
 // Step takes the height and the date of the node's tip, and all the nodes of the ledger.
 func (l *Lookout) Step(now time.Time, height uint64, dated time.Time, nodes []committee.Node) (look Look) {
 	defer clear(l.callers)
+	l.steps++
 	room := callersAtOnce
 	if height != l.height {
 		l.height, l.moved, room = height, now, 1
@@ -69,6 +105,7 @@ func (l *Lookout) Step(now time.Time, height uint64, dated time.Time, nodes []co
 	look.Stale = now.Sub(dated) >= staleAfter || now.Sub(l.moved) >= staleAfter
 	if !look.Stale {
 		clear(l.asked)
+		clear(l.claims)
 		return look
 	}
 	look.Seeds = !now.Before(l.next)

@@ -3,6 +3,7 @@ package catchup_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // A lookoutBench is the first of 600 nodes. The next 42 are the honest dealers of a committee that it has missed.
@@ -110,17 +112,98 @@ func TestALookoutAsksLittle(t *testing.T) {
 	}
 }
 
-// A liar that is asked can pad its status, claim a later epoch, and send junk for a proof. None of that counts against the window.
+// ask is a step in which all who are asked claim a later epoch. It returns who must prove one, and the most that all may send.
+func (b *lookoutBench) ask(callers []committee.Node) (prover committee.Node, bytes int) {
+	asked := b.step(callers).Nodes
+	prover, found := b.Prover(1, b.nodes)
+	if found {
+		bytes = remote.Committee.MaxReply
+	}
+	for _, n := range asked {
+		b.Claimed(n.Key, 2)
+	}
+	return prover, bytes + len(asked)*catchup.MaxStatus
+}
+
+// The liars have piled up their claims when the honest dealers begin to call.
+func TestALookoutGetsAnHonestProofAmongFalseClaims(t *testing.T) {
+	for name, c := range map[string]struct {
+		callers     int
+		drip        bool
+		mean, worst time.Duration // until an honest dealer is asked for its proof
+	}{
+		"the dealers call":        {42, false, 3 * time.Second, 5 * time.Second},
+		"all 557 liars call too":  {599, false, 20 * time.Second, 2 * time.Minute},
+		"they call too, and drip": {599, true, 20 * time.Second, 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const seeds = 100
+			var total, worst time.Duration
+			for seed := range uint64(seeds) {
+				b := newLookoutBench(seed)
+				for _, liar := range b.nodes[43:] {
+					b.Claimed(liar.Key, 2)
+				}
+				began := b.now
+				for b.now.Sub(began) <= c.worst {
+					if c.drip {
+						b.height++
+					}
+					if prover, _ := b.ask(b.nodes[1:][:c.callers]); slices.Contains(b.nodes[1:43], prover) {
+						break
+					}
+				}
+				total, worst = total+b.now.Sub(began), max(worst, b.now.Sub(began))
+			}
+			t.Logf("it took %v on average, and at worst %v", total/seeds, worst)
+			if total/seeds > c.mean || worst > c.worst {
+				t.Errorf("want at most %v and %v", c.mean, c.worst)
+			}
+		})
+	}
+}
+
+func TestALookoutAsksForNoProofThatItHas(t *testing.T) {
+	b := newLookoutBench(0)
+	b.Claimed(b.nodes[1].Key, 2)
+	if _, found := b.Prover(2, b.nodes); found {
+		t.Error("it asks for the proof of an epoch that it knows")
+	}
+}
+
+func TestTheLargestHonestStatusReachesALookout(t *testing.T) {
+	if size := len(wire.Marshal(&remote.StatusReply{Handover: strings.Repeat("x", 4<<10)})); size > catchup.MaxStatus {
+		t.Errorf("a status may take %d bytes", size)
+	}
+}
+
+// junkRate is how many bytes a second liars may send, if they pad each status and send junk for each proof.
+func junkRate(blocksComeIn bool) (rate int) {
+	const seconds = 60
+	b := newLookoutBench(0)
+	for range seconds {
+		if blocksComeIn {
+			b.height++
+		}
+		_, bytes := b.ask(b.nodes[43:])
+		rate += bytes
+	}
+	return rate / seconds
+}
+
 func TestLyingCallersCannotFloodANarrowLink(t *testing.T) {
+	const linkRate = 250_000
+	if rate := junkRate(false); rate > linkRate {
+		t.Errorf("liars may send %d bytes a second to a node whose link carries %d", rate, linkRate)
+	}
+}
+
+// A node that is catching up fills its window by itself, so F1 leaves no room for another beside it.
+func TestLyingCallersAddLittleToTheWindow(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 104, `liars may send`, func(t *testing.T) {
-		const seconds, linkRate = 60, 250_000
-		b, asked := newLookoutBench(0), 0
-		for range seconds {
-			asked += len(b.step(b.nodes[43:]).Nodes)
-		}
-		if rate := asked * (remote.Status.MaxReply + remote.Committee.MaxReply) / seconds; rate > linkRate {
-			t.Errorf("liars may send %d bytes a second to a node whose link carries %d", rate, linkRate)
+		if rate := junkRate(true); rate > 64<<10 {
+			t.Errorf("liars may send %d bytes a second beside the window, which is more than a whole window in silence", rate)
 		}
 	})
 }
