@@ -12,4 +12,4 @@
 
 **Cost.** The frames and the round trips before a first answer are as before. A node or gateway is a stranger to its seeds, so it has four calls at a time there, on one of the 32 links that strangers share.
 
-**Attempts to break it.** An independent review tried hundreds of nodes on one seed, and found a new fault. Every node of an idle ledger asks its seeds every 15 s, now as a stranger, and dialled again for 10 s whenever it was put out. So more than 32 such nodes kept putting out each other, and any auditor or newcomer. With 96 callers on real links, `TestThoseWhoHaveAskedASeedDoNotCrowdIt` printed `the auditor was put out`. A link that a seed has closed is now dialled again only for a new request. This mend has had no second reader. When more than 32 nodes ask one seed at the same moment, another stranger still loses its link, and has to ask again. By reading, the review found no way to have keys proved on a forwarded link. Such links do take places among the strangers', which is [bug 69](69-one-host-crowds-links.md). The first test failed again with the fix taken out.
+**Attempts to break it.** An independent review tried hundreds of nodes on one seed, and found a new fault. Every node of an idle ledger asks its seeds every 15 s, now as a stranger, and dialled again for 10 s whenever it was put out. So more than 32 such nodes kept putting out each other, and any auditor or newcomer. With 96 callers on real links, `TestThoseWhoHaveAskedASeedDoNotCrowdIt` printed `the auditor was put out`. A link that a seed has closed is now dialled again only for a new request. A second reader looked for a request that the mend could strand, and by reading found none: one that meets a closing link fails at once, and the next dials again. The test passed 17 times of 17 under the race detector on a busy machine. When more than 32 nodes ask one seed at the same moment, another stranger still loses its link, and has to ask again. By reading, the review found no way to have keys proved on a forwarded link. Such links do take places among the strangers', which is [bug 69](69-one-host-crowds-links.md). The first test failed again with the fix taken out.

@@ -14,4 +14,4 @@ After that, every read of a column from the disk checks its seat, and so does th
 
 **Cost.** Up to 16 reads at a start, and one more decoding of each column that is read from the disk.
 
-**Attempts to break it.** An independent review found a way round the check at the start. The sample was always the 16 lowest batch IDs, and what a node keeps of a forged batch shows no seat, so a forger that gave its batches low IDs could blind the check for good. `TestForgedBatchesDoNotHideWhoseHistoryItIs` printed `seat 6 claims the columns of seat 5: <nil>`. The sample now begins at the hash of the tip. That mend has had no second reader. By reading, no honest node is refused for a change of seat, since the ledger never lists an ID twice.
+**Attempts to break it.** An independent review found a way round the check at the start. The sample was always the 16 lowest batch IDs, and what a node keeps of a forged batch shows no seat, so a forger that gave its batches low IDs could blind the check for good. `TestForgedBatchesDoNotHideWhoseHistoryItIs` printed `seat 6 claims the columns of seat 5: <nil>`. The sample now begins at the hash of the tip. A second reader found no hole in that mend, by reading. The sample is still blind if the 16 batches that follow the tip's hash are all forged, and each read of a column then still checks its seat. The test's history is seeded, and it passed 20 times of 20 under the race detector. By reading, no honest node is refused for a change of seat, since the ledger never lists an ID twice.

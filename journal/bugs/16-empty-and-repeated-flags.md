@@ -12,4 +12,4 @@
 
 **Cost.** A script that passed an empty flag to mean its default must leave the flag out.
 
-**Attempts to break it.** An independent review found two kinds of flag that still took an empty value. `member init --genesis ''` made a profile whose genesis was the current folder. And a list dropped an empty item in silence, so `genesis assemble --authority "$A" --authority "$B"` could leave out a holder. The check now looks at the arguments themselves, and also refuses a list that ends in a comma. `usage.txt` has these cases, and got `exit code 0` without the mend, which has had no second reader.
+**Attempts to break it.** An independent review found two kinds of flag that still took an empty value. `member init --genesis ''` made a profile whose genesis was the current folder. And a list dropped an empty item in silence, so `genesis assemble --authority "$A" --authority "$B"` could leave out a holder. The check now looks at the arguments themselves, and also refuses a list that ends in a comma. `usage.txt` has these cases, and got `exit code 0` without the mend. A second reader tried a dozen more command lines, and none that was sound was refused. An empty item at the start of a list of keys is refused as a bad key. One at the start or in the middle of `--seed` passes this check.

@@ -14,4 +14,4 @@ That lets anyone have a dealer check signatures, which the review's fix did not 
 
 **Cost.** The protocol has one more method. Strangers can have a dealer check up to 500 decrees a second.
 
-**Attempts to break it.** An independent review found a way round the bound on the queue, which was then 160. A standby could make four calls as a stranger and then prove its key, so that its link left the strangers' 32 places while the calls went on waiting. By arithmetic, 536 standbys could so delay each decree by over half a minute. With 64 links, `TestProvingAKeyLeavesNoStrangersMessageWaiting` printed `256 requests of strangers are waiting`. A link now reads nothing more until a stranger's decree has been handled. This mend has had no second reader. The review then had 24 strangers flood each of seven real dealers with false decrees, with the gateway dead, and `apply` took 0.4 s.
+**Attempts to break it.** An independent review found a way round the bound on the queue, which was then 160. A standby could make four calls as a stranger and then prove its key, so that its link left the strangers' 32 places while the calls went on waiting. By arithmetic, 536 standbys could so delay each decree by over half a minute. With 64 links, `TestProvingAKeyLeavesNoStrangersMessageWaiting` printed `256 requests of strangers are waiting`. A link now reads nothing more until a stranger's decree has been handled. A second reader found no hole in the mend, by reading: `decree` is the only method that it affects, a link that is put out gives up its place in the queue, and one that waits is kept alive. The test passed 17 times of 17 under the race detector on a busy machine. The review then had 24 strangers flood each of seven real dealers with false decrees, with the gateway dead, and `apply` took 0.4 s.

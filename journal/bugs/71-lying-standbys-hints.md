@@ -19,3 +19,5 @@
 The review tried three ways of drawing the sources of ranges evenly: one time in four, every other time while the patience is raised, and always. They brought the worst seed to 23, 19 and 11 s, but each made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail, so none was kept.
 
 It also judged the limit of 15 s to be looser than F3, and it had been set after 10 s was missed. `TestShortRepliesDoNotKeepADealerBehind` now holds that case to 10 s, and is expected to fail. The check at 15 s stays beside it, with its seeds. The lying dealers of the passing case send more than they are asked for, which helps the node, so a case was added in which they do not.
+
+A second reader compared the rewritten test with the old one. It keeps every case, seed and limit, and these tests gave the same result in four runs of four.

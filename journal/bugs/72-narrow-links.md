@@ -18,4 +18,6 @@ These attempts failed. Halving the window on a slow answer lets liars that answe
 
 **Attempts to break it.** An independent review found that the fix caused a new bug. A node that rebuilds every column at 500 trades a second, on a fast link whose messages take up to 200 ms longer, missed F3's time in 15 runs of 80, and in none before the fix. In one of those runs nobody was late on purpose. The cut after a late answer follows the quickest answer, so with erratic delays it lowered the rate, and the next cut was deeper. `TestLateAnswersDoNotStarveARebuildOnAFastLink` printed `the node has 212 of 217 blocks, and the columns of 60`.
 
-The cut now applies up to 512 KiB/s, where it applied up to 2 MiB/s. All 80 runs then passed, as did 32 at a half and a quarter of that load, though they still take about a third to a half longer than before the fix. Leaving the cut out, or basing it on the median or the jitter, made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail. The mend has had no second reader, and `make test-narrow` was not run on it. A pool mate that is late with some of its answers did not make a node miss F3; what it costs a vote was not measured.
+The cut now applies up to 512 KiB/s, where it applied up to 2 MiB/s. All 80 runs then passed, as did 32 at a half and a quarter of that load, though they still take about a third to a half longer than before the fix. Leaving the cut out, or basing it on the median or the jitter, made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail. `make test-narrow` was not run on the mend. A pool mate that is late with some of its answers did not make a node miss F3; what it costs a vote was not measured.
+
+A second reader found that the mend narrows the new bug, and does not end it. With batches an eighth of the size, on a link of twice the ledger's growth, the same rebuild missed F3's time on 2 seeds of 8, and on none before the fix. With a sixteenth it missed on 4 seeds of 4, as it did before the fix. Cutting only up to 320 KiB/s cured the first case. But over links that drop packets, 6 seeds of 16 then failed at 350 KB/s and 3 at 450 KB/s, against 2 and none, so it was not kept. The fix stays, because the old bug needed no liars and no rebuild. `TestLateAnswersDoNotStarveARebuildOnASlowLink` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** An honest peer may have to dial a starting node again.
 
-**Attempts to break it.** None yet. The fix was written by the reviewer, and has had no second reader.
+**Attempts to break it.** A second reader found no way round the bound, by reading. The honest peers of a large ledger can exceed it, but lose links only while the node is starting, and dial again. The test passed 17 times of 17 under the race detector on a busy machine.

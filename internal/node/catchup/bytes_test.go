@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/fetch"
+	"tidewater.example/sealed/internal/knownbug"
 )
 
 // This file gives the world's blocks their manifests and columns, and its nodes a disk. It asks
@@ -309,4 +310,13 @@ func TestLateAnswersDoNotStarveARebuildOnAFastLink(t *testing.T) {
 	t.Parallel()
 	c := contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}
 	catchUpOver(t, c, 20, func() liar { return fitful{answers: new(int), every: 2} }, true, 1)
+}
+
+// Where the rate is low enough for late answers to cut the window, they can still starve a rebuild.
+func TestLateAnswersDoNotStarveARebuildOnASlowLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 72, `and the columns of`, func(t *testing.T) {
+		c := contents{batches: 4, manifestBytes: 768, columnBytes: 512, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}
+		catchUpOver(t, c, 2, func() liar { return fitful{answers: new(int), every: 2} }, true, 100)
+	})
 }
