@@ -42,6 +42,7 @@ type shipment struct {
 	recall     context.CancelFunc
 	vital      context.Context // ends when a failure is no longer worth a retry
 	stopTrying context.CancelFunc
+	overdue    atomic.Bool // some of its trades have waited seconds for a straggler
 }
 
 func newShipment(ctx context.Context, trades int) *shipment {
@@ -68,6 +69,7 @@ type dealer struct {
 	mu        sync.Mutex
 	owed      []*parcel // oldest first
 	owedBytes int
+	lastAck   time.Time
 	seen      seen
 }
 
@@ -77,8 +79,9 @@ type seen struct {
 }
 
 type parcel struct {
-	size   int
-	giveUp context.CancelFunc
+	shipment *shipment
+	size     int
+	giveUp   context.CancelFunc
 }
 
 func newDealer(node remote.Node, m seatMetrics) *dealer {
@@ -92,17 +95,33 @@ func (d *dealer) deliver(s *shipment, delivery []byte) (ack *batch.Ack) {
 		ack, err = d.Deliver(ctx, delivery)
 		return err
 	})
-	if err != nil {
-		return nil
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err != nil {
+		if s.overdue.Load() && s.wanted.Err() != nil && d.lastAck.After(began) {
+			d.skipOverdue()
+		}
+		return nil
+	}
+	d.lastAck = time.Now()
 	refused := min(ack.Refused.Len(), s.trades)
 	d.seen.ackDelay += (time.Since(began) - d.seen.ackDelay) / 8
 	d.seen.accepted += uint64(s.trades - refused)
 	d.seen.refused += uint64(refused)
 	d.metrics.refused.Add(float64(refused))
 	return ack
+}
+
+// skipOverdue is for a dealer that answers, but has fallen so far behind that a batch which needed it
+// was given up. It would come to each of the next just too late as well, and finish none. So it is
+// spared those that are overdue, and goes on with the newest. The caller holds d.mu.
+func (d *dealer) skipOverdue() {
+	d.lastAck = time.Time{} // so that those it is spared do not set this off again
+	for _, p := range d.owed {
+		if p.shipment.overdue.Load() {
+			p.giveUp()
+		}
+	}
 }
 
 // store sends a dealer of the reserve its public part. If that fails, the dealer repairs its column.
@@ -114,7 +133,7 @@ func (d *dealer) store(s *shipment, part []byte) {
 func (d *dealer) send(s *shipment, size int, call func(context.Context) error) (err error) {
 	ctx, giveUp := context.WithCancel(s.wanted)
 	defer giveUp()
-	p := &parcel{size, giveUp}
+	p := &parcel{s, size, giveUp}
 	d.owe(p)
 	for pause := firstRetry; ; pause = min(2*pause, maxRetry) {
 		err = d.attempt(ctx, size, call)

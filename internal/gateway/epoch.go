@@ -118,6 +118,9 @@ func (e *epoch) step() (next time.Time) {
 	for _, t := range out.Overdue {
 		t.member.halveCredit()
 	}
+	for _, id := range out.Late {
+		e.shipments[id].overdue.Store(true)
+	}
 	e.fail(out.Failed)
 	for _, c := range out.CallUps {
 		s := e.shipments[c.Batch.ID]

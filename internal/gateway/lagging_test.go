@@ -80,7 +80,69 @@ func TestTradesThatNeedAnOverloadedDealerArePaced(t *testing.T) {
 	t.Parallel()
 	t.Run("few members", func(t *testing.T) { overloadOneDealer(t, 8, 30, 64, 10) })
 	// One trade of each member is twenty seconds of that dealer's work.
-	t.Run("many members", func(t *testing.T) {
-		knownbug.Fails(t, 100, `trades were saved, where`, func(t *testing.T) { overloadOneDealer(t, rigMembers, 30, 256, 2) })
+	t.Run("many members", func(t *testing.T) { overloadOneDealer(t, rigMembers, 30, 256, 2) })
+}
+
+// Every member sends one trade at the same moment, so that they share a batch. A liar refuses them all.
+func TestABatchThatNeedsASlowDealerIsSaved(t *testing.T) {
+	t.Parallel()
+	burst := func(t *testing.T, capacity int) {
+		simulate(t, 4, func(t *testing.T, r *rig) {
+			r.startGatewayOn(slowSeat{r.fakeDealers, 3, capacity, make(chan struct{}, 1)})
+			r.set(refusing, 0)
+			var calls sync.WaitGroup
+			var failed atomic.Int64
+			for member := range rigMembers {
+				submit, split := r.submitter(member, 1), r.split(r.draft(member))
+				calls.Go(func() {
+					if submit(r.ctx, split) != nil {
+						failed.Add(1)
+					}
+				})
+			}
+			calls.Wait()
+			time.Sleep(20 * time.Second) // for the dealer to finish
+			if failed.Load() > 0 {
+				t.Errorf("%d of %d trades were given up while the dealer checked them", failed.Load(), rigMembers)
+			}
+		})
+	}
+	t.Run("in eight seconds", func(t *testing.T) { burst(t, 5) })
+	t.Run("in twenty seconds", func(t *testing.T) {
+		knownbug.Fails(t, 100, `were given up while the dealer checked them`, func(t *testing.T) { burst(t, 2) })
+	})
+}
+
+// A liar refuses every share, and the dealer that is needed instead stops once, for three seconds.
+func TestOneLateBatchLeavesABusyMemberHalfOfItsPace(t *testing.T) {
+	const trades, places = 40, 128
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		submit := r.submitter(0, places)
+		burst := func(n int) (refused int64) {
+			var calls sync.WaitGroup
+			var failed atomic.Int64
+			for range n {
+				split := r.split(r.draft(0))
+				calls.Go(func() {
+					if submit(r.ctx, split) != nil {
+						failed.Add(1)
+					}
+				})
+			}
+			calls.Wait()
+			return failed.Load()
+		}
+		burst(trades) // which earns its credit
+		r.set(refusing, 0)
+		r.set(paused, 3)
+		var late sync.WaitGroup
+		late.Go(func() { burst(trades) })
+		time.Sleep(3 * time.Second)
+		credit := r.gateway.Load().members.account(r.members[0].Signer().Public()).credit.Load()
+		r.set(honest, 3)
+		late.Wait()
+		if credit != trades*places/2 {
+			t.Errorf("a member with %d places in flight is left a credit of %d", trades*places, credit)
+		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 //
 // The window cannot pace trades that have given their places back. Yet if liars refuse every share, all
 // trades are in doubt until the slowest honest dealer answers, and too many would each wait for it in vain.
-// So credit also applies while many are in doubt, and each trade that is overdue halves its member's.
+// So credit also applies while many are in doubt, and a trade that is overdue halves its member's.
 const (
 	toleratedWaste = 1 << 11 // places
 	wasteTicks     = 240     // in which waste fades to about a third
@@ -88,4 +88,9 @@ func (a *account) earn(places int) {
 	a.credit.Store(min(max(a.credit.Load()+int64(places), 0), admission.MaxWindow))
 }
 
-func (a *account) halveCredit() { a.credit.Store(a.credit.Load() / 2) }
+// halveCredit stops at half of what the member has in flight. One late batch can hold dozens of
+// a busy member's trades, and would otherwise leave it nothing.
+func (a *account) halveCredit() {
+	credit, flying := a.credit.Load(), int64(a.trades.Held())+a.doubted.Load()
+	a.credit.Store(min(credit, max(credit, flying)/2))
+}

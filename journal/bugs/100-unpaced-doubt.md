@@ -8,10 +8,12 @@
 
 **Fix.** A trade that no quorum has accepted 2 s after a quorum answered halves its member's credit. Credit also applies while over 2,048 places are in doubt. Only a member's own trades slow it, so cheaters cannot use this against others. Barring a member while it had such a trade was tried first. At ten times the dealer's capacity, with trades that were sent again, it saved less than half of what the dealer could check.
 
-A member with no credit may still have one trade at a time. If those alone are more than 10 s of the dealer's work, much of that work is lost. With 40,000 members who all have trades waiting, that is a dealer below 4,000 trades a second for each gateway that they try. This part is open, and no fix for it was tried. Turning such members away would let cheaters shut them out, which is bug 29. Serving a late dealer's newest batch first, at the gateway and at the dealer, might do. The fixes of bugs 29 and 30 stay, since their faults need no overload.
+A member with no credit may still have one trade at a time, and those alone can be more than 10 s of the dealer's work. Turning such members away would let cheaters shut them out, which is bug 29. So two more rules keep that dealer's work from being lost. A gateway waits 10 s longer, at most twice, while most of a batch needs a dealer that is answering earlier ones. And when such a dealer does miss a batch, it is spared every overdue one, and goes on with the newest. With 40 members and 20 s of work, either rule alone was not enough: skipping saved 27 to 36 of 50, and waiting saved 24. Together they saved 49 of 50, and 268 to 272 of 300 over 150 s.
 
-**Tests.** `TestTradesThatNeedAnOverloadedDealerArePaced`. Without the fix its case of few members printed `0 trades were saved, where the slowest dealer could check 250`, and with it about 250 are saved. Its case of many members is expected to fail: it saves 10 to 25 of 50, and saved none without the fix.
+One part is open. A dealer that takes about 10 s over a single batch looks like one that is mute, and is given up. For full batches that is a dealer below about 100 trades a second for each gateway. With the dealer above at half its speed, batches grew to 12 s of work, and 87 to 98 of 150 trades were saved. Waiting the whole 30 s after any one answer was tried, and saved 90. Smaller batches for such a dealer were not tried. The fixes of bugs 29 and 30 stay, since their faults need no overload.
 
-**Cost.** If liars make a dealer necessary that is over 2 s late at any load, a gateway carries about 2,048 places and one trade for each member. A member whose trades were overdue starts slowly afterwards, for as long as credit applies.
+**Tests.** `TestTradesThatNeedAnOverloadedDealerArePaced`. Without the fix its case of few members printed `0 trades were saved, where the slowest dealer could check 250`, and with it about 250 are saved. Its case of many members printed `10 trades were saved, where the slowest dealer could check 50` with credit alone. `TestOneLateBatchLeavesABusyMemberHalfOfItsPace` is described below. The case of twenty seconds in `TestABatchThatNeedsASlowDealerIsSaved` is expected to fail. `TestAStormOfTradesInDoubtKeepsNoHonestTradeOut` and `TestASmallSiege` pass on the final fix. All of this ran in simulated time only.
 
-**Attempts to break it.** The fix has had no second reader.
+**Cost.** If liars make a dealer necessary that is over 2 s late at any load, a gateway carries about 2,048 places and one trade for each member. A member whose trades stay overdue starts slowly afterwards, for as long as credit applies. A liar that answers old batches now and then can keep a batch that is mostly cheaters' in doubt for 30 s. A dealer must repair the columns of batches that it was spared.
+
+**Attempts to break it.** A second review found that credit was halved once for each trade, so that one late batch left a busy honest member nothing: `TestOneLateBatchLeavesABusyMemberHalfOfItsPace` printed `a member with 5120 places in flight is left a credit of 0`. Halving now stops at half of what the member has in flight. That review also wrote the two rules for a dealer with a long queue. Nobody else has yet tried to break those three changes.

@@ -12,4 +12,4 @@
 
 **Cost.** On a ledger whose dealers take over a quarter of a second to answer, a look-up is put to as many as four. The member can still slow such calls by seconds.
 
-**Attempts to break it.** An independent review tried the same member against reads themselves, whose wait was not capped. One liar answered with junk and the others kept silent, so that the reader's next query wanted two answers, and only liars were asked within its 3 s. At 64 seats in simulation, three reads by the vault took 13 to 27 s. A read that wants at most f answers is now wary too, and the same reads took under 4 s. Without that, `TestSilentLiarsAreNotTheOnlyOnesAskedForAReadsLastShare` printed `no dealer answered, though 11 would have`. When all dealers are slow, such a read may be put to four times as many. The mend has had no second reader.
+**Attempts to break it.** An independent review tried the same member against reads themselves, whose wait was not capped. One liar answered with junk and the others kept silent, so that the reader's next query wanted two answers, and only liars were asked within its 3 s. At 64 seats in simulation, three reads by the vault took 13 to 27 s. A read that wants at most f answers is now wary too, and the same reads took under 4 s. Without that, `TestSilentLiarsAreNotTheOnlyOnesAskedForAReadsLastShare` printed `no dealer answered, though 11 would have`. When all dealers are slow, such a read may be put to four times as many. A second review read the mend for a read that the shorter wait ends too soon, and found none: a read gives up on stragglers only once every seat has been asked, and the reader then asks again. It ran that test 15 times, and found that the random order cannot fail it, since the third pair asked must include an honest dealer. It ran no new attack.

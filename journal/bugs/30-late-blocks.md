@@ -12,4 +12,4 @@
 
 **Cost.** When ordering itself is the bottleneck, a gateway holds more trades and they wait longer, within the bounds of 32,768 places and 48 batches.
 
-**Attempts to break it.** An independent review found that counting acks as progress keeps the window open while liars make an overloaded dealer necessary. That is one of the two causes of [bug 100](100-unpaced-doubt.md). It did not run a ledger whose ordering is the bottleneck.
+**Attempts to break it.** An independent review found that counting acks as progress keeps the window open while liars make an overloaded dealer necessary. That is one of the two causes of [bug 100](100-unpaced-doubt.md). It did not run a ledger whose ordering is the bottleneck. A second review noted, by reading only, that a wait for blocks is excused even when the load itself causes it, as when dealers are short of CPU.

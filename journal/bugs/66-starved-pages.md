@@ -14,6 +14,6 @@ Two parts are open, and no fix for them has been tried. Pages of old blocks come
 
 **Cost.** Streams make about ten times as many calls at a crowded gateway. A page is built before it is charged, so a call can now be refused after that work. A gateway may hold 4,096 calls that wait for a block, where it held 512.
 
-**Attempts to break it.** An independent review had the members keep still until a page was on its way. Nobody had then been turned away lately, so the page was a full one, and was ended as before: `a page of 2094882 bytes was ended after a lull`. A page is now also short while half of the room is taken, and the test has that case. Members who fill the other half within the time of one page can still end it. The mend has had no second reader. The review also checked that `TestSixMembersCannotShutOutReads` fills the room as it did.
+**Attempts to break it.** An independent review had the members keep still until a page was on its way. Nobody had then been turned away lately, so the page was a full one, and was ended as before: `a page of 2094882 bytes was ended after a lull`. A page is now also short while half of the room is taken, and the test has that case. Members who fill the other half within the time of one page can still end it. The review also checked that `TestSixMembersCannotShutOutReads` fills the room as it did. A second review read the mend for a stream that it could halt, and found none, since a short page still has a block. Members who hold half of the room can now keep pages short without anybody being turned away. It ran both tests of pages 15 times, without a failure, and no new attack.
 
 In `TestHundredsOfMembersCannotStarveSettlementOfOldBlocks`, a greedy member whose wait has run out now asks again at once, so that the result does not depend on the order in which goroutines wake. A second reader found that stricter, with the same limits, and it gave the same result in 20 runs of 20.

@@ -20,6 +20,8 @@ const (
 	laterLinger = 150 * time.Millisecond
 	// How long after a quorum a slow dealer is still served. Later it must repair its column.
 	maxLateness = 10 * time.Second
+	// How much longer it is served while most of a batch needs it, and it is working through earlier ones.
+	maxReprieve = 2 * maxLateness
 	// How long after a quorum has answered a trade is overdue, if no quorum has accepted it.
 	overdueAfter = 2 * time.Second
 
@@ -50,6 +52,9 @@ type flight[T any] struct {
 	doubted bool      // its uncertified trades have been listed as Doubted
 	overdue bool      // and later as Overdue
 	closed  bool      // no seat is waited for
+
+	nearing  bool          // a seat that it waits for has answered an earlier batch, since it was overdue or last reprieved
+	reprieve time.Duration // added to maxLateness
 
 	offers    []offer
 	certified bool // it has had a certificate
@@ -131,7 +136,7 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 		p.lastAck = now.Sub(f.sent)
 		p.out.Acked = append(p.out.Acked, f.id)
 	}
-	if expired || !f.acked.IsZero() && p.due(f.acked.Add(maxLateness), now) {
+	if expired || !f.acked.IsZero() && p.outOfPatience(f, now) {
 		f.dismissReserve()
 		for seat := range f.tally.Waiting().Each() {
 			f.tally.GiveUp(seat)
@@ -171,6 +176,29 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	}
 }
 
+// outOfPatience reports whether to give up on the seats that have not answered a batch, as a quorum has.
+// A dealer with a long queue would otherwise come to each batch just as it is given up, and finish none.
+func (p *Pipeline[T]) outOfPatience(f *flight[T], now time.Time) bool {
+	for p.due(f.acked.Add(maxLateness+f.reprieve), now) {
+		if !f.nearing || f.reprieve == maxReprieve || !f.mostlyUndecided() {
+			return true
+		}
+		f.nearing, f.reprieve = false, f.reprieve+maxLateness
+	}
+	return false
+}
+
+// mostlyUndecided reports whether most of a batch's trades still wait for a quorum to accept them.
+func (f *flight[T]) mostlyUndecided() bool {
+	undecided := 0
+	for i := range f.open.Each() {
+		if !f.tally.Accepted(i) {
+			undecided++
+		}
+	}
+	return 2*undecided > len(f.slots)
+}
+
 // listDoubted lists, once, the trades that have no certificate well after a quorum has answered:
 // as long again as that took, or longer than a certificate lingers if that is more.
 func (p *Pipeline[T]) listDoubted(f *flight[T], now time.Time) {
@@ -194,10 +222,14 @@ func (p *Pipeline[T]) listOverdue(f *flight[T], now time.Time) {
 		return
 	}
 	f.overdue = true
+	listed := len(p.out.Overdue)
 	for i := range f.open.Each() {
 		if !f.tally.Accepted(i) {
 			p.out.Overdue = append(p.out.Overdue, f.slots[i].ticket)
 		}
+	}
+	if len(p.out.Overdue) > listed {
+		p.out.Late = append(p.out.Late, f.id)
 	}
 }
 

@@ -68,7 +68,9 @@ type Output[T any] struct {
 	Doubted []T
 	// Overdue lists, likewise, those of them that still wait for a straggler after seconds.
 	Overdue []T
-	Failed  []Failure[T]
+	// Late lists the batches that those are in.
+	Late   []batch.ID
+	Failed []Failure[T]
 	// Acked lists batches that a quorum has answered: the rest are no longer vital.
 	Acked []batch.ID
 	// Closed lists batches that take no more answers.
@@ -177,6 +179,11 @@ func (p *Pipeline[T]) Answer(id batch.ID, seat int, ack *batch.Ack) error {
 	if ack == nil {
 		f.tally.GiveUp(seat)
 		return nil
+	}
+	for _, later := range p.flights[slices.Index(p.flights, f)+1:] {
+		if later.overdue && later.tally.Waiting().Has(seat) {
+			later.nearing = true
+		}
 	}
 	return f.tally.Add(seat, *ack)
 }
