@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-overloads test-mob fuzz plots show
+.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-one-machine test-overloads test-mob fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -55,6 +55,12 @@ test-narrow: build
 	d=$$(mktemp -d) && chmod 755 $$d && unshare --net docs/reports/narrow.py bin $$d/cluster 500 \
 		bin,250,standby,killed bin,250,standby,paused bin,250,dealer,killed bin,1000,standby,killed bin,1000,standby,paused bin,1000,dealer,killed; \
 	status=$$?; rm -rf $$d; exit $$status
+
+# The smallest run of docs/verification.md. It needs root, Python 3, nftables, loop devices
+# and eight cores, and takes about three minutes. The results are kept if it fails.
+test-one-machine:
+	d=$$(mktemp -d) && echo "The results go to $$d." && \
+	docs/reports/verification/one_machine.py erasure $$d/erasure --dealers 16 --rate 300 && rm -rf $$d
 
 # Liars against real processes, at full size. It takes about a quarter of an hour and several gigabytes.
 test-mob: build

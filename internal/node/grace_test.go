@@ -22,6 +22,8 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/lab/vigil"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
@@ -171,6 +173,58 @@ func TestAnErasureWaitsForNoOtherWork(t *testing.T) {
 	r.retire()
 	r.loses("secrets", r.hasSecrets)
 	r.loses("key shares", r.hasKeyShares)
+}
+
+// The sync of the closing block outlasts the 5 s that P12 allows from when the block is in the log.
+// The control is TestAnErasureWaitsForNoOtherWork, in which that sync alone is quick.
+func TestSecretsGoInTimeThoughTheClosingBlockIsSlowToSync(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 106, `still has its secrets 5 s after the closing block`, func(t *testing.T) {
+		journal := filepath.Join(t.TempDir(), "vigil")
+		t.Run("cluster", func(t *testing.T) {
+			c := newCluster(t, 4, 4)
+			victim := c.Nodes()[0]
+			var ending atomic.Uint64
+			var waiting atomic.Bool
+			var stuck sync.RWMutex
+			c.fs = func(p devnet.Process) disk.FS {
+				return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
+					epoch := ending.Load()
+					if p == victim && op == "sync" && epoch > 0 && strings.Contains(path, node.HistoryDir) && sittingOnDisk(c.DataDir(p), journal) > epoch {
+						waiting.Store(true)
+						stuck.RLock()
+						defer stuck.RUnlock()
+					}
+					return do()
+				})
+			}
+			r := c.up().retiree(victim)
+			stuck.Lock()
+			defer stuck.Unlock()
+			ending.Store(r.epoch)
+			ok(t, c.CallRound(c.ctx, 1))
+			c.until(c.Nodes()[1], "saw the victim sync the closing block", func(*remote.StatusReply) bool { return waiting.Load() })
+			time.Sleep(5 * time.Second)
+			if r.hasSecrets() {
+				t.Error("the dealer still has its secrets 5 s after the closing block")
+			}
+		})
+	})
+}
+
+// sittingOnDisk returns the epoch that sits after the last block in a data folder, synced or not, or 0 if it cannot tell.
+func sittingOnDisk(data, journal string) uint64 {
+	once, cancel := context.WithCancel(context.Background())
+	cancel()
+	if vigil.Keep(once, data, "", journal, time.Now(), func(error) {}) != nil {
+		return 0
+	}
+	looks, _ := vigil.Read(journal)
+	var sitting uint64
+	for _, l := range looks {
+		sitting = max(sitting, l.Sitting)
+	}
+	return sitting
 }
 
 // The node stops at the close of its epoch, and comes back to a disk that never ends
