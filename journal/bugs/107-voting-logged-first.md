@@ -1,0 +1,15 @@
+# 107. A node could log `voting` before `caught up`
+
+**Status: fixed.**
+
+**How it showed.** The check of the promises on real processes reported that a rolled-back dealer voted before it had caught up. Its log had `voting` 7 ms before `caught up`. No vote was early: the node was at block 3263, and the last receipt before its start was of block 3261.
+
+**Cause.** The node set the flag that lets the engine start, and wrote its log line afterwards.
+
+**Fix.** It writes the line first.
+
+**Tests.** `TestANodeLogsThatItHasCaughtUpBeforeItVotes` makes that line slow to write. Without the fix it printed `a node logs that it votes before it logs that it has caught up`.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has attacked it. The fix is the one that the checker's diagnosis implies.
