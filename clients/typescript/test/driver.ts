@@ -9,7 +9,8 @@ const encode = (b: Uint8Array) => Buffer.from(b).toString("base64");
 const decode = (text: string) => Buffer.from(text, "base64");
 
 async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, id, receipt, ...options }: any): Promise<object> {
-  const member = members.get(profile) ?? openProfile(profile, { patienceMs, ...(noRoster && { roster: undefined, fetchedRoster: undefined }) });
+  const member =
+    members.get(profile) ?? openProfile(profile, { patienceMs, ...(noRoster && { roster: undefined, fetchedRoster: undefined }) });
   members.set(profile, member);
   switch (verb) {
     case "prepare":
