@@ -6,7 +6,7 @@
 
 **Cause.** These questions do not go through the fetcher, so its window does not bound them, against F1.
 
-**Fix.** A node still asks as many callers for their status, but takes at most 5 KiB from each, which holds any honest one. Of those that claim a later epoch it asks one a second for the proof. It draws that one among the newest claims, so liars gain nothing by answering first or by claiming beforehand. They can now answer with 170 KB/s at most, or 130 KB/s while blocks come in.
+**Fix.** A node still asks as many callers for their status, but takes at most 5 KiB from each, which holds an honest one, but for the case at the end. Of those that claim a later epoch it asks one a second for the proof. It draws that one among the newest claims, so liars gain nothing by answering first or by claiming beforehand. They can now answer with 170 KB/s at most, or 130 KB/s while blocks come in.
 
 That is still beside the window, and is half of a link of 250 KB/s, so this part is open. An honest proof can take 71 KB, and junk is known only once it has come, so fewer bytes mean fewer proofs. Halving them again would double the time below, for which saving can wait. The fix for bug 4 stays, because that bug stopped the ledger.
 
@@ -14,4 +14,6 @@ That is still beside the window, and is half of a link of 250 KB/s, so this part
 
 **Cost.** A winner that missed its handover is slower to get an honest proof (`TestALookoutGetsAnHonestProofAmongFalseClaims`, 100 seeds). If only honest dealers call it, that takes 2 s, where it took 1 s. If all 557 liars call too and claim a later epoch, it takes 18 s on average and 77 s at worst. Before, they could make that 6 s and 36 s. In eight runs of `TestAWinnerThatMissedItsHandoverFindsOutThatItSits` the winner still had its epoch within 1.2 s.
 
-**Attempts to break it.** Only its author's, which were liars that pile up claims beforehand, and that hand out old blocks. The fix has had no second reader.
+**Attempts to break it.** Its author tried liars that pile up claims beforehand, and that hand out old blocks. An independent review read the fix and ran the tests of junk and of false claims, which passed. By reading, `TestLyingCallersCannotFloodANarrowLink` is as strict as before: it has the same limit, seed, callers and 60 s, and still charges each question the largest reply that a node takes. `TestLyingCallersCannotFillANarrowLinkWithJunk` shows that whole nodes keep to those sizes.
+
+The review found that an honest status can exceed 5 KiB, because `TestTheLargestHonestStatusReachesALookout` leaves out the stuck batches that a status names. Encoded with the most, 32, it took 2,249 bytes if each has one span of positions, 4,809 with six, and 5,321 with seven. A batch has a span for each listing that counts more of its trades. By reading, a node with a stale tip would not hear a dealer in that state, and would depend on the other nodes and its seeds. No cluster was brought to that state, and no mend was tried. Leaving the stuck batches out of this answer is the likely cure.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody else has attacked it. The fix is the one that the checker's diagnosis implies.
+**Attempts to break it.** An independent review ran the test, and otherwise only read the fix. It found no hole. The flag is no longer tested and set in one step, but only one goroutine ever writes it.

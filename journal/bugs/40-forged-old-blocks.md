@@ -18,4 +18,4 @@
 - **Grants.** At such a moment a forged registry made `Settle` leave out a covered trade, with no error: "Settle gave the positions [3]" (`TestOldVotingKeysDoNotHideAGrant`).
 - **Write-offs.** A forged registry made a read end with `written_off` (`TestOldVotingKeysDoNotForgeAWriteOff`, `TestTypeScriptTakesNoForgedWriteOff`), as this entry had admitted.
 
-For the last two, the header of a registry is now confirmed if it is from before the pinned committee was named. An honest gateway that is up to date sends none such. A second review found that the gateway still passed such a registry on. So one quick sitting dealer with old keys could have its members refuse the registry again and again until the next block. A gateway now turns to another dealer if a header of its tip's height is not its tip. Without that, `TestOldVotingKeysDoNotKeepTheRegistryFromMembers` printed "the gateway passed on a registry that the keys of epoch 1 had sealed". Only its author has read that change. The review found no true tip or registry that the mends refuse (`TestAnHonestMemberIsServedJustAfterAHandover`), and on real nodes with four dealers, names resolved throughout two handovers. [Bug 11](11-forged-receipt-for-a-kept-draft.md) has the attacks on the confirmation itself. By reading: a client keeps a false past committee that the thief has shown it, and may then refuse that epoch's true receipts until it restarts.
+For the last two, the header of a registry is now confirmed if it is from before the pinned committee was named. An honest gateway that is up to date sends none such. A second review found that the gateway still passed such a registry on. So one quick sitting dealer with old keys could have its members refuse the registry again and again until the next block. A gateway now turns to another dealer if a header of its tip's height is not its tip. Without that, `TestOldVotingKeysDoNotKeepTheRegistryFromMembers` printed "the gateway passed on a registry that the keys of epoch 1 had sealed". A third review ran that test, and otherwise only read that change. It found no hole: a lower header is refused already, and so is a higher one from an epoch whose end the gateway knows. A true header of the tip's height is the tip, so no honest dealer is passed over. The review found no true tip or registry that the mends refuse (`TestAnHonestMemberIsServedJustAfterAHandover`), and on real nodes with four dealers, names resolved throughout two handovers. [Bug 11](11-forged-receipt-for-a-kept-draft.md) has the attacks on the confirmation itself. By reading: a client keeps a false past committee that the thief has shown it, and may then refuse that epoch's true receipts until it restarts.

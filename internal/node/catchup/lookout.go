@@ -23,7 +23,8 @@ const (
 	// one is, because a node that is catching up needs its link for that.
 	callersAtOnce = 8
 
-	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds any status that has no progress in it.
+	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds a status that has
+	// no progress in it, unless its stuck batches have about 200 spans between them (bug 104).
 	MaxStatus = 5 << 10
 )
 
