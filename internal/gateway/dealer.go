@@ -70,6 +70,7 @@ type dealer struct {
 	owed      []*parcel // oldest first
 	owedBytes int
 	lastAck   time.Time
+	reached   time.Time // when the newest delivery that it has answered began
 	seen      seen
 }
 
@@ -98,12 +99,14 @@ func (d *dealer) deliver(s *shipment, delivery []byte) (ack *batch.Ack) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {
-		if s.overdue.Load() && s.wanted.Err() != nil && d.lastAck.After(began) {
+		if s.overdue.Load() && s.wanted.Err() != nil && d.lastAck.After(began) && !d.reached.After(began) {
 			d.skipOverdue()
 		}
 		return nil
 	}
-	d.lastAck = time.Now()
+	if d.lastAck = time.Now(); began.After(d.reached) {
+		d.reached = began
+	}
 	refused := min(ack.Refused.Len(), s.trades)
 	d.seen.ackDelay += (time.Since(began) - d.seen.ackDelay) / 8
 	d.seen.accepted += uint64(s.trades - refused)
@@ -114,7 +117,8 @@ func (d *dealer) deliver(s *shipment, delivery []byte) (ack *batch.Ack) {
 
 // skipOverdue is for a dealer that answers, but has fallen so far behind that a batch which needed it
 // was given up. It would come to each of the next just too late as well, and finish none. So it is
-// spared those that are overdue, and goes on with the newest. The caller holds d.mu.
+// spared those that are overdue, and goes on with the newest. One that has answered a later batch
+// is not behind in that way. The caller holds d.mu.
 func (d *dealer) skipOverdue() {
 	d.lastAck = time.Time{} // so that those it is spared do not set this off again
 	for _, p := range d.owed {

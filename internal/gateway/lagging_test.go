@@ -146,3 +146,49 @@ func TestOneLateBatchLeavesABusyMemberHalfOfItsPace(t *testing.T) {
 		}
 	})
 }
+
+// A distantSeat is dealers of whom one answers each batch after a delay, but never the first.
+type distantSeat struct {
+	*fakeDealers
+	seat       int
+	delay      time.Duration
+	deliveries *atomic.Int64
+}
+
+func (n distantSeat) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Deliver && to.Key == n.Signing[n.seat] {
+		answered := time.After(n.delay)
+		if n.deliveries.Add(1) == 1 {
+			answered = nil
+		}
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return n.fakeDealers.Call(ctx, to, m, request)
+}
+
+// A liar refuses every share. The dealer that is needed instead is late, but keeps up.
+func TestADealerThatMissesOneBatchIsNotSparedTheRest(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.startGatewayOn(distantSeat{r.fakeDealers, 3, 8 * time.Second, new(atomic.Int64)})
+		r.set(refusing, 0)
+		var calls sync.WaitGroup
+		var failed atomic.Int64
+		for member := range rigMembers {
+			submit, split := r.submitter(member, 1), r.split(r.draft(member))
+			calls.Go(func() {
+				if submit(r.ctx, split) != nil {
+					failed.Add(1)
+				}
+			})
+			time.Sleep(time.Second / 2)
+		}
+		calls.Wait()
+		if failed.Load() > 1 {
+			t.Errorf("%d trades were given up, where the dealer missed one", failed.Load())
+		}
+	})
+}

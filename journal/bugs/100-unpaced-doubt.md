@@ -16,4 +16,10 @@ One part is open. A dealer that takes about 10 s over a single batch looks like 
 
 **Cost.** If liars make a dealer necessary that is over 2 s late at any load, a gateway carries about 2,048 places and one trade for each member. A member whose trades stay overdue starts slowly afterwards, for as long as credit applies. A liar that answers old batches now and then can keep a batch that is mostly cheaters' in doubt for 30 s. A dealer must repair the columns of batches that it was spared.
 
-**Attempts to break it.** A second review found that credit was halved once for each trade, so that one late batch left a busy honest member nothing: `TestOneLateBatchLeavesABusyMemberHalfOfItsPace` printed `a member with 5120 places in flight is left a credit of 0`. Halving now stops at half of what the member has in flight. That review also wrote the two rules for a dealer with a long queue. Nobody else has yet tried to break those three changes.
+**Attempts to break it.** A second review found that credit was halved once for each trade, so that one late batch left a busy honest member nothing: `TestOneLateBatchLeavesABusyMemberHalfOfItsPace` printed `a member with 5120 places in flight is left a credit of 0`. Halving now stops at half of what the member has in flight. That review also wrote the two rules for a dealer with a long queue.
+
+A third review attacked those changes, at four seats in simulated time.
+
+- **Skipping lost good work.** A dealer that was 8 s late but kept up, and missed one batch, was spared every overdue one. `TestADealerThatMissesOneBatchIsNotSparedTheRest` printed `13 trades were given up, where the dealer missed one`. A dealer that has answered a later batch is now spared nothing, and the overloaded dealer still saves 49 of 50. An overloaded dealer that answers out of order may so be spared later, or not at all, which was not measured. This mend has had no second reader. No way was found for liars to have an honest dealer skipped unless it is 10 s late with a batch.
+- **A liar can hold batches three times as long.** With 200 trades a second offered to the pipeline alone, three quarters of them cheaters', a liar answered three batches in ten, after 9, 18 and 27 s. The oldest batch was then 30 s old and 266 were open at once, against 10 s and 100 with a mute liar. No honest trade was lost. With a quarter of the trades cheaters', the liar gained nothing. Bytes were not measured.
+- **Places, handovers and credit** were only read. A trade in doubt has given back its places in the window, though it stays longer in the room for doubt. A handover closes the pipeline without waiting for any batch. Halving never raises a credit.
