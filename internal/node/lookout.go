@@ -75,7 +75,7 @@ func (n *node) lookOut() {
 func (n *node) askIfAhead(other committee.Node) {
 	ctx, cancel := context.WithTimeout(n.ctx, callTimeout)
 	defer cancel()
-	s, err := remote.At(n.Network, other).Status(peer.WithMaxReply(ctx, catchup.MaxStatus), remote.StatusRequest{})
+	s, err := remote.At(n.Network, other).Status(peer.WithMaxReply(ctx, catchup.MaxStatus), remote.StatusRequest{Brief: true})
 	v := n.now()
 	if err != nil || s.Ledger != v.Ledger || s.Height <= v.Tip.Height {
 		return

@@ -12,8 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
@@ -88,5 +91,22 @@ func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
 			close(fs.gate)
 			calls.Wait()
 		})
+	}
+}
+
+// A node with a stale tip takes only a small status, and must still hear a dealer that lacks many batches.
+func TestABriefStatusFitsALookoutHoweverManyBatchesAreStuck(t *testing.T) {
+	n := bareDealer(t, ledgertest.New(t, 4)).node
+	n.keeper = new(custody.Keeper)
+	stuck := remote.Stuck{Count: remote.MaxStuck, Oldest: make([]remote.StuckBatch, remote.MaxStuck)}
+	for i := range stuck.Oldest {
+		for first := uint64(1); first < 20; first += 2 {
+			stuck.Oldest[i].Positions = append(stuck.Oldest[i].Positions, ledger.Span{First: first, Last: first})
+		}
+	}
+	n.holes.Store(&holes{stuck: stuck})
+	reply, err := n.status(t.Context(), peer.Caller{}, &remote.StatusRequest{Brief: true})
+	if err != nil || len(reply) > catchup.MaxStatus {
+		t.Errorf("a brief status takes %d bytes: %v", len(reply), err)
 	}
 }

@@ -112,7 +112,10 @@ type DenyRequest struct {
 type Height uint64
 
 // A StatusRequest asks a node how it is.
-type StatusRequest struct{ Progress bool }
+type StatusRequest struct {
+	Progress bool
+	Brief    bool // leave out the list of stuck batches
+}
 
 // A StatusReply is a node's account of itself.
 type StatusReply struct {
@@ -236,6 +239,7 @@ func (r *DenyRequest) Code(c *wire.Codec) {
 func (r *StatusRequest) Code(c *wire.Codec) {
 	c.Version(1)
 	c.Bool(&r.Progress)
+	c.Bool(&r.Brief)
 }
 
 func (s *StatusReply) Code(c *wire.Codec) {

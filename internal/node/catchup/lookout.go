@@ -23,8 +23,7 @@ const (
 	// one is, because a node that is catching up needs its link for that.
 	callersAtOnce = 8
 
-	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds a status that has
-	// no progress in it, unless its stuck batches have about 200 spans between them (bug 104).
+	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds any brief status.
 	MaxStatus = 5 << 10
 )
 
