@@ -20,6 +20,17 @@ One part is open. A dealer that takes about 10 s over a single batch looks like 
 
 A third review attacked those changes, at four seats in simulated time.
 
-- **Skipping lost good work.** A dealer that was 8 s late but kept up, and missed one batch, was spared every overdue one. `TestADealerThatMissesOneBatchIsNotSparedTheRest` printed `13 trades were given up, where the dealer missed one`. A dealer that has answered a later batch is now spared nothing, and the overloaded dealer still saves 49 of 50. An overloaded dealer that answers out of order may so be spared later, or not at all, which was not measured. This mend has had no second reader. No way was found for liars to have an honest dealer skipped unless it is 10 s late with a batch.
+- **Skipping lost good work.** A dealer that was 8 s late but kept up, and missed one batch, was spared every overdue one. `TestADealerThatMissesOneBatchIsNotSparedTheRest` printed `13 trades were given up, where the dealer missed one`. A dealer that has answered a later batch is now spared nothing, and the overloaded dealer still saves 49 of 50. An overloaded dealer that answers out of order may so be spared later, or not at all, as measured below. No way was found for liars to have an honest dealer skipped unless it is 10 s late with a batch.
 - **A liar can hold batches three times as long.** With 200 trades a second offered to the pipeline alone, three quarters of them cheaters', a liar answered three batches in ten, after 9, 18 and 27 s. The oldest batch was then 30 s old and 266 were open at once, against 10 s and 100 with a mute liar. No honest trade was lost. With a quarter of the trades cheaters', the liar gained nothing. Bytes were not measured.
 - **Places, handovers and credit** were only read. A trade in doubt has given back its places in the window, though it stays longer in the room for doubt. A handover closes the pipeline without waiting for any batch. Halving never raises a credit.
+
+A fourth review saw the test of that last mend fail without it, and **found that the mend has a cost**. It ran the case of many members with a dealer that answers out of order, three times each in simulated time. These are the trades saved, of the 50 that the dealer could check:
+
+| The dealer takes | Before the mend | With it |
+|---|---|---|
+| its batches in order | 49 | 49 |
+| the second in its queue at every other turn | 49 | 49 |
+| the newest at every tenth turn | 49 | 36 to 39 |
+| the newest at every third turn | 47 | 30 |
+
+The last two are below the 40 that `TestTradesThatNeedAnOverloadedDealerArePaced` asks of a dealer that keeps order. By reading, a real dealer admits a gateway's batches in the order in which they reach its queue, and opens several at once. So it would take a delivery that is sent again, or a small batch that overtakes large ones, to disturb the order. How often that happens was not measured. No mend was tried, and no test of this is kept.

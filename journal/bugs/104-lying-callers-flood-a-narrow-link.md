@@ -17,3 +17,5 @@ That is still beside the window, and is half of a link of 250 KB/s, so this part
 **Attempts to break it.** Its author tried liars that pile up claims beforehand, and that hand out old blocks. An independent review read the fix and ran the tests of junk and of false claims, which passed. By reading, `TestLyingCallersCannotFloodANarrowLink` is as strict as before: it has the same limit, seed, callers and 60 s, and still charges each question the largest reply that a node takes. `TestLyingCallersCannotFillANarrowLinkWithJunk` shows that whole nodes keep to those sizes.
 
 The review found that an honest status can exceed 5 KiB, because `TestTheLargestHonestStatusReachesALookout` leaves out the stuck batches that a status names. Encoded with the most, 32, it took 2,249 bytes if each has one span of positions, 4,809 with six, and 5,321 with seven. A batch has a span for each listing that counts more of its trades. By reading, a node with a stale tip would not hear a dealer in that state, and would depend on the other nodes and its seeds. No cluster was brought to that state. The answer now leaves the stuck batches out, which changes the request's format. Without that, `TestABriefStatusFitsALookoutHoweverManyBatchesAreStuck` printed `a brief status takes 6781 bytes`.
+
+Another review ran that test and `TestTheLargestHonestStatusReachesALookout`, which passed, and otherwise only read this mend. It found no hole. A brief status has no field of varying size but the text of the handover, whose 4 KiB fit. The list is dropped from a copy, so other callers still get it. The lookout uses only the ledger, height and epoch. The request grew by a byte and kept its version, so builds from before and after the mend cannot ask each other for a status. The new test calls the handler itself, so it would not notice a lookout that stopped asking for a brief status.

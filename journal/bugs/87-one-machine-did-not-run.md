@@ -14,4 +14,4 @@
 
 **Cost.** None to the system.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran `TestTheWatcherFindsTheKeysInANodesSecrets`, which passed, and otherwise only read the change. It did not run `one_machine.py`. It found no hole. No limit, timetable, workload or seed is changed, and `--unmetered` excuses only the missing costs of nodes and gateways. The layout's key files are replaced by all of each process's own, so a founding key that is left still reaches the lab. If the parser falls behind again, the cross-check fails, since it must find some key on the disks. `make test` covers only that parser, so the rest of the script can go stale unnoticed, as it did before.
