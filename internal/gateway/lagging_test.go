@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,9 +40,14 @@ func (n slowSeat) Call(ctx context.Context, to peer.Addr, m peer.Method, request
 // overloadOneDealer has members with full credit offer so many trades a second, each charged so many
 // places. A liar refuses every share, so each trade needs the dealer that can check only so many.
 func overloadOneDealer(t *testing.T, members, offered, places, capacity int) {
+	inOrder := func(d *fakeDealers) peer.Network { return slowSeat{d, 3, capacity, make(chan struct{}, 1)} }
+	overloadBy(t, inOrder, members, offered, places, capacity)
+}
+
+func overloadBy(t *testing.T, dealers func(*fakeDealers) peer.Network, members, offered, places, capacity int) {
 	const onset, measured = 30 * time.Second, 25 * time.Second
 	simulate(t, 4, func(t *testing.T, r *rig) {
-		r.startGatewayOn(slowSeat{r.fakeDealers, 3, capacity, make(chan struct{}, 1)})
+		r.startGatewayOn(dealers(r.fakeDealers))
 		for member, keys := range r.members[:members] {
 			r.must(r.submitter(member, 1)(r.ctx, r.split(r.draft(member)))) // which opens its account
 			r.gateway.Load().members.account(keys.Signer().Public()).earn(admission.MaxWindow)
@@ -81,6 +87,75 @@ func TestTradesThatNeedAnOverloadedDealerArePaced(t *testing.T) {
 	t.Run("few members", func(t *testing.T) { overloadOneDealer(t, 8, 30, 64, 10) })
 	// One trade of each member is twenty seconds of that dealer's work.
 	t.Run("many members", func(t *testing.T) { overloadOneDealer(t, rigMembers, 30, 256, 2) })
+}
+
+// A jumbledSeat is like a slowSeat, but takes its newest batch first at every third turn.
+type jumbledSeat struct {
+	*fakeDealers
+	seat, perSecond int
+
+	mu    sync.Mutex
+	turns int
+	busy  bool
+	queue []chan struct{}
+}
+
+// pass gives the turn to a batch that waits, if any does. The caller holds n.mu.
+func (n *jumbledSeat) pass() {
+	n.busy = len(n.queue) > 0
+	if !n.busy {
+		return
+	}
+	n.turns++
+	next := 0
+	if n.turns%3 == 0 {
+		next = len(n.queue) - 1
+	}
+	close(n.queue[next])
+	n.queue = slices.Delete(n.queue, next, next+1)
+}
+
+// take returns once a batch has been checked, or its call has ended.
+func (n *jumbledSeat) take(ctx context.Context, trades int) error {
+	turn := make(chan struct{})
+	n.mu.Lock()
+	n.queue = append(n.queue, turn)
+	if !n.busy {
+		n.pass()
+	}
+	n.mu.Unlock()
+	var err error
+	select {
+	case <-turn:
+		time.Sleep(time.Duration(trades) * time.Second / time.Duration(n.perSecond))
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if i := slices.Index(n.queue, turn); i >= 0 {
+		n.queue = slices.Delete(n.queue, i, i+1)
+	} else {
+		n.pass()
+	}
+	return err
+}
+
+func (n *jumbledSeat) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	var d batch.Delivery
+	if m == remote.Deliver && to.Key == n.Signing[n.seat] && wire.Unmarshal(request, &d) == nil {
+		if err := n.take(ctx, d.Manifest.Count); err != nil {
+			return nil, err
+		}
+	}
+	return n.fakeDealers.Call(ctx, to, m, request)
+}
+
+func TestTradesThatNeedAnOverloadedDealerOutOfOrderArePaced(t *testing.T) {
+	knownbug.SometimesFails(t, 100, `\b[1-3]?\d trades were saved, where the slowest dealer could check`, func(t *testing.T) {
+		jumbled := func(d *fakeDealers) peer.Network { return &jumbledSeat{fakeDealers: d, seat: 3, perSecond: 2} }
+		overloadBy(t, jumbled, rigMembers, 30, 256, 2)
+	})
 }
 
 // Every member sends one trade at the same moment, so that they share a batch. A liar refuses them all.

@@ -14,4 +14,4 @@
 
 **Attempts to break it.** An independent review saw the test fail with the fix taken out. It then ran 4,944 streams of `Find` and `Settle`, eight at a time, on an idle ledger of four seats with fake gateways. They began before, at and beyond the end, calls were delayed at random, and one gateway cut its pages short. Each ended with just the right positions. That loop passed without the fix too, so it shows no harm from the fix, but does not reach the bug's moment. By reading, no stream can end without an error before its proven end.
 
-One case remains, with the fix and without it. A request for a page that is already under way does not notice that the end has been proven. The review had the proof come at that moment, with one gateway. If the quorum then fell silent, `Find` yielded every trade, waited ten times the patience and ended with `unconfirmed`. If the gateway went down, it ended with `unavailable` at its deadline. Both errors are needless, but need a real outage and give no wrong answer. No mend was tried, and no test of this is kept.
+It found one related case, which is [bug 109](109-needless-error-at-the-end.md).
