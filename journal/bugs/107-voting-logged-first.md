@@ -8,7 +8,7 @@
 
 **Fix.** It writes the line first.
 
-**Tests.** `TestANodeLogsThatItHasCaughtUpBeforeItVotes` makes that line slow to write. Without the fix it printed `a node logs that it votes before it logs that it has caught up`.
+**Tests.** `TestANodeLogsThatItHasCaughtUpBeforeItVotes` makes that line slow to write. Without the fix it printed `a node logs that it votes before it logs that it has caught up`. The check on real processes was repeated on a new seed, and that promise held.
 
 **Cost.** None.
 
