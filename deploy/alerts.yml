@@ -84,6 +84,12 @@ groups:
         for: 15m
         labels: {severity: page}
         annotations: {summary: "No other node can give {{ $labels.instance }} a batch, which may be lost.", runbook: Lost batch}
+      - alert: SealedDiskNearlyFull
+        expr: sealed_node_disk_shortfall > 0
+        # The end of an epoch frees some room, so a full disk can come and go.
+        keep_firing_for: 30m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} takes no trades, because its disk is nearly full.", runbook: Full disk}
       - alert: SealedDiskFilling
         # This one needs node_exporter, and the data's own mount point.
         expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/sealed"}[1d], 14 * 86400) < 0

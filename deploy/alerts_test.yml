@@ -95,6 +95,16 @@ tests:
         eval_time: 18m
         exp_samples: [{labels: '{instance="lost"}', value: 1}]
 
+  # A disk that has room again for a few minutes is still nearly full.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_disk_shortfall{instance="full"}', values: 1x9 0x9}
+      - {series: 'sealed_node_disk_shortfall{instance="roomy"}', values: 0x19}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedDiskNearlyFull", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="full"}', value: 1}]
+
   # A standby neither votes nor has a share.
   - interval: 1m
     input_series:

@@ -42,6 +42,7 @@ const (
 	TooOld          Code = "too_old"         // the ledger is proven to run a version of the protocol that this build lacks
 	Throttled       Code = "throttled"       // the member sent bad shares
 	Overloaded      Code = "overloaded"      // try again after the given time
+	NoRoom          Code = "no_room"         // a dealer's disk is nearly full; a gateway tells its members Unavailable
 	Unavailable     Code = "unavailable"     // cannot be served here or now
 	Internal        Code = "internal"        // anything else
 )

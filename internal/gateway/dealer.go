@@ -65,6 +65,7 @@ type dealer struct {
 	// Updates race, and one that is lost does not matter.
 	answerDelay atomic.Int64
 	luck        atomic.Int64 // in percent; see ranked
+	full        atomic.Bool  // it refused the last batch for want of room
 
 	mu        sync.Mutex
 	owed      []*parcel // oldest first
@@ -141,6 +142,13 @@ func (d *dealer) send(s *shipment, size int, call func(context.Context) error) (
 	d.owe(p)
 	for pause := firstRetry; ; pause = min(2*pause, maxRetry) {
 		err = d.attempt(ctx, size, call)
+		switch code.Of(err) {
+		case code.NoRoom:
+			d.full.Store(true)
+			pause = maxRetry
+		case "":
+			d.full.Store(false)
+		}
 		if !worthRetry(err) || !follow.Sleep(ctx, pause) || s.vital.Err() != nil {
 			break
 		}
@@ -170,7 +178,7 @@ func (d *dealer) attempt(ctx context.Context, size int, call func(context.Contex
 // worthRetry counts StaleEpoch in: one dealer's word does not close an epoch, a block does.
 func worthRetry(err error) bool {
 	switch code.Of(err) {
-	case code.Unavailable, code.Overloaded, code.StaleEpoch, code.Unauthenticated, code.Internal:
+	case code.Unavailable, code.Overloaded, code.NoRoom, code.StaleEpoch, code.Unauthenticated, code.Internal:
 		return true
 	}
 	return false

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -216,6 +217,8 @@ func (e *epoch) finish(t *ticket, p place, err error) {
 		e.g.door.offend(t.member)
 	case errors.Is(err, code.Overloaded) && !t.barred:
 		err = e.g.door.shed()
+	case errors.Is(err, code.Unavailable) && t.dealt && e.ctx.Err() == nil:
+		err = cmp.Or(e.outOfRoom(), err)
 	}
 	switch {
 	case t.doubted:
@@ -338,6 +341,7 @@ func (e *epoch) survey() (ready bool) {
 		}
 	}
 	e.up.Store(uint64(up))
+	e.giveUpIfOutOfRoom()
 	slices.Sort(delays)
 	e.usualDelay.Store(delays[e.scope.Size.Faulty()])
 	e.g.metrics.dealersUp.Set(float64(up.Len()))

@@ -55,6 +55,8 @@ func newMetrics(n *node) *metrics {
 	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
 	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })
 	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.evidence.Len()) })
+	gauge("disk_free_bytes", "The room that is left on the data folder's disk.", n.room.free.Load)
+	gauge("disk_shortfall", "1 if the node takes no trades for want of room, and 2 if it does not vote either.", func() uint64 { return uint64(n.room.shortfall()) })
 	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)

@@ -140,7 +140,8 @@ type StatusReply struct {
 	Missing  int    `json:"missing"`  // columns still to fetch, up to a cap
 	Handover string `json:"handover"` // its phase, and what it waits for
 
-	LockedOut bool `json:"locked_out"` // its key is not the one that the ledger lists
+	LockedOut bool `json:"locked_out"`     // its key is not the one that the ledger lists
+	Full      bool `json:"full,omitempty"` // its disk is so full that it takes no trades
 
 	Damaged int   `json:"damaged"` // blocks and batches that the disk has damaged and that are yet to be mended, up to a cap
 	Stuck   Stuck `json:"stuck,omitzero"`
@@ -251,7 +252,7 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	c.U32(&s.Protocol)
 	c.U32(&s.Supports)
 	c.Int(&s.Seat, quorum.MaxSeats)
-	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.LockedOut} {
+	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.LockedOut, &s.Full} {
 		c.Bool(flag)
 	}
 	c.Int(&s.Missing, 1<<20)

@@ -70,6 +70,8 @@ func condition(s *remote.StatusReply) string {
 		return role + ", locked out"
 	case s.Behind:
 		return role + ", mending its history"
+	case s.Full:
+		return role + ", disk nearly full"
 	case !s.CaughtUp:
 		return role + ", catching up"
 	case s.Stuck.Count > 0:
@@ -286,7 +288,7 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 		// Who holds a seat is proven, so the node's word on that is not taken.
 		reply.Dealer, reply.CaughtUp = seated, reply.CaughtUp && reply.Epoch >= s.Committee.Epoch
 		line.Height, line.State, line.Supports = reply.Height, condition(reply), reply.Supports
-		if seated && reply.CaughtUp && reply.Voting && reply.Dealing && reply.Progress != nil {
+		if seated && reply.CaughtUp && reply.Voting && reply.Dealing && !reply.Full && reply.Progress != nil {
 			dealing[seat] = reply.Progress.Reaches
 		}
 		if seated {

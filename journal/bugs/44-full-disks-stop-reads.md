@@ -1,15 +1,21 @@
 # 44. Full disks on all nodes stop reads too
 
-**Status: open.**
+**Status: fixed in part.**
 
-**How it showed.** A review found it by reading, and the test below shows it. Every node keeps the same history, so disks of one size fill on the same day. No trade can then be read until operators make room. Nothing is lost.
+**How it showed.** A review found it by reading. Every node keeps the same history, so disks of one size fill on the same day. No trade could then be read until operators made room. Nothing is lost.
 
 **Cause.** A node stops at its first failed write, and a start must write.
 
-**Fix.** Not yet attempted. A node that is short of room should stop acknowledging and voting while it can still write, say so, go on serving reads across a restart, and resume by itself.
+**Fix.** A node [keeps a reserve](../../docs/spec/storage.md#a-disk-that-is-nearly-full). Below it the node refuses batches and raises an alarm, and below half of it the node stops voting, so that handovers and empty blocks do not use up the rest. It goes on adding sealed blocks and serving reads, also after a restart, and resumes by itself. Members are told that the disks are full.
 
-**Tests.** `TestTradesAreReadWhileEveryDiskIsFull` is expected to fail, with `a saved trade cannot be read since the disks filled`. Its control is `TestTradesAreReadOnceFullDisksHaveRoom`. The simulated disk fills at once, so a fix that keeps a reserve will need one that fills by degrees.
+At first a gateway gave up on a full dealer at once. With another dealer down, the batch then waited two minutes for that one, the member was told nothing, and room did not help. So the gateway repeats the delivery, and gives up on all seats only when no quorum is left.
 
-**Cost.** None so far.
+What stays open is a disk that something else fills at once, reserve and all. The node then stops as before, and cannot start until there is room.
 
-**Attempts to break it.** There is no fix to break. An independent review ran the test 12 times on a busy machine. Each run failed with this symptom, and the control passed.
+**Tests.** Without the reserve, `TestDisksThatTradesFillStopOnlySaving` printed `n3 stopped: syncing a batch: … no space left on device`, and `TestHandoversDoNotUseUpTheLastOfTheRoom` printed `the ledger has gone on from block 57 to 62`. `TestADealerThatIsShortOfRoomFollowsTheOrderOrStops` and `TestADealerVotesAgainWheneverItHasRoom` cover a single dealer. `TestEveryDiskFills`, of `make show`, ran seven real dealers on a tmpfs of 32 MB each. Saving stopped after 1,799 trades. All were rebuilt, also after every process was killed and started on the full disks, and saving resumed with no restart once the disks were enlarged.
+
+`TestTradesAreReadWhileEveryDiskIsFull` fills the disks at once, and is expected to fail with `a saved trade cannot be read since the disks filled`. Its control is `TestTradesAreReadOnceFullDisksHaveRoom`.
+
+**Cost.** Saving stops 2 GiB sooner. Once more than 21 dealers are below half of the reserve, no decree or handover is ordered until there is room. A node that is short of room while the others go on saving still stops in the end.
+
+**Attempts to break it.** None yet.

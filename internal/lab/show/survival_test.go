@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/lab/fault"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/remote"
 )
 
 func TestKillEveryProcess(t *testing.T) {
@@ -154,5 +155,50 @@ func TestFullDisk(t *testing.T) {
 	// With these gone, no trade is saved without its ack and its vote.
 	r.must(r.Kill(r.Nodes()[1 : 1+r.size.Faulty()]...))
 	t.Logf("given room, it came back, and %d trades that needed it were saved", len(r.load(steady(200, 3)).History.Trades))
+	r.rebuildsAll()
+}
+
+// Every node has a small disk of its own, which trades fill.
+func TestEveryDiskFills(t *testing.T) {
+	r := layOut(t, *dealers)
+	for _, p := range r.Nodes() {
+		dir := r.DataDir(p)
+		r.must(os.MkdirAll(dir, 0o700))
+		if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=32m", "small", dir).CombinedOutput(); err != nil {
+			t.Skipf("a small disk takes the right to mount one: %s", out)
+		}
+		t.Cleanup(func() { exec.Command("umount", "--lazy", dir).Run() })
+	}
+	r.must(fault.Prepare(r.Cluster, r.Processes, false))
+	r.must(r.Up(r.within(patience)))
+	r.load(steady(200, 3))
+
+	author := r.controller(r.connect(), 0).WithTimeout(10 * time.Second)
+	var refusal error
+	for refusal == nil {
+		body := bytes.Repeat([]byte{byte(len(r.saved))}, 64_000)
+		var receipt *client.Receipt
+		if receipt, refusal = author.Submit(t.Context(), author.Address(), body); refusal == nil {
+			r.saved[receipt.ID] = trade{receipt.Position, 0, history.SumOf(body)}
+		}
+	}
+	t.Logf("after %d trades, a member is told: %v", len(r.saved), refusal)
+	if !strings.Contains(refusal.Error(), "disks are full") {
+		t.Error("that does not say what is wrong")
+	}
+	r.rebuildsAll()
+
+	r.must(r.Kill(r.Processes...))
+	r.must(r.Start(r.Processes...))
+	r.await("the nodes have caught up", func() bool {
+		return !slices.ContainsFunc(r.Statuses(t.Context(), r.Nodes()), func(s *remote.StatusReply) bool { return s == nil || !s.CaughtUp })
+	})
+	r.rebuildsAll()
+	t.Log("every trade was rebuilt, also after every process was killed and started on the full disks")
+
+	for _, p := range r.Nodes() {
+		r.must(exec.Command("mount", "-o", "remount,size=128m", r.DataDir(p)).Run())
+	}
+	t.Logf("given room, and with no restart, the ledger saved %d more", len(r.load(steady(200, 3)).History.Trades))
 	r.rebuildsAll()
 }

@@ -5,21 +5,26 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
 )
 
-// Every node keeps the same history, so disks of one size fill on the same day. A trade then
+// Something other than the ledger fills every disk at once, reserve and all. A trade then
 // meets the full disks, and every node is restarted.
 func readAfterTheDisksFill(t *testing.T, roomIsMade bool) {
 	Run(t, Options{Seats: 4, Exited: func(*Process, error) {}}, func(t *testing.T, c *Cluster) {
@@ -50,6 +55,176 @@ func TestTradesAreReadOnceFullDisksHaveRoom(t *testing.T) {
 func TestTradesAreReadWhileEveryDiskIsFull(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 44, `cannot be read since the disks filled`, func(t *testing.T) { readAfterTheDisksFill(t, false) })
+}
+
+// leave sets the size of a node's disk so that a share of it is free. The reserve is an eighth.
+func leave(p *Process, free float64) {
+	v := p.running.Load().disk
+	p.Size.Store(int64(float64(v.used(v.dir)) / (1 - free)))
+}
+
+// saveLarge saves trades of 64 KB, one a second, and returns the first error.
+func (r *handoverRig) saveLarge(trades int) error {
+	for range trades {
+		body := bytes.Repeat([]byte{byte(len(r.trades))}, 64_000)
+		receipt, err := r.member.WithTimeout(10*time.Second).Submit(r.Context(), r.member.Address(), body)
+		if err != nil {
+			return err
+		}
+		r.trades = append(r.trades, sentTrade{receipt, body})
+		time.Sleep(time.Second)
+	}
+	return nil
+}
+
+func (r *handoverRig) readsFirstAndLast(when string) {
+	r.t.Helper()
+	for _, trade := range []sentTrade{r.trades[0], r.trades[len(r.trades)-1]} {
+		if err := r.read(trade, time.Minute); err != nil {
+			r.t.Fatalf("%s, a saved trade cannot be read: %v\n%s", when, err, r.describe())
+		}
+	}
+}
+
+func (r *handoverRig) blackOut() {
+	all := slices.Concat(r.Nodes(), r.Gateways)
+	for _, p := range all {
+		p.Crash()
+	}
+	for _, p := range all {
+		p.Start()
+	}
+}
+
+// resumes enlarges every disk, and restarts nothing.
+func (r *handoverRig) resumes() {
+	r.t.Helper()
+	for _, p := range r.Nodes() {
+		p.Size.Store(1 << 30)
+	}
+	if err := r.save(2 * time.Minute); err != nil {
+		r.t.Fatalf("with room again, no trade is saved: %v\n%s", err, r.describe())
+	}
+	r.readsFirstAndLast("with room again")
+}
+
+func TestDisksThatTradesFillStopOnlySaving(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4, Pool: 2}, func(t *testing.T, c *Cluster) {
+		r := newHandoverRig(t, c)
+		for _, p := range c.Nodes() {
+			p.Size.Store(4 << 20)
+		}
+		err := r.saveLarge(200)
+		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "disks are full") {
+			t.Fatalf("after %d trades, the member is told: %v", len(r.trades), err)
+		}
+		r.readsFirstAndLast("once the disks are full")
+
+		epoch := r.furthest().Status().Epoch
+		r.callRound()
+		r.require("the next committee", func() bool { return r.furthest().Status().TipEpoch > epoch })
+		r.readsFirstAndLast("after a handover")
+		r.blackOut()
+		r.readsFirstAndLast("after a loss of power")
+		r.resumes()
+	})
+}
+
+// An idle ledger still writes in every round. Here the last of the room goes at each of several
+// moments of a handover.
+func TestHandoversDoNotUseUpTheLastOfTheRoom(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			Run(t, Options{Seats: 4, Pool: 2}, func(t *testing.T, c *Cluster) {
+				r := newHandoverRig(t, c)
+				must(t, r.saveLarge(40))
+				time.Sleep(delay)
+				for _, p := range c.Nodes() {
+					leave(p, 0.07)
+				}
+				d, err := r.Endorsed(ledger.Decree{Act: ledger.CallRound}, r.furthest())
+				must(t, err)
+				go r.Post(r.Context(), d, r.Gateways[0])
+				time.Sleep(2 * time.Second)
+				for _, p := range c.Nodes() {
+					leave(p, 0.06)
+				}
+				time.Sleep(5 * time.Second)
+				height := r.furthest().Status().Height
+				for _, p := range c.Nodes() {
+					if p.Status().Dealer {
+						r.ask(p)
+					}
+				}
+				time.Sleep(time.Minute)
+				r.readsFirstAndLast("once the dealers have stopped voting")
+				r.blackOut()
+				r.readsFirstAndLast("after a loss of power")
+				if now := r.furthest().Status().Height; now != height {
+					t.Errorf("the ledger has gone on from block %d to %d", height, now)
+				}
+				r.resumes()
+			})
+		})
+	}
+}
+
+// A dealer that answers readers must know of every revocation, so it adds blocks for as long as it runs.
+func TestADealerThatIsShortOfRoomFollowsTheOrderOrStops(t *testing.T) {
+	t.Parallel()
+	var stopped atomic.Bool
+	exited := func(_ *Process, err error) {
+		stopped.Store(true)
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("the node stopped with: %v", err)
+		}
+	}
+	Run(t, Options{Seats: 4, Exited: exited}, func(t *testing.T, c *Cluster) {
+		r, short := newHandoverRig(t, c), c.Nodes()[0]
+		must(t, r.saveLarge(40))
+		leave(short, 0.06)
+		r.require("the end of its voting", func() bool { s := short.Status(); return !s.Voting && s.Full })
+		for !stopped.Load() {
+			if len(r.trades) > 100 {
+				t.Fatal("its disk never fills")
+			}
+			must(t, r.saveLarge(1))
+			time.Sleep(2 * time.Second)
+			switch has, tip := short.Status().Height, r.furthest().Status().Height; {
+			case has == 0: // it answers no more
+				r.require("its exit", stopped.Load)
+			case has < tip:
+				t.Fatalf("it answers at block %d of %d", has, tip)
+			}
+		}
+	})
+}
+
+// With one dealer down, no block is sealed without the one whose room comes and goes.
+func TestADealerVotesAgainWheneverItHasRoom(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, short := newHandoverRig(t, c), c.Nodes()[0]
+		must(t, r.saveLarge(40))
+		c.Nodes()[1].Crash()
+		for i := range 12 {
+			leave(short, 0.06)
+			time.Sleep(900*time.Millisecond + time.Duration(i)*9*time.Millisecond)
+			saved := make(chan error)
+			go func() { saved <- r.save(time.Minute) }()
+			r.require("the end of its voting", func() bool { return !short.Status().Voting })
+			short.Size.Store(1 << 30)
+			must(t, <-saved)
+		}
+		leave(short, 0.06)
+		time.Sleep(2 * time.Second)
+		if err := r.save(15 * time.Second); err == nil || !strings.Contains(err.Error(), "disks are full") {
+			t.Errorf("with one dealer down and one full, the member is told: %v", err)
+		}
+	})
 }
 
 // A hoardingGateway has its batches acknowledged and, while it is lying, never offers them for ordering.
