@@ -26,3 +26,18 @@ func (m *Member) confirm(ctx context.Context, g *gateway, h *ledger.Header, sinc
 	}
 	return err
 }
+
+// confirmBlocks is confirm for consecutive blocks. Each has the hash of the one before, so the last stands for all.
+func (m *Member) confirmBlocks(ctx context.Context, g *gateway, since uint64, blocks ...*block) error {
+	last := blocks[len(blocks)-1]
+	if last.Header.Epoch >= since || last.confirmed.Load() {
+		return nil
+	}
+	if err := m.confirm(ctx, g, &last.Header, since); err != nil {
+		return err
+	}
+	for _, b := range blocks {
+		b.confirmed.Store(true)
+	}
+	return nil
+}

@@ -31,6 +31,8 @@ type Receipt struct {
 	proof    []byte
 	verified *ledger.Receipt
 	voters   interface{ Voters() *ledger.VotersProof } // shared by the receipts of an epoch
+
+	confirmed bool // a later committee has said that its block is on the ledger
 }
 
 // carriedVoters is the proof of a committee that came with a receipt.
@@ -153,7 +155,11 @@ func (b *binaryReceipt) verify(v *ledger.Verifier) (*Receipt, error) {
 	if err := wire.Unmarshal(b.committee, voters); err != nil {
 		return nil, code.BadReceipt.Errorf("the proof of its committee: %v", err)
 	}
-	verified, err := v.ReceiptWith(voters, b.proof)
+	var verified *ledger.Receipt
+	err := v.Doubting(func() (err error) {
+		verified, err = v.ReceiptWith(voters, b.proof)
+		return err
+	})
 	if errors.Is(err, code.BadCommittee) {
 		return nil, code.BadReceipt.Errorf("%v", err)
 	} else if err != nil {

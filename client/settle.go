@@ -269,6 +269,10 @@ func (m *Member) settleEntry(ctx context.Context, b *block, entry int, from uint
 			}
 			return []verdict{{changed: later}}, err
 		}
+		// The block may have come before the member knew that its committee had left.
+		if err := m.confirmBlocks(ctx, g, m.ledger.verifier.Pin().Epoch, b); err != nil {
+			return nil, err
+		}
 		rebuilt := slices.Clone(verdicts) // another gateway's attempt may be running
 		for i := range results {
 			rebuilt[results[i].Position-rebuilt[0].position].trade = newTrade(&results[i], &b.Header)

@@ -573,17 +573,157 @@ func TestOldVotingKeysDoNotForgeAWriteOff(t *testing.T) {
 // The trade is a true one, as the read shows, but what its receipt says of it is the thief's.
 func TestOldVotingKeysDoNotMisdateARead(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 40, `Read gave a trade dated 1970`, func(t *testing.T) {
+	s, thief, early := newRobbedSite(t)
+	thief.misdates(s, early)
+	trade, err := s.pinned(t, readtest.Counterparty).Read(within(t, ample), early.Manifest.ID(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if trade.Time.UnixMilli() != int64(early.Header.TimeMs) {
+		t.Errorf("Read gave a trade dated %v", trade.Time)
+	}
+}
+
+// The member was last on in epoch 1, so it takes the thief's receipt for one of the sitting committee.
+// Liars confirm anything, and only a threshold of honest dealers is in reach.
+func TestAReadOutlastsAForgedReceiptOfThePinsOwnEpoch(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*ledger.Header){
+		"time":   func(h *ledger.Header) { h.TimeMs = 1 },
+		"roster": func(h *ledger.Header) { h.Roster.Number = 9 },
+	} {
 		s, thief, early := newRobbedSite(t)
-		thief.misdates(s, early)
-		trade, err := s.pinned(t, readtest.Counterparty).Read(within(t, ample), early.Manifest.ID(0))
+		thief.last.Store(new(ledger.NewIssuer(s.Verifier.Scope(1), s.Reseal(early, change), 0, early.Manifest).Receipt(0)))
+		s.Break(readtest.Faults{Liars: 0b11, Lie: func(*read.Query, *read.Holding, *read.Disclosure) {}, Down: 0b1100})
+		first := s.Blocks()[0].Body.Next.Summary()
+		m := s.connect(t, client.Options{Roster: &client.Roster{Pin: &first}, Patience: ample}).Member(readtest.Counterparty).Via("bad")
+		trade, err := m.Read(within(t, ample), early.Manifest.ID(0))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if trade.Time.UnixMilli() != int64(early.Header.TimeMs) {
-			t.Errorf("Read gave a trade dated %v", trade.Time)
+		if trade.Time.UnixMilli() != int64(early.Header.TimeMs) || trade.Roster != early.Header.Roster {
+			t.Errorf("with a forged %s, Read gave a trade dated %v, under roster %d", name, trade.Time, trade.Roster.Number)
 		}
-	})
+	}
+}
+
+// The settlement was last on in epoch 1, so its first page passes for one of the sitting committee.
+func TestASettlementTakesNoForgedBlockOfThePinsOwnEpoch(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	thief.misdates(s, early)
+	first := s.Blocks()[0].Body.Next.Summary()
+	l := s.connect(t, client.Options{Roster: &client.Roster{Pin: &first}, Patience: ample})
+	m := l.Member(readtest.Settlement).Via("bad")
+	for trade, err := range m.Settle(within(t, brief), 1, true) {
+		if err == nil && trade.Time.UnixMilli() != int64(early.Header.TimeMs) {
+			t.Errorf("Settle gave a trade dated %v", trade.Time)
+		}
+		break
+	}
+}
+
+// A receipt from a file verifies whoever has sealed it.
+func TestAForgedReceiptFromAFileIsNotRead(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	id := early.Manifest.ID(0)
+	reread := func(d time.Duration) (*client.Trade, error) {
+		r, err := s.through(t, s.bad).Member(readtest.Stranger).Lookup(within(t, ample), id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file, _ := r.MarshalJSON()
+		if r, err = client.VerifyReceipt(s.Genesis, file); err != nil {
+			t.Fatal(err)
+		}
+		return s.pinned(t, readtest.Counterparty).ReadReceipt(within(t, d), r)
+	}
+	if _, err := reread(ample); err != nil {
+		t.Fatalf("with the true receipt: %v", err)
+	}
+	thief.misdates(s, early)
+	for before := s.good.count(reads); s.good.count(reads) < before+2; {
+		if trade, err := reread(3 * patience); err == nil {
+			t.Fatalf("ReadReceipt gave a trade dated %v", trade.Time)
+		}
+	}
+}
+
+// forgesEpochTwo has the thief prove a committee of its own for epoch 2, by the voting keys of epoch 1.
+// It answers every look-up with a receipt of that epoch, so that the member asks for the committee.
+func (p *thief) forgesEpochTwo(s *site, early *readtest.Block, id client.ID) {
+	closing := *s.Blocks()[early.Header.Height]
+	closing.Block = wire.Clone(closing.Block)
+	next := closing.Body.Next
+	for seat := range next.Seats {
+		next.Seats[seat].Signing = sign.NewKey().Public()
+	}
+	sealed := s.Reseal(&closing, func(h *ledger.Header) { h.Next = next.Hash() })
+	first := &ledger.ProvenCommittee{Committee: s.Blocks()[0].Body.Next, Proof: ledger.FoundingProof(s.Blocks()[0].Block)}
+	genuine, _ := s.Committee(2)
+	p.set(vice{committee: func(r *api.CommitteeResponse) {
+		if bytes.Equal(r.Committee, genuine) {
+			r.Committee = first.Then(sealed).Encode()
+		}
+	}})
+	receipt, _ := s.Receipt(id)
+	p.last.Store(&receipt)
+}
+
+// newSiteWithAFalsePast returns a site in epoch 4, and a trade of epoch 2, for which the thief has a committee of its own.
+func newSiteWithAFalsePast(t *testing.T) (*site, *thief, client.ID) {
+	w := readtest.New(t, 7)
+	_, early := w.Trade(1, 100)
+	w.Handover()
+	drafts, _ := w.Trade(1, 100)
+	w.Handover()
+	w.Handover()
+	thief := newThief(t, w)
+	s := &site{World: w, bad: thief.fake, good: newFake(t, w, "good")}
+	thief.forgesEpochTwo(s, early, drafts[0].ID())
+	return s, thief, drafts[0].ID()
+}
+
+func TestAFalsePastCommitteeDoesNotShutOutTheTrueOne(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(*client.Member, *client.Receipt) error{
+		"Read": func(m *client.Member, r *client.Receipt) error {
+			_, err := m.Via("good").Read(within(t, ample), r.ID)
+			return err
+		},
+		"VerifyReceipt": func(m *client.Member, r *client.Receipt) error {
+			file, _ := r.MarshalJSON()
+			_, err := m.Ledger().VerifyReceipt(file)
+			return err
+		},
+		"Find": func(m *client.Member, _ *client.Receipt) error {
+			for _, err := range m.Via("good").Find(within(t, ample), 1, false) {
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	} {
+		s, thief, id := newSiteWithAFalsePast(t)
+		genuine, err := s.through(t, s.good).Member(readtest.Counterparty).Lookup(within(t, ample), id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := s.pinned(t, readtest.Counterparty)
+		s.good.set(refusing(code.Unavailable.Errorf("down")))
+		for thief.count(api.GatewayServiceLookupProcedure) < 2 {
+			if _, err := m.Lookup(within(t, 3*patience), id); err == nil {
+				t.Fatal("the true receipt was to fail under the thief's committee")
+			}
+		}
+		thief.set(refusing(code.Unavailable.Errorf("gone")))
+		s.good.set(vice{})
+		if err := use(m, genuine); err != nil {
+			t.Errorf("once the thief is gone, %s gives %.200v", name, err)
+		}
+	}
 }
 
 // newcomersReceipt returns what a member with nothing but its roster's pin gets for a trade,

@@ -139,6 +139,9 @@ func inARow(from, count int) quorum.Seats { return quorum.Size(count).All() << f
 // asked returns the rungs that were climbed since it was last called.
 func asked(w *readtest.World) (rungs []string) {
 	for _, q := range w.Queries() {
+		if q.Secret == read.Confirmation { // which is no part of the ladder
+			continue
+		}
 		rungs = append(rungs, []string{"-", "keys", "vault", "proven"}[q.Secret]+"+"+[]string{"-", "pieces", "runs", "columns"}[q.Text])
 	}
 	return slices.Compact(rungs)
@@ -165,17 +168,26 @@ func TestTypeScriptStaysOnTheFirstRung(t *testing.T) {
 	check(profile, "any", "keys+pieces", "vault+pieces")
 	check(profile, "any", "keys+pieces", "vault+pieces") // what one read found must not mark the next
 
-	// The ex-dealers are not asked first once their grace must be over, but they are if the new ones are silent.
+	// The ex-dealers are not asked first once their grace must be over, but they are if the new ones give no share.
 	r = ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
 	s.HandoverAgo(time.Minute)
 	check(s.profile(t, bob, s.good), "any", "vault+pieces")
+	s.good.set(vice{read: func(q *read.Query) *api.ReadResponse {
+		if q.Epoch == r.Epoch || q.Secret == read.Confirmation {
+			return nil
+		}
+		return new(api.ReadResponse)
+	}})
+	check(s.profile(t, bob, s.good), "any", "keys+pieces")
+
+	// Their word alone is not enough, since a thief of their keys could give it.
 	s.good.set(vice{read: func(q *read.Query) *api.ReadResponse {
 		if q.Epoch == r.Epoch {
 			return nil
 		}
 		return new(api.ReadResponse)
 	}})
-	check(s.profile(t, bob, s.good), "any", "keys+pieces")
+	ts.expect(code.Unavailable, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: r.ID, TimeoutMs: 2000})
 }
 
 // A bare threshold of honest dealers is up, and the liars always answer first.

@@ -130,3 +130,45 @@ func TestTypeScriptTakesNoForgedWriteOff(t *testing.T) {
 		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
 	}
 }
+
+func TestTypeScriptReadsByNoForgedReceipt(t *testing.T) {
+	s, thief, early, ts, profile := robbed(t)
+	reading := request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0)}
+	ts.expect("", reading)
+	thief.misdates(s, early)
+	reading.TimeoutMs = 1000
+	for before := thief.count(reads); thief.count(reads) == before; {
+		ts.expect(code.Unavailable, reading)
+	}
+}
+
+// The member was last on in epoch 1, so it takes the thief's receipt for one of the sitting committee.
+func TestTypeScriptReadsByNoForgedReceiptOfThePinsOwnEpoch(t *testing.T) {
+	t.Parallel()
+	w := readtest.New(t, 7)
+	_, early := w.Trade(1, 100)
+	thief := newThief(t, w)
+	s, ts := &site{World: w, bad: thief.fake}, newScript(t)
+	reading := request{Profile: s.profile(t, ann, s.bad), Verb: "read", ID: early.Manifest.ID(0)}
+	ts.expect("", reading)
+	s.Handover()
+	s.Handover()
+	thief.misdates(s, early)
+	reading.TimeoutMs = 3000
+	ts.expect(code.Unavailable, reading)
+	thief.last.Store(nil)
+	reading.TimeoutMs = 0
+	ts.expect("", reading)
+}
+
+func TestTypeScriptForgetsAFalsePastCommittee(t *testing.T) {
+	t.Parallel()
+	s, thief, id := newSiteWithAFalsePast(t)
+	ts, lookup := newScript(t), request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 1000}
+	for thief.count(api.GatewayServiceLookupProcedure) < 2 {
+		ts.expect(code.Unavailable, lookup)
+	}
+	thief.set(vice{})
+	lookup.TimeoutMs = 20_000
+	ts.saves(s.Genesis, lookup)
+}

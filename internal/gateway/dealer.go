@@ -258,6 +258,19 @@ func (e *epoch) ranked(avoid quorum.Seats) []remote.Node {
 	return nodes
 }
 
+// doubtLasts is how long a block that was not confirmed keeps witnesses from going by speed.
+const doubtLasts = time.Minute
+
+// witnesses returns the dealers to ask for something of the past, where one answer is taken. The gateway cannot tell
+// what old keys have forged, but a member can, and asks again. The quickest liar must not answer every time.
+func (e *epoch) witnesses() []remote.Node {
+	nodes := e.ranked(0)
+	if time.Since(time.Unix(0, e.doubtedAt.Load())) < doubtLasts {
+		follow.Shuffled(nodes)
+	}
+	return nodes
+}
+
 // timed has the dealer's record reflect a question put to it.
 func timed[T any](e *epoch, ask func(context.Context, remote.Node) (T, error)) func(context.Context, remote.Node) (T, error) {
 	return func(ctx context.Context, from remote.Node) (T, error) {

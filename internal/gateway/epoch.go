@@ -30,6 +30,7 @@ type epoch struct {
 	// What the fastest f+1 dealers take to answer, likewise. Liars cannot raise it.
 	usualDelay atomic.Int64
 	beat       atomic.Int64 // the pipeline's, as of its last step
+	doubtedAt  atomic.Int64 // when the dealers last failed to confirm a block, in Unix nanoseconds
 
 	ctx   context.Context // its cause is what unsaved trades fail with
 	close context.CancelCauseFunc

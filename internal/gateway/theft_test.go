@@ -22,6 +22,7 @@ import (
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/remote/remotetest"
 	"tidewater.example/sealed/internal/seal/sealtest"
@@ -42,6 +43,8 @@ type robbedNodes struct {
 
 	falseRegistry []byte      // the liar's answer to a request for the registry
 	liarAsked     atomic.Bool // until then the honest nodes refuse such a request
+
+	serve func(m peer.Method, request []byte, lying bool) ([]byte, error) // if set, it answers look-ups, reads and requests for committees
 
 	rosterComesLate bool // the gateway follows the ledger before it has the file
 }
@@ -68,6 +71,11 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	node := remotetest.Dealer{Ledger: n.State.Ledger, Blocks: n.Blocks}
 	lie, later := n.lie.Load(), n.later.Load()
 	switch {
+	case n.serve != nil && (m.ID == remote.Lookup.ID || m.ID == remote.Read.ID || m.ID == remote.Committee.ID):
+		if to.Key != n.liar {
+			follow.Sleep(ctx, 80*time.Millisecond)
+		}
+		return n.serve(m, request, to.Key == n.liar)
 	case later != nil && to.Key == n.liar && m.ID == remote.Tip.ID:
 		return wire.Marshal(&remote.TipReply{Later: *later}), nil
 	case to.Key == n.liar && m.ID == remote.Registry.ID:
@@ -250,4 +258,79 @@ func TestOldVotingKeysDoNotKeepTheRegistryFromMembers(t *testing.T) {
 		return
 	}
 	t.Fatal(err)
+}
+
+// newRobbedPast returns nodes whose dealers serve the receipt of a trade of epoch 5, which has since left.
+// The liar serves one with another date, sealed by that epoch's keys.
+func newRobbedPast(t *testing.T) (n *robbedNodes, id, genuine []byte) {
+	n = newRobbedNodes(t)
+	offer, scope := n.Offer(nil, n.Draft()), n.State.Scope(5)
+	b := n.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	forged := wire.Clone(b)
+	forged.Header.TimeMs = 1
+	n.Seal(forged, n.signers)
+	receipts := map[bool][]byte{
+		false: ledger.NewIssuer(scope, b, 0, offer.Manifest).Receipt(0),
+		true:  ledger.NewIssuer(scope, forged, 0, offer.Manifest).Receipt(0),
+	}
+	n.Handover()
+	n.Handover()
+	n.Add(ledger.Proposal{})
+	n.signers, n.liar = n.Signers(), n.State.Committee.Seats[0].Key
+	n.serve = func(m peer.Method, request []byte, lying bool) ([]byte, error) {
+		switch m.ID {
+		case remote.Lookup.ID:
+			return receipts[lying], nil
+		case remote.Committee.ID:
+			return remotetest.Dealer{Ledger: n.State.Ledger, Blocks: n.Blocks}.Committee(request)
+		}
+		return nil, code.UnknownID.Errorf("that block has another header")
+	}
+	return n, new(offer.Manifest.ID(0))[:], receipts[false]
+}
+
+// A member cannot have a forged receipt confirmed, and asks again.
+func TestTheQuickestDealerCannotForgeEveryLookUp(t *testing.T) {
+	t.Parallel()
+	n, id, genuine := newRobbedPast(t)
+	c, _, _ := n.start(t)
+	credential, challenge := api.NewCredential(n.Member.Signer()), attest.NewChallenge()
+	confirmation := wire.Marshal(&read.Query{Epoch: n.State.Committee.Epoch, Height: 1, Secret: read.Confirmation})
+	if _, err := c.Read(t.Context(), credential, &api.ReadRequest{Query: confirmation, Want: 2}); err != nil {
+		t.Fatal(err)
+	}
+	honest := 0
+	for range 40 {
+		response, err := c.Lookup(t.Context(), credential, id, challenge[:])
+		if err == nil && slices.Equal(response.Receipt, genuine) {
+			honest++
+		}
+	}
+	if honest < 12 {
+		t.Errorf("three dealers of four are honest, and %d look-ups of 40 gave the true receipt", honest)
+	}
+}
+
+func TestAFalsePastCommitteeDoesNotShutOutTrueReceipts(t *testing.T) {
+	t.Parallel()
+	n, id, genuine := newRobbedPast(t)
+	forged, honest := n.Forge(5).Encode(), n.serve
+	var poisoning atomic.Bool
+	n.serve = func(m peer.Method, request []byte, _ bool) ([]byte, error) {
+		if poisoning.Load() && m.ID == remote.Committee.ID {
+			return forged, nil
+		}
+		return honest(m, request, false)
+	}
+	c, _, _ := n.start(t)
+	credential, challenge := api.NewCredential(n.Member.Signer()), attest.NewChallenge()
+	poisoning.Store(true)
+	if data, err := c.Committee(t.Context(), credential, &api.CommitteeRequest{Epoch: 5}); !slices.Equal(data, forged) {
+		t.Fatalf("the gateway was to take the false committee: %v", err)
+	}
+	poisoning.Store(false)
+	response, err := c.Lookup(t.Context(), credential, id, challenge[:])
+	if err != nil || !slices.Equal(response.Receipt, genuine) {
+		t.Errorf("with honest dealers alone, a look-up gives %v", err)
+	}
 }

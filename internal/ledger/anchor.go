@@ -53,7 +53,11 @@ func (v *Verifier) AdvanceFrom(fetch Fetch, data []byte) (*ProvenCommittee, erro
 
 func (v *Verifier) bridge(fetch Fetch, learn func([]byte) (*ProvenCommittee, error), data []byte) (*ProvenCommittee, error) {
 	for {
-		c, err := learn(data)
+		var c *ProvenCommittee
+		err := v.Doubting(func() (err error) {
+			c, err = learn(data)
+			return err
+		})
 		gap, ok := errors.AsType[*gapError](err)
 		if !ok {
 			return c, err

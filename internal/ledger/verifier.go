@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/seal"
@@ -36,6 +35,7 @@ type Verifier struct {
 }
 
 type checkedPlacement struct {
+	by        digest.Hash // the id of the voters that it was checked against
 	placement *Placement
 	accepted  batch.Bitmap
 	err       error
@@ -62,7 +62,7 @@ func (v *Verifier) Block(b *Block) error {
 	if err != nil {
 		return err
 	}
-	if err := v.header(votersOf(sealedBy.Committee), &b.Header, &b.Seal); err != nil {
+	if err := v.header(votersOf(sealedBy), &b.Header, &b.Seal); err != nil {
 		return err
 	}
 	if err := b.checkBody(); err != nil || b.Body.Next == nil {
@@ -83,22 +83,29 @@ func (v *Verifier) Header(h *Header, s *seal.Seal) error {
 	if err != nil {
 		return err
 	}
-	return v.header(votersOf(c.Committee), h, s)
+	return v.header(votersOf(c), h, s)
 }
 
 // voters is as much of a committee as it takes to check its seals and acks.
 type voters struct {
+	id           digest.Hash // of the committee, since a verdict under a false one must not pass for the true one's
 	epoch, first uint64
 	keys         func() []sign.PublicKey // called only for signatures that are new
 }
 
-func votersOf(c *committee.Committee) voters { return voters{c.Epoch, c.First, c.SigningKeys} }
+func votersOf(c *ProvenCommittee) voters {
+	by := voters{epoch: c.Epoch, first: c.First, keys: c.SigningKeys}
+	if c.Proof != nil {
+		by.id = c.Proof.Last().Header.Next
+	}
+	return by
+}
 
 func (v *Verifier) header(by voters, h *Header, s *seal.Seal) error {
 	if v.outlives(h) {
 		return code.BadBlock.Errorf("epoch %d closed before block %d", h.Epoch, h.Height)
 	}
-	key := digest.Sum(digest.CheckedSeal, wire.Append(wire.Marshal(h), s))
+	key := digest.Sum(digest.CheckedSeal, by.id[:], wire.Append(wire.Marshal(h), s))
 	return v.seals.get(key[:], func() error {
 		return h.verify(seal.Chain{Ledger: v.ledger, Epoch: by.epoch, Keys: by.keys()}, by.first, s)
 	})
@@ -121,7 +128,7 @@ func (v *Verifier) Receipt(data []byte) (*Receipt, error) {
 		if err != nil {
 			return voters{}, err
 		}
-		return votersOf(c.Committee), nil
+		return votersOf(c), nil
 	})
 }
 
@@ -138,7 +145,7 @@ func (v *Verifier) ReceiptWith(p *VotersProof, data []byte) (*Receipt, error) {
 		if epoch != summary.Epoch {
 			return voters{}, code.BadReceipt.Errorf("the receipt is of epoch %d, and its committee of epoch %d", epoch, summary.Epoch)
 		}
-		return voters{epoch, summary.First, func() []sign.PublicKey { return p.VotingKeys }}, nil
+		return voters{p.Proof.Last().Header.Next, epoch, summary.First, func() []sign.PublicKey { return p.VotingKeys }}, nil
 	})
 }
 
@@ -156,14 +163,18 @@ func (v *Verifier) receipt(data []byte, votersIn func(epoch uint64) (voters, err
 		return nil, code.BadReceipt.Errorf("epoch %d closed before block %d", h.Epoch, h.Height)
 	}
 	scope := v.Scope(h.Epoch)
-	checked := v.placements.get(e.placement, func() checkedPlacement {
+	check := func() checkedPlacement {
 		p := new(Placement)
 		if err := wire.Unmarshal(bytes.Clone(e.placement), p); err != nil {
-			return checkedPlacement{err: code.BadReceipt.Errorf("%v", err)}
+			return checkedPlacement{by: by.id, err: code.BadReceipt.Errorf("%v", err)}
 		}
 		accepted, err := p.verify(scope, by.keys(), func() error { return v.header(by, &p.Header, &p.Seal) })
-		return checkedPlacement{p, accepted, err}
-	})
+		return checkedPlacement{by.id, p, accepted, err}
+	}
+	checked := v.placements.get(e.placement, check)
+	if checked.by != by.id {
+		checked = check()
+	}
 	if checked.err != nil {
 		return nil, checked.err
 	}
