@@ -42,8 +42,8 @@ func (c *Client) Submit(ctx context.Context, as *Credential, split []byte) ([]by
 }
 
 // Lookup returns the receipt of a saved trade, or a proof that it is not saved.
-func (c *Client) Lookup(ctx context.Context, as *Credential, id, challenge []byte) (*LookupResponse, error) {
-	return call(ctx, c, as, c.service.Lookup, &LookupRequest{Id: id, Challenge: challenge})
+func (c *Client) Lookup(ctx context.Context, as *Credential, r *LookupRequest) (*LookupResponse, error) {
+	return call(ctx, c, as, c.service.Lookup, r)
 }
 
 // Tip returns a proof of where the ledger ends.

@@ -7,12 +7,11 @@
 package api
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -169,7 +168,9 @@ type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// 32 random bytes, which dealers sign if the trade is not saved.
-	Challenge     []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// As in ReadRequest.
+	Sealed        []byte `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *LookupRequest) GetId() []byte {
 func (x *LookupRequest) GetChallenge() []byte {
 	if x != nil {
 		return x.Challenge
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
 	}
 	return nil
 }
@@ -675,7 +683,9 @@ type ReadRequest struct {
 	// How many dealers should answer.
 	Want uint32 `protobuf:"varint,2,opt,name=want,proto3" json:"want,omitempty"`
 	// Seats not to ask: bit i stands for seat i.
-	Avoid         uint64 `protobuf:"fixed64,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	Avoid uint64 `protobuf:"fixed64,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// Optional: the header and seal of a block that the dealers may have voted for and not seen sealed.
+	Sealed        []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +739,13 @@ func (x *ReadRequest) GetAvoid() uint64 {
 		return x.Avoid
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
 }
 
 type ReadResponse struct {
@@ -1515,10 +1532,11 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05split\x18\x01 \x01(\fR\x05split\"*\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"=\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\"U\n" +
 	"\rLookupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
-	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"D\n" +
+	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"D\n" +
 	"\x0eLookupResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\aabsence\x18\x02 \x01(\fR\aabsence\"*\n" +
@@ -1544,11 +1562,12 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x03tip\x18\x02 \x01(\x04R\x03tip\";\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x1c\n" +
-	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"M\n" +
+	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"e\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x12\n" +
 	"\x04want\x18\x02 \x01(\rR\x04want\x12\x14\n" +
-	"\x05avoid\x18\x03 \x01(\x06R\x05avoid\";\n" +
+	"\x05avoid\x18\x03 \x01(\x06R\x05avoid\x12\x16\n" +
+	"\x06sealed\x18\x04 \x01(\fR\x06sealed\";\n" +
 	"\fReadResponse\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.sealed.v1.AnswerR\aanswers\"4\n" +
 	"\x06Answer\x12\x12\n" +

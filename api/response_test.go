@@ -115,7 +115,7 @@ func TestAnAnswerToATradeIsNoLargerThanAReceipt(t *testing.T) {
 		if _, err := client.Submit(t.Context(), nil, nil); code.Of(err) != want {
 			t.Errorf("a receipt of %d bytes: %v", size, err)
 		}
-		if _, err := client.Lookup(t.Context(), nil, nil, nil); code.Of(err) != want {
+		if _, err := client.Lookup(t.Context(), nil, new(LookupRequest)); code.Of(err) != want {
 			t.Errorf("a look-up's answer of %d bytes: %v", size, err)
 		}
 		client.Close()

@@ -105,6 +105,8 @@ type lane struct {
 	failures int
 	sheds    int // those of its failures that were for overload
 	resumeAt time.Time
+
+	unavailable bool // some attempt has failed with that code
 }
 
 // anyGateway runs attempt at one gateway after another until one succeeds. A
@@ -136,6 +138,10 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 			l.running, l.began = true, now
 			h := &l.health[p.duty]
 			h.begin(now)
+			ctx := ctx
+			if l.unavailable {
+				ctx = showingSeals(ctx)
+			}
 			go func() {
 				value, err := attempt(ctx, l.gateway)
 				if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
@@ -398,6 +404,7 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 	if err == errAgain {
 		return
 	}
+	l.unavailable = l.unavailable || errors.Is(err, code.Unavailable)
 	if faulty(err) {
 		l.health[r.duty].shun(now)
 	}

@@ -59,6 +59,7 @@ type vice struct {
 	tip       func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
 	absence   func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
 	relays    func(*read.Query) quorum.Seats                                // the only dealers that it asks
+	shown     func(sealed []byte) error                                     // sees what each look-up and read carries, and may fail it
 	registry  uint64                                                        // the height that it passes off as the last
 	record    func(*ledger.RegistryRecord)
 }
@@ -190,7 +191,17 @@ func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitRespo
 	return &api.SubmitResponse{Receipt: receipt}, err
 }
 
+func (f *fake) show(sealed []byte) error {
+	if see := f.get().shown; see != nil {
+		return see(sealed)
+	}
+	return nil
+}
+
 func (f *fake) Lookup(_ context.Context, r *api.LookupRequest) (*api.LookupResponse, error) {
+	if err := f.show(r.Sealed); err != nil {
+		return nil, err
+	}
 	id, challenge := share.ID(r.Id), digest.Hash(r.Challenge)
 	if forge := f.get().absence; forge != nil {
 		return &api.LookupResponse{Absence: wire.Marshal(forge(id, challenge))}, nil
@@ -280,6 +291,9 @@ func (f *fake) Blocks(_ context.Context, r *api.BlocksRequest) (*api.BlocksRespo
 }
 
 func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	if err := f.show(r.Sealed); err != nil {
+		return nil, err
+	}
 	q := new(read.Query)
 	if err := wire.Unmarshal(r.Query, q); err != nil {
 		return nil, err

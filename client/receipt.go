@@ -67,6 +67,7 @@ func (l *Ledger) receiptFrom(ctx context.Context, g *gateway, as *api.Credential
 		return nil, code.BadReceipt.Errorf("the receipt is for another trade")
 	}
 	l.noteSealed(r.Height)
+	l.lastBlock.noteReceipt(r)
 	return r, nil
 }
 
@@ -136,8 +137,15 @@ func VerifyReceipt(g *Genesis, data []byte) (*Receipt, error) {
 }
 
 // VerifyReceipt is the function of that name, but also refuses a receipt that contradicts
-// the committees which l knows. It is the faster way to check many.
-func (l *Ledger) VerifyReceipt(data []byte) (*Receipt, error) { return verifyReceipt(l.verifier, data) }
+// the committees which l knows. It is the faster way to check many. A later Read of
+// that trade can then show its seal to dealers that missed it.
+func (l *Ledger) VerifyReceipt(data []byte) (*Receipt, error) {
+	r, err := verifyReceipt(l.verifier, data)
+	if err == nil {
+		l.lastBlock.noteReceipt(r)
+	}
+	return r, err
+}
 
 func verifyReceipt(v *ledger.Verifier, data []byte) (*Receipt, error) {
 	if len(data) == 0 || data[0] != receiptFileVersion {

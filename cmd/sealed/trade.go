@@ -99,16 +99,38 @@ func (f idFlags) withID(ctx context.Context, do func(context.Context, *client.Me
 	return f.with(func(member *client.Member) error { return do(ctx, member, id) })
 }
 
-type readCommand struct{ idFlags }
+type readCommand struct {
+	idFlags
+	Receipt string `placeholder:"FILE" help:"The trade's receipt, or - for standard input. Its seal is shown to dealers that have missed it."`
+}
 
 func (c *readCommand) Run(ctx context.Context) error {
 	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
+		if err := c.loadReceipt(member.Ledger(), id); err != nil {
+			return err
+		}
 		trade, err := member.Read(ctx, id)
 		if err == nil {
 			_, err = os.Stdout.Write(trade.Body)
 		}
 		return err
 	})
+}
+
+// loadReceipt has the ledger verify the receipt, if one was given, and so learn its seal.
+func (c *readCommand) loadReceipt(l *client.Ledger, id client.ID) error {
+	if c.Receipt == "" {
+		return nil
+	}
+	text, err := readInput(c.Receipt, maxReceipt)
+	if err != nil {
+		return err
+	}
+	receipt, err := l.VerifyReceipt(text)
+	if err == nil && receipt.ID != id {
+		return code.BadReceipt.Errorf("--receipt: it is of trade %v, not of %v", receipt.ID, id)
+	}
+	return err
 }
 
 type lookupCommand struct{ idFlags }

@@ -241,7 +241,7 @@ func (r *rig) submit(c *api.Client, member int, s *share.Split) outcome {
 
 func (r *rig) lookup(c *api.Client, id share.ID) (uint64, error) {
 	challenge := attest.NewChallenge()
-	found, err := c.Lookup(r.ctx, r.as(0), id[:], challenge[:])
+	found, err := c.Lookup(r.ctx, r.as(0), &api.LookupRequest{Id: id[:], Challenge: challenge[:]})
 	if err != nil || found.Absence == nil {
 		return r.position(id, found.GetReceipt(), err)
 	}

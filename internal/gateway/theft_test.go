@@ -301,7 +301,7 @@ func TestTheQuickestDealerCannotForgeEveryLookUp(t *testing.T) {
 	}
 	honest := 0
 	for range 40 {
-		response, err := c.Lookup(t.Context(), credential, id, challenge[:])
+		response, err := c.Lookup(t.Context(), credential, &api.LookupRequest{Id: id, Challenge: challenge[:]})
 		if err == nil && slices.Equal(response.Receipt, genuine) {
 			honest++
 		}
@@ -329,7 +329,7 @@ func TestAFalsePastCommitteeDoesNotShutOutTrueReceipts(t *testing.T) {
 		t.Fatalf("the gateway was to take the false committee: %v", err)
 	}
 	poisoning.Store(false)
-	response, err := c.Lookup(t.Context(), credential, id, challenge[:])
+	response, err := c.Lookup(t.Context(), credential, &api.LookupRequest{Id: id, Challenge: challenge[:]})
 	if err != nil || !slices.Equal(response.Receipt, genuine) {
 		t.Errorf("with honest dealers alone, a look-up gives %v", err)
 	}

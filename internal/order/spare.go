@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -90,6 +91,19 @@ func (f *spareFiles) find(rules *machine.Rules, lock mark) (block *machine.Block
 		}
 	}
 	return block, polkas
+}
+
+// LockedBodies returns the unchecked bodies that an engine's directory has for a header of an epoch. It has the
+// true one if the dealer precommitted that block, a quorum did too, and the dealer has not voted at a later height.
+// It needs no engine, since a dealer that restarts among fewer than a quorum has none, and may run beside one.
+func LockedBodies(fsys disk.FS, dir string, epoch uint64, header []byte) (bodies [][]byte) {
+	f := spareFiles{files: files{fsys, dir, epoch}}
+	for i := range f.open {
+		if s := f.read(i); s != nil && bytes.Equal(s.header, header) {
+			bodies = append(bodies, s.body)
+		}
+	}
+	return bodies
 }
 
 // read returns the spare in one of the files, or nil if that is missing or damaged.

@@ -4,15 +4,16 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { quorum, verify } from "./group.js";
 import { type Bytes, type Decoder, ensure, H, hex, join, range, u64, u8, utf8 } from "./wire.js";
 
-export const readSeal = (d: Decoder) => ({
-  round: d.u32(2 ** 31 - 1),
-  bodyHash: d.hash(),
-  p: range(4).map(d.hash),
-  parts: d.u32(),
-  partsRoot: d.hash(),
-  seats: readSeats(d.fixed(8)),
-  signatures: d.list(64, () => d.fixed(64)),
-});
+export const readSeal = (d: Decoder) =>
+  d.keep(() => ({
+    round: d.u32(2 ** 31 - 1),
+    bodyHash: d.hash(),
+    p: range(4).map(d.hash),
+    parts: d.u32(),
+    partsRoot: d.hash(),
+    seats: readSeats(d.fixed(8)),
+    signatures: d.list(64, () => d.fixed(64)),
+  }));
 
 export type Seal = ReturnType<typeof readSeal>;
 

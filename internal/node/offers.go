@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+// A dealer that has missed the next block's seal, and is left with fewer than a quorum, may have no
+// way to get that block from other nodes, and cannot serve its trades without it. So gateways offer it.
+
+// offersPerSecond bounds the seals that one gateway can have a dealer check. An honest one offers
+// a block and a bare seal at most once a second each, and repeats them while readers go on asking.
+const offersPerSecond = 4
+
+// offers holds an allowance for each gateway, so that one that forges cannot use up another's.
+type offers struct {
+	allowances sync.Map // sign.PublicKey to *rate.Limiter
+}
+
+func (o *offers) allow(gateway sign.PublicKey) bool {
+	allowance, _ := o.allowances.LoadOrStore(gateway, rate.NewLimiter(offersPerSecond, offersPerSecond))
+	return allowance.(*rate.Limiter).Allow()
+}
+
+// admitOffer returns the chain that an offered header must follow, and whether the offer is worth checking.
+func (n *node) admitOffer(from sign.PublicKey, h *ledger.Header) (head ledger.Chain, wanted bool, _ error) {
+	v := n.now()
+	if !v.gateways[from] {
+		return head, false, n.blame(from, "sealed", code.Unauthenticated.Errorf("only a gateway may offer a block"))
+	}
+	head, full := n.queue.head(v.Chain)
+	return head, !full && h.Height == head.Tip.Height+1 && n.offers.allow(from), nil
+}
+
+// offeredTip takes the next block from a gateway.
+func (n *node) offeredTip(_ context.Context, from peer.Caller, b *ledger.Block) ([]byte, error) {
+	if _, wanted, err := n.admitOffer(from.Key, &b.Header); !wanted {
+		return nil, err
+	}
+	return nil, n.takeOffered(from.Key, b)
+}
+
+// offeredSeal takes the next block's header and seal from a gateway, and the body from this
+// dealer's own lock. A dealer that did not precommit the block gets it later from one that did.
+func (n *node) offeredSeal(_ context.Context, from peer.Caller, s *ledger.SealedHeader) ([]byte, error) {
+	head, wanted, err := n.admitOffer(from.Key, &s.Header)
+	if !wanted {
+		return nil, err
+	}
+	if err := s.Header.Verify(head.Ledger, head.Committee, &s.Seal); err != nil {
+		return nil, n.blame(from.Key, "sealed", err)
+	}
+	for _, body := range order.LockedBodies(n.FS, n.engineDir(), s.Header.Epoch, wire.Marshal(&s.Header)) {
+		// A copy that is damaged, or is being written, is no fault of the gateway's.
+		b := &ledger.Block{Header: s.Header, Seal: s.Seal}
+		if wire.Unmarshal(body, &b.Body) == nil && head.Check(b) == nil {
+			return nil, n.takeOffered(from.Key, b)
+		}
+	}
+	return nil, nil
+}
+
+// takeOffered checks and queues a block like one that was pulled.
+func (n *node) takeOffered(from sign.PublicKey, b *ledger.Block) error {
+	_, err := n.takeBlocks(pulled{&remote.BlocksReply{Blocks: []ledger.Block{*b}}, committee.Node{Key: from}, b.Header.Height})
+	return err
+}
