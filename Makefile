@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-one-machine test-overloads test-mob fuzz plots show
+.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-one-machine test-overloads test-mob test-promises promise-check fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -22,6 +22,7 @@ test-stages: lint
 	$(MAKE) test-disks
 	$(MAKE) test-workloads
 	$(MAKE) test-go
+	$(MAKE) test-promises
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "Run gofmt -w on:" $$files >&2; exit 1; }
@@ -29,6 +30,7 @@ lint:
 	go vet -tags show ./internal/lab/show
 	go tool -modfile=tools/go.mod staticcheck ./...
 	cd tools && go vet ./... && go tool staticcheck ./...
+	staticcheck=$$(go tool -modfile=tools/go.mod -n staticcheck) && cd promise-check && export GOOS=linux && go vet . && $$staticcheck .
 
 # Under the race detector Pebble takes a stack trace for every table lookup, so
 # the store's long sweeps run without it, and only their short forms with it.
@@ -61,6 +63,23 @@ test-narrow: build
 test-one-machine:
 	d=$$(mktemp -d) && echo "The results go to $$d." && \
 	docs/reports/verification/one_machine.py erasure $$d/erasure --dealers 16 --rate 300 && rm -rf $$d
+
+# Real processes under load and faults, held against docs/promise-list.md. It needs root and nftables.
+# make promise-check SEED=1 DEALERS=7 ARGS="-scenes 'few|revoked'"
+SEED := $(shell date +%s)
+DEALERS = 16
+promise-check:
+	promise-check/run . $(SEED) $(DEALERS) $(ARGS)
+
+# A few scenes of it. None has a limit under 30 s, or meets an open bug. The record is kept if it fails.
+SHORT_SCENES = ^(cut-off-a-third-in-handover|kill-gateways|kill-everything-and-spoil-a-third)$$
+test-promises:
+	@if promise-check/ready; then \
+		d=$$(mktemp -d) && TMPDIR=$$d promise-check/run . 1 7 -rate 50 -controllers 40 -scenes '$(SHORT_SCENES)' && rm -rf $$d; \
+	else \
+		echo "NOT RUN: the promise check was skipped, because this machine cannot play it."; \
+		test "$$SEALED_PROMISE_CHECK" != required; \
+	fi
 
 # Liars against real processes, at full size. It takes about a quarter of an hour and several gigabytes.
 test-mob: build
