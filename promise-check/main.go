@@ -1,5 +1,5 @@
 // Promise-check runs a cluster of real processes under load and faults, records what its clients send and get back,
-// and holds that record against docs/promise-list.md. It uses only the public SDK, the sealed command and the nodes' logs.
+// and holds that record against docs/promise-list.md. It uses only the public SDK, the ledger's commands and the nodes' logs.
 package main
 
 import (
@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	work         = flag.String("work", "", "a `folder` that holds the sealed command, and takes the cluster")
+	work         = flag.String("work", "", "a `folder` that holds sealed and sealed-lab, and takes the cluster")
 	recordFile   = flag.String("record", "", "the `file` to record in")
 	promisesFile = flag.String("promises", "", "the `file` that lists the promises")
 	seed         = flag.Uint64("seed", 1, "chooses the order of the scenes, their victims and their moments")
