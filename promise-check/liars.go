@@ -120,7 +120,7 @@ func (p *play) haveLied(kind string, liars []process) bool {
 
 func (p *play) awaitLies(kind string, liars []process) {
 	if !await(time.Minute, func() bool { return p.haveLied(kind, liars) }) {
-		fatal("not all of %s have lied as a %s", names(liars), kind)
+		fatal("not all of %s have lied as %s", names(liars), kind)
 	}
 }
 
@@ -148,10 +148,11 @@ func (p *play) lyingHandovers() {
 		p.lying(kind, func() {
 			for round := 1; !p.liedInHandover(kind); round++ {
 				if round == 10 {
-					fatal("%s have not lied as a %s", names(p.corrupted), kind)
+					fatal("%s have not lied as %s", names(p.corrupted), kind)
 				}
-				log.Printf("        a %s has had no occasion to lie, so another round is called", kind)
+				log.Printf("        %s has had no occasion to lie, so another round is called", kind)
 			}
+			time.Sleep(3 * time.Second)
 			p.requireSaving("B11 B14 P13 P31")
 		})
 	}
@@ -191,7 +192,7 @@ func (p *play) liarsAndACrash() {
 		p.lying(kind, func() {
 			liars := p.seated()
 			p.awaitLies(kind, liars)
-			time.Sleep(time.Duration(p.dice.IntN(2000)) * time.Millisecond)
+			time.Sleep(time.Duration(2000+p.dice.IntN(2000)) * time.Millisecond)
 			b := p.killing(p.all)
 			e := p.aim(b, "", nil)
 			e.Resume = 60
