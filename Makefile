@@ -1,7 +1,7 @@
 # `make test` runs every check. It needs Go, Node 20 and a C compiler for the race
 # detector, and fetches the rest. docs/testing.md says what each target shows.
 
-.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-simulated test-search-planted search test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-one-machine test-overloads test-mob test-promises promise-check fuzz plots show
+.PHONY: build test test-stages lint test-go test-planted test-keys-planted test-ordering test-typescript test-typescript-every-byte test-console test-seeds test-search test-storms test-simulated test-search-planted search storms storms-overlaid test-workloads test-disks test-disks-matrix test-arithmetic test-arithmetic-planted test-alerts test-age test-flat test-narrow test-one-machine test-overloads test-mob test-promises promise-check fuzz plots show
 MAKEFLAGS += --no-print-directory
 
 # Many tests run a whole cluster, so each of those that run at once gets several cores.
@@ -18,7 +18,7 @@ test:
 
 # To add a check, add its target to a line.
 test-stages: lint
-	$(MAKE) -j $(call each,8) test-planted test-seeds test-search test-simulated test-console test-typescript test-arithmetic
+	$(MAKE) -j $(call each,8) test-planted test-seeds test-search test-storms test-simulated test-console test-typescript test-arithmetic
 	$(MAKE) test-disks
 	$(MAKE) test-workloads
 	$(MAKE) test-go
@@ -106,6 +106,21 @@ test-search:
 FOR = 10m
 search:
 	nice -n 19 go test -count 1 -timeout 0 -v ./internal/lab/search -run 'Search$$' -seeds new -for $(FOR) $(ARGS)
+
+# The search's harsher plans. No run repeats exactly, so only the checks that hold in every schedule are asserted.
+test-storms:
+	go test -count 1 -timeout 30m -v ./internal/lab/search -run 'Search$$' -storms -seeds 1-24 -safety-only -workers $(call each,2)
+
+# Storms on new seeds, with every check: make storms FOR=8h ARGS='-keep /tmp/stories'
+storms:
+	nice -n 19 go test -count 1 -timeout 0 -v ./internal/lab/search -run 'Search$$' -storms -seeds new -for $(FOR) $(ARGS)
+
+# The same with slow disks and wrong clocks, for which the test program gets a changed copy of Go's runtime.
+# Its first build takes about five minutes of CPU.
+storms-overlaid:
+	d=$$(mktemp -d) && overlay=$$(internal/lab/search/overlay.sh $$d) && \
+	nice -n 19 go test -vet=off -tags overlaid -overlay $$overlay -count 1 -timeout 0 -v ./internal/lab/search -run 'Search$$' -storms -seeds new -for $(FOR) $(ARGS); \
+	status=$$?; rm -rf $$d; exit $$status
 
 # The search must find each of the bugs that this plants. Run it after changing the search.
 test-search-planted:

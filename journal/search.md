@@ -101,3 +101,19 @@ Seed 196867001288, with bursts, saved no trade for a minute after the network ha
 lacked acks from three mute liars and from two honest seats, which were its reserve. A gateway waits for stragglers twice as long as the first f + 1 acks took, and those had taken the whole outage.
 Two such batches then kept it from cutting any other. An independent attack on the reserve had missed this. The wait is now at most 2 s, and the plan passed 48 runs of 48.
 We did not repeat the hour after that cure.
+
+## Storms
+
+The search passed 30,000 seeds while reviews found the bugs in [bugs](bugs). It had one set of liars for each draw, wiped at most one dealer, never rolled back or damaged a disk, and checked for progress only at the end.
+One review wrote a harsher search, which found bugs 4, 9 and 52. That is now [a second kind of plan](../docs/search.md#storms), on the same rig. The first kind draws from each seed what it drew before.
+
+To see how sharp storms are, fixes were taken out one at a time. Each plan named only the troubles that its bug needs, and was tried from seed 1.
+
+| Without the fix of | Result |
+|---|---|
+| Bug 4 | Not found in 97 trials with partitions. So the trouble `absences` was added, and with it seed 3 failed `trade`. |
+| Bug 5 | Seeds 5 and 10 failed `handover`, because columns were lost. |
+| Bug 6 | Seed 3 failed `signed twice`. |
+| Bug 9 | Not found in 101 trials. A flip must hit about 100 bytes of one file. |
+
+Bug 1 was not tried. The review did not find it in 118 trials that were aimed at it, and ordering's own simulator does.

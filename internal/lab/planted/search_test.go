@@ -37,6 +37,30 @@ var quarry = []bug{
 	}, []string{"first block", "trade", "settlement"}},
 }
 
+// stormQuarry holds fixed bugs that storms must find again. Each has a plan with the troubles that it needs.
+var stormQuarry = []struct {
+	bug
+	plan string
+}{
+	{bug{"a winner never learns that it sits", []edit{ // bug 4
+		{"internal/node/lookout.go", "range look.Nodes {", "range look.Nodes[:0] {"},
+		{"internal/node/lookout.go", "look.Seeds || !caughtUp", "!caughtUp"},
+	}, []string{"trade", "decree", "handover", "first block"}},
+		`{"Seats":4,"Pool":3,"HopMs":1,"Storms":4,"StormS":20,"Troubles":["calls","absences","deserted"]}`},
+
+	{bug{"refreshes lose a trade", []edit{ // bug 5
+		{"internal/node/columns.go", "v.dealer && v.Committee.Epoch > 0", "false"},
+		{"internal/handover/duties.go", "!(working && vouched)", "!(working && (vouched || true))"},
+	}, []string{"handover", "settlement", "read"}},
+		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","no repairs"]}`},
+
+	{bug{"an old folder signs twice", []edit{ // bug 6
+		{"internal/node/vote.go", "Mirror: n.mark, ", ""},
+		{"internal/node/watermark.go", "rolledBack(v *view) bool {", "rolledBack(v *view) bool {\nreturn false"},
+	}, []string{"signed twice"}},
+		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["rollbacks","fog","cut at write","cut at message"]}`},
+}
+
 // searchInPublicOrder brings back an earlier way to fetch, for one priority. It asks the dealers in a
 // ring that starts at a seat which anyone can work out. Each wait is half as long again as the last,
 // and the search ends at a fixed time, so the next one begins from the top.
@@ -102,6 +126,9 @@ func TestEveryQuarryHasItsPlace(t *testing.T) {
 	for _, b := range quarry {
 		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
 	}
+	for _, b := range stormQuarry {
+		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
+	}
 }
 
 // The search is given no hint: it tries seeds from the first on. The plan that it
@@ -112,22 +139,37 @@ func TestTheSearchFindsEveryBug(t *testing.T) {
 	}
 	sound := buildSearch(t, nil)
 	for _, b := range quarry {
-		t.Run(b.name, func(t *testing.T) {
-			buggy := buildSearch(t, b.edits)
-			out, _ := exec.CommandContext(t.Context(), buggy, "-seeds", *searchSeeds, "-until", strings.Join(b.want, ",")).CombinedOutput()
-			found := regexp.MustCompile(`(?s)FAILED (?:` + strings.Join(b.want, "|") + `): .*?-plan '(.*?)'\n`).FindSubmatch(out)
-			if found == nil {
-				t.Fatalf("not found:\n%s", out)
-			}
-			t.Logf("%s", bytes.Join(regexp.MustCompile(`FAILED.*`).FindAll(out, -1), []byte("\n")))
-			total := regexp.MustCompile(`TOTAL.*`)
-			t.Logf("%s%s", found[0], total.Find(out))
-			out, _ = exec.CommandContext(t.Context(), buggy, "-plan", string(found[1]), "-times", "10").CombinedOutput()
-			t.Logf("replayed: %s", total.Find(out))
-			if out, err := exec.CommandContext(t.Context(), sound, "-plan", string(found[1])).CombinedOutput(); err != nil {
-				t.Errorf("that plan fails without the bug too:\n%s", out)
-			}
-		})
+		t.Run(b.name, func(t *testing.T) { b.isFound(t, sound) })
+	}
+}
+
+// Storms are told which troubles to bring, but neither when nor to whom.
+func TestTheSearchFindsEveryBugInAStorm(t *testing.T) {
+	if !*long {
+		t.Skip("run `make test-search-planted`")
+	}
+	sound := buildSearch(t, nil)
+	for _, b := range stormQuarry {
+		t.Run(b.name, func(t *testing.T) { b.isFound(t, sound, "-reseed", "-plan", b.plan) })
+	}
+}
+
+// isFound requires the search to find the bug, with a plan that passes in the sound program.
+func (b bug) isFound(t *testing.T, sound string, flags ...string) {
+	buggy := buildSearch(t, b.edits)
+	flags = append(flags, "-seeds", *searchSeeds, "-until", strings.Join(b.want, ","))
+	out, _ := exec.CommandContext(t.Context(), buggy, flags...).CombinedOutput()
+	found := regexp.MustCompile(`(?s)FAILED (?:` + strings.Join(b.want, "|") + `): .*?-plan '(.*?)'\n`).FindSubmatch(out)
+	if found == nil {
+		t.Fatalf("not found:\n%s", out)
+	}
+	t.Logf("%s", bytes.Join(regexp.MustCompile(`FAILED.*`).FindAll(out, -1), []byte("\n")))
+	total := regexp.MustCompile(`TOTAL.*`)
+	t.Logf("%s%s", found[0], total.Find(out))
+	out, _ = exec.CommandContext(t.Context(), buggy, "-plan", string(found[1]), "-times", "10").CombinedOutput()
+	t.Logf("replayed: %s", total.Find(out))
+	if out, err := exec.CommandContext(t.Context(), sound, "-plan", string(found[1])).CombinedOutput(); err != nil {
+		t.Errorf("that plan fails without the bug too:\n%s", out)
 	}
 }
 

@@ -15,6 +15,16 @@
 // when that kind is first seen, so a new kind is attacked with no change here. One of the lab's
 // liars (package liar) may forge contents as well.
 //
+// # Storms
+//
+// [NewStormPlan] draws a harsher kind of plan, whose liars follow no rules and sign whatever they can. In a
+// storm any number of nodes are killed or lose power, at a chosen write or message, and also during the founding and
+// their own recovery. Disks are wiped, damaged, filled and rolled back, messages of some kinds are lost or late, and draws,
+// refreshes and decrees never stop. A count keeps at most f nodes of each committee faulty, by the rules of
+// docs/threat-model.md. In the calm after each storm the network is timely and f dealers are silent, so that every honest one is needed.
+//
+// # Replay
+//
 // A plan fixes the attack but not Go's scheduling, so a failure comes back only most of the time.
 // docs/search.md says how often, and how to run, replay and shrink.
 package search

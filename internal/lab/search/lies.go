@@ -34,14 +34,22 @@ func kindOf(m peer.Method, data []byte) string {
 	case remote.Vote.ID:
 		return m.Name + "/" + order.KindOf(data)
 	case remote.Post.ID:
-		var posted ledger.Note
-		var note handover.Note
-		if wire.Unmarshal(data, &posted) == nil && wire.Unmarshal(posted.Handover, &note) == nil {
+		if note := noteIn(data); note != nil {
 			return m.Name + "/" + note.Kind()
 		}
 		return m.Name + "/decree"
 	}
 	return m.Name
+}
+
+// noteIn returns the handover's note in a posted message, or nil.
+func noteIn(data []byte) *handover.Note {
+	var posted ledger.Note
+	var note handover.Note
+	if wire.Unmarshal(data, &posted) != nil || wire.Unmarshal(posted.Handover, &note) != nil {
+		return nil
+	}
+	return &note
 }
 
 // A rulebook is the plan's rules, and those that have been drawn since.
@@ -117,8 +125,7 @@ func (l lie) alter(data []byte) []byte {
 	switch {
 	case len(data) == 0:
 	case l.Act == Corrupt:
-		data = slices.Clone(data)
-		data[random.Shared.IntN(len(data))] ^= 1 << random.Shared.IntN(8)
+		data = flipBit(data)
 	case l.Act == Replay:
 		l.book.mu.Lock()
 		defer l.book.mu.Unlock()
@@ -127,6 +134,13 @@ func (l lie) alter(data []byte) []byte {
 		}
 		data = l.book.earlier[l.kind]
 	}
+	return data
+}
+
+// flipBit returns a copy of data, which must not be empty, with one bit changed.
+func flipBit(data []byte) []byte {
+	data = slices.Clone(data)
+	data[random.Shared.IntN(len(data))] ^= 1 << random.Shared.IntN(8)
 	return data
 }
 

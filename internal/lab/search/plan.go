@@ -42,6 +42,12 @@ type Plan struct {
 	Feeds  []Feed  `json:",omitempty"`
 	Events []Event `json:",omitempty"`
 	Vanish bool    `json:",omitempty"` // once the last committee has signed, all other nodes stop for good
+
+	// A plan with storms uses only these fields and the first four. See [NewStormPlan].
+	Storms   int      `json:",omitempty"` // each is followed by a calm, in which saving must resume
+	StormS   int      `json:",omitempty"` // about how long each lasts, in seconds
+	RoundS   int      `json:",omitempty"` // how long a committee sits; 0 for a day
+	Troubles []string `json:",omitempty"` // the names are in storm_plan.go
 }
 
 // A Stage is a part of a trial. The network is timely in all but the first.
@@ -77,6 +83,10 @@ const (
 	Delay   Act = "delay"   // by DelayMs
 	Corrupt Act = "corrupt" // one bit is flipped
 	Replay  Act = "replay"  // an earlier one of its kind takes its place
+
+	// Only storms use these two.
+	pass Act = ""
+	Lose Act = "lose" // a call takes effect, but its answer never comes
 )
 
 // Peers are the honest nodes that a rule applies to, by seat. All rules share one ranking of
@@ -221,6 +231,7 @@ func (p Plan) Simpler() (plans []Plan) {
 	try := func(change func(*Plan)) {
 		q := p
 		q.Rules, q.Feeds, q.Events = maps.Clone(p.Rules), slices.Clone(p.Feeds), slices.Clone(p.Events)
+		q.Troubles = slices.Clone(p.Troubles)
 		change(&q)
 		if q.String() != p.String() {
 			plans = append(plans, q)
@@ -243,6 +254,11 @@ func (p Plan) Simpler() (plans []Plan) {
 	for i := range p.Feeds {
 		try(func(q *Plan) { q.Feeds = slices.Delete(q.Feeds, i, i+1) })
 	}
+	for i := range p.Troubles {
+		try(func(q *Plan) { q.Troubles = slices.Delete(q.Troubles, i, i+1) })
+	}
+	try(func(q *Plan) { q.Storms -= q.Storms / 2 })
+	try(func(q *Plan) { q.RoundS = 0 })
 	try(func(q *Plan) { q.Burst = 0 })
 	try(func(q *Plan) { q.LyingStandbys = 0 })
 	try(func(q *Plan) { q.Vanish = false })

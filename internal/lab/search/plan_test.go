@@ -44,3 +44,19 @@ func TestAPrintedPlanIsThePlanAndShrinksToNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrintedPlanOfStormsIsThePlanAndShrinksToOneCalmStorm(t *testing.T) {
+	for seed := range uint64(50) {
+		p := NewStormPlan(seed, []int{4, 7})
+		var printed Plan
+		if err := json.Unmarshal([]byte(p.String()), &printed); err != nil || !reflect.DeepEqual(printed, p) {
+			t.Fatalf("%v was read back as %v: %v", p, printed, err)
+		}
+		for simpler := p.Simpler(); len(simpler) > 0; simpler = p.Simpler() {
+			p = simpler[0]
+		}
+		if len(p.Troubles) > 0 || p.Storms != 1 {
+			t.Errorf("seed %d shrinks no further than %v", seed, p)
+		}
+	}
+}

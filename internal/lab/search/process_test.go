@@ -4,11 +4,13 @@ package search_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
@@ -61,19 +63,37 @@ func (p pool) try(plan search.Plan) (r result) {
 
 	ctx, cancel := context.WithTimeout(context.Background(), trialTimeout)
 	defer cancel()
-	trial := exec.CommandContext(ctx, program, "-test.run=^TestTrial$", "-story="+*story)
+	trial := exec.CommandContext(ctx, program, "-test.run=^TestTrial$", "-story="+*story, "-keep="+*keep)
 	trial.Env = append(os.Environ(), planVariable+"="+plan.String(), "TMPDIR="+dir, "GOTMPDIR="+dir, "GOMAXPROCS=1", "GOGC=200")
 	trial.Cancel = func() error { return trial.Process.Signal(syscall.SIGQUIT) } // it prints its goroutines
 	output, err := trial.CombinedOutput()
 	told, outcome, _ := bytes.Cut(output, []byte(outcomeMark))
 	if json.NewDecoder(bytes.NewReader(outcome)).Decode(&r.Outcome) != nil {
-		return died(err, output)
+		_, panicked, _ := bytes.Cut(output, []byte("\npanic: "))
+		if panicked == nil {
+			panicked = output
+		}
+		r = died(err, panicked)
+		keepStory(r, output)
+		return r
 	}
-	if *story != "" {
+	keepStory(r, output)
+	if *story != "" && *keep == "" {
 		os.Stdout.Write(told)
 	}
 	r.cpu = trial.ProcessState.UserTime() + trial.ProcessState.SystemTime()
 	return r
+}
+
+// keepStory saves what a trial printed, if it broke a promise. A plan may not do so again.
+func keepStory(r result, output []byte) {
+	if *keep == "" || r.Broken == "" && len(r.Known) == 0 {
+		return
+	}
+	name := fmt.Sprintf("%s-%d", strings.ReplaceAll(cmp.Or(r.Broken, "known"), " ", "-"), r.Plan.Seed)
+	if err := os.WriteFile(filepath.Join(*keep, name), output, 0o600); err != nil {
+		fmt.Println("keeping a story:", err)
+	}
 }
 
 // TestTrial is the process of one trial.
@@ -89,7 +109,7 @@ func TestTrial(t *testing.T) {
 		fmt.Printf("%s%s\n", outcomeMark, text)
 		syscall.Exit(0)
 	}}
-	if *story != "" {
+	if *story != "" || *keep != "" {
 		hooks.Story, hooks.Logged = os.Stdout, strings.Split(*story, ",")
 	}
 	search.Try(t, plan, hooks)

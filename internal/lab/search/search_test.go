@@ -23,7 +23,11 @@ import (
 
 var (
 	seedsFlag = flag.String("seeds", "1-4", "the seeds to try: one, a range such as 1-100, or \"new\" for endless ones from a random start")
-	seatsFlag = flag.String("seats", "4,7,10", "the sizes of committee that a seed draws from")
+	storms    = flag.Bool("storms", false, "draw plans of storms, whose liars follow no rules")
+	seatsFlag = flag.String("seats", "", "the sizes of committee that a seed draws from; 4,7,10, or 4,4,7 for storms")
+	reseed    = flag.Bool("reseed", false, "try the plan of -plan under each of the seeds")
+	safety    = flag.Bool("safety-only", false, "fail only by the checks that no timing excuses, and print the others")
+	keep      = flag.String("keep", "", "a folder for the story of each trial that breaks a promise")
 	burst     = flag.Int("burst", 0, "make each trade into so many at once; from 16 on, batches have a reserve")
 	timeLimit = flag.Duration("for", 0, "begin no trial after this long")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many trials run at once, each on one core")
@@ -33,6 +37,9 @@ var (
 	shrinking = flag.Bool("shrink", false, "shrink each plan that fails")
 	story     = flag.String("story", "", "tell what happens: \"yes\", or also the logs of some processes, as in \"n3,g0\" or \"all\"")
 )
+
+// safetyChecks must hold in every schedule. The others have a limit of time, or judge a log.
+var safetyChecks = []string{"fork", "signed twice", "wrong trade", "denial", "exit", "died", "harness"}
 
 // TestSearch tries plans, and fails if any breaks a promise.
 func TestSearch(t *testing.T) {
@@ -51,7 +58,14 @@ func TestSearch(t *testing.T) {
 			defer func() { <-inFlight }()
 			o := pool.try(p)
 			totals.add(o)
+			for _, symptom := range o.Known {
+				fmt.Printf("KNOWN bug %d: seed %d, %d seats: %s\n", symptom.Bug, o.Plan.Seed, o.Plan.Seats, symptom.Detail)
+			}
 			if o.Broken == "" {
+				return
+			}
+			if *safety && !slices.Contains(safetyChecks, o.Broken) {
+				report("NOT ASSERTED", o)
 				return
 			}
 			t.Fail()
@@ -63,8 +77,11 @@ func TestSearch(t *testing.T) {
 	}
 	running.Wait()
 	fmt.Print(totals.String())
-	if totals.trials > 3 && (totals.lies == 0 || totals.receipts == 0) {
+	if *planFlag == "" && totals.trials > 3 && (totals.lies == 0 || totals.receipts == 0) {
 		t.Error("the trials told no lie, or checked no receipt")
+	}
+	if *safety && 2*totals.sound < totals.trials {
+		t.Errorf("only %d of %d trials passed every check", totals.sound, totals.trials)
 	}
 }
 
@@ -75,11 +92,18 @@ func report(heading string, o result) {
 // plans yields what the flags ask for.
 func plans(t *testing.T) iter.Seq[search.Plan] {
 	var seats []int
-	if err := json.Unmarshal([]byte("["+*seatsFlag+"]"), &seats); err != nil || len(seats) == 0 {
+	sizes := cmp.Or(*seatsFlag, "4,7,10")
+	if *storms {
+		sizes = cmp.Or(*seatsFlag, "4,4,7")
+	}
+	if err := json.Unmarshal([]byte("["+sizes+"]"), &seats); err != nil || len(seats) == 0 {
 		t.Fatalf("-seats %q is not a list of numbers", *seatsFlag)
 	}
 	first, last := seedRange(t)
 	draw := func(seed uint64) search.Plan {
+		if *storms {
+			return search.NewStormPlan(seed, seats)
+		}
 		p := search.NewPlan(seed, seats)
 		p.Burst = *burst
 		return p
@@ -89,7 +113,13 @@ func plans(t *testing.T) iter.Seq[search.Plan] {
 		if err := json.Unmarshal([]byte(*planFlag), &p); err != nil {
 			t.Fatalf("-plan: %v", err)
 		}
-		last, draw = first, func(uint64) search.Plan { return p }
+		if !*reseed {
+			first, last = p.Seed, p.Seed
+		}
+		draw = func(seed uint64) search.Plan {
+			p.Seed = seed
+			return p
+		}
 	}
 	return func(yield func(search.Plan) bool) {
 		for seed := first; seed <= last; seed++ {
@@ -151,26 +181,34 @@ func (p pool) shrink(o result) result {
 
 // A tally sums up trials.
 type tally struct {
-	mu                     sync.Mutex
-	trials                 int
-	broken                 map[string]int
-	slowest                map[string]result // by step
-	cpu, simulated         float64
-	epochs, receipts, lies uint64
+	mu                              sync.Mutex
+	trials, sound                   int
+	known                           map[int]int // by bug
+	broken                          map[string]int
+	slowest                         map[string]result // by step
+	cpu, simulated                  float64
+	epochs, receipts, lies, outages uint64
 }
 
 func (t *tally) add(r result) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.trials == 0 {
-		t.broken, t.slowest = make(map[string]int), make(map[string]result)
+		t.broken, t.known, t.slowest = make(map[string]int), make(map[int]int), make(map[string]result)
 	}
 	t.trials++
 	t.cpu, t.simulated = t.cpu+r.cpu.Seconds(), t.simulated+r.Seconds
 	t.epochs, t.receipts, t.lies = t.epochs+r.Epochs, t.receipts+r.Receipts, t.lies+r.Lies
+	t.outages += r.Outages
+	for _, symptom := range r.Known {
+		t.known[symptom.Bug]++
+	}
 	if r.Broken != "" {
 		t.broken[r.Broken]++
-	} else if r.WaitSeconds > t.slowest[r.Slowest].WaitSeconds {
+		return
+	}
+	t.sound++
+	if r.WaitSeconds > t.slowest[r.Slowest].WaitSeconds {
 		t.slowest[r.Slowest] = r
 	}
 }
@@ -184,6 +222,9 @@ func (t *tally) found(checks string) bool {
 func (t *tally) String() string {
 	text := fmt.Sprintf("TOTAL %d trials in %.0f s of CPU: %.0f simulated seconds, %d epochs, %d receipts, %d lies; failures %v\n",
 		t.trials, t.cpu, t.simulated, t.epochs, t.receipts, t.lies, t.broken)
+	if t.outages > 0 {
+		text += fmt.Sprintf("    %d outages in storms; symptoms of open bugs %v\n", t.outages, t.known)
+	}
 	for _, step := range slices.Sorted(maps.Keys(t.slowest)) {
 		r := t.slowest[step]
 		text += fmt.Sprintf("    slowest %s: %.1f s, seed %d with %d seats\n", step, r.WaitSeconds, r.Plan.Seed, r.Plan.Seats)

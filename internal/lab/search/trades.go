@@ -24,7 +24,7 @@ type saved struct {
 // counterparty is the number of the member with whom all others trade.
 const counterparty = 7
 
-func (t *trial) member(i int, l *client.Ledger) *client.Member {
+func (t *rig) member(i int, l *client.Ledger) *client.Member {
 	return l.Member(t.seed.Keys(devnet.MemberName(i)))
 }
 
@@ -47,7 +47,7 @@ func (t *trial) save(m *client.Member, limit time.Duration) error {
 	return burst.Wait()
 }
 
-func (t *trial) saveOne(m *client.Member, limit time.Duration, padding int) (saved, error) {
+func (t *rig) saveOne(m *client.Member, limit time.Duration, padding int) (saved, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	body := fmt.Appendf(nil, "trade %d: 40 kWh at 0.21%*s", t.drafts.Add(1), padding, "")
@@ -55,10 +55,18 @@ func (t *trial) saveOne(m *client.Member, limit time.Duration, padding int) (sav
 	if err != nil {
 		return saved{}, err
 	}
+	t.say("position %d is saved in block %d", receipt.Position, receipt.Height)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.saved = append(t.saved, saved{receipt, body})
 	return saved{receipt, body}, nil
+}
+
+// receipts returns the trades that have been saved so far.
+func (t *rig) receipts() []saved {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.saved)
 }
 
 // counterparty returns the member that reads bursts. It asks both gateways.
@@ -82,10 +90,8 @@ func (t *trial) feed(f Feed) {
 
 // checkTrades rebuilds every trade that has a receipt, twice.
 func (t *trial) checkTrades() {
-	t.mu.Lock()
-	all := slices.Clone(t.saved)
-	t.mu.Unlock()
-	t.timed("settlement", func() error { return t.settle(all) })
+	all := t.receipts()
+	t.timed("settlement", func() error { return t.settle(all, Bound) })
 
 	// Any f+1 honest dealers must do, so each must come to hold its whole column of the history.
 	t.require("columns", Bound, func(v *view) bool {
@@ -113,27 +119,37 @@ func (t *trial) checkTrades() {
 	}
 	reader := t.member(counterparty, t.Client()).By(client.VaultRoad)
 	t.timed("read", func() error {
-		var reads errgroup.Group
-		reads.SetLimit(8)
-		for _, s := range all {
-			reads.Go(func() error { return t.read(reader, s, Bound) })
-		}
-		return reads.Wait()
+		return forEach(all, func(s saved) error { return t.read(reader, s, Bound) })
 	})
 }
 
+// forEach reads trades, eight at a time, and returns the first error.
+func forEach(all []saved, read func(saved) error) error {
+	var reads errgroup.Group
+	reads.SetLimit(8)
+	for _, s := range all {
+		reads.Go(func() error { return read(s) })
+	}
+	return reads.Wait()
+}
+
 // settle streams the whole ledger under a grant, and finds each trade at its receipt's position.
-func (t *trial) settle(all []saved) error {
+// No trade may come twice, and the stream may be silent for no longer than the limit.
+func (t *rig) settle(all []saved, limit time.Duration) error {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	silence := time.AfterFunc(Bound, cancel)
+	silence := time.AfterFunc(limit, cancel)
 	defer silence.Stop()
-	unseen := slices.Clone(all)
+	unseen, seen := slices.Clone(all), make(map[client.ID]bool)
 	for trade, err := range t.Client().Member(t.seed.Keys(devnet.Settlement)).Settle(ctx, 1, true) {
 		if err != nil {
 			return fmt.Errorf("with %d of %d receipts to go: %w", len(unseen), len(all), err)
 		}
-		silence.Reset(Bound)
+		silence.Reset(limit)
+		if seen[trade.ID] || trade.Malformed { // every author is honest
+			t.fail("wrong trade", "position %d is malformed, or a second one for its trade", trade.Position)
+		}
+		seen[trade.ID] = true
 		for _, s := range unseen {
 			if s.receipt.Position == trade.Position {
 				t.compare(s, trade)
@@ -147,7 +163,7 @@ func (t *trial) settle(all []saved) error {
 	return fmt.Errorf("the stream ended with %d receipts to go", len(unseen))
 }
 
-func (t *trial) read(m *client.Member, s saved, limit time.Duration) error {
+func (t *rig) read(m *client.Member, s saved, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	trade, err := m.ReadReceipt(ctx, s.receipt)
@@ -158,11 +174,11 @@ func (t *trial) read(m *client.Member, s saved, limit time.Duration) error {
 	return nil
 }
 
-func (t *trial) compare(s saved, trade *client.Trade) {
-	if trade.ID != s.receipt.ID {
+func (t *rig) compare(s saved, trade *client.Trade) {
+	if trade.ID != s.receipt.ID || trade.Position != s.receipt.Position {
 		t.fail("fork", "position %d has another trade than its receipt says", trade.Position)
 	}
 	if !bytes.Equal(trade.Body, s.body) {
-		t.fail("wrong trade", "position %d was %q, and is read as %q", trade.Position, s.body, trade.Body)
+		t.fail("wrong trade", "position %d was %.60q, and is read as %.60q", trade.Position, s.body, trade.Body)
 	}
 }

@@ -1,22 +1,16 @@
 package search
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/lab/sim"
@@ -26,41 +20,9 @@ import (
 	"tidewater.example/sealed/internal/sign"
 )
 
-// Bound is how long each step may take on a timely network, beside the liars. It is what
-// the ledger promises after a blackout.
-const Bound = 60 * time.Second
-
-// An Outcome is what one trial showed.
-type Outcome struct {
-	Broken string `json:",omitempty"` // the check that failed, if one did
-	Detail string `json:",omitempty"`
-	Plan   Plan   // with every rule that was drawn
-
-	Slowest     string  // the step that took longest on a timely network
-	WaitSeconds float64 // and how long that was
-
-	Seconds                        float64 // simulated
-	Blocks, Epochs, Receipts, Lies uint64
-}
-
-// Hooks connect a trial to the process that runs it.
-type Hooks struct {
-	// Done takes the outcome and must end the process, because a cluster
-	// that has broken a promise cannot be relied on to stop.
-	Done func(Outcome)
-	// Heartbeat is called whenever some simulated time has passed.
-	Heartbeat func()
-	// Story takes a line for each thing that happens, and the logs of the processes that Logged names.
-	Story  io.Writer
-	Logged []string
-}
-
+// A trial carries out a plan whose liars follow rules.
 type trial struct {
-	*sim.Cluster
-	plan  Plan
-	hooks Hooks
-	began time.Time
-	seed  devnet.Seed
+	*rig
 	rules *rulebook
 
 	view     atomic.Pointer[view]
@@ -68,51 +30,33 @@ type trial struct {
 	loss     atomic.Pointer[loss]
 	wiped    atomic.Bool
 	replaced sync.Map
-	lies     atomic.Uint64
-	drafts   atomic.Uint64
-
-	decreeing chan struct{} // held while a decree is on its way, since each names the last
-	decrees   atomic.Int64  // that are not yet ordered
-
-	mu      sync.Mutex
-	saved   []saved
-	reader  *client.Member // see counterparty
-	outcome Outcome
+	decrees  atomic.Int64   // that are not yet ordered
+	reader   *client.Member // see counterparty; the rig's lock guards it
 }
 
-// Try carries out a plan. It does not return: see [Hooks].
-func Try(t *testing.T, p Plan, h Hooks) {
-	cryptotest.SetGlobalRandom(t, p.Seed)
-	tr := &trial{plan: p, hooks: h, rules: newRulebook(p)}
-	tr.view.Store(&view{StatusReply: &remote.StatusReply{Progress: new(remote.Progress)}, liars: make(map[sign.PublicKey]bool)})
-	sim.Run(t, sim.Options{
-		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Scaled: p.Scaled, Log: tr.log,
-		Latency: func(from, to netip.Addr) time.Duration {
-			return time.Duration(1+generator(p.Seed, from.String()+to.String()).Int64N(int64(ms(p.HopMs)/time.Microsecond))) * time.Microsecond
-		},
-		Wrap: func(ctx context.Context, self *sim.Process, links peer.Network) peer.Network {
-			return filter{links, ctx, self, tr}
-		},
-		Exited: func(p *sim.Process, err error) { tr.fail("exit", "%s stopped by itself: %v", p.Name, err) },
-	}, func(t *testing.T, c *sim.Cluster) {
-		tr.Cluster, tr.began, tr.decreeing = c, time.Now(), make(chan struct{}, 1)
-		var err error
-		tr.seed, err = c.Seed()
-		if err != nil {
-			t.Fatal(err)
-		}
-		tr.found()
-		tr.endure()
-		tr.progress()
-		tr.checkTrades()
-		tr.end("", "")
-	})
+func newTrial(r *rig) *trial {
+	t := &trial{rig: r, rules: newRulebook(r.plan)}
+	t.view.Store(&view{StatusReply: &remote.StatusReply{Progress: new(remote.Progress)}, liars: make(map[sign.PublicKey]bool)})
+	return t
 }
 
-func (t *trial) honestGateway() *sim.Process { return t.Gateways[0] }
-func (t *trial) lyingGateway() *sim.Process  { return t.Gateways[1] }
-func (t *trial) stage() Stage                { return Stage(t.current.Load()) }
-func (t *trial) enter(s Stage)               { t.current.Store(int64(s)) }
+func (t *trial) configure(o *sim.Options) {
+	o.Scaled, o.Log = t.plan.Scaled, t.log
+	o.Wrap = func(ctx context.Context, self *sim.Process, links peer.Network) peer.Network {
+		return filter{links, ctx, self, t}
+	}
+	o.Exited = func(p *sim.Process, err error) { t.fail("exit", "%s stopped by itself: %v", p.Name, err) }
+}
+
+func (t *trial) run() {
+	t.found()
+	t.endure()
+	t.progress()
+	t.checkTrades()
+}
+
+func (t *trial) stage() Stage  { return Stage(t.current.Load()) }
+func (t *trial) enter(s Stage) { t.current.Store(int64(s)) }
 
 func (t *trial) found() {
 	for _, p := range slices.Concat(t.Nodes(), t.Gateways) {
@@ -220,12 +164,6 @@ func (t *trial) insist(draft ledger.Decree) {
 	}
 }
 
-func (t *trial) post(d *ledger.Decree) {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	t.Post(ctx, d, t.honestGateway()) // only a block counts
-}
-
 // within reports whether a condition came to hold in time.
 func (t *trial) within(limit time.Duration, holds func(*view) bool) bool {
 	for began := time.Now(); !holds(t.view.Load()); time.Sleep(glance) {
@@ -251,24 +189,10 @@ func (t *trial) require(check string, limit time.Duration, holds func(*view) boo
 	})
 }
 
-func (t *trial) timed(check string, step func() error) {
-	began := time.Now()
-	t.say("checking: %s", check)
-	if err := step(); err != nil {
-		t.fail(check, "after %v: %v", time.Since(began), err)
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if took := time.Since(began).Seconds(); took > t.outcome.WaitSeconds {
-		t.outcome.Slowest, t.outcome.WaitSeconds = check, took
-	}
-}
-
-// fail ends the trial, and says which honest dealers are not in full working order.
-func (t *trial) fail(check, format string, args ...any) {
+// describe says which honest dealers are not in full working order.
+func (t *trial) describe() string {
 	v := t.view.Load()
 	lines := []string{
-		fmt.Sprintf(format, args...),
 		fmt.Sprintf("in stage %d of epoch %d, at block %d of epoch %d; %s", t.stage(), v.Epoch, v.Height, v.TipEpoch, v.Handover),
 		"dealers: " + v.describe(v.dealers),
 	}
@@ -278,24 +202,17 @@ func (t *trial) fail(check, format string, args ...any) {
 				p.Name, p.Up(), s.CaughtUp, s.LockedOut, s.Voting, s.Dealing, s.Vault, s.Missing, s.Height))
 		}
 	}
-	t.end(check, strings.Join(lines, "\n"))
+	return strings.Join(lines, "\n")
 }
 
-func (t *trial) end(broken, detail string) {
-	t.mu.Lock() // for good, so that there is one outcome
-	o, v := t.outcome, t.view.Load()
-	o.Broken, o.Detail, o.Plan = broken, detail, t.plan
+func (t *trial) complete(o *Outcome) {
+	v := t.view.Load()
+	o.Blocks, o.Epochs = v.Height, v.Epoch
 	o.Plan.Rules, o.Plan.Density = t.rules.all(), nil
-	o.Seconds, o.Blocks, o.Epochs, o.Receipts, o.Lies = time.Since(t.began).Seconds(), v.Height, v.Epoch, uint64(len(t.saved)), t.lies.Load()
-	t.hooks.Done(o)
-}
-
-func (t *trial) say(format string, args ...any) {
-	fmt.Fprintf(cmp.Or(t.hooks.Story, io.Discard), "%8.3f %s\n", time.Since(t.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
 func (t *trial) log(p *sim.Process) *slog.Logger {
-	if !slices.Contains(t.hooks.Logged, p.Name) && !slices.Contains(t.hooks.Logged, "all") {
+	if !t.logs(p) {
 		return nil
 	}
 	return slog.New(slog.NewTextHandler(t.hooks.Story, &slog.HandlerOptions{Level: slog.LevelDebug})).With("process", p.Name)

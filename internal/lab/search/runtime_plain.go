@@ -1,0 +1,7 @@
+//go:build !overlaid
+
+package search
+
+const overlaid = false
+
+func skewClock(*int64) {}

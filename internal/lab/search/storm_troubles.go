@@ -1,0 +1,524 @@
+package search
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/lab/sim"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/random"
+)
+
+// A host is a process, and what the trial does to it.
+type host struct {
+	*sim.Process
+	acting             atomic.Int32
+	everLied, lostDisk atomic.Bool
+	wasFull            atomic.Bool // its disk has been full
+	outages            chan outage
+	relapse            atomic.Int64 // writes until its power fails again, if positive
+	checked            uint64       // the height up to which its blocks agree with the order
+	killed             bool         // its last outage was not a loss of power
+	lastWords          atomic.Int64 // messages until its power fails, if positive
+	backup             atomic.Pointer[sim.Backup]
+	slowness           atomic.Int64 // the longest that a sync takes, in milliseconds
+	skew               int64        // of its wall clock, in nanoseconds
+	replaced           bool
+}
+
+func (h *host) role() role { return role(h.acting.Load()) }
+
+// An outage is a time for which a process is down.
+type outage struct {
+	lasts     time.Duration
+	unnoticed bool   // its peers are not told that the connections have ended
+	meanwhile func() // may be nil
+}
+
+// adopt starts a process, and starts it again after each outage.
+func (t *stormTrial) adopt(p *sim.Process) {
+	h := &host{Process: p, outages: make(chan outage, 1)}
+	t.mu.Lock()
+	t.hosts = append(t.hosts, h)
+	t.mu.Unlock()
+	t.byKey.Store(p.Key, h)
+	go func() {
+		for p.Start(); ; p.Start() {
+			o, heal := <-h.outages, func() {}
+			if o.unnoticed {
+				heal = t.Network.Cut(func(from, to netip.Addr) bool { return from == p.IP || to == p.IP })
+			}
+			hung := time.AfterFunc(10*time.Minute, func() { t.fail("stop", "%s does not stop", p.Name) })
+			p.Crash()
+			hung.Stop()
+			if o.meanwhile != nil {
+				o.meanwhile()
+			}
+			t.nap(o.lasts)
+			heal()
+			p.Seeds = nil // as the operators' guide asks, once nodes have been replaced
+			for _, successor := range t.Nodes()[t.plan.Seats*t.plan.Pool:] {
+				if successor != p {
+					p.Seeds = append(p.Seeds, successor.Address)
+				}
+			}
+			h.lastWords.Store(0)
+			h.relapse.Store(0)
+			if h.killed {
+				h.lastWords.Store(1 + random.Shared.Int64N(oneOf[int64](random.Shared, 1, 8, 24)))
+			} else if t.plan.has("cut in recovery") && t.storming() && chance(35) {
+				h.relapse.Store(1 + random.Shared.Int64N(oneOf[int64](random.Shared, 10, 40, 120)))
+			}
+		}
+	}()
+}
+
+// cut takes a process's power at this instant, and reports whether it was up.
+func (t *stormTrial) cut(h *host, o outage, why string) bool {
+	t.cutting.Lock()
+	defer t.cutting.Unlock()
+	if !h.Up() {
+		return false
+	}
+	surviving := oneOf(random.Shared, 0, 0, 50, 50, 100)
+	if t.plan.has("kills") && !h.killed && o.meanwhile == nil && chance(75) {
+		// What it has not synced stays in the page cache, where its next run finds it, until the power fails too.
+		h.killed, o.lasts = true, min(o.lasts, 50*time.Millisecond)
+		h.PowerOff(sim.Killed)
+		t.say("%s is killed %s", h.Name, why)
+	} else {
+		if h.killed {
+			surviving = 0
+		}
+		h.killed = false
+		h.PowerOff(surviving)
+		t.say("%s loses power for %v %s, and keeps %d%% of what was not synced", h.Name, o.lasts, why, surviving)
+	}
+	t.outages.Add(1)
+	h.outages <- o
+	return true
+}
+
+func someOutage() outage {
+	return outage{lasts: ms(oneOf(random.Shared, 1, 1, 50, 300, 1000, 3000, 12000)), unnoticed: chance(30)}
+}
+
+// A trap cuts the power when something has happened so many times.
+type trap struct {
+	after  atomic.Pointer[string] // a message that arms it, or nil once it is armed
+	effect string                 // a trouble of the plan, in place of a loss of power
+	what   string                 // a part of the name of a write or a message
+	left   atomic.Int64
+	reach  int // the chance, in percent, that each other node loses its power too
+}
+
+// happens springs the traps that are set for a write or a message.
+func (t *stormTrial) happens(h *host, what string) {
+	binding := strings.HasPrefix(what, "sending") && !strings.HasSuffix(what, "status") || what == "answering deliver"
+	if binding && h.lastWords.Add(-1) == 0 && t.storming() {
+		time.AfterFunc(time.Nanosecond, func() { t.cut(h, someOutage(), "soon after a kill, at "+what) })
+	}
+	for i := range t.traps {
+		trap := t.traps[i].Load()
+		if trap == nil || !t.storming() {
+			continue
+		}
+		if after := trap.after.Load(); after != nil {
+			if *after == what {
+				trap.after.Store(nil)
+			}
+			continue
+		}
+		if !strings.Contains(what, trap.what) || trap.left.Add(-1) != 0 {
+			continue
+		}
+		spring := func() {
+			switch r := random.Shared; trap.effect {
+			case "partitions":
+				t.outages.Add(1)
+				go t.partition(r, ms(oneOf(r, 300, 2000, 8000, 20000, 60000)))
+				return
+			case "fog":
+				go t.befog(r)
+				return
+			case "weather":
+				go t.changeWeather(r)
+				return
+			case "wipes", "rollbacks":
+				go t.loseDisk(h, trap.effect == "rollbacks")
+				return
+			}
+			t.cut(h, someOutage(), "at "+what)
+			for _, other := range t.nodes() {
+				if chance(trap.reach) {
+					t.cut(other, someOutage(), "with "+h.Name)
+				}
+			}
+		}
+		if strings.HasPrefix(what, "sending") || strings.HasPrefix(what, "answering") {
+			time.AfterFunc(time.Nanosecond, spring) // once it has left
+		} else {
+			spring()
+		}
+	}
+}
+
+// writing is called before each change to a disk.
+func (t *stormTrial) writing(p *sim.Process, op, path string) {
+	h := t.host(p.Key)
+	file := strings.Replace(strings.Replace(path, t.DataDir(p.Process), "data", 1), filepath.Dir(t.KeyPath(p.Process)), "keys", 1)
+	what := "writing " + strings.TrimPrefix(file, "data/") + " (" + op + ")"
+	if longest := h.slowness.Load(); longest > 0 && (op == "sync" || chance(10)) && t.storming() {
+		t.nap(ms(random.Shared.IntN(1 + random.Shared.IntN(int(longest)))))
+	}
+	if h.relapse.Add(-1) == 0 && t.storming() {
+		t.cut(h, someOutage(), "in its recovery, at "+what)
+	}
+	t.happens(h, what)
+}
+
+// A trap is set for one of these parts of the name of a write or a message.
+var (
+	writes = []string{"writing", "secrets", "secrets-", "writing key", ".mark", "signed-", "locked-", "keyshares", "history", "(rename)", "(remove)", "(create)", "(sync)",
+		"data (sync)", "data (sync)", "keys (sync)", "keys (sync)", "engine (sync)"}
+	messages = []string{
+		"vote/proposal", "vote/prevote", "vote/precommit", "vote/precommit", "vote/verdict", "post/partial", "post/rekey", "post/rekey", "post/resharing",
+		"post/accept", "post/accept", "post/complaint", "post/enough", "post/ask", "post/decree", "whisper", "deliver", "certify", "blocks", "columns",
+	}
+)
+
+// setTraps returns a trouble that keeps a trap set for the write or message that choose names.
+func (t *stormTrial) setTraps(slot int, choose func(*rand.Rand) string) func(*rand.Rand) {
+	return func(r *rand.Rand) {
+		trap := &trap{what: choose(r)}
+		trap.left.Store(1 + r.Int64N(oneOf[int64](r, 1, 4, 16, 60)))
+		if r.IntN(2) == 0 { // most of a handover is over in a moment
+			trap.after.Store(new("sending post/" + oneOf(r, "partial", "rekey", "resharing", "accept", "accept", "accept")))
+		}
+		if effect := oneOf(r, "", "", "partitions", "partitions", "fog", "fog", "weather", "wipes", "rollbacks"); t.plan.has(effect) {
+			trap.effect = effect
+		}
+		if t.plan.has("blackouts") {
+			trap.reach = oneOf(r, 0, 0, 50, 100)
+		}
+		t.traps[slot].Store(trap)
+		t.nap(ms(oneOf(r, 500, 3000, 8000)))
+	}
+}
+
+// storm runs each of the plan's troubles again and again, at a pace of its own, until the calm.
+func (t *stormTrial) storm(number int) {
+	seed := t.plan.Seed<<8 + uint64(number)
+	t.say("storm %d begins", number)
+	t.calm.Store(new(make(chan struct{})))
+	t.enlist(generator(seed, "liars"))
+	go t.scheme(generator(seed, "moods"))
+	go t.trade(0, generator(seed, "trades"))
+	go t.trade(1, generator(seed, "more trades"))
+	go t.inquire(generator(seed, "questions"))
+	recurring := map[string]func(*rand.Rand){
+		"cut at write": t.setTraps(0, func(r *rand.Rand) string { return oneOf(r, writes...) }),
+		"cut at message": t.setTraps(1, func(r *rand.Rand) string {
+			return oneOf(r, "sending ", "sending ", "hearing ", "answering ", "") + oneOf(r, messages...)
+		}),
+		"partitions": func(r *rand.Rand) { t.partition(r, ms(oneOf(r, 300, 2000, 8000, 20000, 60000))) },
+		"absences":   t.isolate,
+		"weather":    t.changeWeather,
+		"wipes":      func(r *rand.Rand) { t.loseDisk(oneOf(r, t.nodes()...), false) },
+		"rollbacks": func(r *rand.Rand) {
+			for _, h := range t.nodes() {
+				if h.backup.Load() == nil || r.IntN(3) == 0 {
+					h.backup.Store(h.Backup())
+				}
+			}
+			if t.nap(ms(oneOf(r, 100, 1000, 4000))) {
+				t.loseDisk(oneOf(r, t.nodes()...), true)
+			}
+		},
+		"gateway restarts": func(r *rand.Rand) { t.cut(t.host(oneOf(r, t.Gateways...).Key), someOutage(), "by chance") },
+		"calls":            func(*rand.Rand) { t.decree(ledger.Decree{Act: ledger.CallRound}) },
+		"grants":           t.grantAndRevoke,
+		"gateway decrees":  t.removeAndAdmit,
+		"fog":              t.befog,
+		"full disks":       t.fillDisks,
+		"slow disks":       t.slowDisks,
+		"clocks":           t.setClocks,
+		"replacements":     t.replace,
+		"moving liars":     t.moveLiars,
+	}
+	calm := *t.calm.Load()
+	for name, trouble := range recurring {
+		if r := generator(seed, name); t.plan.has(name) {
+			go func() {
+				for pace := oneOf(r, 1000, 4000, 12000); t.nap(ms(r.IntN(pace))); {
+					trouble(r)
+					if calm != *t.calm.Load() {
+						return
+					}
+				}
+			}()
+		}
+	}
+	r := generator(seed, "storm")
+	time.Sleep(ms(t.plan.StormS*500 + r.IntN(t.plan.StormS*1000)))
+	if t.plan.has("long partition") && number == t.plan.Storms/2 {
+		t.partition(r, time.Duration(oneOf(r, 3, 3, 6, 20))*time.Minute)
+	}
+	// Liars that go on talking can cure a halt, so they often fall silent just as a node loses power.
+	aim, cuts, was := r.IntN(3), t.outages.Load(), t.status().Handover
+	for range 1000 {
+		if aim == 0 || aim == 1 && t.outages.Load() > cuts || aim == 2 && t.status().Handover != was {
+			break
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	time.Sleep(ms(r.IntN(oneOf(r, 1, 30, 200))))
+	t.becalm(r)
+}
+
+// nap sleeps, unless the calm comes first, and reports whether the storm goes on.
+func (t *stormTrial) nap(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return t.storming()
+	case <-*t.calm.Load():
+		return false
+	}
+}
+
+func (t *stormTrial) storming() bool {
+	select {
+	case <-*t.calm.Load():
+		return false
+	default:
+		return true
+	}
+}
+
+func (t *stormTrial) partition(r *rand.Rand, lasts time.Duration) {
+	apart, names, share := map[netip.Addr]bool{}, []string{}, oneOf(r, 20, 50)
+	for _, p := range slices.Concat(t.Gateways, t.Nodes()) {
+		if r.IntN(100) < share {
+			apart[p.IP], names = true, append(names, p.Name)
+		}
+	}
+	way := oneOf(r, "both ways", "outwards", "inwards")
+	t.say("for %v, %v are cut off %s", lasts, names, way)
+	defer t.Network.Cut(func(from, to netip.Addr) bool {
+		return from != sim.MembersHost && to != sim.MembersHost && apart[from] != apart[to] && (way == "both ways" || apart[from] == (way == "outwards"))
+	})()
+	t.nap(lasts)
+}
+
+// isolate cuts one node off until the calm.
+func (t *stormTrial) isolate(r *rand.Rand) {
+	h := oneOf(r, t.nodes()...)
+	t.say("%s is cut off until the calm", h.Name)
+	heal := t.Network.Cut(func(from, to netip.Addr) bool { return from == h.IP || to == h.IP })
+	t.nap(time.Hour)
+	heal()
+}
+
+// changeWeather has the network lose or delay some kinds of message between honest processes.
+func (t *stormTrial) changeWeather(r *rand.Rand) {
+	w, lasts := someMood(r, Drop, Drop, Delay, Delay, Lose), ms(oneOf(r, 1000, 4000, 12000, 50000))
+	if r.IntN(2) == 0 {
+		w.only, w.percent = oneOf(r, messages...), 100
+	}
+	t.say("for %v the weather is %+v", lasts, *w)
+	t.weather.Store(w)
+	t.nap(lasts)
+	t.weather.CompareAndSwap(w, nil)
+}
+
+// befog also sets traps at the signatures that are made meanwhile.
+func (t *stormTrial) befog(r *rand.Rand) {
+	f := &fog{seed: r.Uint64(), lucky: r.IntN(3 * t.plan.Seats)}
+	t.say("a fog falls, except for seat %d", f.lucky)
+	t.fog.Store(f)
+	defer t.fog.CompareAndSwap(f, nil)
+	for n := 1 + r.IntN(12); n > 0 && t.nap(ms(r.IntN(1500))); n-- {
+		trap := &trap{what: oneOf(r, "signed-", "signed-", "locked-", "sending vote/pre"), reach: oneOf(r, 0, 0, 0, 100)}
+		trap.left.Store(1 + r.Int64N(12))
+		if t.plan.has("cut at write") {
+			t.traps[2].Store(trap)
+		}
+	}
+}
+
+// fillDisks leaves some nodes, or all, no room in their data folders for a while. That loses no data, so they stay honest.
+func (t *stormTrial) fillDisks(r *rand.Rand) {
+	share, lasts := oneOf(r, 20, 50, 100), ms(oneOf(r, 50, 1000, 4000, 12000))
+	for _, h := range t.nodes() {
+		if r.IntN(100) < share {
+			t.say("for %v the disk of %s is full", lasts, h.Name)
+			h.wasFull.Store(true)
+			h.Full.Store(true)
+			defer h.Full.Store(false)
+		}
+	}
+	t.nap(lasts)
+}
+
+func (t *stormTrial) slowDisks(r *rand.Rand) {
+	for _, h := range t.nodes() {
+		longest := oneOf[int64](r, 0, 5, 5, 40, 40, 300, 300, 3000, 40000)
+		t.say("a sync takes %s up to %d ms", h.Name, longest)
+		h.slowness.Store(longest)
+	}
+}
+
+// setClocks sets some processes' clocks wrong by the same amount, and the others' right.
+func (t *stormTrial) setClocks(r *rand.Rand) {
+	by, share := oneOf(r, -1*time.Second, time.Second)*oneOf[time.Duration](r, 3, 15, 15, 100, 1800), oneOf(r, 20, 20, 50, 100)
+	for _, p := range slices.Concat(t.Nodes(), t.Gateways) {
+		if h, adopted := t.byKey.Load(p.Key); adopted && r.IntN(100) < share {
+			t.say("the clock of %s is off by %v", p.Name, by)
+			atomic.StoreInt64(&h.(*host).skew, int64(by))
+		} else if adopted {
+			atomic.StoreInt64(&h.(*host).skew, 0)
+		}
+	}
+}
+
+// loseDisk wipes a node's data folder or rolls it back, if the count of faulty nodes allows it.
+func (t *stormTrial) loseDisk(h *host, rollback bool) {
+	backup := h.backup.Load()
+	t.look()
+	founded := h.Status().Epoch > 0 // a founder that loses its disk in the founding may found again
+	t.mu.Lock()
+	allowed := t.storming() && founded && t.tip.TipEpoch > 0 && (backup != nil || !rollback) && t.charge(h)
+	t.mu.Unlock()
+	if !allowed {
+		return
+	}
+	o, why := someOutage(), "and its data folder"
+	o.meanwhile = h.Wipe
+	if rollback {
+		o.meanwhile, why = func() { h.Restore(backup) }, "and returns with an old data folder"
+	}
+	if !rollback && t.plan.has("damage") && chance(75) {
+		o.meanwhile, why = func() { h.Tamper(func(files disk.FS) { t.damage(h, files) }) }, "and some of its data"
+	}
+	h.lostDisk.Store(true)
+	t.cut(h, o, why)
+}
+
+// damage removes one part of a data folder, or flips bits in some of its files.
+func (t *stormTrial) damage(h *host, files disk.FS) {
+	dir, r := t.DataDir(h.Process.Process), random.Shared
+	part := oneOf(r, node.HistoryDir, node.EngineDir, node.KeySharesDir, keyring.Prefix, node.HistoryDir+"/index", "", "", "", "")
+	var paths []string
+	var walk func(string)
+	walk = func(path string) {
+		if info, err := files.Stat(path); err == nil && part != "" && strings.HasPrefix(path, filepath.Join(dir, part)) {
+			t.say("%s loses %s", h.Name, path[len(dir):])
+			_ = files.RemoveAll(path)
+		} else if err == nil && !info.IsDir() && info.Size() > 0 {
+			paths = append(paths, slices.Repeat([]string{path}, 1+4*strings.Count(path, ".seg"))...)
+		} else if err == nil && info.IsDir() {
+			names, _ := files.List(path)
+			for _, name := range names {
+				walk(filepath.Join(path, name))
+			}
+		}
+	}
+	walk(dir)
+	for n := oneOf(r, 1, 4, 16); part == "" && len(paths) > 0 && n > 0; n-- {
+		path := oneOf(r, paths...)
+		info, _ := files.Stat(path)
+		at := r.Int64N(info.Size())
+		t.say("%s has a bit flipped in %s, at %d of %d", h.Name, path[len(dir):], at, info.Size())
+		_ = disktest.Flip(files, path, at)
+	}
+}
+
+// recruit gives a role to as many of the candidates as the count of faulty nodes allows.
+func (t *stormTrial) recruit(r *rand.Rand, candidates []*host, as role) {
+	for _, i := range r.Perm(len(candidates)) {
+		if h := candidates[i]; h.role() != as && t.charge(h) {
+			t.cast(h, as)
+		}
+	}
+}
+
+// moveLiars lets the liars go, so that the next committee can have other faulty nodes, or takes new ones.
+func (t *stormTrial) moveLiars(r *rand.Rand) {
+	t.look()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch choice := r.IntN(4); {
+	case choice == 0:
+		for _, h := range t.sitting().members {
+			t.cast(h, honest)
+		}
+	case choice == 1 && t.winners != nil:
+		t.recruit(r, t.winners.members, lying)
+	default:
+		t.recruit(r, t.sitting().members, lying)
+	}
+}
+
+func (t *stormTrial) grantAndRevoke(r *rand.Rand) {
+	_, key := t.seed.Keys(fmt.Sprint("auditor ", r.Uint64())).GrantKey()
+	t.decree(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1}})
+	t.decree(ledger.Decree{Act: ledger.RevokeGrant, Grant: genesis.Grant{Key: key}})
+}
+
+// removeAndAdmit takes the second gateway off the ledger for a while. Its batches may be under way.
+func (t *stormTrial) removeAndAdmit(r *rand.Rand) {
+	if g, _ := t.Genesis.Gateway(t.lyingGateway().Key); !t.removing.Swap(true) {
+		defer t.removing.Store(false)
+		t.decree(ledger.Decree{Act: ledger.RemoveGateway, Old: g.Key})
+		t.nap(ms(r.IntN(3000)))
+		t.decree(ledger.Decree{Act: ledger.AdmitGateway, Gateway: g})
+	}
+}
+
+// replace follows the operators' guide: the old node stays up.
+func (t *stormTrial) replace(r *rand.Rand) {
+	old := oneOf(r, t.nodes()...)
+	if _, _, founder := t.Genesis.Node(old.Key); !founder || old.replaced || len(t.Nodes()) >= t.plan.Seats*t.plan.Pool+3 {
+		return
+	}
+	old.replaced = true
+	successor, entry := t.Successor(old.Process)
+	t.adopt(successor)
+	t.decree(ledger.Decree{Act: ledger.ReplaceNode, Old: old.Key, Node: entry})
+}
+
+// decree has the authority repeat a decree until it is ordered.
+func (t *stormTrial) decree(draft ledger.Decree) {
+	t.decreeing <- struct{}{}
+	defer func() { <-t.decreeing }()
+	number := t.status().Decrees + 1
+	t.say("the authority signs decree %d, of act %d", number, draft.Act)
+	var d *ledger.Decree
+	for ; t.status().Decrees < number; time.Sleep(time.Second) {
+		t.mu.Lock()
+		witness := t.witness
+		t.mu.Unlock()
+		if d == nil && witness != nil {
+			if signed, err := t.Endorsed(draft, witness.Process); err == nil && signed.Number == number {
+				d = signed
+			}
+		}
+		if d != nil {
+			go t.post(d)
+		}
+	}
+}
+
+// chance is true in so many cases of a hundred.
+func chance(percent int) bool { return random.Shared.IntN(100) < percent }
