@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/keyring"
@@ -69,6 +71,7 @@ func (c *addGateway) Run() error { return c.add(setup.Gateway) }
 type operatorReset struct {
 	folderFlag
 	Config string `required:"" placeholder:"FILE" help:"The node's config file, or a copy of it."`
+	Spare  string `placeholder:"FILE" help:"A copy of the file spare in the node's data folder, if that folder is on another machine."`
 	Out    string `placeholder:"FILE" help:"The file to make. The default is where the node looks: the name of its key file, and .reset."`
 }
 
@@ -79,11 +82,22 @@ func (c *operatorReset) Run() error {
 	}
 	wanted := node.Key + keyring.ResetSuffix
 	out := cmp.Or(c.Out, wanted)
-	if err := c.Dir.Reset(node, out, time.Now()); err != nil {
+	spare := setup.Spare(node)
+	if c.Spare != "" {
+		spare, err = disk.Read(disk.OS, c.Spare)
+		if err != nil {
+			return code.BadConfig.Errorf("--spare: %v; copy the file again", err)
+		}
+	}
+	if err := c.Dir.Reset(node, spare, out, time.Now()); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s. It holds the node's new key, so keep no copy. The node takes it up while it is locked out, "+
 		"from %s on its own machine, and needs no restart. It expires in a day.\n", out, filepath.Base(wanted))
+	if spare == nil {
+		fmt.Fprintf(os.Stderr, "No %s could be read in %s, so this reset brings back no vote that the node has lost. "+
+			"If the node has that file, shred this reset and make another with --spare.\n", keyring.SpareName, node.Dir)
+	}
 	return nil
 }
 

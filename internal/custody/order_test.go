@@ -32,7 +32,7 @@ func (bystander) Show(sign.PublicKey, ...*sign.PrivateKey) {}
 func (b bystander) Post(*ledger.Note)                      { b.posted() }
 
 // Each operation on the disk fails in turn. Whenever the key file has the rekey, the secrets
-// that it offers are durable, and whenever the note is sent, so is the key file.
+// that it offers are durable, and whenever the note is sent, so are the key file and the spare.
 func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 	s := ledgertest.New(t, 4).State
 	file := ratchet.First(sign.NewKey())
@@ -55,6 +55,9 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 		})
 		host := bystander{posted: func() {
 			sent = true
+			if spare, err := disk.Read(mem.Crash(), "/data/spare"); err != nil || string(spare) != "spare" {
+				t.Fatalf("the note was sent before the spare was durable: %v", err)
+			}
 			if key, saved := durable(); !key || !saved {
 				t.Fatalf("the note was sent first (key file durable: %v, secrets: %v)", key, saved)
 			}
@@ -64,10 +67,10 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 			t.Fatal(err)
 		}
 		k := &Keeper{
-			Config: Config{ID: s.Committee.Seats[0].Key, Files: Files{KeyFS: fsys, Key: "/keys/key"}, Network: host},
+			Config: Config{ID: s.Committee.Seats[0].Key, Files: Files{FS: fsys, Dir: "/data", KeyFS: fsys, Key: "/keys/key"}, Network: host},
 			ring:   keyring.New(fsys, "/data"), participant: participant,
 		}
-		err = k.act(host, s, handover.Output{Save: secrets.Marshal(), KeyFile: file.Marshal(), Rekey: []byte("note"), RekeyTo: 1})
+		err = k.act(host, s, handover.Output{Save: secrets.Marshal(), KeyFile: file.Marshal(), Spare: []byte("spare"), Rekey: []byte("note"), RekeyTo: 1})
 		done = operations.Load() < failAt
 		if key, saved := durable(); key && !saved || sent != (err == nil) || done && !sent {
 			t.Fatalf("operation %d failed: key file durable: %v, secrets: %v, sent: %v, error: %v", failAt, key, saved, sent, err)

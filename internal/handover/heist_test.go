@@ -68,7 +68,11 @@ func (h *heist) step() {
 	h.referee.check()
 	for _, nd := range h.nodes {
 		if nd.p != nil && nd.p.WantsReset() && h.chance(h.answer) {
-			file := h.reset(nd)
+			reset := h.reset
+			if h.nowMs/stepMs%2 == 0 {
+				reset = h.resetWithSpare
+			}
+			file := reset(nd)
 			h.referee.noteBirth(file.Pending.Note.Next)
 			if h.takeReset(nd, file) == nil {
 				h.events["resets"]++

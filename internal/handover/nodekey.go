@@ -43,8 +43,12 @@ func (p *Participant) TakeReset(s *State, reset *ratchet.File, nowMs uint64) err
 		reset.Erase()
 		return err
 	}
+	reset.Voted = p.key.Voted
 	p.key.Erase()
 	p.key, p.verdict, p.keyDirty, p.courier = reset, ratchet.Resetting, true, courier{}
+	if p.tenure != nil && p.tenure.secrets == nil {
+		p.tenure = nil // the next Step seats it again, since the reset may bring back its voting key
+	}
 	return nil
 }
 
@@ -72,7 +76,7 @@ func (p *Participant) followKey(s *State, nowMs uint64) {
 	var changed bool
 	p.verdict, changed = p.key.Follow(s.rules.Ledger, s.keys.Entry(p.key.ID))
 	if changed {
-		p.keyDirty, p.courier = true, courier{}
+		p.keyDirty, p.spared, p.courier = true, false, courier{}
 	}
 	// The ledger will not take this reset any more, so the node raises the alarm again and wants another.
 	if p.verdict == ratchet.Resetting && p.key.Pending.Note.Expired(nowMs) {
@@ -86,6 +90,15 @@ func (p *Participant) mayRekey() bool { return p.verdict == ratchet.Current && p
 func (p *Participant) rekey(s *State, offer []byte) {
 	p.key.Rekey(s.rules.Ledger, s.drawsEnded(), offer, p.rand)
 	p.keyDirty = true
+	p.spared = false
+}
+
+// keepSpare has the spare follow the key file. It waits until the node has caught up and finds
+// its key listed, so that a lost or restored key file never displaces a good spare.
+func (p *Participant) keepSpare(s *State) {
+	if p.verdict == ratchet.Current && !p.spared {
+		p.out.Spare, p.spared = p.key.Spare(s.rules.Ledger, s.keys.Entry(p.key.ID).Operator), true
+	}
 }
 
 // postRekey rekeys once after each draw, and repeats the pending note until the ledger has it.

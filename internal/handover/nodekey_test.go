@@ -559,7 +559,7 @@ func TestACopyOfADataFolderWinsNoLaterShare(t *testing.T) {
 	victim := m.dealer(0)
 	victim.disturbed = true
 	copyFolder(victim)
-	for rest := victim.disk(); len(rest) >= 32; rest = rest[1:] {
+	for rest := slices.Concat(victim.disk(), victim.spare); len(rest) >= 32; rest = rest[1:] {
 		th.keepNodeKey(victim, sign.KeyFromSeed([32]byte(rest)))
 	}
 	key := th.nodeKey(victim)

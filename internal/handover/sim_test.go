@@ -84,8 +84,9 @@ type node struct {
 	height   int
 	upAtMs   uint64
 	unready  bool
-	disks    [][]byte        // every version of the secrets file
-	keyFiles [][]byte        // and of the key file
+	disks    [][]byte // every version of the secrets file
+	keyFiles [][]byte // and of the key file
+	spare    []byte
 	said     map[slot][]byte // since the disk was last lost
 }
 
@@ -338,6 +339,9 @@ func (m *sim) sayOnce(nd *node, at slot, note []byte, what string) {
 func (m *sim) act(nd *node, out Output) {
 	if !m.write(nd, &nd.disks, out.Save) || !m.write(nd, &nd.keyFiles, out.KeyFile) {
 		return
+	}
+	if out.Spare != nil {
+		nd.spare = out.Spare
 	}
 	m.referee.stepped(nd)
 	if nd.p.LockedOut() && !nd.disturbed {

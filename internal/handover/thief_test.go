@@ -38,9 +38,10 @@ func (m *sim) newThief() *thief {
 // copy takes a node's files and, if it is running, its memory.
 func (th *thief) copy(nd *node) {
 	th.copies[nd] = append(th.copies[nd], snapshot{nd.disk(), nd.keyFile()})
-	secrets, keys := secretsOn(th.m.t, nd.disk()), decode[ratchet.File](th.m.t, nd.keyFile()).Keys()
+	file := decode[ratchet.File](th.m.t, nd.keyFile())
+	secrets, keys := secretsOn(th.m.t, nd.disk()), slices.Concat(file.Recovered, file.Keys())
 	if p := nd.p; p != nil {
-		secrets, keys = append(append(secrets, p.saved.Secrets...), p.duties.secrets), append(keys, p.key.Keys()...)
+		secrets, keys = append(append(secrets, p.saved.Secrets...), p.duties.secrets), slices.Concat(keys, p.key.Recovered, p.key.Keys())
 		if p.tenure != nil {
 			secrets = append(secrets, p.tenure.secrets)
 		}
@@ -200,6 +201,18 @@ func (th *thief) speak(victims quorum.Seats) {
 // generation is the time of day.
 func (m *sim) reset(nd *node) *ratchet.File {
 	return ratchet.Reset(m.rules.Ledger, nd.Key, m.nowMs, m.nowMs+dayMs, nd.operator, m.source)
+}
+
+// resetWithSpare returns the reset of an operator that has the node's spare, if there is one.
+func (m *sim) resetWithSpare(nd *node) *ratchet.File {
+	file := m.reset(nd)
+	if nd.spare == nil {
+		return file
+	}
+	if err := file.Recover(m.rules.Ledger, nd.operator, nd.spare); err != nil {
+		m.t.Fatal(err)
+	}
+	return file
 }
 
 // takeReset hands a running node a reset, which it may refuse.

@@ -22,6 +22,9 @@ import (
 // ResetSuffix ends the name of the file in which an operator hands a node a reset.
 const ResetSuffix = ".reset"
 
+// SpareName names the file in a node's data folder that holds its keys, encrypted to its operator's key.
+const SpareName = "spare"
+
 const checksumSize = 8
 
 func twice(content []byte) []byte {

@@ -19,6 +19,10 @@ type File struct {
 
 	Pending *Pending
 
+	// Recovered has the keys that a reset brings back from the node's spare, until the ledger
+	// takes the reset. They serve only as a late winner's voting key.
+	Recovered []*sign.PrivateKey
+
 	// Voted is the last epoch in which one of the node's keys was a seat's voting key, or 0.
 	// It is kept here because this file outlives the data folder, and the signing record in that.
 	Voted uint64
@@ -66,6 +70,7 @@ func (f *File) Follow(ledger digest.Hash, e *Entry) (v Verdict, changed bool) {
 		return Behind, false
 	case f.Pending != nil && e.Key == f.Pending.Note.Next && e.Note == f.Pending.Note.Hash(ledger):
 		erase(f.Key)
+		erase(f.Recovered...)
 		*f = File{ID: f.ID, Position: e.Position, Note: e.Note, Key: f.Pending.Key, Voted: f.Voted}
 		return Current, true
 	case f.Key != nil && e.Note == f.Note && e.Key == f.Key.Public():
@@ -99,15 +104,16 @@ func (f *File) Keys() (keys []*sign.PrivateKey) {
 
 // Erase zeroes the keys, and leaves the file as if it were lost.
 func (f *File) Erase() {
-	for _, key := range f.Keys() {
-		erase(key)
-	}
+	erase(f.Keys()...)
+	erase(f.Recovered...)
 	*f = File{ID: f.ID}
 }
 
-func erase(key *sign.PrivateKey) {
-	if key != nil {
-		clear(key[:])
+func erase(keys ...*sign.PrivateKey) {
+	for _, key := range keys {
+		if key != nil {
+			clear(key[:])
+		}
 	}
 }
 
@@ -124,7 +130,7 @@ func newKey(rand io.Reader) *sign.PrivateKey {
 func (f *File) Marshal() []byte { return wire.Append(make([]byte, 0, 512+MaxPayload), f) }
 
 func (f *File) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
 	f.ID.Code(c)
 	f.Position.Code(c)
 	f.Note.Code(c)
@@ -135,6 +141,7 @@ func (f *File) Code(c *wire.Codec) {
 	}
 	wire.Optional(c, &f.Pending)
 	c.U64(&f.Voted)
+	wire.Each(c, &f.Recovered, maxKeys, func(key **sign.PrivateKey) { codeKey(c, key) })
 }
 
 func (p *Pending) Code(c *wire.Codec) {

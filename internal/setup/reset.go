@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -20,7 +21,8 @@ const resetLife = 24 * time.Hour
 
 // Reset writes a new file that holds a new key for a node, and the operator's signature
 // on it. The node takes the file up if it is locked out, and posts the reset itself. It expires after a day.
-func (f Folder) Reset(node *config.Node, out string, now time.Time) error {
+// The file also brings back the keys in the node's spare, unless that is nil.
+func (f Folder) Reset(node *config.Node, spare []byte, out string, now time.Time) error {
 	g, err := genesis.Load(node.Genesis)
 	if err != nil {
 		return err
@@ -38,7 +40,23 @@ func (f Folder) Reset(node *config.Node, out string, now time.Time) error {
 		return err
 	}
 	expiresMs := uint64(max(now.Add(resetLife).UnixMilli(), 0))
-	return keyring.CreateKeyFile(out, ratchet.Reset(g.ID(), node.ID, generation, expiresMs, operator, rand.Reader))
+	reset := ratchet.Reset(g.ID(), node.ID, generation, expiresMs, operator, rand.Reader)
+	defer reset.Erase()
+	if spare != nil {
+		if err := reset.Recover(g.ID(), operator, spare); err != nil {
+			return code.BadConfig.Errorf("cannot open the spare: %v; give the right one and the right operator's folder, or remove it", err)
+		}
+	}
+	return keyring.CreateKeyFile(out, reset)
+}
+
+// Spare returns the spare in a node's data folder, or nil if this machine has none that can be read.
+func Spare(node *config.Node) []byte {
+	spare, err := disk.Read(disk.OS, filepath.Join(node.Dir, keyring.SpareName))
+	if err != nil {
+		return nil
+	}
+	return spare
 }
 
 // nextGeneration is the time of day, because this tool cannot see the ledger. It always

@@ -45,7 +45,7 @@ func newResetter(t *testing.T) *resetter {
 func (r *resetter) reset(now time.Time) *ratchet.Note {
 	r.Helper()
 	out := filepath.Join(r.TempDir(), "key.reset")
-	check(r, r.folders[0].Reset(r.node, out, now))
+	check(r, r.folders[0].Reset(r.node, nil, out, now))
 	file, whole, err := keyring.ReadKeyFile(disk.OS, out)
 	check(r, err)
 	if info, err := os.Stat(out); err != nil || !whole || info.Mode().Perm() != 0o600 || file.ID != r.node.ID {
@@ -89,14 +89,30 @@ func TestEachResetOutranksTheLast(t *testing.T) {
 	check(t, r.post(r.reset(now.Add(time.Minute))))
 }
 
+func TestAResetCarriesTheKeysInTheSpare(t *testing.T) {
+	r, out := newResetter(t), filepath.Join(t.TempDir(), "key.reset")
+	lost, _, err := keyring.ReadKeyFile(disk.OS, r.node.Key)
+	check(t, err)
+	spare := lost.Spare(r.genesis.ID(), r.table.Entry(r.node.ID).Operator)
+	check(t, disk.MakeDir(disk.OS, r.node.Dir))
+	check(t, disk.Replace(disk.OS, filepath.Join(r.node.Dir, keyring.SpareName), spare))
+	refused(t, r.folders[0].Reset(r.node, spare[1:], out, time.Now()), "cannot open the spare")
+	check(t, r.folders[0].Reset(r.node, Spare(r.node), out, time.Now()))
+	reset, _, err := keyring.ReadKeyFile(disk.OS, out)
+	check(t, err)
+	if len(reset.Recovered) != 1 || *reset.Recovered[0] != *lost.Key {
+		t.Fatal("the reset does not hold the lost key")
+	}
+}
+
 func TestResetNeverOverwrites(t *testing.T) {
 	r := newResetter(t)
 	waiting := r.node.Key + keyring.ResetSuffix
-	check(t, r.folders[0].Reset(r.node, waiting, time.Now()))
+	check(t, r.folders[0].Reset(r.node, nil, waiting, time.Now()))
 	for _, path := range []string{r.node.Key, waiting, r.folders[0].KeyPath()} {
 		before, err := os.ReadFile(path)
 		check(t, err)
-		refused(t, r.folders[0].Reset(r.node, path, time.Now()), "never overwritten")
+		refused(t, r.folders[0].Reset(r.node, nil, path, time.Now()), "never overwritten")
 		if after, _ := os.ReadFile(path); !bytes.Equal(before, after) {
 			t.Errorf("%s has changed", path)
 		}
@@ -106,12 +122,12 @@ func TestResetNeverOverwrites(t *testing.T) {
 func TestResetRefusesAndWritesNothing(t *testing.T) {
 	r := newResetter(t)
 	out := filepath.Join(t.TempDir(), "key.reset")
-	if err := r.folders[1].Reset(r.node, out, time.Now()); !errors.Is(err, code.Unauthenticated) {
+	if err := r.folders[1].Reset(r.node, nil, out, time.Now()); !errors.Is(err, code.Unauthenticated) {
 		t.Errorf("another operator's folder: %v", err)
 	}
 	r.reset(time.Now())
 	check(t, disktest.Flip(disk.OS, r.folders[0].path("generation"), 3))
-	refused(t, r.folders[0].Reset(r.node, out, time.Now()), "is damaged")
+	refused(t, r.folders[0].Reset(r.node, nil, out, time.Now()), "is damaged")
 	if _, err := os.Stat(out); err == nil {
 		t.Error("a refused reset left a file")
 	}

@@ -1,27 +1,25 @@
 # 42. A liar turns one lost key file into a halt for good
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** In a review, one sitting dealer of four lost its key file and nothing else. It still voted. The liar asked for a refresh, and fell silent once that had closed. No block was ever made again, so the operator's reset could not be ordered. A draw that seats that node again has the same effect. At 64 seats it takes 21 silent dealers beside the one that is locked out.
 
 **Cause.** A dealer without its node key cannot offer, and a seat that has not offered votes with its node key. So any liar can have a working voting key replaced by the one key that its dealer has lost.
 
-**Fix.** One was built, and undone. A sitting dealer kept a spare of its node key with its epoch's secrets, and voted with that as a late winner. That ended the halt in the review's case, but it gave the node key to whoever copied the data folder: see below.
+**Fix.** A node keeps a spare of its keys in its data folder, encrypted to its operator's public key, and durable before any rekey is sent. `sealed operator reset` opens it and puts the lost key into the reset file. The node then votes with that key as a late winner, which needs no block, and erases it when the reset is ordered. This covers refreshes, draws and standbys, and no rule of the ledger changes. A node that loses its data folder as well has no spare, and counts among the 21 like a dead one.
 
-Two other designs were rejected. To let a seat keep its voting key through a refresh would let one copy of a dealer vote in later committees, even after a rekey. To let the operator's key name a voting key off the ledger would change the seal for every verifier.
+The first fix kept the spare in the clear with an epoch's secrets. It was undone, because it gave the node key to whoever copied the data folder: see below. Four other designs were rejected by reasoning.
 
-Two are left to try, and neither has been built.
+- *A seat keeps its voting key through a refresh.* One copy of a dealer could then vote in later committees, even after a rekey.
+- *The operator's key names a voting key off the ledger.* That changes the seal for every verifier.
+- *A spare in the clear that cannot rekey.* A copy of a data folder would vote in a later committee whenever the true node is late.
+- *A spare under a secret that the key file holds.* An old key file or reset would open every later spare.
 
-- *A spare that cannot rekey.* Each rekey would name a second key, with which a late winner votes and which signs nothing else. Only that one would have a spare.
-- *A sealed spare.* The spare would be encrypted under a secret that the key file holds and that the operator's key can derive, so that a reset file opens it.
+**Tests.** `TestARefreshTurnsNoLostKeyFileIntoAHaltForGood` and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes, and printed `ten minutes after the reset nothing is saved`. Their operator now opens the spare, as the tool does. `TestAResetBringsBackAVoteWithoutABlock` adds a restored key file, a standby, a rekey on its way, and crashes at the node's writes. See also `TestARecoveredKeyBeginsNoSecondRecord`, `TestOnlyItsOperatorOpensASpare`, `TestRecoveredKeysSignNoRekeyAndGoWithTheReset` and `TestAResetCarriesTheKeysInTheSpare`. The thief of `TestACopyOfADataFolderWinsNoLaterShare` takes the spare too, and about half of the heists' resets use it.
 
-Either spare must lie in a file that is not erased with an epoch.
+**Cost.** A node writes one more file of 100 bytes twice for each rekey, at the same time as its key file, whose format is now version 2. An operator that makes a reset on another machine must bring the spare. The ledger still stops until that reset. A thief with both a data folder and its operator's key has the node key of that time, and can use it to vote as a late winner without an alarm. With the operator's key alone it can take the whole node, but raises one.
 
-**Tests.** `TestARefreshTurnsNoLostKeyFileIntoAHaltForGood` and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes. They are expected to fail, with `ten minutes after the reset nothing is saved`. Their control is `TestAResetCuresALostKeyFileBesideASilentLiar`. `TestACopyOfADataFolderWinsNoLaterShare` holds any later fix to what the first one broke.
-
-**Cost.** None.
-
-**Attempts to break it.** An independent review broke the fix that was built, and undid it.
+**Attempts to break it.** None yet of the present fix. An independent review broke the first one, and undid it.
 
 - A thief copied one data folder of four, and no key file. With the spare it offered its own keys for that seat in a refresh, and was dealt the seat's next share. One data folder of the next epoch then gave it the vault key. `TestACopyOfADataFolderWinsNoLaterShare` printed `one data folder of each epoch gives the vault key` with the spare, and passes without it. The counting rule allows this, since any copy exposes a node, and the true node raises its alarm. But a snapshot or a discarded disk is the likeliest copy, and a lost vault key is worse than a halt.
 - The lab's search of the disks had been changed to allow the spare. That was less strict, since it had allowed a node key in the data folder only to a late winner, which has no share. It is as it was again.

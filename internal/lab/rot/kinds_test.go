@@ -45,6 +45,7 @@ type fileKind struct {
 var fileKinds = []fileKind{
 	{name: "key", pattern: "key", fate: ratcheted},
 	{name: "watermark", pattern: "key.mark", fate: changing},
+	{name: "sealed keys", pattern: "spare", fate: changing},
 	{name: "owner", pattern: "owner", fate: fixed},
 	{name: "re-sharing", pattern: "secrets", fate: fixed},
 	{name: "re-sharing's copy", pattern: "secrets.copy", fate: fixed, spare: true},

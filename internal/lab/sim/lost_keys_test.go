@@ -3,7 +3,9 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/rand"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -51,6 +53,9 @@ func loseKeyFile(t *testing.T, handOver func(r *handoverRig, liar *Process)) {
 		must(t, err)
 		now := time.Now()
 		reset := ratchet.Reset(r.Genesis.ID(), victim.Key, uint64(now.Unix()), uint64(now.Add(time.Hour).UnixMilli()), operator, rand.Reader)
+		spare, err := disk.Read(victim.running.Load().disk, filepath.Join(r.DataDir(victim.Process), keyring.SpareName))
+		must(t, err)
+		must(t, reset.Recover(r.Genesis.ID(), operator, spare))
 		must(t, keyring.SaveKeyFile(victim.running.Load().disk, path+keyring.ResetSuffix, reset.Marshal()))
 		note := wire.Marshal(&ledger.Note{Handover: (&handover.Rekey{Note: reset.Pending.Note}).Encode()})
 		for range 600 {
@@ -68,16 +73,38 @@ func loseKeyFile(t *testing.T, handOver func(r *handoverRig, liar *Process)) {
 	})
 }
 
+func TestADamagedSpareIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, p := newHandoverRig(t, c), c.Nodes()[0]
+		time.Sleep(time.Minute) // the rekey that follows the founding
+		path := filepath.Join(r.DataDir(p.Process), keyring.SpareName)
+		want, err := disk.Read(p.running.Load().disk, path)
+		must(t, err)
+		for _, restart := range []bool{false, true} {
+			must(t, disk.ReplaceRaw(p.running.Load().disk, path, []byte("damaged")))
+			if restart {
+				p.Crash()
+				p.Start()
+			}
+			r.require("the spare", func() bool {
+				got, _ := disk.Read(p.running.Load().disk, path)
+				return bytes.Equal(got, want)
+			})
+		}
+	})
+}
+
 func TestAResetCuresALostKeyFileBesideASilentLiar(t *testing.T) {
 	loseKeyFile(t, func(*handoverRig, *Process) {})
 }
 
 func TestARefreshTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
-	knownbug.Fails(t, 42, `ten minutes after the reset nothing is saved`, func(t *testing.T) { loseKeyFile(t, (*handoverRig).refreshFor) })
+	loseKeyFile(t, (*handoverRig).refreshFor)
 }
 
 func TestADrawTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
-	knownbug.Fails(t, 42, `ten minutes after the reset nothing is saved`, func(t *testing.T) { loseKeyFile(t, (*handoverRig).draw) })
+	loseKeyFile(t, (*handoverRig).draw)
 }
 
 // The liar asks for a refresh whenever one honest dealer is down, and in the end falls silent.
