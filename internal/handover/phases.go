@@ -26,7 +26,13 @@ const (
 
 // restMs is how long the ledger must have been idle before it serves a seat's
 // first, second and later requests for a refresh in one round.
-var restMs = [...]uint64{3_000, 30_000, 120_000}
+var restMs = [...]uint64{3_000, 30_000, 30_000}
+
+const (
+	later = uint8(len(restMs) - 1) // the index of a seat's later requests
+	// rationMs is how much of a round earns one refresh for later requests, whichever seat makes them.
+	rationMs = 120_000
+)
 
 // A schedule decides when the next attempt opens.
 type schedule struct {
@@ -35,8 +41,9 @@ type schedule struct {
 	called  bool   // the authority wants it sooner
 	endedMs uint64 // when the last attempt ended
 
-	asked  quorum.Seats           // want a refresh
-	served [quorum.MaxSeats]uint8 // index into restMs, by seat
+	asked   quorum.Seats           // want a refresh
+	served  [quorum.MaxSeats]uint8 // index into restMs, by seat
+	laterMs uint64                 // when the round will have earned its next refresh for later requests
 
 	lapses uint64
 	lapse  string // why the last attempt lapsed, if it did
@@ -75,11 +82,24 @@ func (s *State) drawDue(env Env) bool {
 
 func (s *State) refreshDue(env Env) bool {
 	for seat := range s.asked.Each() {
-		if env.TimeMs >= s.endedMs+restMs[s.served[seat]] {
+		earned := s.served[seat] < later || env.TimeMs >= s.laterMs
+		if earned && env.TimeMs >= s.endedMs+restMs[s.served[seat]] {
 			return true
 		}
 	}
 	return false
+}
+
+// ration returns how much of a round earns one refresh for later requests. Liars may cause 2f refreshes
+// in a round, and one for each rationMs. Where the rests alone keep them to that, nothing need be earned,
+// and so they cannot use up what an honest dealer will need.
+func (s *State) ration() uint64 {
+	f, roundMs := uint64(s.size().Faulty()), s.rules.RoundMs
+	most := f + (roundMs-min(roundMs, f*restMs[0]))/restMs[later]
+	if roundMs > 0 && most <= 2*f+roundMs/rationMs {
+		return 0
+	}
+	return rationMs
 }
 
 // settle follows every change, and makes the move that has become legal, if any.
@@ -129,8 +149,13 @@ func (s *State) openDraw(env Env) {
 
 // openRefresh serves every seat that has asked, and any other that posts keys in time.
 func (s *State) openRefresh(env Env) {
+	rationed := s.asked != 0
 	for seat := range s.asked.Each() {
-		s.served[seat] = min(s.served[seat]+1, uint8(len(restMs)-1))
+		rationed = rationed && s.served[seat] == later
+		s.served[seat] = min(s.served[seat]+1, later)
+	}
+	if rationed {
+		s.laterMs += s.ration()
 	}
 	s.asked = 0
 	s.attempt = attempt{number: s.number + 1, refresh: true, seed: s.sitting.Seed}
@@ -197,6 +222,9 @@ func (s *State) close(env Env) {
 		// A slow handover must not leave its committee no time to serve.
 		s.dueMs = max(s.dueMs, env.TimeMs+s.rules.RoundMs/2)
 		clear(s.served[:])
+	}
+	if next.Round != s.sitting.Round {
+		s.laterMs = env.TimeMs + s.ration()
 	}
 	s.asked, s.endedMs, s.lapse = 0, env.TimeMs, ""
 	s.phase, s.next = Closed, next

@@ -16,7 +16,7 @@ const (
 // Code makes a State a snapshot, at any point. Decoding rejects what would break
 // the package's invariants, but does not repeat the ledger's checks.
 func (s *State) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
 	s.rules.Ledger.Code(c)
 	c.U64(&s.rules.RoundMs)
 	c.U64(&s.progress)
@@ -47,6 +47,7 @@ func (s *schedule) code(c *wire.Codec) {
 	c.U64(&s.endedMs)
 	s.asked.Code(c)
 	c.Fixed(s.served[:])
+	c.U64(&s.laterMs)
 	c.U64(&s.lapses)
 	c.String(&s.lapse, maxReason)
 }

@@ -140,7 +140,7 @@ func TestSavingResumesWithinAMinuteOfASecondLossOfKeys(t *testing.T) {
 
 func TestSavingResumesWithinAMinuteOfAThirdLossOfKeys(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 51, `up for a minute, and nothing is saved`, func(t *testing.T) { loseKeysToRefreshes(t, 3) })
+	loseKeysToRefreshes(t, 3)
 }
 
 // An honest dealer is down during a draw, and so has no keys. The liar falls silent when that
