@@ -81,8 +81,15 @@ func (s *State) timing(n *Note) timing {
 		return late // too far ahead to be worth keeping
 	}
 	phase := cmp.Or(kinds[n.Body.kind()].phase, s.phase) // ticks suit any
+	if n.Body.kind() == kindAsk && s.takesAsks() {
+		phase = s.phase
+	}
 	return timing(cmp.Or(cmp.Compare(n.Epoch, s.sitting.Epoch), cmp.Compare(n.Attempt, s.number), cmp.Compare(phase, s.phase)))
 }
+
+// takesAsks reports whether a dealer may ask for a refresh now. It may while Dealing, so
+// that its request is known if that lapses.
+func (s *State) takesAsks() bool { return s.phase == Idle || s.phase == Dealing && !s.founding() }
 
 // need says whether a note of the current phase would add anything. It is what
 // bounds the notes that a liar can get onto the ledger.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/draw"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/quorum"
@@ -24,29 +25,40 @@ const (
 	tickWorthMs = 2_000
 )
 
-// restMs is how long the ledger must have been idle before it serves a seat's
-// first, second and later requests for a refresh in one round.
-var restMs = [...]uint64{3_000, 30_000, 30_000}
+// restMs is how long after the last refresh opened the ledger serves a seat's first, second and later
+// requests in one round. Were it counted from that refresh's end, liars could add their stalling to it.
+var restMs = [...]uint64{settleMs, 30_000, 30_000}
 
 const (
-	later = uint8(len(restMs) - 1) // the index of a seat's later requests
+	settleMs = 3_000                  // how long after a closing no refresh opens
+	later    = uint8(len(restMs) - 1) // the index of a seat's later requests
 	// rationMs is how much of a round earns one refresh for later requests, whichever seat makes them.
 	rationMs = 120_000
 )
 
 // A schedule decides when the next attempt opens.
 type schedule struct {
-	round   uint64 // of the latest draw, even if it lapsed
-	dueMs   uint64 // when the next draw is due
-	called  bool   // the authority wants it sooner
-	endedMs uint64 // when the last attempt ended
+	round     uint64 // of the latest draw, even if it lapsed
+	dueMs     uint64 // when the next draw is due
+	called    bool   // the authority wants it sooner
+	closedMs  uint64 // when the last handover closed
+	refreshMs uint64 // when the last refresh opened
 
 	asked   quorum.Seats           // want a refresh
 	served  [quorum.MaxSeats]uint8 // index into restMs, by seat
 	laterMs uint64                 // when the round will have earned its next refresh for later requests
 
+	paused *pause // nil unless a draw waits for its retry
+
 	lapses uint64
 	lapse  string // why the last attempt lapsed, if it did
+}
+
+// A pause is a draw between its first attempt and its retry, while the sitting committee is refreshed.
+// Clones share it, so nothing is written through it.
+type pause struct {
+	seed    digest.Hash
+	winners []committee.Node
 }
 
 // Call brings the next draw forward to now, or to the end of the running attempt.
@@ -69,7 +81,7 @@ func (s *State) tickDue(env Env) bool {
 	case Keying, Dealing:
 		return env.TimeMs >= s.tickMs+tickMs
 	case Idle:
-		return s.drawDue(env) || s.refreshDue(env)
+		return s.paused != nil || s.drawDue(env) || s.refreshDue(env)
 	}
 	// A draw never lapses. Liars may know its outcome before the ledger does, and
 	// with too few shares to finish it no other attempt could succeed either.
@@ -81,9 +93,12 @@ func (s *State) drawDue(env Env) bool {
 }
 
 func (s *State) refreshDue(env Env) bool {
+	if env.TimeMs < s.closedMs+settleMs {
+		return false
+	}
 	for seat := range s.asked.Each() {
 		earned := s.served[seat] < later || env.TimeMs >= s.laterMs
-		if earned && env.TimeMs >= s.endedMs+restMs[s.served[seat]] {
+		if earned && env.TimeMs >= s.refreshMs+restMs[s.served[seat]] {
 			return true
 		}
 	}
@@ -108,7 +123,9 @@ func (s *State) settle(env Env) {
 	n := s.size()
 	switch s.phase {
 	case Idle:
-		if s.drawDue(env) {
+		if s.paused != nil {
+			s.openRetry(env)
+		} else if s.drawDue(env) {
 			s.openDraw(env)
 		} else if s.refreshDue(env) {
 			s.openRefresh(env)
@@ -157,7 +174,7 @@ func (s *State) openRefresh(env Env) {
 	if rationed {
 		s.laterMs += s.ration()
 	}
-	s.asked = 0
+	s.asked, s.refreshMs = 0, env.TimeMs
 	s.attempt = attempt{number: s.number + 1, refresh: true, seed: s.sitting.Seed}
 	for _, seat := range s.sitting.Seats {
 		s.winners = append(s.winners, seat.Node)
@@ -184,16 +201,22 @@ func (s *State) nameWinners() {
 //
 // Liars can offer keys, so that Dealing starts without an honest winner that is a little
 // late, and then withhold their accepts. Such a draw is tried once more with the same winners.
+// That retry may wait in full, while saving needs a sitting dealer that has no keys. So one
+// refresh may come before it. A second may not, or liars could hold off the draw.
 func (s *State) giveUp(env Env) {
 	s.lapses++
 	s.lapse = s.name() + " lapsed: " + s.waitingFor()
 	if s.phase == Dealing && s.offered != s.size().All() && !s.refresh && !s.retry {
-		s.attempt = attempt{number: s.number + 1, retry: true, seed: s.seed, winners: s.winners}
-		s.keys = s.keys.Renew(idsOf(s.winners))
-		s.enter(Keying, env)
+		s.paused = &pause{seed: s.seed, winners: s.winners}
+		if s.refreshDue(env) {
+			s.openRefresh(env)
+			return
+		}
+	}
+	if s.paused != nil {
+		s.openRetry(env)
 		return
 	}
-	s.endedMs = env.TimeMs
 	if !s.refresh {
 		s.dueMs = env.TimeMs + s.rules.RoundMs
 	}
@@ -201,6 +224,13 @@ func (s *State) giveUp(env Env) {
 	if s.founding() {
 		s.openRefresh(env)
 	}
+}
+
+func (s *State) openRetry(env Env) {
+	s.attempt = attempt{number: s.number + 1, retry: true, seed: s.paused.seed, winners: s.paused.winners}
+	s.paused = nil
+	s.keys = s.keys.Renew(idsOf(s.winners))
+	s.enter(Keying, env)
 }
 
 func (s *State) close(env Env) {
@@ -226,6 +256,6 @@ func (s *State) close(env Env) {
 	if next.Round != s.sitting.Round {
 		s.laterMs = env.TimeMs + s.ration()
 	}
-	s.asked, s.endedMs, s.lapse = 0, env.TimeMs, ""
+	s.asked, s.closedMs, s.lapse = 0, env.TimeMs, ""
 	s.phase, s.next = Closed, next
 }

@@ -75,7 +75,7 @@ func (s *State) Overdue() (ids []sign.PublicKey) {
 
 // drawsEnded counts the draws that have closed or lapsed. The founding is the first.
 func (s *State) drawsEnded() uint64 {
-	if s.phase != Idle && !s.refresh {
+	if s.phase != Idle && !s.refresh || s.paused != nil {
 		return s.round - 1
 	}
 	return s.round

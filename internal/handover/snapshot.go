@@ -44,12 +44,19 @@ func (s *schedule) code(c *wire.Codec) {
 	c.U64(&s.round)
 	c.U64(&s.dueMs)
 	c.Bool(&s.called)
-	c.U64(&s.endedMs)
+	c.U64(&s.closedMs)
+	c.U64(&s.refreshMs)
 	s.asked.Code(c)
 	c.Fixed(s.served[:])
 	c.U64(&s.laterMs)
+	wire.Optional(c, &s.paused)
 	c.U64(&s.lapses)
 	c.String(&s.lapse, maxReason)
+}
+
+func (p *pause) Code(c *wire.Codec) {
+	p.seed.Code(c)
+	wire.List(c, &p.winners, quorum.MaxSeats)
 }
 
 func (s *State) codeAttempt(c *wire.Codec) {
@@ -116,6 +123,12 @@ func (s *State) coherent() bool {
 		return false
 	}
 	nodes := slices.Concat(slices.Concat(s.pools...), s.winners)
+	if s.paused != nil {
+		if len(s.paused.winners) != int(n) {
+			return false
+		}
+		nodes = append(nodes, s.paused.winners...)
+	}
 	for _, seat := range s.sitting.Seats {
 		nodes = append(nodes, seat.Node)
 	}

@@ -32,7 +32,7 @@ func (s *State) Status() Status {
 	status := Status{
 		Phase: s.phase, Attempt: s.number, Round: s.round, Refresh: s.refresh, Waiting: s.waitingFor(),
 		Partials: s.partials, Reshared: dealersOf(s.deals), Struck: s.struck, Offered: s.offered, Accepted: s.acceptors(),
-		Called: s.called, Asked: s.asked, Lapses: s.lapses, Lapse: s.lapse, Allowed: s.allowed,
+		Called: s.called || s.paused != nil, Asked: s.asked, Lapses: s.lapses, Lapse: s.lapse, Allowed: s.allowed,
 	}
 	if s.rules.RoundMs > 0 {
 		status.DueMs = s.dueMs

@@ -171,7 +171,7 @@ func TestSavingResumesWithinAMinuteOfALateWinnersReturn(t *testing.T) {
 
 func TestSavingResumesWithinAMinuteOfALateWinnersReturnDuringADraw(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 52, `up for a minute, and nothing is saved`, func(t *testing.T) { returnWithoutKeys(t, true) })
+	returnWithoutKeys(t, true)
 }
 
 // Nobody lies and no disk is lost. One dealer is down, perhaps during a handover, and returns when two
