@@ -79,7 +79,7 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 				return false
 			}
 		}
-		w := &walk{member: m, from: max(from, 1), follow: follow}
+		w := &walk{member: m, from: max(from, 1), follow: follow, sought: make(chan struct{})}
 		if !follow {
 			running.Go(func() { w.seekEnd(ctx) })
 		}

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/read/readtest"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -96,36 +95,51 @@ func fillPage(w *readtest.World, r *api.BlocksResponse) {
 // The end is proven while a request for the page after it is under way. The gateway then goes down.
 func TestAStreamEndsOnceItsEndIsProvenThoughItsGatewayThenFails(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 109, `had every trade and the proof of the end, and failed`, func(t *testing.T) {
-		s := newSite(t, 4)
-		s.Trade(2, 100)
-		asked := make(chan struct{})
-		var pages atomic.Int64
-		s.bad.set(vice{
-			gate: func(_ context.Context, procedure string) error {
-				if procedure != api.GatewayServiceBlocksProcedure {
-					return nil
-				}
-				switch pages.Add(1) {
-				case 1:
-					return nil
-				case 2:
-					close(asked)
-				}
-				return code.Unavailable.Errorf("the gateway is going down")
-			},
-			tip: func(challenge digest.Hash) (*attest.TipProof, error) {
-				select {
-				case <-asked:
-				case <-t.Context().Done():
-				}
-				return s.good.honestTip(challenge)
-			},
+	for name, fail := range map[string]func(context.Context) error{
+		"it refuses":          func(context.Context) error { return code.Unavailable.Errorf("the gateway is going down") },
+		"it loses the quorum": func(context.Context) error { return code.Unconfirmed.Errorf("no quorum") },
+		"it hangs":            func(ctx context.Context) error { return hung.gate(ctx, "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			endBesideAFailingGateway(t, fail)
 		})
-		for _, err := range s.through(t, s.bad).Member(readtest.Counterparty).Find(within(t, 5*time.Second), 1, false) {
-			if err != nil {
-				t.Errorf("the stream had every trade and the proof of the end, and failed: %v", err)
+	}
+}
+
+func endBesideAFailingGateway(t *testing.T, fail func(context.Context) error) {
+	s := newSite(t, 4)
+	s.Trade(2, 100)
+	asked := make(chan struct{})
+	var pages atomic.Int64
+	s.bad.set(vice{
+		gate: func(ctx context.Context, procedure string) error {
+			if procedure != api.GatewayServiceBlocksProcedure {
+				return nil
 			}
-		}
+			switch pages.Add(1) {
+			case 1:
+				return nil
+			case 2:
+				close(asked)
+			}
+			return fail(ctx)
+		},
+		tip: func(challenge digest.Hash) (*attest.TipProof, error) {
+			select {
+			case <-asked:
+			case <-t.Context().Done():
+			}
+			return s.good.honestTip(challenge)
+		},
 	})
+	ctx := within(t, 5*time.Second)
+	for _, err := range s.through(t, s.bad).Member(readtest.Counterparty).Find(ctx, 1, false) {
+		if err != nil {
+			t.Errorf("the stream had every trade and the proof of the end, and failed: %v", err)
+		}
+	}
+	if ctx.Err() != nil {
+		t.Error("the stream had the proof of the end, and waited for a page until its time was up")
+	}
 }

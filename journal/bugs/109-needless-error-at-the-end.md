@@ -1,15 +1,15 @@
 # 109. `settle` and `find` can fail although they have reached the proven end
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** A review of the fix of [bug 108](108-stream-misses-its-end.md) had the proof of the end come while a request for the next page was under way. If the gateway then went down, `Find` yielded every trade and ended with `unavailable`. If the quorum fell silent, it ended with `unconfirmed`. It takes a real outage at that moment, and gives no wrong answer.
 
-**Cause.** A request for a page that is under way does not notice that the end has been proven.
+**Cause.** A request for a page that was under way did not notice that the end had been proven.
 
-**Fix.** Not yet attempted. The proof of the end should end that request.
+**Fix.** The proof of the end now ends that request, if the stream has the block that it names. A request that fails counts as an error only if the stream still lacks a block. The TypeScript client has no streams.
 
-**Tests.** `TestAStreamEndsOnceItsEndIsProvenThoughItsGatewayThenFails` is expected to fail, with `the stream had every trade and the proof of the end, and failed`.
+**Tests.** `TestAStreamEndsOnceItsEndIsProvenThoughItsGatewayThenFails` has the gateway refuse, lose its quorum, and hang. Without the fix each case printed `the stream had every trade and the proof of the end, and failed`.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Attempts to break it.** There is no fix to break.
+**Attempts to break it.** None yet.
