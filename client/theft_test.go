@@ -726,19 +726,53 @@ func TestAFalsePastCommitteeDoesNotShutOutTheTrueOne(t *testing.T) {
 	}
 }
 
-// newcomersReceipt returns what a member with nothing but its roster's pin gets for a trade,
-// if the first gateway that it asks has old chain shares.
-func newcomersReceipt(t *testing.T) (*site, *client.Receipt) {
+// newcomersReceipt returns what a member with nothing but a roster of this age gets
+// for a trade, if the first gateway that it asks has old chain shares.
+func newcomersReceipt(t *testing.T, age time.Duration) (*site, *client.Receipt) {
 	s, thief, early := newRobbedSite(t)
+	roster := s.rosterAged(age)
+	s.Handover()
+	s.Handover()
 	thief.usesOldChainShares(s, early, committee.Version)
-	return s, submit(t, s.pinned(t, readtest.Author))
+	return s, submit(t, s.connect(t, client.Options{Roster: roster, Patience: ample}).Member(readtest.Author).Via("bad"))
 }
 
-// TestOldChainSharesDoNotFoolARestartedController is the control.
+// rosterAged returns a roster that pins the sitting committee, and says that it took its seats so long ago.
+func (s *site) rosterAged(age time.Duration) *client.Roster {
+	return &client.Roster{Pin: new(s.Verifier.Pin()), PinTimeMs: uint64(time.Now().Add(-age).UnixMilli())}
+}
+
 func TestOldChainSharesDoNotFoolANewcomer(t *testing.T) {
 	t.Parallel()
+	s, r := newcomersReceipt(t, 6*24*time.Hour)
+	mustBeSaved(t, s, "Submit", r)
+}
+
+func TestANewcomerGoesSealBySealOnlyFromARecentRoster(t *testing.T) {
+	t.Parallel()
+	for age, fetches := range map[time.Duration]int{24 * time.Hour: 5, 8 * 24 * time.Hour: 1, -8 * 24 * time.Hour: 1} {
+		s := newSite(t, 4)
+		s.bad.stop()
+		o := client.Options{Roster: s.rosterAged(age), Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+		for range 5 {
+			s.Handover()
+		}
+		for range 2 { // the second run has a checkpoint, and asks only whether that is the latest
+			l := s.connect(t, o)
+			submit(t, l.Member(readtest.Author))
+			l.Close()
+		}
+		if got := s.good.count(committees); got != fetches+1 {
+			t.Errorf("with a roster that is %v old, two runs made %d fetches", age, got)
+		}
+	}
+}
+
+// TestOldChainSharesDoNotFoolANewcomer is the control.
+func TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 95, `Submit gave a receipt of epoch \d+ for a trade that is not on the ledger`, func(t *testing.T) {
-		s, r := newcomersReceipt(t)
+		s, r := newcomersReceipt(t, 8*24*time.Hour)
 		mustBeSaved(t, s, "Submit", r)
 	})
 }
@@ -746,7 +780,7 @@ func TestOldChainSharesDoNotFoolANewcomer(t *testing.T) {
 func TestOldChainSharesDoNotForgeAReceiptFromGenesis(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 95, `VerifyReceipt gave a receipt of epoch \d+ for a trade that is not on the ledger`, func(t *testing.T) {
-		s, forged := newcomersReceipt(t)
+		s, forged := newcomersReceipt(t, 8*24*time.Hour)
 		file, _ := forged.MarshalJSON()
 		if r, err := client.VerifyReceipt(s.Genesis, file); err == nil {
 			mustBeSaved(t, s, "VerifyReceipt", r)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
@@ -171,4 +172,28 @@ func TestTypeScriptForgetsAFalsePastCommittee(t *testing.T) {
 	thief.set(vice{})
 	lookup.TimeoutMs = 20_000
 	ts.saves(s.Genesis, lookup)
+}
+
+func TestTypeScriptNewcomerIsNotFooledByOldChainShares(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	ts, profile := newScript(t), s.profile(t, ann, s.bad)
+	path := filepath.Join(profile, "roster")
+	roster, err := client.LoadRoster(path, s.Genesis)
+	must(t, err)
+	pinned := s.rosterAged(6 * 24 * time.Hour)
+	roster.Pin, roster.PinTimeMs = pinned.Pin, pinned.PinTimeMs
+	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, roster.Digest())}
+	must(t, os.Remove(path), roster.Save(path))
+
+	thief.usesOldChainShares(s, early, committee.Version)
+	if ts.fooled(profile) {
+		t.Fatal("it took a receipt from the thief's committee")
+	}
+	thief.forge.Store(nil)
+	thief.set(vice{})
+	for range 3 {
+		s.Handover()
+	}
+	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
 }

@@ -218,14 +218,23 @@ func TestHoldersSignOnlyAProvenPinThatMovesForward(t *testing.T) {
 	if first.Pin != nil || second.Pin == nil || *second.Pin != l.Proven(5).Summary() {
 		t.Fatalf("the rosters are pinned to %v and %v", first.Pin, second.Pin)
 	}
+	if want := l.Closing(4).Header.TimeMs; second.PinTimeMs != want {
+		t.Errorf("the pin is dated %d, and its committee took its seats at %d", second.PinTimeMs, want)
+	}
 	p.Pin = l.Proven(6).Encode()
 	if plan, _ := p.Plan(l.Genesis, first); !errors.Is(plan.Verify(), code.Unauthenticated) {
 		t.Error("the signatures carried over to another pin")
 	}
 
 	p = proposal(l, AdmitMembers, 3, card(l, 2))
-	if third := enact(t, l, p, second); *third.Pin != *second.Pin {
+	if third := enact(t, l, p, second); *third.Pin != *second.Pin || third.PinTimeMs != second.PinTimeMs {
 		t.Error("a proposal with no pin lost the one before")
+	}
+	redated := *second
+	redated.PinTimeMs++
+	p.Pin = l.Proven(5).Encode()
+	if plan, err := p.Plan(l.Genesis, &redated); err != nil || plan.Roster.PinTimeMs != redated.PinTimeMs {
+		t.Errorf("another proof of the same pin changed its time, or gave the error %v", err)
 	}
 	for name, pin := range map[string][]byte{
 		"an earlier committee": l.Proven(4).Encode(),

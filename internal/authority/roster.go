@@ -21,7 +21,7 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	}
 	r := &member.Roster{
 		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways,
-		Pin: before.Pin, Endorsements: p.RosterEndorsements,
+		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Endorsements: p.RosterEndorsements,
 	}
 	if before.Number > 0 {
 		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())
@@ -61,7 +61,10 @@ func (plan *Plan) movePin() (err error) {
 	if err != nil {
 		return fmt.Errorf("pin: %w; propose again", err)
 	}
-	plan.Roster.Pin = new(v.Pin())
+	// A pin that stays keeps its time, since the chain key alone can put any time into another proof of it.
+	if r, pin := plan.Roster, v.Pin(); r.Pin == nil || *r.Pin != pin {
+		r.Pin, r.PinTimeMs = &pin, plan.pinned.Proof.Last().Header.TimeMs
+	}
 	return nil
 }
 

@@ -46,6 +46,8 @@ type robbedNodes struct {
 
 	serve func(m peer.Method, request []byte, lying bool) ([]byte, error) // if set, it answers look-ups, reads and requests for committees
 
+	pinned *member.Roster // if set, the gateway's roster has this one's pin and time
+
 	rosterComesLate bool // the gateway follows the ledger before it has the file
 }
 
@@ -118,6 +120,9 @@ func (n *robbedNodes) start(t *testing.T) (*api.Client, *api.StatusResponse, <-c
 	roster := &member.Roster{
 		Ledger: n.State.Ledger, Number: 1, Pin: new(n.State.Committee.Summary()),
 		Cards: []member.Card{{Name: "member", Address: n.Member.Address()}},
+	}
+	if n.pinned != nil {
+		roster.Pin, roster.PinTimeMs = n.pinned.Pin, n.pinned.PinTimeMs
 	}
 	for _, key := range n.Authority {
 		roster.Endorsements = append(roster.Endorsements, genesis.Endorse(key, roster.Digest()))
@@ -332,5 +337,22 @@ func TestAFalsePastCommitteeDoesNotShutOutTrueReceipts(t *testing.T) {
 	response, err := c.Lookup(t.Context(), credential, &api.LookupRequest{Id: id, Challenge: challenge[:]})
 	if err != nil || !slices.Equal(response.Receipt, genuine) {
 		t.Errorf("with honest dealers alone, a look-up gives %v", err)
+	}
+}
+
+// A founder has the chain key, and answers the starting gateway before any honest node.
+func TestTheChainKeyDoesNotFoolAStartingGateway(t *testing.T) {
+	t.Parallel()
+	for _, age := range []time.Duration{time.Minute, 6 * 24 * time.Hour} {
+		n := newRobbedNodes(t)
+		n.liar = n.Genesis.Founders().Seats[0].Key
+		n.pinned = &member.Roster{Pin: new(n.Proven(2).Summary()), PinTimeMs: uint64(time.Now().Add(-age).UnixMilli())}
+		future := *n.Ledger
+		future.Blocks = slices.Clone(n.Blocks)
+		future.Leap(3)
+		n.later.Store(new(future.Forge(8).Encode()))
+		if _, status, _ := n.start(t); status.Epoch != 5 {
+			t.Errorf("with a roster that is %v old, the gateway is ready in epoch %d", age, status.Epoch)
+		}
 	}
 }

@@ -19,6 +19,9 @@ func (v *Verifier) Anchor(epoch uint64) {
 	}
 }
 
+// Anchored reports whether v moves only by the seal of the pinned committee.
+func (v *Verifier) Anchored() bool { return v.anchored.Load() }
+
 // A gapError says that an anchored Verifier must first learn the committee of this epoch.
 type gapError struct{ epoch uint64 }
 

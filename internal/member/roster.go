@@ -44,14 +44,16 @@ const MaxRosterBytes = 150*MaxCards + len(digest.Hash{})*maxEarlier
 // does not show that a roster keeps what the ledger's own rosters said.
 //
 // Members send trades to no committee that is older than Pin, or of another history. So keys
-// that were retired before the roster was made cannot lead a new member astray.
+// that were retired before the roster was made cannot lead a new member astray. Nor can old
+// shares of the chain key, while PinTimeMs shows that the pin is recent: see PinVerifier.
 type Roster struct {
 	Ledger       digest.Hash           `json:"ledger"`
 	Number       uint64                `json:"number"`
 	Earlier      []digest.Hash         `json:"earlier,omitempty"`
 	Cards        []Card                `json:"cards"`
-	Gateways     []genesis.Gateway     `json:"gateways"`      // if any, they replace those of genesis
-	Pin          *committee.Summary    `json:"pin,omitempty"` // a committee that had sat when the roster was made
+	Gateways     []genesis.Gateway     `json:"gateways"`              // if any, they replace those of genesis
+	Pin          *committee.Summary    `json:"pin,omitempty"`         // a committee that had sat when the roster was made
+	PinTimeMs    uint64                `json:"pin_time_ms,omitempty"` // when it took its seats
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
 	// Verify sets these.
@@ -91,7 +93,7 @@ func DecodeRoster(path string, data []byte, g *genesis.Genesis) (*Roster, error)
 func parseRoster(data []byte) (*Roster, error) {
 	file := rosterFile{Roster: new(Roster)}
 	err := strictjson.Unmarshal(data, &file)
-	largest := max(file.Version, file.Number)
+	largest := max(file.Version, file.Number, file.PinTimeMs)
 	for _, c := range file.Cards {
 		largest = max(largest, c.Since, c.Until)
 	}
@@ -100,6 +102,8 @@ func parseRoster(data []byte) (*Roster, error) {
 		return nil, fmt.Errorf("form: it is damaged, or of another kind (%v); get a fresh copy", err)
 	case largest > strictjson.MaxNumber:
 		return nil, errors.New("form: a number is not below 2^53; get a fresh copy")
+	case file.Pin == nil && file.PinTimeMs != 0:
+		return nil, errors.New("form: it has a pin's time and no pin; get a fresh copy")
 	case file.Version != rosterVersion:
 		return nil, fmt.Errorf("version: is %d, but this build reads %d; use a matching build", file.Version, rosterVersion)
 	}
@@ -139,6 +143,9 @@ func (r *content) Code(c *wire.Codec) {
 	wire.List(c, &r.Cards, MaxCards)
 	wire.List(c, &r.Gateways, genesis.MaxGateways)
 	wire.Optional(c, &r.Pin)
+	if r.Pin != nil {
+		c.U64(&r.PinTimeMs)
+	}
 }
 
 // Code is the form in which a gateway sends a roster.

@@ -131,11 +131,14 @@ func TestRosterVectors(t *testing.T) {
 	}
 	signed("a pin", "", func(r *roster) {
 		r.Pin = &committee.Summary{Version: 1, Epoch: 175_000, First: 1 << 30, ChainKey: group.Encoded{0xab}}
+		r.PinTimeMs = 1_800_000_000_000
 	})
 	withPin := vectors[len(vectors)-1].Text
 	vectors = append(vectors,
 		documentVector{"another pin", "endorsements", strings.Replace(withPin, `"pin":"00000001`, `"pin":"00000002`, 1)},
-		documentVector{"a pin taken out", "endorsements", regexp.MustCompile(`"pin":".*?",`).ReplaceAllString(withPin, "")},
+		documentVector{"a pin taken out", "endorsements", regexp.MustCompile(`"pin":".*?","pin_time_ms":\d+,`).ReplaceAllString(withPin, "")},
+		documentVector{"a pin's time and no pin", "form", regexp.MustCompile(`"pin":".*?",`).ReplaceAllString(withPin, "")},
+		documentVector{"another time for the pin", "endorsements", strings.Replace(withPin, `"pin_time_ms":18`, `"pin_time_ms":17`, 1)},
 		documentVector{"a pin that is cut short", "form", strings.Replace(withPin, `"pin":"00`, `"pin":"`, 1)},
 	)
 	signed("another ledger", "ledger", func(r *roster) { r.Ledger[0]++ })

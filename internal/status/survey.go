@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
@@ -56,6 +57,12 @@ func Observe(genesisPath string, seeds ...string) (*Observer, error) {
 		return nil, err
 	}
 	return &Observer{Genesis: g, seeds: seeds, links: links, verifier: ledger.NewVerifier(g)}, nil
+}
+
+// StartFrom has a new Observer go on from a roster's pin, so that older keys cannot lead it astray.
+func (o *Observer) StartFrom(ctx context.Context, r *member.Roster) {
+	r.PinVerifier(o.verifier)
+	follow.Approach(ctx, o.links, o.Genesis, o.verifier, r.PinAge(), o.seeds...)
 }
 
 // Close drops the Observer's connections.

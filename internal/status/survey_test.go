@@ -2,13 +2,18 @@ package status
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/remote/remotetest"
@@ -113,4 +118,48 @@ func TestLiarsCannotPutADecreeInABlock(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// In a robbedNetwork one founder has the chain key, and names a committee of its own before the others answer.
+type robbedNetwork struct {
+	network
+	chain  *ledgertest.Ledger
+	forged []byte
+}
+
+func (n robbedNetwork) Up(peer.Addr) bool { return true }
+
+func (n robbedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if to.Key == n.chain.Genesis.Founders().Seats[0].Key && m == remote.Tip {
+		return wire.Marshal(&remote.TipReply{Later: n.forged}), nil
+	}
+	follow.Sleep(ctx, 30*time.Millisecond)
+	node := remotetest.Dealer{Ledger: n.chain.State.Ledger, Blocks: n.chain.Blocks}
+	switch m {
+	case remote.Tip:
+		return node.Tip(request)
+	case remote.Committee:
+		return node.Committee(request)
+	}
+	return nil, code.Unavailable
+}
+
+// The authority pins the next roster to the committee that a survey finds.
+func TestTheChainKeyDoesNotFoolAnObserverWithARoster(t *testing.T) {
+	chain := ledgertest.New(t, 4)
+	for range 4 {
+		chain.Handover()
+	}
+	future := *chain
+	future.Blocks = slices.Clone(chain.Blocks)
+	future.Leap(3)
+	links := robbedNetwork{chain: chain, forged: future.Forge(8).Encode()}
+	synctest.Test(t, func(t *testing.T) {
+		o := &Observer{Genesis: chain.Genesis, links: links, verifier: ledger.NewVerifier(chain.Genesis)}
+		o.StartFrom(t.Context(), &member.Roster{Pin: new(chain.Proven(2).Summary()), PinTimeMs: uint64(time.Now().UnixMilli())})
+		o.Survey(t.Context()) // which ends for want of a registry
+		if pin := o.verifier.Pin(); pin != chain.State.Committee.Summary() {
+			t.Errorf("the survey found a committee of epoch %d, and that of epoch 5 sits", pin.Epoch)
+		}
+	})
 }

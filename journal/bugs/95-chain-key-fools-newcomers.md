@@ -1,15 +1,22 @@
 # 95. Old shares of the chain key fool a newcomer, or `sealed verify`
 
-**Status: open.**
+**Status: fixed in part.**
 
-**How it showed.** It is what remains of bug 12. A thief with 22 shares of the chain key from any one epoch, which is beyond the fault model, proves a committee of its own to whoever is not yet anchored. That is a member with only a roster's pin or with a checkpoint over 30 days old, a gateway that is starting, an operator's command, the authority's check of a new pin, and `sealed verify`. It can then read that member's trades, and give receipts for trades that are not saved. Those with no pin at all are also open to 43 old voting keys.
+**How it showed.** It is what remains of bug 12. A thief with 22 shares of the chain key from any one epoch, which is beyond the fault model, proved a committee of its own to whoever was not yet anchored. That was a member with only a roster's pin or with a checkpoint over 30 days old, a gateway that is starting, an operator's command, the authority's check of a new pin, and `sealed verify`. It can then read that member's trades, and give receipts for trades that are not saved.
 
-**Cause.** A proof of a committee has the same size at any age because the chain key, which never changes, vouches for it.
+**Cause.** A proof of a committee has the same size at any age because the chain key, which never changes, vouches for it. A roster's pin had no date, so its holder could not tell how far it would have to go by seals alone.
 
-**Fix.** None was attempted. Someone who has only genesis cannot tell the true history from one that a thief has continued from an old epoch with that epoch's secrets, since both are made in the same way. So no proof removes the attack. One can only raise its price from 22 shares to 43 voting keys, by checking every seal since genesis. That is 22 KB an epoch, or 770 MB for each year of the ledger's age, for each newcomer and in each receipt, unless a recursive proof system compresses it, which this project lacks. The same 22 dealers held the vault key, so secrecy is lost by then in any case. What helps is a recent checkpoint from a trusted source, which anchors a member from its start.
+**Fix.** A roster now carries the time at which its pinned committee took its seats, under the authority's signatures. If that is within 7 days, a member in either SDK, a gateway, and the authority's `propose` and `apply` go on from the pin one seal at a time. The search for the tip would have fetched each committee from every node, so a gateway or a command first fetches them from one node at a time. These stay open:
 
-**Tests.** `TestOldChainSharesDoNotFoolANewcomer` and `TestOldChainSharesDoNotForgeAReceiptFromGenesis` are expected to fail, with "gave a receipt of epoch 1099511627777 for a trade that is not on the ledger". `TestOldChainSharesDoNotFoolARestartedController` is their control.
+- **Whoever has only genesis,** as `sealed verify` and the commands that take no roster do. It cannot tell the true history from one that a thief has continued from an old epoch with that epoch's secrets, since both are made in the same way. So no proof removes the attack. To check every seal since genesis would raise its price from 22 shares to 43 voting keys, for 770 MB for each year of the ledger's age, in each receipt too.
+- **Whoever's roster is over 7 days old,** with no checkpoint from the last 30. That is a choice, and no proof: a longer reach costs 2 MB a day, and with none a newcomer's cost would grow with the ledger's age, against promise P30. Any change of the roster renews its pin. If the roster before was that old, the new pin rests on the chain key.
+- **A holder who signs** has no network, and checks a new pin by the chain key. So it relies on the proposer to have gone by the seals.
+- **43 voting keys that are no older than a pin** forge the committees after it, by the first argument.
 
-**Cost.** None.
+To give `sealed verify` a checkpoint or a roster was considered, and not built. Nothing in a pin commits to the past, so the thief would forge a receipt of an earlier epoch, and a later one cannot be reached without a network. A pin can thus vouch only for its own epoch and the next. `sealed lookup` has the sitting dealers confirm a receipt. The same 22 dealers held the vault key, so secrecy is lost by then in any case.
 
-**Attempts to break it.** An independent review ran both expected failures as ordinary tests, and each prints its symptom and nothing else. It found that the argument shows less than that no fix exists. It holds for someone with only genesis, against a thief of voting keys. But the member in `TestOldChainSharesDoNotFoolANewcomer` has a roster that pins the sitting committee, and would be safe if it went from that pin one seal at a time. That fix has not been tried. To keep a newcomer's cost bounded it needs a date for the pin that the thief cannot choose, which a roster does not carry today.
+**Tests.** Without the anchor, `TestOldChainSharesDoNotFoolANewcomer` printed "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger", `TestTypeScriptNewcomerIsNotFooledByOldChainShares` "it took a receipt from the thief's committee", and `TestTheChainKeyDoesNotFoolAnObserverWithARoster` "the survey found a committee of epoch 8". In `TestTheChainKeyDoesNotFoolAStartingGateway` the gateway never became ready. The first one's roster now has a date, and two handovers follow it. No test sets a thief on the commands themselves. `TestANewcomerGoesSealBySealOnlyFromARecentRoster` and `TestAWeekOfCommitteesIsFetchedAboutOnce` bound the cost. `TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster` and `TestOldChainSharesDoNotForgeAReceiptFromGenesis` are expected to fail, with the first of those messages.
+
+**Cost.** A roster has one more field. A member's first run, each start of a gateway, and each `propose` and `apply` fetch 22 KB for each epoch since the roster was made. With rounds of 15 minutes that is at most 672 committees or 15 MB, where a newcomer fetched 33 KB. In simulated time, with four seats and nodes 200 ms away, a gateway's 672 took 18 s, where its whole start is otherwise held to 5 s. Liars can slow that down, or leave it to the search for the tip, which downloads more. A member fetches them one by one, which by bug 12's figures takes TypeScript 48 s on loopback. Bug 12's loss of recovery now applies to these newcomers too.
+
+**Attempts to break it.** Before the fix, an independent review found the argument sound for someone with only genesis, and pointed out that it did not cover a member with a roster. None yet on the fix.

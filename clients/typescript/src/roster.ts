@@ -22,6 +22,7 @@ const rosterShape = object({
   cards: listOf(object({ name: string, sign: digits(32), read: digits(32), since: omitted(integer, 0), until: omitted(integer, 0) })),
   gateways: listOf(listingShape),
   pin: omitted(digits(148), ""),
+  pin_time_ms: omitted(integer, 0),
   endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
 });
 type RosterFile = ReturnType<typeof rosterShape>;
@@ -52,7 +53,7 @@ export function rosterText(data: Bytes): string {
         until: d.u64() || undefined,
       })),
       gateways: d.list(MAX_GATEWAYS, () => ({ name: words(), address: words(), key: key() })),
-      pin: d.optional(() => hex(d.fixed(148))),
+      ...d.optional(() => ({ pin: hex(d.fixed(148)), pin_time_ms: d.u64() || undefined })),
       endorsements: d.list(MAX_ENDORSEMENTS, () => ({ key: key(), signature: hex(d.fixed(64)) })),
     };
   };
@@ -69,6 +70,8 @@ export class Roster {
   readonly gateways: Listing[];
   /** The member sends trades to no committee that is older than this one, or of another history. */
   readonly pin?: Summary;
+  /** When that committee took its seats, in Unix milliseconds. */
+  readonly pinTimeMs: number;
   readonly number: number;
   readonly #ref: RosterRef;
   readonly #earlier: string[]; // the digests of the rosters that it descends from, starting with number 1
@@ -77,6 +80,7 @@ export class Roster {
 
   constructor({ id, authority }: Genesis, json: string) {
     const r = parseDocument("roster", json, rosterShape);
+    rule(r.pin || !r.pin_time_ms, "form", "it has a pin's time and no pin; get a fresh copy");
     rule(r.version === 3, "version", `is ${r.version}, but this build reads 3; use a matching build`);
     rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
     const short = r.gateways.every((g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES);
@@ -91,8 +95,7 @@ export class Roster {
       list(r.earlier.map(unhex)),
       list(cards),
       list(r.gateways.map(encodeListing)),
-      u8(r.pin ? 1 : 0),
-      unhex(r.pin),
+      r.pin ? join(u8(1), unhex(r.pin), u64(r.pin_time_ms)) : u8(0),
     );
     const signed = new Set<string>();
     const endorsed = r.endorsements.every(
@@ -105,6 +108,7 @@ export class Roster {
     );
 
     this.pin = r.pin ? parseSummary(unhex(r.pin)) : undefined;
+    this.pinTimeMs = r.pin_time_ms;
 
     const readKeys = new Set<string>();
     for (const card of r.cards) {
