@@ -8,7 +8,7 @@
 
 **Fix.** The first roster is a decree like every other, and the ledger takes only one. Under a header with number 0 nobody is a member, whichever roster the reader holds, in Go and in TypeScript. A founding now starts the nodes and a gateway first, and admits the members through that gateway, so a gateway may start without its roster file. It then serves no member and is not ready. A local cluster orders its first roster before it reports that it is ready. The review had tried a record beside each holder's key. That was not taken, since it fails if the record is lost, or if two disjoint sets of holders can sign.
 
-**Tests.** The transcript `first-roster.txt` repeats the mistake on real processes, and then has the holders sign a second first roster all the same. Without the fix, `propose` exited with 0. `TestTwoFirstRostersGiveOneVerdict` found two verdicts under roster 0. `TestHeadersNameTheRosterInForceAndItOnlyMovesForward` printed "the ledger takes a second roster before it has named the first". `TestGuides` and `TestRunbook` found a ledger in the new order. `TestARivalFirstRosterGivesNoVerdict` replaces a test which demanded only that the reader of a rival be stopped at the second roster. The vectors in `parties.json` have a row for number 0.
+**Tests.** The transcript `first-roster.txt` repeats the mistake on real processes, and then has the holders sign a second first roster all the same. Without the fix, `propose` exited with 0. `TestTwoFirstRostersGiveOneVerdict` found two verdicts under roster 0. `TestHeadersNameTheRosterInForceAndItOnlyMovesForward` printed "the ledger takes a second roster before it has named the first". `TestGuides` and `TestRunbook` found a ledger in the new order. `TestARivalFirstRosterGivesNoVerdict` replaces a test which demanded only that the reader of a rival be stopped at the second roster. When a roster was made to cover any other of its number, it printed "with a roster 1 of 0 cards, under roster 1" and the verdict `unknown_author`. The vectors in `parties.json` have a row for number 0.
 
 **Cost.** A founding has one more decree, and the nodes must run before members are admitted. A gateway whose roster's path is mistyped no longer exits: it logs a warning and stays unready. The simulated clusters judge no trade's parties, and order no roster.
 
