@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** There is no fix to break. An independent review ran the test 12 times on a busy machine. Each run failed with this symptom, and the control passed.
+**Attempts to break it.** There is no fix to break. An independent review ran the test 12 times on a busy machine. Each run failed with this symptom, and the control passed. A later review checked the argument by reading, and found that it holds as one from cost. To have winners vouch for every batch would stop ordering while they do, and would leave a slow winner with no share, which is bug 91.

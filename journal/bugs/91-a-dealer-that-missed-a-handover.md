@@ -18,4 +18,4 @@ Publicly verifiable encryption would cure the first, and a copy of all ciphertex
 
 **Cost.** None.
 
-**Attempts to break it.** An independent review ran the test 15 times, and it failed as described each time. The read succeeded once a third dealer was back. It found no gap in the argument, which rightly stops short of saying that no fix exists.
+**Attempts to break it.** An independent review ran the test 15 times, and it failed as described each time. The read succeeded once a third dealer was back. It found no gap in the argument, which rightly stops short of saying that no fix exists. A later review checked it again, also for an absent dealer that sat in the epoch before. Its old share is of no use, because the others have erased theirs, and must.

@@ -14,4 +14,4 @@ The argument covers only a dealer that has no sign of the revocation. One that h
 
 **Cost.** None.
 
-**Attempts to break it.** An independent review checked the argument, which holds, and saw the test fail with its symptom and the control pass. The argument does not cover a dealer that was never restarted and is back in touch: it goes on serving the grant until it has fetched the revocation.
+**Attempts to break it.** An independent review checked the argument, which holds, and saw the test fail with its symptom and the control pass. The argument does not cover a dealer that was never restarted and is back in touch: it goes on serving the grant until it has fetched the revocation. A later review checked the argument again, and that gap too. To withhold grants once f + 1 dealers say that they are ahead would shorten it, but not close it: the thief's query can come before their word, and until then the dealer sees only 21 who say that nothing is new. That was not built.

@@ -18,4 +18,4 @@ And a signing record now has a copy in the [watermark](../../docs/spec/storage.m
 
 **Cost.** None.
 
-**Attempts to break it.** An independent review checked the three arguments, which hold with the two exceptions given, and saw each case fail with its symptom.
+**Attempts to break it.** An independent review checked the three arguments, which hold with the two exceptions given, and saw each case fail with its symptom. A later review, by reading, found the first argument too wide in a third place. Copies of a block that are damaged at different bytes still hold all of it between them, and its hash would show a right splice. No node or tool tries that, and it was not attempted. The argument holds where every copy has lost the same bytes.
