@@ -9,14 +9,17 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// PutManifest keeps a batch's manifest, unless it is there already.
+// PutManifest keeps an ordered batch's manifest, unless it is there already.
 func (s *Store) PutManifest(id batch.ID, m *batch.Manifest) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
-	key := manifests.of(id)
-	return s.writeIfAbsent(key, encode(key, m, 3<<10+len(m.Commitments)))
+	return s.writeIfAbsent(manifests.of(id), encodeManifest(id, m))
+}
+
+func encodeManifest(id batch.ID, m *batch.Manifest) []byte {
+	return encode(manifests.of(id), m, 3<<10+len(m.Commitments))
 }
 
 // Manifest returns a batch's manifest.
@@ -29,7 +32,7 @@ func (s *Store) Manifest(id batch.ID) (*batch.Manifest, error) {
 }
 
 func (s *Store) manifest(id batch.ID) (*batch.Manifest, error) {
-	return read[batch.Manifest](s, manifests.of(id))
+	return readPart[batch.Manifest](s, pendingKey{manifests, id})
 }
 
 // A columnList is the body of a record of columns.
@@ -37,7 +40,7 @@ type columnList []batch.Column
 
 func (l *columnList) Code(c *wire.Codec) { wire.List(c, (*[]batch.Column)(l), quorum.MaxSeats) }
 
-// PutColumns keeps the columns of a batch, unless it has some already. They are
+// PutColumns keeps the columns of an ordered batch, unless it has some already. They are
 // the node's own column, or enough others to rebuild it.
 func (s *Store) PutColumns(id batch.ID, cols []batch.Column) error {
 	if len(cols) == 0 {
@@ -47,12 +50,15 @@ func (s *Store) PutColumns(id batch.ID, cols []batch.Column) error {
 		return err
 	}
 	defer s.leave()
+	return s.writeIfAbsent(columns.of(id), encodeColumns(id, cols))
+}
+
+func encodeColumns(id batch.ID, cols []batch.Column) []byte {
 	size := 4
 	for _, col := range cols {
 		size += 12 + len(col.Pieces)
 	}
-	key := columns.of(id)
-	return s.writeIfAbsent(key, encode(key, (*columnList)(&cols), size))
+	return encode(columns.of(id), (*columnList)(&cols), size)
 }
 
 // Columns returns the columns kept for a batch.
@@ -61,7 +67,7 @@ func (s *Store) Columns(id batch.ID) ([]batch.Column, error) {
 		return nil, err
 	}
 	defer s.leave()
-	list, err := read[columnList](s, columns.of(id))
+	list, err := readPart[columnList](s, pendingKey{columns, id})
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +81,7 @@ func (s *Store) Has(id batch.ID) (manifest, cols bool) {
 		return false, false
 	}
 	defer s.leave()
-	return s.holds(manifests.of(id)), s.holds(columns.of(id))
+	return s.keeps(pendingKey{manifests, id}), s.keeps(pendingKey{columns, id})
 }
 
 // A Gap is an ordered batch that lacks its columns or, after damage, its

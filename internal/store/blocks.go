@@ -108,6 +108,7 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	}
 	for entry, a := range b.Allotments() {
 		id := a.Batch
+		err = errors.Join(err, s.promote(pendingKey{manifests, id}), s.promote(pendingKey{columns, id}))
 		err = errors.Join(err, s.index.set(entryKey(height, entry), wire.Marshal(&a)))
 		if !s.index.has(ordered.of(id)) {
 			err = errors.Join(err, s.index.set(ordered.of(id), append(number(height), a.Counted...)))

@@ -105,6 +105,10 @@ func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
 		record = &cached{table: table(key[0]), payload: payload}
 		s.cache.add(place, record)
 	}
+	return decoded[T, P](record, key, place)
+}
+
+func decoded[T any, P wire.Pointer[T]](record *cached, key []byte, place segment.Place) (P, error) {
 	record.decode.Do(func() {
 		v := P(new(T))
 		record.value, record.err = v, wire.Unmarshal(record.payload[len(key)-1:], v)

@@ -3,7 +3,8 @@
 // Manifests, columns, blocks and snapshots go into one append-only log, in the
 // order in which they arrive. The log is the truth. An index says where each
 // record is and which trades are saved; it has no write-ahead log of its own,
-// and after a crash is brought up to date from the log's tail.
+// and after a crash is brought up to date from the log's tail. Batches that no
+// block has ordered yet wait in a second log, from which they can be dropped (pending.go).
 //
 // The store checks that bytes are the ones it was given, not that they are
 // right: callers verify seals and columns first. docs/spec/storage.md has the
@@ -11,6 +12,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +41,7 @@ var (
 type limits struct {
 	segmentBytes uint32
 	cacheBytes   int // at least: see traffic
+	pendingBytes int // of one gateway's batches that no block has ordered
 	// A checkpoint is due after this many bytes of log, or this much work on
 	// blocks, counted in trades.
 	checkpointBytes, checkpointWork int
@@ -46,7 +49,7 @@ type limits struct {
 
 // At the grid's peak a checkpoint comes every 13 s, which is longer than the 8 s
 // in which the IDs of one birth arrive.
-var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, checkpointBytes: 128 << 20, checkpointWork: 1 << 18}
+var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, pendingBytes: 1 << 30, checkpointBytes: 128 << 20, checkpointWork: 1 << 18}
 
 // OpenSized is [Open] with log segments of the given size, or of the default size
 // for 0. The checkpoint interval and the cache keep their proportion to a segment.
@@ -66,13 +69,14 @@ func OpenSized(fsys disk.FS, dir string, segmentBytes uint32) (*Store, error) {
 // After a failed write or sync, or damage to the index, Failed is closed and
 // every call fails. Opening the directory again recovers all that was synced.
 type Store struct {
-	limits limits
-	lock   io.Closer
-	log    *segment.Log
-	index  *index
-	ids    *ids
-	cache  *cache
-	fault  *fault
+	limits  limits
+	lock    io.Closer
+	log     *segment.Log
+	pending *pending
+	index   *index
+	ids     *ids
+	cache   *cache
+	fault   *fault
 
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64
@@ -92,6 +96,13 @@ type Store struct {
 // Sync returns once all that was put before the call is durable. Concurrent
 // calls share an fsync.
 func (s *Store) Sync() error {
+	history := make(chan error, 1)
+	go func() { history <- s.SyncOrdered() }()
+	return cmp.Or(s.fault.set(s.pending.log.Sync()), <-history)
+}
+
+// SyncOrdered is Sync for the blocks and all that they have ordered. It does not wait for pending batches.
+func (s *Store) SyncOrdered() error {
 	if err := s.fault.Err(); err != nil {
 		return err
 	}
@@ -126,7 +137,7 @@ func (s *Store) Close() error {
 	}
 	s.closed = true
 	s.checkpoints.running.Wait()
-	err := errors.Join(s.index.close(), s.log.Close(), s.lock.Close())
+	err := errors.Join(s.index.close(), s.log.Close(), s.pending.log.Close(), s.lock.Close())
 	if first := s.fault.Err(); first != nil {
 		return first
 	}

@@ -129,6 +129,10 @@ func (s *Store) Retry() (failing int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	waiting, err := s.retryPending()
+	if err != nil {
+		return 0, err
+	}
 	keys, err := s.suspectKeys(nil, []byte{math.MaxUint8}, math.MaxInt)
 	if err != nil {
 		return 0, err
@@ -138,7 +142,7 @@ func (s *Store) Retry() (failing int, err error) {
 			s.dropIfSuperseded(key)
 		}
 	}
-	return failing + s.Suspects(), s.fault.Err()
+	return failing + waiting + s.Suspects(), s.fault.Err()
 }
 
 // dropIfSuperseded forgets a snapshot if there is a sound one after it. Nothing

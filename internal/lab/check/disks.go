@@ -173,6 +173,9 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 			}
 			logs[ack.Epoch] = log
 		}
+		if holdsClosing(history, ack.Epoch) && !a.order.ordered[ack.Batch] && history.FirstOrdered(ack.Batch) == 0 {
+			continue // no block has ordered it, and none can
+		}
 		if manifest, column := history.Has(ack.Batch); !manifest || !column {
 			a.Add(unbacked, "%s lacks the manifest or column of batch %v", who, ack.Batch)
 			continue

@@ -57,6 +57,7 @@ var fileKinds = []fileKind{
 	{name: "engine log", pattern: "engine/wal-*", fate: changing, whileVoting: true},
 	{name: "history format", pattern: "history/format", fate: fixed},
 	{name: "history segment", pattern: "history/log/*.seg", fate: appendOnly},
+	{name: "pending segment", pattern: "history/pending/*.seg", fate: changing},
 	{name: "index table", pattern: "history/index/*.sst", fate: changing},
 	{name: "index manifest", pattern: "history/index/MANIFEST-*", fate: changing},
 	{name: "index options", pattern: "history/index/OPTIONS-*", fate: changing},

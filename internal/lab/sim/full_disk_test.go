@@ -269,36 +269,34 @@ func holdsBytes(t *testing.T, files disk.FS, path string, wanted []byte) bool {
 // A batch can be ordered only in its own epoch. What a gateway leaves unordered must not take room for ever.
 func TestABatchThatCanNeverBeOrderedLeavesTheDisk(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 45, `still keeps a batch that was never ordered`, func(t *testing.T) {
-		var lying atomic.Bool
-		var column atomic.Pointer[[]byte]
-		wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
-			if !p.IsGateway() {
-				return links
-			}
-			return hoardingGateway{links, &lying, p.cluster.Nodes()[0], &column}
+	var lying atomic.Bool
+	var column atomic.Pointer[[]byte]
+	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		if !p.IsGateway() {
+			return links
 		}
-		Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
-			r, victim := newHandoverRig(t, c), c.Nodes()[0]
-			kept := func() bool {
-				return holdsBytes(t, victim.running.Load().disk.files.Tear(100, 0), c.DataDir(victim.Process), *column.Load())
-			}
-			lying.Store(true)
-			if r.save(10*time.Second) == nil || column.Load() == nil || !kept() {
-				t.Fatal("the batch was ordered, or was not stored")
-			}
-			c.Gateways[0].Crash()
-			lying.Store(false)
-			c.Gateways[0].Start()
-			for range 3 {
-				epoch := victim.Status().Epoch
-				r.callRound()
-				r.require("the next committee", func() bool { return victim.Status().TipEpoch > epoch })
-				time.Sleep(time.Minute)
-			}
-			if victim.Status().Trades == 0 && kept() {
-				t.Error("three rounds later, a dealer still keeps a batch that was never ordered")
-			}
-		})
+		return hoardingGateway{links, &lying, p.cluster.Nodes()[0], &column}
+	}
+	Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+		r, victim := newHandoverRig(t, c), c.Nodes()[0]
+		kept := func() bool {
+			return holdsBytes(t, victim.running.Load().disk.files.Tear(100, 0), c.DataDir(victim.Process), *column.Load())
+		}
+		lying.Store(true)
+		if r.save(10*time.Second) == nil || column.Load() == nil || !kept() {
+			t.Fatal("the batch was ordered, or was not stored")
+		}
+		c.Gateways[0].Crash()
+		lying.Store(false)
+		c.Gateways[0].Start()
+		for range 3 {
+			epoch := victim.Status().Epoch
+			r.callRound()
+			r.require("the next committee", func() bool { return victim.Status().TipEpoch > epoch })
+			time.Sleep(time.Minute)
+		}
+		if victim.Status().Trades == 0 && kept() {
+			t.Error("three rounds later, a dealer still keeps a batch that was never ordered")
+		}
 	})
 }

@@ -99,7 +99,8 @@ func Capture(from, to string) error {
 			return err
 		}
 	}
-	return errors.Join(link(from, to, node.HistoryDir), link(from, to, node.KeySharesDir))
+	// A running node may move a pending batch to a file that the first pass has missed.
+	return errors.Join(link(from, to, node.HistoryDir), link(from, to, node.HistoryDir), link(from, to, node.KeySharesDir))
 }
 
 // link brings a subfolder up to date. Files may vanish meanwhile.

@@ -17,7 +17,7 @@ const (
 
 // A Quota bounds what each gateway may have a dealer store without getting it
 // ordered. An honest gateway has a second's worth outstanding; a lying one can
-// waste about a megabyte a second of each disk until the authority removes it.
+// have each disk write about a megabyte a second, up to the store's bound on pending batches.
 // The zero value is ready for use, by one goroutine at a time.
 type Quota struct {
 	charges map[batch.ID]charge

@@ -9,6 +9,7 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -55,7 +56,8 @@ func (l *Log) path(segment uint32) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf("%08d.seg", segment))
 }
 
-func (l *Log) segments() ([]uint32, error) {
+// Segments returns the numbers of the log's files, in order.
+func (l *Log) Segments() ([]uint32, error) {
 	names, err := l.fs.List(l.dir)
 	var segments []uint32
 	for _, name := range names {
@@ -66,6 +68,23 @@ func (l *Log) segments() ([]uint32, error) {
 	}
 	slices.Sort(segments)
 	return segments, err
+}
+
+// Last returns the number of the latest segment, or 0 if there is none.
+func (l *Log) Last() uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.next.Segment()
+}
+
+// Remove durably deletes segments before the last. Scan then counts them as damage, and ScanStretch does not.
+func (l *Log) Remove(segments ...uint32) error {
+	for _, segment := range segments {
+		if err := l.fs.Remove(l.path(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return disk.SyncDir(l.fs, l.dir)
 }
 
 func sizeOf(f disk.File) (int64, error) {

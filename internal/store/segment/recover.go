@@ -21,7 +21,7 @@ func (l *Log) recover() error {
 	if err := disk.MakeDir(l.fs, l.dir); err != nil {
 		return err
 	}
-	segments, err := l.segments()
+	segments, err := l.Segments()
 	if err != nil || len(segments) == 0 {
 		return err
 	}
@@ -103,7 +103,7 @@ func (l *Log) copyToNewSegment(s Stretch) error {
 // marker, and so reads one record of a healthy log.
 func FindMarkers(fsys disk.FS, dir string, expected Marker) (markers []Marker, written bool, err error) {
 	l := &Log{fs: fsys, dir: dir}
-	segments, err := l.segments()
+	segments, err := l.Segments()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	} else if err != nil {

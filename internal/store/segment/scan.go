@@ -18,6 +18,9 @@ type Loss struct {
 // A Stretch is the bytes of one segment from a place up to, but not including, another.
 type Stretch struct{ From, To Place }
 
+// Whole returns the stretch of a whole segment.
+func Whole(segment uint32) Stretch { return Stretch{At(segment, 0), At(segment+1, 0) - 1} }
+
 // Findings are what a scan learned beside the records.
 type Findings struct {
 	Loss
@@ -37,7 +40,7 @@ type Visitor func(p Place, kind Kind, payload []byte) error
 // came from End. Nothing may be appended meanwhile.
 func (l *Log) Scan(from Place, visit Visitor) (Findings, error) {
 	var found Findings
-	segments, err := l.segments()
+	segments, err := l.Segments()
 	if err != nil {
 		return found, err
 	}
