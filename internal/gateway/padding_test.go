@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/remote"
@@ -34,7 +34,7 @@ func (n paddingDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, r
 // relayedToAReader returns the bytes that a reader is sent until it has heard every liar, as it
 // must if they answer first. They pad their answers as far as the gateway lets them. No one call may bring more than most.
 func relayedToAReader(r *rig, text read.Text, most int) (total int) {
-	q := &read.Query{Epoch: 1, Trades: []int{0}, Secret: read.VaultShares, Text: text}
+	q := &read.Query{Epoch: 1, Trades: []int{0}, Secret: read.VaultShares, Text: text, ColumnSize: batch.MaxColumn}
 	r.startGatewayOn(paddingDealers{r.fakeDealers, make([]byte, q.MaxAnswer(r.Scope.Size))})
 	g := r.gateway.Load()
 	token := strings.TrimPrefix(r.as(0).Authorization(g.members.audience, time.Now()), "Bearer ")
@@ -71,7 +71,5 @@ func TestPaddingWithinTheLimitCannotStopAReaderOnASlowLink(t *testing.T) {
 		})
 	}
 	t.Run("pieces", func(t *testing.T) { pad(t, read.Pieces) })
-	t.Run("proven pieces", func(t *testing.T) {
-		knownbug.Fails(t, 60, `the liars had the reader sent`, func(t *testing.T) { pad(t, read.ProvenPieces) })
-	})
+	t.Run("proven pieces", func(t *testing.T) { pad(t, read.ProvenPieces) })
 }

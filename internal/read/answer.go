@@ -14,8 +14,8 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
-// MaxAnswer bounds the encoding of an Answer. The largest holds a threshold of
-// columns, which together are the size of the batch.
+// MaxAnswer bounds the encoding of an Answer. The largest holds a column,
+// which is less than its batch.
 const MaxAnswer = batch.MaxBytes + 128<<10
 
 // An Answer is a Disclosure that only its reader can open, and only its dealer

@@ -2,12 +2,16 @@ package read
 
 import (
 	"crypto/rand"
+	"iter"
+	"slices"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/random"
 	"tidewater.example/sealed/internal/vault"
 )
 
@@ -66,20 +70,47 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 		d.addVaultShares(q, h)
 	}
 
-	// Neighbouring pieces go along. They are ciphertext, which every node keeps.
-	for i := range h.Columns {
-		column := &h.Columns[i]
-		switch q.Text {
-		case Pieces:
-			d.Pieces = append(d.Pieces, Piece{Seat: column.Seat, Bare: h.Manifest.Piece(column, q.Trades[0])})
-		case ProvenPieces:
-			run := h.Manifest.Run(column, h.Manifest.ColumnTree(column), q.Trades[0])
-			d.Pieces = append(d.Pieces, Piece{Seat: column.Seat, Run: &run})
-		case Columns:
-			d.Columns = append(d.Columns, *column)
-		}
+	switch {
+	case len(h.Columns) == 0:
+	case q.Text == Pieces || q.Text == ProvenPieces:
+		d.Pieces = q.fitting(h.Manifest.Size(), h.pieces(q))
+	case q.Text == Columns:
+		d.Columns = []batch.Column{h.columnBeside(q.Held)}
 	}
 	return d, nil
+}
+
+// pieces yields the trade's piece of each column. Dealers whose roots were forged
+// begin at different ones, since an answer may not have room for all.
+func (h *Holding) pieces(q *Query) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		for i := range h.Columns {
+			column := &h.Columns[(h.Seat+i)%len(h.Columns)]
+			p := Piece{Seat: column.Seat}
+			if q.Text == Pieces {
+				p.Bare = h.Manifest.Piece(column, q.Trades[0])
+			} else {
+				// Neighbouring pieces go along. They are ciphertext, which every node keeps.
+				p.Run = new(h.Manifest.Run(column, h.Manifest.ColumnTree(column), q.Trades[0]))
+			}
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// columnBeside returns one of the dealer's columns that the reader lacks, or else its first. The
+// choice is random, so that dealers who keep the same columns and are asked together give different ones.
+func (h *Holding) columnBeside(held quorum.Seats) batch.Column {
+	if len(h.Columns) == 1 {
+		return h.Columns[0]
+	}
+	lacking := slices.DeleteFunc(slices.Clone(h.Columns), func(c batch.Column) bool { return held.Has(c.Seat) })
+	if len(lacking) == 0 {
+		return h.Columns[0]
+	}
+	return lacking[random.Shared.IntN(len(lacking))]
 }
 
 // check sees that every trade of q counts at its entry. That is what makes it

@@ -1,6 +1,6 @@
 # 60. Padded answers shut out readers on modest links
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **How it showed.** A review had five liars in 16 seats answer each query with 10 MiB. On a link of 5 Mbit/s, five reads in five of a trade of 2 KB failed.
 
@@ -8,10 +8,10 @@
 
 **Fix.** The gateway empties an answer that is larger than an honest one to that query can be, and returns once it has 128 KiB for a single trade, unless columns were asked for.
 
-The gateway does not know the size of the trade or of its neighbours, so the bound is that of the largest. Each liar can still send 67 KB on the first rung, 0.5 MB on the second, to which any liar can push a read, and 4 MB in place of columns. With 21 liars that is about 12 MB on the second rung, which a link under about 3 Mbit/s cannot carry in 30 s. That part is open, and no fix has been tried. The reader would have to tell the gateway the size to expect, and learn the neighbours' sizes first.
+That first fix left the bound high, because a dealer whose root was forged sent 22 texts at once, and the gateway knew no sizes. Each liar could still send 67 KB on the first rung, 0.5 MB on the second, to which any liar can push a read, and 4 MB in place of columns. Now such a dealer sends only as many pieces or runs as fit in about the largest single text, and one column at a time, for which the reader asks again. A query for columns gives their size. A liar's answer is then at most 7 KB, 30 KB, or one column of that batch. So 21 liars add under 1 MB to the first two rungs, and about as much as the batch itself to each round of columns.
 
-**Tests.** `TestPaddedAnswersCannotStopAReaderOnAModestLink`, which without the fix printed `on 5 Mbit/s, 5 of 5 reads of a trade of 2 KB failed`. `TestAnHonestAnswerIsWithinItsQuerysBound` checks the bound at every size of committee, and `TestPaddedColumnsComeInResponsesOfBoundedSize` the budget for columns. In `TestPaddingWithinTheLimitCannotStopAReaderOnASlowLink`, the case of proven pieces is expected to fail.
+**Tests.** `TestPaddedAnswersCannotStopAReaderOnAModestLink`, which without the first fix printed `on 5 Mbit/s, 5 of 5 reads of a trade of 2 KB failed`. `TestPaddingWithinTheLimitCannotStopAReaderOnASlowLink` and `TestLiarsCanPadNoRungBeyondASlowLink` hold a read to what 1 Mbit/s carries in 30 s. The second covers forged roots and settlement, where reads now took at most 1.3 MB. Without the second fix both printed `the liars had the reader sent`. `TestColumnsAreLentOneAtATime` and `TestTypeScriptTakesColumnsOneAtATime` have each reader ask again, beside liars who lend columns and deny the trade each time. `TestPaddedColumnsComeInResponsesOfBoundedSize` checks the budget for columns. `TestAnHonestAnswerIsWithinItsQuerysBound` assumed 22 texts in an answer. It now checks the bound for every size of committee and of trade, and for columns too.
 
-**Cost.** A read of a large trade that has reached the second rung takes up to five calls where it took one.
+**Cost.** A query for columns has 12 more bytes. If a gateway forged a batch's roots and fewer than 22 other honest dealers answer, a read takes more calls: six for an entry in the worst case tested. Each can wait 3 s for dealers that are silent. A read of a large trade that has reached the second rung takes up to five calls where it took one.
 
-**Attempts to break it.** An independent review looked, by reading only, for an honest answer above the bound, and for a reader that an emptied answer would stop, in Go or in TypeScript. It found neither.
+**Attempts to break it.** An independent review looked, by reading only, for an honest answer above the bound, and for a reader that an emptied answer would stop, in Go or in TypeScript. It found neither. None yet for the second fix.

@@ -39,7 +39,17 @@ export const encodeQuery = (
   ephemeral: Bytes,
   secret: Secret,
   text: Text,
-) => join(VERSION, u64(epoch), u64(header.height), u32(entryIndex), list([u32(index)]), reader, ephemeral, u8(secret), u8(text));
+  columns?: { size: number; held: number[] },
+) => {
+  const query = join(VERSION, u64(epoch), u64(header.height), u32(entryIndex), list([u32(index)]), reader, ephemeral, u8(secret), u8(text));
+  return columns ? join(query, u32(columns.size), encodeSeats(columns.held)) : query;
+};
+
+function encodeSeats(seats: number[]): Bytes {
+  const bits = new Uint8Array(8);
+  for (const seat of seats) bits[7 - (seat >> 3)] |= 1 << (seat & 7);
+  return bits;
+}
 
 /**
  * Takes the secrets of the query's two keys, and the seat's delivery key. Without a result, the answer is not from this seat to this query.

@@ -75,7 +75,7 @@ export function checkManifest(scope: Scope, header: BatchHeader, manifest: Bytes
 export const readRun = (d: Decoder) => ({ classes: d.bytes(RUN_LENGTH), pieces: d.bytes(), path: d.path() });
 
 const runLeaf = (classes: Bytes, pieces: Bytes) => H("run", u8(classes.length), classes, pieces);
-const span = (classes: Bytes, n: number) => classes.reduce((size, sizeClass) => size + pieceSize(sizeClass, n), 0);
+export const span = (classes: Bytes, n: number) => classes.reduce((size, sizeClass) => size + pieceSize(sizeClass, n), 0);
 
 /** The j-th of some pieces that lie end to end. */
 function pieceAt(classes: Bytes, pieces: Bytes, j: number, n: number): Bytes {

@@ -8,7 +8,7 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Disclosure, encodeQuery, provesShare, publicShare, readDisclosure, Secret, Text, unseal, Verdict } from "./answer.js";
-import { checkManifest, holders, pieceOfColumn, pieceOfRun } from "./batch.js";
+import { checkManifest, holders, pieceOfColumn, pieceOfRun, span } from "./batch.js";
 import { decodeRows, encodeRows } from "./erasure.js";
 import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, scalarOfHash, threshold, times } from "./group.js";
 import { open, pieceSize, type Scope, type Trade } from "./share.js";
@@ -61,8 +61,8 @@ class Rung {
   /** Who sent each seat's piece. */
   readonly givers = new Map<number, number>();
   /** Dealers that found no right to the trade, and those of them that were sure. */
-  withheld = 0;
-  denials = 0;
+  readonly withheld = new Set<number>();
+  readonly denials = new Set<number>();
 
   constructor(
     readonly dealers: Committee,
@@ -170,20 +170,27 @@ export class Climb {
     const doubted = [...this.memory.suspects(dealers), ...this.#silent];
     if (rung.secret === Secret.KeyShares) doubted.push(...without(unasked, holders(this.proof.entry.certificate, this.proof.index)));
 
+    const heard = new Set<number>();
+
     // Asking for more and more spares keeps liars from costing a round trip each.
-    for (let spare = 0, heard = 0; rung.denials < quorum(n); spare = Math.min(2 * spare + 1, n)) {
+    for (let spare = 0; rung.denials.size < quorum(n); spare = Math.min(2 * spare + 1, n)) {
       const secret = rung.shares.size < this.#t ? rung.secret : Secret.None;
       const text = rung.pieces.size < this.#t ? rung.text : Text.None;
       const lacking = Math.max(secret && this.#t - rung.shares.size, text && this.#t - rung.pieces.size);
       if (lacking === 0) return;
       if (unasked.length === 0) {
         // Higher rungs cure lies, not silence, and would add to the load that may have caused it.
-        return ensure(heard >= this.#t || dealers !== this.#sitting, "unavailable", `${heard} dealers answered, and it takes ${this.#t}`);
+        return ensure(
+          heard.size >= this.#t || dealers !== this.#sitting,
+          "unavailable",
+          `${heard.size} dealers answered, and it takes ${this.#t}`,
+        );
       }
       const trusted = without(unasked, doubted);
       const seats = trusted.length >= lacking ? trusted : unasked;
       const want = Math.min(lacking + spare, seats.length);
-      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), times(this.#ephemeral, G), secret, text);
+      const columns = text === Text.Columns ? { size: span(this.#classes, n), held: [...rung.pieces.keys()] } : undefined;
+      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), times(this.#ephemeral, G), secret, text, columns);
       const answers = await this.source.ask(query, want, seats);
 
       const answered = seats.filter((seat) => answers.has(seat));
@@ -191,20 +198,24 @@ export class Climb {
       if (answered.length === 0 && dealers === this.#sitting) this.#silent.push(...seats);
       const allHadTime = seats.length === unasked.length && answered.length > 0 && answered.length < want;
       unasked = without(unasked, answered.length > 0 ? answered : seats);
-      heard += answered.length;
+      for (const seat of answered) heard.add(seat);
       const digest = H("query", this.#scope.ledger, query);
       for (const seat of answered) {
         const plain = unseal(this.key, this.#ephemeral, point(dealers.seats[seat].delivery), digest, seat, answers.get(seat)!);
         try {
-          const useful = plain && this.#take(rung, secret, text, digest, seat, decode(plain, readDisclosure));
+          const d = plain && decode(plain, readDisclosure);
+          const useful = d && this.#take(rung, secret, text, digest, seat, d);
           if (!useful) this.memory.suspect(dealers, seat, AFTER_USELESS_MS);
+          // A dealer whose root was forged lends one column at a time. It is asked again only if that one was lacking.
+          const lent = columns && d?.columns.some((c) => c.seat !== seat && !columns.held.includes(c.seat));
+          if (lent && rung.pieces.size < this.#t) unasked.push(seat);
         } catch (err) {
           if (!(err instanceof SealedError)) throw err;
           this.memory.suspect(dealers, seat, AFTER_LIE_MS);
         }
       }
       // Liars could now answer one at a time, each at the last moment. The vault costs less than that.
-      if (allHadTime && rung.secret === Secret.KeyShares && this.#hasty && heard >= this.#t) {
+      if (allHadTime && rung.secret === Secret.KeyShares && this.#hasty && heard.size >= this.#t) {
         this.#leftKeyShares = true;
         return;
       }
@@ -218,7 +229,7 @@ export class Climb {
       ensure(provesShare(digest, publicShare(this.#vault, seat), point(commitment.R), d), "bad_share", "a vault share fails its proof");
     }
 
-    // A dealer sends its own piece, or a threshold of others' if the batch's root for its own was forged.
+    // A dealer sends its own piece, or others' if the batch's root for its own was forged.
     const keep = (owner: number, checked: () => Bytes | undefined) => {
       if (rung.pieces.has(owner) || rung.pieces.size >= this.#t) return;
       const [piece, n] = [checked(), this.#scope.seats];
@@ -234,8 +245,8 @@ export class Climb {
 
     if (secret && d.share) rung.shares.set(seat, d.share);
     const withheld = d.verdict === Verdict.Denied || d.verdict === Verdict.Unsure;
-    if (withheld) rung.withheld++;
-    if (d.verdict === Verdict.Denied) rung.denials++;
+    if (withheld) rung.withheld.add(seat);
+    if (d.verdict === Verdict.Denied) rung.denials.add(seat);
     return withheld || ((!secret || !!d.share) && (!text || d.pieces.length + d.columns.length > 0));
   }
 
@@ -258,12 +269,12 @@ export class Climb {
   #judge(rung: Rung) {
     // Only a quorum can deny. Fewer may be the liars and honest dealers that never saw a grant's block.
     const q = quorum(this.#scope.seats);
-    if (rung.denials >= q) {
+    if (rung.denials.size >= q) {
       this.#verdict = new SealedError("not_authorized", "neither a party to the trade, nor covered by a grant");
       return;
     }
-    if (rung.secret >= Secret.VaultShares && rung.shares.size < this.#t && rung.withheld >= this.#t) {
-      const words = `${rung.withheld} dealers know of no right to the trade, but it takes ${q} that vote to rule out a new grant`;
+    if (rung.secret >= Secret.VaultShares && rung.shares.size < this.#t && rung.withheld.size >= this.#t) {
+      const words = `${rung.withheld.size} dealers know of no right to the trade, but it takes ${q} that vote to rule out a new grant`;
       throw new SealedError("unconfirmed", words);
     }
     if (!this.#shared || !this.#ciphertext) return;

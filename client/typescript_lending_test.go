@@ -1,0 +1,24 @@
+//go:build typescript
+
+package client_test
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/read"
+)
+
+func TestTypeScriptTakesColumnsOneAtATime(t *testing.T) {
+	s, ts := scripted(t, 64)
+	id, b, faults := s.SaveJunkAmongLenders()
+	for _, f := range faults {
+		s.Break(f)
+		ts.expect(code.MalformedTrade, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id})
+	}
+	for _, q := range s.Queries() {
+		if q.Text == read.Columns && q.ColumnSize != b.Manifest.ColumnSize() {
+			t.Errorf("a query says that a column has %d bytes, not %d", q.ColumnSize, b.Manifest.ColumnSize())
+		}
+	}
+}
