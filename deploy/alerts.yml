@@ -90,6 +90,10 @@ groups:
         keep_firing_for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} takes no trades, because its disk is nearly full.", runbook: Full disk}
+      - alert: SealedSparesLost
+        expr: increase(sealed_node_spare_dropped_bytes_total[15m]) > 0 or increase(sealed_node_spare_failures_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot keep all the columns of the dealers that are away.", runbook: Spare columns}
       - alert: SealedDiskFilling
         # This one needs node_exporter, and the data's own mount point.
         expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/sealed"}[1d], 14 * 86400) < 0

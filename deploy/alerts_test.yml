@@ -105,6 +105,18 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{instance="full"}', value: 1}]
 
+  # Spares that are dropped and spares that fail raise one alert.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_spare_dropped_bytes_total{instance="capped"}', values: 0+1000x9}
+      - {series: 'sealed_node_spare_dropped_bytes_total{instance="failing"}', values: 0x9}
+      - {series: 'sealed_node_spare_failures_total{instance="failing"}', values: 0+1x9}
+      - {series: 'sealed_node_spare_failures_total{instance="well"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedSparesLost", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{instance="capped"}', value: 1}, {labels: '{instance="failing"}', value: 1}]
+
   # A standby neither votes nor has a share.
   - interval: 1m
     input_series:

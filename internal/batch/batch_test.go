@@ -62,6 +62,19 @@ func (w world) delivery(b *batch.Batch, seat int) *batch.Delivery {
 	return d
 }
 
+// signed returns the signatures of some seats for their columns.
+func (w world) signed(b *batch.Batch, signers quorum.Seats) (signed []batch.Stored) {
+	for seat := range signers.Each() {
+		signed = append(signed, batch.NewStored(w.Scope, b.ID, seat, w.Signers[seat]))
+	}
+	return signed
+}
+
+// covered returns a seat's encoded delivery, once some seats have signed.
+func (w world) covered(b *batch.Batch, seat int, signers quorum.Seats) []byte {
+	return b.Deliveries([]int{seat}, w.signed(b, signers))[0].Encode()
+}
+
 func (w world) open(b *batch.Batch, seat int) ([]group.Scalar, batch.Bitmap, error) {
 	return w.delivery(b, seat).Open(w.Scope, seat, &w.DeliverySecrets[seat])
 }
@@ -96,8 +109,8 @@ func TestDeliveriesMadeTogetherAreThoseMadeAlone(t *testing.T) {
 		w := newWorld(t, n)
 		_, trades := w.trades(9, 2048, 1, 5000)
 		b, seats := w.build(trades), slices.Collect(n.All().Each())[1:]
-		for k, data := range b.Deliveries(seats) {
-			if !bytes.Equal(data, wire.Marshal(w.delivery(b, seats[k]))) {
+		for k, data := range b.Deliveries(seats, nil) {
+			if !bytes.Equal(data.Encode(), wire.Marshal(w.delivery(b, seats[k]))) {
 				t.Errorf("of %d seats, the delivery of seat %d differs", n, seats[k])
 			}
 		}
@@ -201,24 +214,37 @@ func TestRepair(t *testing.T) {
 // No byte of a delivery is idle: any change fails it, or gives another batch, or
 // costs just the one trade that it belongs to.
 func TestEveryByteOfADeliveryCounts(t *testing.T) {
-	w := newWorld(t, 4)
-	_, trades := w.trades(2, 10)
-	b := w.build(trades)
-	data := b.Delivery(2)
-	refusals := 0
-	for i := range data {
-		var d batch.Delivery
-		if wire.Unmarshal(flip(data, i), &d) != nil {
-			continue
-		}
-		_, refused, err := d.Open(w.Scope, 2, &w.DeliverySecrets[2])
-		refusals += refused.Len()
-		if err == nil && refused.Len() != 1 && d.Manifest.Header.ID(w.Scope.Ledger) == b.ID {
-			t.Errorf("byte %d: %d refusals and no error", i, refused.Len())
-		}
-	}
-	if want := 2 * 3 * 32; refusals != want {
-		t.Errorf("%d bytes cost a refusal, but seals and paths have %d", refusals, want)
+	for name, c := range map[string]struct {
+		n       quorum.Size
+		signers quorum.Seats
+		depth   int
+	}{"spares": {4, 0, 2}, "signatures": {4, 0b1111, 2}, "both": {7, 0b1111110, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, c.n)
+			_, trades := w.trades(2, 10)
+			b := w.build(trades)
+			data := w.covered(b, 2, c.signers)
+			refusals := 0
+			for i := range data {
+				var d batch.Delivery
+				if wire.Unmarshal(flip(data, i), &d) != nil {
+					continue
+				}
+				id := d.Manifest.Header.ID(w.Scope.Ledger)
+				_, refused, err := d.Open(w.Scope, 2, &w.DeliverySecrets[2])
+				if err == nil {
+					err = d.CheckCover(w.Scope, id, w.Signing)
+				}
+				refusals += refused.Len()
+				if err == nil && refused.Len() != 1 && id == b.ID {
+					t.Errorf("byte %d: %d refusals and no error", i, refused.Len())
+				}
+			}
+			if want := 2 * (1 + c.depth) * 32; refusals != want {
+				t.Errorf("%d bytes cost a refusal, but seals and paths have %d", refusals, want)
+			}
+		})
 	}
 }
 
@@ -264,13 +290,28 @@ func TestLimits(t *testing.T) {
 	}
 }
 
+// Without its cover a delivery has 600 bytes for a share. The cover may add one signature or
+// one column for each other seat, up to f columns, and the first trip one public part.
 func TestBytesPerShare(t *testing.T) {
+	const seat, count, signature, piece, commitment = 63, 64, 68, 104, 128
 	w := newWorld(t, 64)
 	_, trade := w.trades(1, 2048)
-	one, size := len(w.build(trade).Delivery(9)), len(w.build(slices.Repeat(trade, 64)).Delivery(9))
-	each := (size - one) / 63
-	t.Logf("%d bytes for each trade, and %d besides", each, one-each)
-	if size > 64*600 {
-		t.Errorf("%d bytes a share in a batch of 64", size/64)
+	one, b := w.build(trade), w.build(slices.Repeat(trade, count))
+	part := len(b.PublicPart(seat))
+	if most := count*(piece+commitment) + 3<<10; part > most {
+		t.Errorf("a public part has %d bytes, over %d", part, most)
+	}
+	for _, absent := range []int{0, 1, 7, 21, 63} {
+		signers := w.Scope.Size.All() >> absent << absent
+		least, size := len(w.covered(one, seat, signers)), len(w.covered(b, seat, signers))
+		each := (size - least) / (count - 1)
+		t.Logf("with %d absent, %d bytes for each trade and %d besides; in a batch of %d, %d a share with the first trip", absent, each, least-each, count, (size+part)/count)
+		cover := (63-absent)*signature + absent*(8+count*piece)
+		if absent >= 21 {
+			cover = 21 * (8 + count*piece)
+		}
+		if size-cover > count*600 {
+			t.Errorf("with %d absent, %d bytes a share in a batch of %d, beside the cover", absent, (size-cover)/count, count)
+		}
 	}
 }

@@ -59,16 +59,30 @@ func (m *Manifest) Piece(col *Column, i int) []byte {
 // CheckColumn verifies a column against its root and the fingerprint. All the
 // columns that pass belong to one codeword, whatever the gateway did.
 func (m *Manifest) CheckColumn(ledger digest.Hash, col *Column) error {
-	n := m.Size()
-	if col.Seat < 0 || col.Seat >= int(n) || len(col.Pieces) != m.ColumnSize() {
-		return code.BadBatch.Errorf("the column of seat %d has the wrong shape", col.Seat)
+	return m.CheckColumns(ledger, []Column{*col})
+}
+
+// CheckColumns is CheckColumn for any number of columns, at less cost for each.
+func (m *Manifest) CheckColumns(ledger digest.Hash, cols []Column) error {
+	if len(cols) == 0 {
+		return nil
 	}
-	if m.ColumnTree(col).Root() != m.ColumnRoots[col.Seat] {
-		return code.BadBatch.Errorf("the column of seat %d does not match its root", col.Seat)
+	n, size, rows := m.Size(), m.ColumnSize(), make([][]byte, len(cols))
+	for i := range cols {
+		col := &cols[i]
+		if col.Seat < 0 || col.Seat >= int(n) || len(col.Pieces) != size {
+			return code.BadBatch.Errorf("the column of seat %d has the wrong shape", col.Seat)
+		}
+		if m.ColumnTree(col).Root() != m.ColumnRoots[col.Seat] {
+			return code.BadBatch.Errorf("the column of seat %d does not match its root", col.Seat)
+		}
+		rows[i] = col.Pieces
 	}
-	want := erasure.Encode(n, m.Fingerprint)[col.Seat]
-	if !bytes.Equal(erasure.Fingerprints(m.fingerprintSeed(ledger), col.Pieces), want) {
-		return code.BadBatch.Errorf("the column of seat %d does not match the fingerprint", col.Seat)
+	want, prints := erasure.Encode(n, m.Fingerprint), erasure.Fingerprints(m.fingerprintSeed(ledger), rows...)
+	for i, col := range cols {
+		if !bytes.Equal(prints[i*erasure.FingerprintSize:][:erasure.FingerprintSize], want[col.Seat]) {
+			return code.BadBatch.Errorf("the column of seat %d does not match the fingerprint", col.Seat)
+		}
 	}
 	return nil
 }

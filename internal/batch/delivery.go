@@ -27,6 +27,8 @@ type Delivery struct {
 
 	ResponsesPath merkle.Path // from Responses to the root over all seats'
 	Combined      group.Poly  // Z = Σ ρʲ·zⱼ
+
+	Cover Cover
 }
 
 func (d *Delivery) Code(c *wire.Codec) {
@@ -34,6 +36,7 @@ func (d *Delivery) Code(c *wire.Codec) {
 	c.Bytes(&d.Sealed, MaxTrades*32)
 	c.Bytes(&d.Paths, MaxTrades*maxDepth*32)
 	d.codeTail(c)
+	d.Cover.Code(c)
 }
 
 func (d *Delivery) codeHead(c *wire.Codec) {
@@ -50,11 +53,12 @@ func (d *Delivery) codeTail(c *wire.Codec) {
 	wire.List(c, (*[]group.Scalar)(&d.Combined), quorum.MaxSeats)
 }
 
-// Open checks everything in the delivery, and unseals the key shares with the
+// Open checks everything in the delivery but its cover, and unseals the key shares with the
 // seat's delivery secret y. The key share of a refused trade is zero.
 //
 // An error is something that an honest gateway would have caught: the batch gets
-// no ack. The caller must still see that the header names the gateway that sent it.
+// no ack. The caller must still see that the header names the gateway that sent it,
+// and call CheckCover.
 func (d *Delivery) Open(scope share.Scope, seat int, y *group.Scalar) (keyShares []group.Scalar, refused Bitmap, err error) {
 	m := &d.Manifest
 	digests, err := m.check(scope)

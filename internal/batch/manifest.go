@@ -4,7 +4,8 @@
 // A gateway calls [Prepare] on each split and [Build] on many, and sends each
 // seat its [Delivery]. The dealer opens it, makes what is valid durable, and signs
 // an [Ack], whose bitmap of refused shares is the only complaint there is. The
-// gateway's [Tally] turns acks into a [Certificate].
+// gateway's [Tally] turns acks into a [Certificate]. Each delivery has a [Cover],
+// by which a dealer that acknowledges can answer for the seats that were away.
 //
 // Nobody trusts the gateway. The [Header] lets each dealer check, from its own
 // delivery alone, that its column belongs to one codeword with everyone else's,
@@ -32,7 +33,7 @@ const (
 const (
 	MaxManifest = MaxTrades*share.CommitmentSize + 4<<10
 	MaxColumn   = maxPieces + 8
-	MaxDelivery = MaxManifest + MaxColumn + MaxTrades*(4+maxDepth)*32 + 4<<10
+	MaxDelivery = MaxManifest + MaxBytes + MaxTrades*(4+maxDepth)*32 + 9<<10
 
 	maxPieces = MaxBytes / 2 // the least threshold is 2
 	maxDepth  = 6            // of a tree over the seats

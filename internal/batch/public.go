@@ -2,8 +2,8 @@ package batch
 
 import "tidewater.example/sealed/internal/wire"
 
-// A PublicPart is what a dealer is sent of a batch that it need not acknowledge: enough to vote
-// on the block and to keep its column, and no key share. It is a third the size of a [Delivery].
+// A PublicPart is enough of a batch for a dealer to vote on the block and to keep its column, and has no key share.
+// The dealer answers it with a [Stored]. It is a third the size of a [Delivery] without spares.
 type PublicPart struct {
 	Manifest Manifest
 	Column   Column

@@ -14,7 +14,7 @@ import (
 
 type hexBytes = share.Piece
 
-// A vector is one batch as its last seat sees it. The second trade cheats that seat.
+// A vector is one batch as its last seat sees it. The second trade cheats that seat, and the first seat has not signed for its column.
 type vector struct {
 	Scope          share.Scope      `json:"scope"`
 	SigningKeys    []sign.PublicKey `json:"signing_keys"`
@@ -54,7 +54,7 @@ func TestVectors(t *testing.T) {
 	run := m.Run(&b.Columns[last], m.ColumnTree(&b.Columns[last]), 0)
 	v := vector{
 		Scope: w.Scope, SigningKeys: w.Signing, ID: b.ID, Header: wire.Marshal(&m.Header), FirstPath: m.Path(w.Scope, 0),
-		DeliverySecret: w.DeliverySecrets[last], Delivery: b.Delivery(last), KeyShares: keyShares, Refused: hexBytes(refused),
+		DeliverySecret: w.DeliverySecrets[last], Delivery: w.covered(b, last, w.Scope.Size.All()&^1), KeyShares: keyShares, Refused: hexBytes(refused),
 		FirstRun: wire.Marshal(&run), Certificate: wire.Marshal(&c), Accepted: hexBytes(c.Accepted(n)),
 	}
 	for i := range count {

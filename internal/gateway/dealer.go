@@ -91,10 +91,10 @@ func newDealer(node remote.Node, m seatMetrics) *dealer {
 }
 
 // deliver returns the dealer's ack, or nil if it gives up.
-func (d *dealer) deliver(s *shipment, delivery []byte) (ack *batch.Ack) {
+func (d *dealer) deliver(s *shipment, delivery batch.Outgoing) (ack *batch.Ack) {
 	began := time.Now()
-	err := d.send(s, len(delivery), func(ctx context.Context) (err error) {
-		ack, err = d.Deliver(ctx, delivery)
+	err := d.send(s, delivery.Held(), delivery.Size(), func(ctx context.Context) (err error) {
+		ack, err = d.Deliver(ctx, delivery.Encode())
 		return err
 	})
 	d.mu.Lock()
@@ -129,16 +129,24 @@ func (d *dealer) skipOverdue() {
 	}
 }
 
-// store sends a dealer of the reserve its public part. If that fails, the dealer repairs its column.
-func (d *dealer) store(s *shipment, part []byte) {
-	d.send(s, len(part), func(ctx context.Context) error { return d.Store(ctx, part) })
+// store sends a dealer its public part, and returns its unchecked signature, or nil if it gives up.
+func (d *dealer) store(s *shipment, part []byte) (stored *batch.Stored) {
+	err := d.send(s, len(part), len(part), func(ctx context.Context) (err error) {
+		stored, err = d.Store(ctx, part)
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	return stored
 }
 
-// send queues a call that carries so many bytes, and repeats it for as long as that is of use.
-func (d *dealer) send(s *shipment, size int, call func(context.Context) error) (err error) {
+// send queues a call, and repeats it for as long as that is of use. The call
+// holds so many bytes while it waits, and carries size bytes once it is made.
+func (d *dealer) send(s *shipment, held, size int, call func(context.Context) error) (err error) {
 	ctx, giveUp := context.WithCancel(s.wanted)
 	defer giveUp()
-	p := &parcel{s, size, giveUp}
+	p := &parcel{s, held, giveUp}
 	d.owe(p)
 	for pause := firstRetry; ; pause = min(2*pause, maxRetry) {
 		err = d.attempt(ctx, size, call)

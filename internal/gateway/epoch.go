@@ -126,8 +126,10 @@ func (e *epoch) step() (next time.Time) {
 	e.fail(out.Failed)
 	for _, c := range out.CallUps {
 		s := e.shipments[c.Batch.ID]
-		e.g.metrics.callUps.Inc()
-		e.g.running.Go(func() { e.deliver(s, c.Batch, c.Seats) })
+		if c.Late {
+			e.g.metrics.callUps.Inc()
+		}
+		e.g.running.Go(func() { e.deliver(s, c.Batch, c.Seats, c.Signed) })
 	}
 	for _, id := range out.Acked {
 		e.shipments[id].acked()
@@ -262,15 +264,24 @@ func (e *epoch) ship(trades []pipeline.Trade[*ticket]) {
 		return
 	}
 	e.g.metrics.batchTrades.Observe(float64(len(b.Trades)))
-	e.deliver(s, b, e.scope.Size.All()&^reserve)
+	e.deliver(s, b, e.scope.Size.All()&^reserve, nil)
 	id := b.ID
 	for seat := range reserve.Each() {
 		part := b.PublicPart(seat)
 		e.g.running.Go(func() {
-			e.dealers[seat].store(s, part)
-			e.update(func() { e.pipeline.Stored(id, seat) })
+			stored := e.checked(id, seat, e.dealers[seat].store(s, part))
+			e.update(func() { e.pipeline.Stored(id, seat, stored) })
 		})
 	}
+}
+
+// checked returns a seat's signature for its column, or nil if it is wrong. A wrong one in a cover would cost the batch every ack.
+func (e *epoch) checked(id batch.ID, seat int, stored *batch.Stored) *batch.Stored {
+	if stored == nil || stored.Verify(e.scope, id, seat, e.committee.Seats[seat].Signing) == nil {
+		return stored
+	}
+	e.g.Log.Warn("refused a wrong signature for a column", "sender", e.dealers[seat].Name)
+	return nil
 }
 
 // seatsEncodedTogether is a compromise: neighbouring seats share most of each trade's Merkle path,
@@ -279,9 +290,9 @@ const seatsEncodedTogether = 8
 
 // deliver sends some seats their shares of a batch, and has their answers reach the pipeline.
 // It returns when all are encoded, so that a slow dealer keeps only its own part of the batch alive.
-func (e *epoch) deliver(s *shipment, b *batch.Batch, seats quorum.Seats) {
+func (e *epoch) deliver(s *shipment, b *batch.Batch, seats quorum.Seats, signed []batch.Stored) {
 	id := b.ID
-	send := func(seat int, delivery []byte) {
+	send := func(seat int, delivery batch.Outgoing) {
 		d := e.dealers[seat]
 		e.g.running.Go(func() {
 			ack := d.deliver(s, delivery)
@@ -295,7 +306,7 @@ func (e *epoch) deliver(s *shipment, b *batch.Batch, seats quorum.Seats) {
 	var encoding sync.WaitGroup
 	for group := range slices.Chunk(slices.Collect(seats.Each()), seatsEncodedTogether) {
 		encoding.Go(func() {
-			for k, delivery := range b.Deliveries(group) {
+			for k, delivery := range b.Deliveries(group, signed) {
 				send(group[k], delivery)
 			}
 		})

@@ -227,7 +227,7 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	case m == remote.Deliver:
 		return f.deliver(seat, feels, request)
 	case m == remote.Store:
-		return nil, f.store(seat, request)
+		return f.store(seat, feels, request)
 	case m.ID == remote.Blocks.ID: // in either lane
 		return f.serveBlocks(ctx, request)
 	}
@@ -312,6 +312,9 @@ func (f *fakeDealers) deliver(seat int, feels mood, request []byte) ([]byte, err
 		return nil, err
 	}
 	id, key := d.Manifest.Header.ID(scope.Ledger), f.Signers[seat]
+	if err := d.CheckCover(scope, id, f.Signing); err != nil {
+		return nil, err
+	}
 	f.with(func() {
 		f.heard = append(f.heard, request...)
 		f.manifests[id], f.delivered[seat][id] = &d.Manifest, true
@@ -326,20 +329,24 @@ func (f *fakeDealers) deliver(seat int, feels mood, request []byte) ([]byte, err
 	return wire.Marshal(&ack), nil
 }
 
-func (f *fakeDealers) store(seat int, request []byte) error {
+func (f *fakeDealers) store(seat int, feels mood, request []byte) ([]byte, error) {
 	var p batch.PublicPart
 	if err := wire.Unmarshal(request, &p); err != nil {
-		return err
+		return nil, err
 	}
-	ledger := f.genesis.ID()
-	if err := p.Manifest.CheckColumn(ledger, &p.Column); err != nil {
-		return err
+	scope := share.Scope{Ledger: f.genesis.ID(), Epoch: p.Manifest.Epoch, Size: f.Scope.Size}
+	if err := p.Manifest.CheckColumn(scope.Ledger, &p.Column); err != nil {
+		return nil, err
 	}
+	id, key := p.Manifest.Header.ID(scope.Ledger), f.Signers[seat]
 	f.with(func() {
 		f.heard = append(f.heard, request...)
-		f.delivered[seat][p.Manifest.Header.ID(ledger)] = true
+		f.delivered[seat][id] = true
 	})
-	return nil
+	if feels == forging {
+		key = f.authority
+	}
+	return wire.Marshal(new(batch.NewStored(scope, id, seat, key))), nil
 }
 
 func (f *fakeDealers) serveBlocks(ctx context.Context, request []byte) ([]byte, error) {

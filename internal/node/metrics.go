@@ -17,7 +17,10 @@ type metrics struct {
 	fetched, refused, stale      *prometheus.CounterVec
 	doubleVotes                  *prometheus.CounterVec
 
-	blames *rate.Limiter // a liar must not fill the log
+	spareFailures prometheus.Counter
+
+	blames      *rate.Limiter // a liar must not fill the log
+	spareAlarms rate.Sometimes
 }
 
 func newMetrics(n *node) *metrics {
@@ -54,6 +57,8 @@ func newMetrics(n *node) *metrics {
 	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.holes.Load().stuck.Count) })
 	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
 	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })
+	gauge("spare_bytes", "What the columns that are kept for other seats take of the disk.", func() uint64 { return uint64(n.spares.Bytes()) })
+	with.NewCounterFunc(opts("spare_dropped_bytes_total", "Spare columns that were dropped early, for want of room."), func() float64 { return float64(n.spares.Dropped()) })
 	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.evidence.Len()) })
 	gauge("disk_free_bytes", "The room that is left on the data folder's disk.", n.room.free.Load)
 	gauge("disk_shortfall", "1 if the node takes no trades for want of room, and 2 if it does not vote either.", func() uint64 { return uint64(n.room.shortfall()) })
@@ -79,6 +84,8 @@ func newMetrics(n *node) *metrics {
 		refused:       with.NewCounterVec(opts("refused_total", "Messages that no honest peer would send."), []string{"what", "sender"}),
 		stale:         with.NewCounterVec(opts("stale_notes_total", "Notes that were replayed, or came too late."), []string{"sender"}),
 		doubleVotes:   with.NewCounterVec(opts("double_votes_total", "Epochs in which a dealer was seen to sign twice."), []string{"dealer"}),
+		spareFailures: with.NewCounter(opts("spare_failures_total", "Times that spare columns could not be written, loaded or removed.")),
+		spareAlarms:   rate.Sometimes{Interval: spareReview},
 		blames:        rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
 	}
 }

@@ -20,6 +20,9 @@ const (
 	measureEvery = time.Second
 )
 
+// reserveOf returns the reserve of a disk of so many bytes.
+func reserveOf(total uint64) uint64 { return min(maxReserve, total/8) }
+
 // A shortfall is how far a node is into its reserve.
 type shortfall int32
 
@@ -39,7 +42,7 @@ func (s shortfall) after(free, total uint64) shortfall {
 	below := func(state shortfall, bytes uint64) bool {
 		return free < bytes || s >= state && free < bytes+bytes/4
 	}
-	switch reserve := min(maxReserve, total/8); {
+	switch reserve := reserveOf(total); {
 	case below(notVoting, reserve/2):
 		return notVoting
 	case below(refusingBatches, reserve):

@@ -40,6 +40,11 @@ type flight[T any] struct {
 	beat     time.Time
 	sent     time.Time
 
+	signed    []batch.Stored // kept while there is a reserve
+	signers   quorum.Seats
+	signedBy  time.Time // when the first trip ends at the latest, once that is known
+	delivered time.Time // when the first deliveries went out
+
 	reserve quorum.Seats // not asked for an ack so far
 	storing quorum.Seats // of those that were in reserve, the ones still being sent their columns
 	batch   *batch.Batch // kept while there is a reserve
@@ -155,7 +160,11 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 			p.due(f.linger, now)
 		}
 	}
-	p.reviewReserve(f, now)
+	if f.signing() {
+		p.reviewSigning(f, now)
+	} else {
+		p.reviewReserve(f, now)
+	}
 	p.listDoubted(f, now)
 	p.listOverdue(f, now)
 	// No trade is lost while a quorum of seats have not been heard from.
@@ -205,7 +214,7 @@ func (p *Pipeline[T]) listDoubted(f *flight[T], now time.Time) {
 	if f.doubted || f.acked.IsZero() || f.tally.Done() {
 		return
 	}
-	if !p.due(f.acked.Add(max(f.acked.Sub(f.sent), firstLinger+laterLinger)), now) {
+	if !p.due(f.acked.Add(max(f.acked.Sub(f.delivered), firstLinger+laterLinger)), now) {
 		return
 	}
 	f.doubted = true

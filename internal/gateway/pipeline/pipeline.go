@@ -2,8 +2,8 @@
 // machine with no socket, clock or goroutine.
 //
 // A trade waits in a queue until the next beat, when it is cut into a batch. The driver
-// builds the batch and delivers it, and reports each dealer's answer. Acks become
-// certificates, which are offered again and again until a block orders them.
+// builds the batch, has the dealers sign for their columns, delivers it, and reports each
+// dealer's answer. Acks become certificates, which are offered again and again until a block orders them.
 // Every trade ends exactly once: in [Pipeline.Ordered], or as a [Failure].
 package pipeline
 
@@ -140,17 +140,19 @@ func (p *Pipeline[T]) Beat() time.Duration { return p.beat.period }
 
 // Built takes what batch.Build made of some trades from Output.Build. The driver
 // then delivers the batch, if there is one. It sends the seats of the reserve only their
-// public parts and reports on them with Stored, and on the others with Answer.
+// public parts and reports on them with Stored, and on the others with Answer. For all
+// but a small batch, every seat begins in the reserve.
 func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, now time.Time) (reserve quorum.Seats) {
 	beat := trades[0].beat
 	built := slices.IndexFunc(p.building, beat.Equal)
 	p.building = slices.Delete(p.building, built, built+1)
-	slots := make([]slot[T], 0, len(trades))
+	slots, size := make([]slot[T], 0, len(trades)), 0
 	for i, t := range trades {
 		if _, bad := slices.BinarySearch(rejected, i); bad {
 			p.fail(t.Ticket, code.BadShare.Errorf("the proof does not match the commitment"))
 			continue
 		}
+		size += t.Prepared.Size()
 		m := &t.Prepared.Split.Commitment
 		slots = append(slots, slot[T]{ticket: t.Ticket, member: t.Member, r: m.R, look: uint64(m.Birth)<<8 | uint64(m.Class)})
 	}
@@ -161,7 +163,10 @@ func (p *Pipeline[T]) Built(trades []Trade[T], b *batch.Batch, rejected []int, n
 		id: b.ID, manifest: b.Manifest, slots: slots, open: batch.Full(len(slots)), beat: beat, sent: now,
 		tally: batch.NewTally(p.scope, b.ID, len(slots), p.keys),
 	}
-	reserve = p.chooseReserve(len(slots), now)
+	reserve = p.scope.Size.All()
+	if size < leastForSigning {
+		reserve, f.delivered = p.chooseReserve(len(slots), 0, now), now
+	}
 	if reserve != 0 {
 		f.reserve, f.storing, f.batch = reserve, reserve, b
 	}

@@ -29,7 +29,8 @@ type sim struct {
 	events   []event
 
 	// How the world behaves.
-	answer  func(seat int) (after time.Duration, acks bool) // never, if after is negative
+	answer  func(seat int) (after time.Duration, acks bool)  // never, if after is negative
+	signs   func(seat int) (after time.Duration, signs bool) // likewise, on a first trip
 	refuses func(seat, trade int) bool
 	orders  func() (after time.Duration, ok bool)
 
@@ -40,6 +41,7 @@ type sim struct {
 	closed            int
 	tickets           map[batch.ID][]int
 	unsealed, callUps int
+	spares            int // columns in the deliveries that followed a first trip
 	arrivals          map[int]time.Time
 	waits             []time.Duration // of the trades that were ordered
 	offerTimes        []time.Time
@@ -67,6 +69,7 @@ func newSim(t *testing.T, w *sharetest.World, seed uint64, keyless ...int) *sim 
 		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now.Truncate(batch.LongestBeat), outcomes: map[int]code.Code{},
 		tickets: map[batch.ID][]int{}, arrivals: map[int]time.Time{},
 		answer:  func(int) (time.Duration, bool) { return 30 * time.Millisecond, true },
+		signs:   func(int) (time.Duration, bool) { return 0, true },
 		refuses: func(int, int) bool { return false },
 		orders:  func() (time.Duration, bool) { return 200 * time.Millisecond, true },
 	}
@@ -106,7 +109,10 @@ func (s *sim) step() {
 		s.after(time.Millisecond, func() { s.ship(trades) })
 	}
 	for _, c := range out.CallUps {
-		s.callUps++
+		if c.Late {
+			s.callUps++
+		}
+		s.spares += c.Seats.Len() * min(int(s.Scope.Size)-len(c.Signed), s.Scope.Size.Faulty())
 		s.deliver(c.Batch.ID, c.Seats)
 	}
 	for _, encoded := range out.Offers {
@@ -138,9 +144,17 @@ func (s *sim) ship(trades []Trade[int]) {
 	s.step()
 	s.deliver(b.ID, s.Scope.Size.All()&^reserve)
 	for seat := range reserve.Each() {
-		if delay, _ := s.answer(seat); delay >= 0 {
+		answer := s.answer
+		if reserve == s.Scope.Size.All() {
+			answer = s.signs
+		}
+		if delay, signs := answer(seat); delay >= 0 {
 			s.after(delay, func() {
-				s.p.Stored(b.ID, seat)
+				var stored *batch.Stored
+				if signs {
+					stored = &batch.Stored{Seat: seat}
+				}
+				s.p.Stored(b.ID, seat, stored)
 				s.step()
 			})
 		}

@@ -20,10 +20,13 @@ func (p *Pipeline[T]) Timing(id batch.ID) (t Timing, exists bool) {
 }
 
 // OldestUncertified returns the oldest batch whose unsaved trades have no certificate,
-// and the seats that have acknowledged it.
+// and the seats that have acknowledged it or, on its first trip, have signed for their columns.
 func (p *Pipeline[T]) OldestUncertified() (id batch.ID, acked quorum.Seats, exists bool) {
 	for _, f := range p.flights {
 		if f.open.Len() > 0 && len(f.offers) == 0 {
+			if f.signing() {
+				return f.id, f.signers, true
+			}
 			return f.id, f.tally.Acked(), true
 		}
 	}

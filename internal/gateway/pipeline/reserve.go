@@ -25,16 +25,18 @@ const (
 	afterRefusals = 5 * time.Second
 )
 
-// A CallUp asks the driver to send seats of the reserve their whole deliveries after all.
+// A CallUp asks the driver to send seats of the reserve their whole deliveries.
 type CallUp struct {
-	Batch *batch.Batch
-	Seats quorum.Seats
+	Batch  *batch.Batch
+	Seats  quorum.Seats
+	Signed []batch.Stored // for the covers
+	Late   bool           // other seats have had theirs, and fell short
 }
 
 // chooseReserve returns the seats that need not unseal a batch. Of 64 seats they are 18, which
 // leaves a quorum and three more, or 20 while CPU is short. Those that owe the most answers are chosen, so that the batch
-// waits for no dead or slow dealer, and such a dealer has less to do.
-func (p *Pipeline[T]) chooseReserve(trades int, now time.Time) (reserve quorum.Seats) {
+// waits for no dead or slow dealer, and such a dealer has less to do. A seat that has not signed for its column owes one more.
+func (p *Pipeline[T]) chooseReserve(trades int, unsigned quorum.Seats, now time.Time) (reserve quorum.Seats) {
 	if trades < leastForReserve || now.Before(p.askAllUntil) {
 		return 0
 	}
@@ -44,8 +46,11 @@ func (p *Pipeline[T]) chooseReserve(trades int, now time.Time) (reserve quorum.S
 			owed[seat]++
 		}
 	}
+	for seat := range unsigned.Each() {
+		owed[seat]++
+	}
 	for seat := range p.keyless.Each() {
-		owed[seat] = len(p.flights) + 1
+		owed[seat] = len(p.flights) + 2
 	}
 	seats := p.random.Perm(int(p.scope.Size))
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(owed[b], owed[a]) })
@@ -59,13 +64,6 @@ func (p *Pipeline[T]) chooseReserve(trades int, now time.Time) (reserve quorum.S
 	return reserve
 }
 
-// Stored says that a seat of the reserve has its column, or that the driver has given up on it.
-func (p *Pipeline[T]) Stored(id batch.ID, seat int) {
-	if f := p.flight(id); f != nil {
-		f.storing.Remove(seat)
-	}
-}
-
 // reviewReserve calls up a batch's reserve, or dismisses it, once it is clear which is right.
 func (p *Pipeline[T]) reviewReserve(f *flight[T], now time.Time) {
 	if f.reserve == 0 {
@@ -75,7 +73,7 @@ func (p *Pipeline[T]) reviewReserve(f *flight[T], now time.Time) {
 	// The first f+1 acks include an honest dealer's, and so show how long the work takes now.
 	// A fixed wait would call up every reserve just when CPU is shortest.
 	if f.callUp.IsZero() && acked.Len() >= n.Threshold() {
-		f.callUp = now.Add(min(2*now.Sub(f.sent), maxStraggling) + reserveSlack)
+		f.callUp = now.Add(min(2*now.Sub(f.delivered), maxStraggling) + reserveSlack)
 	}
 	asked := acked | f.tally.Waiting()&^f.reserve
 	short := asked.Len() < n.Quorum()
@@ -94,8 +92,7 @@ func (p *Pipeline[T]) reviewReserve(f *flight[T], now time.Time) {
 		}
 	}
 	if short || !f.callUp.IsZero() && p.due(f.callUp, now) {
-		p.out.CallUps = append(p.out.CallUps, CallUp{f.batch, f.reserve})
-		f.reserve, f.batch = 0, nil
+		p.callUp(f, f.reserve, true)
 	}
 }
 
@@ -117,5 +114,5 @@ func (f *flight[T]) dismissReserve() {
 	for seat := range f.reserve.Each() {
 		f.tally.GiveUp(seat)
 	}
-	f.reserve, f.batch = 0, nil
+	f.reserve, f.batch, f.signed = 0, nil, nil
 }

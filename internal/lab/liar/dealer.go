@@ -42,7 +42,7 @@ func (c censor) serve(_ context.Context, r request) ([]byte, error) {
 	return r.truth()
 }
 
-// A hollow dealer acknowledges every share at once, and checks and keeps none.
+// A hollow dealer acknowledges every share and signs for every column at once, and checks and keeps none.
 // Being quickest, it is in every certificate.
 type hollow struct{ honest }
 
@@ -51,6 +51,14 @@ func (h hollow) serve(_ context.Context, r request) ([]byte, error) {
 	if r.method == remote.Deliver && wire.Unmarshal(r.data, &d) == nil {
 		if ack := h.ack(&d.Manifest, nil); ack != nil {
 			return ack, nil
+		}
+	}
+	var p batch.PublicPart
+	if r.method == remote.Store && wire.Unmarshal(r.data, &p) == nil {
+		if key := h.signer(p.Manifest.Epoch); key != nil {
+			h.lied()
+			stored := batch.NewStored(h.scope(p.Manifest.Epoch), p.Manifest.Header.ID(h.ledger), h.seat, key)
+			return wire.Marshal(&stored), nil
 		}
 	}
 	return r.truth()

@@ -58,15 +58,17 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 		return nil
 	}
 	b := batch.Assemble(scope, j.self.ID, []*batch.Prepared{trade})
+	var forged []batch.Stored // taken as signed, so that each cover is made of columns that pass
 	for _, seat := range rand.Perm(len(dealers))[:1+rand.IntN(j.size.Faulty())] {
 		flip(b.Manifest.ColumnRoots[seat][:])
+		forged = append(forged, batch.Stored{Seat: seat})
 	}
 	b.Seal(scope)
 
 	answers := make(chan *batch.Ack, len(dealers))
 	for seat, dealer := range dealers {
 		go func() {
-			ack, _ := dealer.Deliver(ctx, b.Delivery(seat))
+			ack, _ := dealer.Deliver(ctx, b.Deliveries([]int{seat}, forged)[0].Encode())
 			answers <- ack
 		}()
 	}

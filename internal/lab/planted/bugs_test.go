@@ -141,6 +141,7 @@ var bugs = []bug{
 // the columns before it, so in the usual trial the bug shows only if the power fails between two.
 var unsyncedColumn = bug{"ack before the column is synced", []edit{
 	{"internal/node/deliver.go", "synced <- n.store.Sync()", "synced <- nil"},
+	{"internal/node/deliver.go", "err := n.store.Sync();", "err := error(nil);"},
 }, []string{"P2: an ack is not backed"}}
 
 // longGrace needs a trial of its own, since the usual one's loss of power ends every grace.

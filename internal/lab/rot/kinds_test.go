@@ -52,6 +52,7 @@ var fileKinds = []fileKind{
 	{name: "epoch secrets' copy", pattern: "secrets-*.copy", fate: fixed, spare: true},
 	{name: "epoch secrets", pattern: "secrets-*[0-9]", fate: fixed},
 	{name: "key shares", pattern: "keyshares/epoch-*/*.seg", fate: appendOnly},
+	{name: "spare columns", pattern: "spares/*/*.seg", fate: changing},
 	{name: "signing record", pattern: "engine/signed-*", fate: changing},
 	{name: "locked block", pattern: "engine/locked-*", fate: changing, whileVoting: true},
 	{name: "engine log", pattern: "engine/wal-*", fate: changing, whileVoting: true},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,14 +14,17 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/remote"
 )
 
-// loseBatch rots the oldest batch's column in every pool but the last, on stopped nodes.
+// loseBatch rots the oldest batch's column in every pool but the last, on stopped nodes. It
+// also removes their spare columns, from which they would mend it.
 // It returns the damaged records by node. A second flip of each brings the batch back.
 func (c *cluster) loseBatch(column recordKey) map[devnet.Process]record {
 	damaged := make(map[devnet.Process]record)
 	for _, p := range c.Nodes() {
+		c.must(os.RemoveAll(filepath.Join(c.DataDir(p), node.SparesDir)))
 		for _, r := range c.records(p, columnRecord) {
 			if r.recordKey == column && p.Seat < seats-1 {
 				damaged[p] = r

@@ -259,6 +259,7 @@ func (f stormFilter) falsify(m peer.Method, request, reply []byte, err error) ([
 	height := func(h uint64) uint64 { return oneOf(r, 0, h/2, max(h, 1)-1, h+1, h+1000) }
 	var (
 		d batch.Delivery
+		p batch.PublicPart
 		b remote.BlocksReply
 		s remote.StatusReply
 	)
@@ -273,6 +274,13 @@ func (f stormFilter) falsify(m peer.Method, request, reply []byte, err error) ([
 		if id := f.t.Genesis.ID(); key != nil {
 			ack := batch.NewAck(share.Scope{Ledger: id, Epoch: d.Manifest.Epoch, Size: f.t.Genesis.Size()}, d.Manifest.Header.ID(id), f.self.Seat, refused, key)
 			return wire.Marshal(&ack), nil
+		}
+	case m == remote.Store && wire.Unmarshal(request, &p) == nil: // for a column that it may not have, or under another seat
+		size := f.t.Genesis.Size()
+		if id, key := f.t.Genesis.ID(), f.signer(p.Manifest.Epoch); key != nil {
+			seat := oneOf(r, f.self.Seat, r.IntN(int(size)))
+			stored := batch.NewStored(share.Scope{Ledger: id, Epoch: p.Manifest.Epoch, Size: size}, p.Manifest.Header.ID(id), seat, key)
+			return wire.Marshal(&stored), nil
 		}
 	case err != nil:
 	case m == remote.Blocks && wire.Unmarshal(reply, &b) == nil:

@@ -33,7 +33,7 @@ func (r *handoverRig) mustServe(left ...*Process) {
 }
 
 // Two dealers of seven are down while a trade is saved. Then only they and one other are in reach.
-func readFromDealersThatWereAway(t *testing.T, timeToRepair bool) {
+func readFromDealersThatWereAway(t *testing.T, timeToRepair, restart bool) {
 	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
 		r, nodes := newHandoverRig(t, c), c.Nodes()
 		nodes[0].Crash()
@@ -45,18 +45,29 @@ func readFromDealersThatWereAway(t *testing.T, timeToRepair bool) {
 			nodes[1].Start()
 			time.Sleep(30 * time.Second)
 		}
+		if restart {
+			for _, p := range slices.Concat(nodes, c.Gateways) {
+				p.Crash()
+			}
+			c.Gateways[0].Start()
+		}
 		r.mustServe(nodes[:3]...)
 	})
 }
 
 func TestAThresholdThatHadTimeToRepairServesATrade(t *testing.T) {
 	t.Parallel()
-	readFromDealersThatWereAway(t, true)
+	readFromDealersThatWereAway(t, true, false)
 }
 
 func TestAThresholdThatWasAwayWhenATradeWasSavedServesIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 89, `in reach, and cannot serve a saved trade`, func(t *testing.T) { readFromDealersThatWereAway(t, false) })
+	readFromDealersThatWereAway(t, false, false)
+}
+
+func TestAThresholdThatWasAwayServesATradeAfterAllHaveRestarted(t *testing.T) {
+	t.Parallel()
+	readFromDealersThatWereAway(t, false, true)
 }
 
 // lostDeliveries is a network on which batches do not reach some dealers.

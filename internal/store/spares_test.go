@@ -1,0 +1,276 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
+)
+
+const sparesDir = "/spares"
+
+// spareBatch returns the spares of a batch for seats 1 to 3. Those of every other batch have a record each.
+func spareBatch(i int) (id batch.ID, cols []batch.Column) {
+	for seat := 1; seat <= 3; seat++ {
+		cols = append(cols, batch.Column{Seat: seat, Pieces: bytes.Repeat([]byte{byte(i), byte(seat)}, 100+i%2*leastAlone/2)})
+	}
+	return batch.ID{byte(i), byte(i >> 8), 1}, cols
+}
+
+func putSpares(s *Spares, round uint64, i int) error {
+	id, cols := spareBatch(i)
+	return s.Put(round, id, cols)
+}
+
+func holdsSpares(s *Spares, i int) bool {
+	id, want := spareBatch(i)
+	for _, col := range want {
+		same := func(got batch.Column) bool { return got.Seat == col.Seat && bytes.Equal(got.Pieces, col.Pieces) }
+		if !slices.ContainsFunc(s.Get(id, col.Seat), same) {
+			return false
+		}
+	}
+	return len(s.Get(id, 0)) == len(want)
+}
+
+func spareFiles(fsys disk.FS) (paths []string, size int64) {
+	logs, _ := fsys.List(sparesDir)
+	slices.Sort(logs)
+	for _, log := range logs {
+		names, _ := fsys.List(fsys.PathJoin(sparesDir, log))
+		for _, name := range names {
+			path := fsys.PathJoin(sparesDir, log, name)
+			if info, err := fsys.Stat(path); err == nil {
+				paths, size = append(paths, path), size+info.Size()
+			}
+		}
+	}
+	return paths, size
+}
+
+func loadedSpares(t *testing.T, fsys disk.FS, maxBytes int64) *Spares {
+	t.Helper()
+	s := NewSpares(fsys, sparesDir, maxBytes)
+	if err := s.Load(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// The cap holds across restarts too, even before the old logs are loaded.
+func TestSparesStayUnderTheirCapByDroppingTheOldest(t *testing.T) {
+	const maxBytes, batches = 256 << 10, 400
+	mem := disktest.NewMem()
+	s := NewSpares(mem, sparesDir, maxBytes)
+	for i := range batches {
+		if i%70 == 69 {
+			mem = mem.Crash()
+			s = NewSpares(mem, sparesDir, maxBytes)
+		}
+		if err := putSpares(s, 1, i); err != nil || !holdsSpares(s, i) {
+			t.Fatalf("batch %d is not kept: %v", i, err)
+		}
+		if _, size := spareFiles(mem); size > maxBytes {
+			t.Fatalf("after batch %d the spares take %d bytes", i, size)
+		}
+	}
+	if s.Dropped() == 0 || holdsSpares(s, 0) {
+		t.Errorf("%d bytes are said to be dropped, and the oldest should be", s.Dropped())
+	}
+	for i := batches - 25; i < batches; i++ {
+		if !holdsSpares(s, i) {
+			t.Errorf("batch %d of %d was dropped", i, batches)
+		}
+	}
+}
+
+// A fillingDisk has so many bytes of room beyond its reserve, of which the spares take their part.
+type fillingDisk struct {
+	disk.FS
+	room *int64
+}
+
+const fillingReserve = 1 << 30
+
+func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	_, size := spareFiles(d.FS)
+	return vfs.DiskUsage{AvailBytes: uint64(fillingReserve + *d.room - size)}, nil
+}
+
+func TestSparesGiveWayAsTheDiskFills(t *testing.T) {
+	room := int64(4 << 20)
+	fsys := fillingDisk{disktest.NewMem(), &room}
+	s := NewSpares(fsys, sparesDir, 0)
+	s.Reserve = func(uint64) uint64 { return fillingReserve }
+	for i := range 200 {
+		if err := putSpares(s, 1, i); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for ; room > 0; room /= 8 {
+		err := s.Trim(0)
+		if _, size := spareFiles(fsys); err != nil || size > room/freeParts+1<<10 {
+			t.Fatalf("the spares take %d bytes of the last %d: %v", size, room, err)
+		}
+	}
+	dropped := s.Dropped()
+	if err := putSpares(s, 1, 200); err == nil || s.Dropped() == dropped {
+		t.Errorf("spares for which there is no room are not reported: %v", err)
+	}
+}
+
+func TestSparesEndWithTheirRoundAndAreKeptOnce(t *testing.T) {
+	mem := disktest.NewMem()
+	s := NewSpares(mem, sparesDir, 0)
+	for round := range 3 {
+		if err := putSpares(s, uint64(round), round); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mem = mem.Crash()
+	s = loadedSpares(t, mem, 0)
+	if err := s.Trim(1); err != nil || holdsSpares(s, 0) || !holdsSpares(s, 1) || !holdsSpares(s, 2) || s.Dropped() > 0 {
+		t.Errorf("only the first round should be gone, and with no alarm: %v", err)
+	}
+	_, before := spareFiles(mem)
+	err := errors.Join(putSpares(s, 2, 1), putSpares(s, 2, 2))
+	if _, after := spareFiles(mem); err != nil || after != before {
+		t.Errorf("deliveries that were repeated took %d bytes: %v", after-before, err)
+	}
+}
+
+// The power fails before each change to the disk in turn, in two runs that begin and drop logs.
+func TestSparesSurviveALossOfPowerAtEveryWrite(t *testing.T) {
+	const maxBytes, batches, recent = 64 << 10, 24, 4
+	mem, kept, changes := disktest.NewMem(), 0, 0
+	fsys := disktest.Intercept(mem, func(op, path string, do func() error) error {
+		changes++
+		for _, percent := range []int{0, 50} {
+			s := loadedSpares(t, mem.Tear(percent, uint64(changes)), maxBytes+maxBytes/2)
+			for i := max(kept-recent, 0); i < kept; i++ {
+				if !holdsSpares(s, i) {
+					t.Fatalf("before a %s of %s, batch %d is lost", op, path, i)
+				}
+			}
+			// The batch that was being written may be there in part.
+			if err := putSpares(s, 1, kept); err != nil || !holdsSpares(s, kept) {
+				t.Fatalf("before a %s of %s, batch %d cannot be delivered again: %v", op, path, kept, err)
+			}
+		}
+		return do()
+	})
+	for range 2 {
+		s := loadedSpares(t, fsys, maxBytes)
+		for range batches / 2 {
+			if err := putSpares(s, 1, kept); err != nil {
+				t.Fatal(err)
+			}
+			kept++
+		}
+		if s.Dropped() == 0 {
+			t.Error("no log was dropped")
+		}
+	}
+}
+
+// Each change to the disk fails in turn, or all do from then on for a while.
+func TestSparesGoOnAfterAFailedWrite(t *testing.T) {
+	const maxBytes, batches = 64 << 10, 16
+	for _, failures := range []int{1, 40} {
+		for first, struck := 1, true; struck; first++ {
+			mem, changes := disktest.NewMem(), 0
+			s := NewSpares(disktest.Intercept(mem, func(_, _ string, do func() error) error {
+				changes++
+				if first <= changes && changes < first+failures {
+					return syscall.ENOSPC
+				}
+				return do()
+			}), sparesDir, maxBytes)
+			for i := range batches {
+				if putSpares(s, 1, i) == nil && !holdsSpares(loadedSpares(t, mem.Crash(), maxBytes), i) {
+					t.Fatalf("with change %d failing, batch %d was said to be durable", first, i)
+				}
+				if _, size := spareFiles(mem); size > maxBytes {
+					t.Fatalf("with change %d failing, the spares take %d bytes", first, size)
+				}
+			}
+			struck = changes >= first
+			changes = first + failures
+			_ = putSpares(s, 1, batches) // it may meet the failure of the last witness
+			if err := putSpares(s, 1, batches); err != nil || !holdsSpares(loadedSpares(t, mem.Crash(), maxBytes), batches) {
+				t.Fatalf("after change %d failed, nothing more is kept: %v", first, err)
+			}
+		}
+	}
+}
+
+func TestAnUnreadableLogOfSparesCostsOnlyItself(t *testing.T) {
+	mem := disktest.NewMem()
+	s := NewSpares(mem, sparesDir, 0)
+	for round := range 3 {
+		if err := errors.Join(putSpares(s, uint64(round), 2*round), putSpares(s, uint64(round), 2*round+1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	paths, _ := spareFiles(mem)
+	if err := errors.Join(s.Close(), disktest.Flip(mem, paths[0], 100)); err != nil {
+		t.Fatal(err)
+	}
+	failing := true
+	s = NewSpares(disktest.FailReads(mem, func(path string, _ int64, _ int) error {
+		if failing && path == paths[1] {
+			return errors.New("too many open files")
+		}
+		return nil
+	}), sparesDir, 0)
+	err := s.Load(t.Context())
+	held := func() (list string) {
+		for i := range 6 {
+			if holdsSpares(s, i) {
+				list += fmt.Sprint(i)
+			}
+		}
+		return list
+	}
+	if err == nil || held() != "145" {
+		t.Errorf("batches %s are held, with the error %v", held(), err)
+	}
+	failing = false
+	if err := s.Load(t.Context()); err != nil || held() != "12345" {
+		t.Errorf("once the disk answers, batches %s are held, with the error %v", held(), err)
+	}
+}
+
+func TestSparesAreSafeForConcurrentUse(t *testing.T) {
+	const maxBytes = 256 << 10
+	mem := disktest.NewMem()
+	for range 2 {
+		s := NewSpares(mem, sparesDir, maxBytes)
+		var users sync.WaitGroup
+		users.Go(func() { _ = errors.Join(s.Load(t.Context()), s.Trim(0)) })
+		for user := range 4 {
+			users.Go(func() {
+				for i := range 50 {
+					if err := putSpares(s, 1, 50*user+i); err != nil {
+						t.Error(err)
+					}
+					holdsSpares(s, i)
+				}
+			})
+		}
+		users.Wait()
+		err := s.Close()
+		if _, size := spareFiles(mem); err != nil || size > maxBytes {
+			t.Errorf("the spares take %d bytes: %v", size, err)
+		}
+	}
+}
