@@ -56,7 +56,7 @@ So a quiet ledger gained up to 4,400 tiny tables a year, and kept up to 64 of th
 | Compact the range by hand | One ID with a false birth would make a checkpoint wait for the whole history to be rewritten. |
 | Repeat the previous table's last entry in the next small table | **Chosen.** The tables overlap, and Pebble merges them in the background. Nothing is ever deleted by us, and no format changes. |
 
-Repeating the last entry, not the first, means that a false birth widens only one more table. Linking stops at 2^14 IDs, so a busy ledger pays nothing (`TestABusyLedgersTablesOfIDsAreNeverRewritten`).
+Repeating the last entry, not the first, means that a false birth widens only one more table. Linking stops at 2^14 IDs, so a busy ledger pays nothing. That limit [went later](bugs/46-index-tables-grow.md).
 A restart forgets the link, which costs one table. In `TestAQuietLedgerLeavesFewTablesOfIDs`, 200 checkpoints left 200 tables before, and at most 3 now.
 
 `make test-flat` then passed unchanged, with 22 open files throughout. A first run was stopped after 95 handovers, since other work had saturated the disk, and the second kept its files in memory.

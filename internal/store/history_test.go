@@ -21,7 +21,7 @@ import (
 )
 
 // tiny makes a short history span many segments and checkpoints.
-var tiny = limits{segmentBytes: 8 << 10, cacheBytes: 16 << 10, pendingBytes: 1 << 20, checkpointBytes: 12 << 10, checkpointWork: 300}
+var tiny = limits{segmentBytes: 8 << 10, cacheBytes: 16 << 10, pendingBytes: 1 << 20, tableBytes: defaultLimits.tableBytes, checkpointBytes: 12 << 10, checkpointWork: 300}
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -29,7 +29,7 @@ type ids struct {
 
 	index *index
 	seed  maphash.Seed // authors can grind their IDs, but cannot know this
-	chain tableChain   // used only by the running checkpoint
+	link  tableLink    // used only by the running checkpoint
 
 	mu         sync.Mutex
 	buckets    map[uint32]*bucket
@@ -44,8 +44,6 @@ const (
 	maxLookupBuckets = 1024
 	// leastKept bounds the IDs that stay in memory although the index has them, until traffic is heavy.
 	leastKept = 1 << 21
-	// leastTableIDs is the size up to which small tables of IDs are merged, about half a megabyte.
-	leastTableIDs = 1 << 14
 )
 
 // A tail is what follows the birth in an ID.
@@ -261,22 +259,13 @@ func (x *ids) retire(cold []coldBucket) error {
 
 // hand gives the index one table with the IDs of the buckets, which are in the order of birth.
 //
-// Pebble merges only tables that overlap, so a quiet ledger would leave it a tiny table for each
-// checkpoint. A table therefore starts by repeating the last entry of the one before, until the
-// tables so linked hold leastTableIDs. The tables of a busy ledger are larger, and are never linked.
+// Pebble merges only tables that overlap, so it would keep a table for each checkpoint for ever.
+// A table therefore starts by repeating the last entry of the one before.
 func (x *ids) hand(cold []coldBucket) error {
-	count := 0
-	for _, c := range cold {
-		count += len(c.entries)
-	}
-	if count == 0 {
+	if !slices.ContainsFunc(cold, func(c coldBucket) bool { return len(c.entries) > 0 }) {
 		return nil
 	}
-	link := x.chain
-	x.chain.count += count
-	if x.chain.count > leastTableIDs {
-		link, x.chain.count = tableChain{}, count
-	}
+	link := x.link
 	return x.index.ingest(func(yield func(key, value []byte) bool) {
 		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
 		var scratch []idEntry
@@ -294,18 +283,15 @@ func (x *ids) hand(cold []coldBucket) error {
 					return
 				}
 				if i == len(scratch)-1 {
-					x.chain.lastKey, x.chain.lastValue = bytes.Clone(key), bytes.Clone(value)
+					x.link = tableLink{bytes.Clone(key), bytes.Clone(value)}
 				}
 			}
 		}
 	})
 }
 
-// A tableChain describes the latest tables of IDs, which overlap so that Pebble merges them.
-type tableChain struct {
-	count              int // the IDs in them
-	lastKey, lastValue []byte
-}
+// A tableLink is the last entry of the latest table of IDs.
+type tableLink struct{ lastKey, lastValue []byte }
 
 // sorted copies the entries into dst in the order of their tails. Tails are
 // hashes, so dealing them out by their first bits leaves runs of one or two to

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/share"
@@ -125,10 +127,13 @@ func TestABirthThatOutlastsCheckpointsIsAnsweredFromMemory(t *testing.T) {
 	}
 }
 
-// tablesAfter makes checkpoints that each hand over the IDs of a new birth. It returns how
-// many tables the index has once it is at rest, and how many times it has compacted.
-func tablesAfter(t *testing.T, checkpoints, idsEach int) (tables, compactions int64) {
-	s, all := openTiny(t, disktest.NewMem()), make([]share.ID, checkpoints*idsEach)
+func tablesAfter(t *testing.T, checkpoints, idsEach int) int64 {
+	return checkpointIDs(t, openTiny(t, disktest.NewMem()), checkpoints, idsEach).TablesCount
+}
+
+// checkpointIDs makes checkpoints that each hand over the IDs of a new birth. It returns the index's totals once that is at rest.
+func checkpointIDs(t *testing.T, s *Store, checkpoints, idsEach int) pebble.LevelMetrics {
+	all := make([]share.ID, checkpoints*idsEach)
 	author{make: func(id *share.ID, n int) { born(id, 220_000_000+n/idsEach) }}.fill(newRandom(1), all, 0)
 	checkpoint := func() {
 		must(t, s.ids.retire(s.ids.cold()))
@@ -150,28 +155,52 @@ func tablesAfter(t *testing.T, checkpoints, idsEach int) (tables, compactions in
 	if right != len(all) {
 		t.Errorf("%d of %d IDs are at their positions", right, len(all))
 	}
-	metrics := s.index.db.Metrics()
-	return metrics.Total().TablesCount, metrics.Compact.Count
+	return s.index.db.Metrics().Total()
 }
 
 func TestAQuietLedgerLeavesFewTablesOfIDs(t *testing.T) {
-	if tables, _ := tablesAfter(t, 200, 8); tables > 3 {
+	if tables := tablesAfter(t, 200, 8); tables > 3 {
 		t.Errorf("200 checkpoints of 8 IDs leave %d tables", tables)
 	}
 }
 
-func TestABusyLedgersTablesOfIDsAreNeverRewritten(t *testing.T) {
-	if _, compactions := tablesAfter(t, 6, leastTableIDs); compactions > 0 {
-		t.Errorf("the index was compacted %d times", compactions)
-	}
-}
+// busyIDs is enough IDs for a table of half a megabyte.
+const busyIDs = 1 << 14
 
 // Pebble keeps about 630 bytes in memory for each table, so their number must not follow the checkpoints'.
 func TestABusyLedgerLeavesFewTablesOfIDs(t *testing.T) {
-	knownbug.Fails(t, 46, `checkpoints leave \d+ tables`, func(t *testing.T) {
-		const checkpoints = 16
-		if tables, _ := tablesAfter(t, checkpoints, leastTableIDs); tables > checkpoints/2 {
-			t.Errorf("%d checkpoints leave %d tables", checkpoints, tables)
+	const checkpoints = 16
+	if tables := tablesAfter(t, checkpoints, busyIDs); tables > checkpoints/2 {
+		t.Errorf("%d checkpoints leave %d tables", checkpoints, tables)
+	}
+}
+
+// indexAfter is checkpointIDs for an index whose tables are full after 20 checkpoints, as at the peak.
+func indexAfter(t *testing.T, checkpoints int) pebble.LevelMetrics {
+	limits := tiny
+	limits.tableBytes = 256 << 10
+	s, err := open(disktest.NewMem(), "/store", limits)
+	must(t, err)
+	defer s.Close()
+	return checkpointIDs(t, s, checkpoints, 500)
+}
+
+// The work of a merge must not grow with history.
+func TestAnIDIsRewrittenOnlyAFewTimes(t *testing.T) {
+	t.Parallel()
+	for _, checkpoints := range []int{40, 160} {
+		index := indexAfter(t, checkpoints)
+		if times := float64(index.TableBytesCompacted) / float64(index.TablesSize); times > 12 {
+			t.Errorf("%d checkpoints have rewritten each ID %.1f times", checkpoints, times)
+		}
+	}
+}
+
+func TestFullTablesOfIDsDoNotAddUp(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 46, `tables have grown from \d+ to \d+`, func(t *testing.T) {
+		if young, old := indexAfter(t, 20).TablesCount, indexAfter(t, 160).TablesCount; old > young+2 {
+			t.Errorf("the tables have grown from %d to %d", young, old)
 		}
 	})
 }

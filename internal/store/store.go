@@ -42,6 +42,8 @@ type limits struct {
 	segmentBytes uint32
 	cacheBytes   int // at least: see traffic
 	pendingBytes int // of one gateway's batches that no block has ordered
+	// tableBytes is the size up to which the index's tables are merged. A merge of a dozen must fit in a node's reserve of room.
+	tableBytes int64
 	// A checkpoint is due after this many bytes of log, or this much work on
 	// blocks, counted in trades.
 	checkpointBytes, checkpointWork int
@@ -49,7 +51,7 @@ type limits struct {
 
 // At the grid's peak a checkpoint comes every 13 s, which is longer than the 8 s
 // in which the IDs of one birth arrive.
-var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, pendingBytes: 1 << 30, checkpointBytes: 128 << 20, checkpointWork: 1 << 18}
+var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, pendingBytes: 1 << 30, tableBytes: 128 << 20, checkpointBytes: 128 << 20, checkpointWork: 1 << 18}
 
 // OpenSized is [Open] with log segments of the given size, or of the default size
 // for 0. The checkpoint interval and the cache keep their proportion to a segment.

@@ -1,15 +1,17 @@
 # 46. The index's tables grow without end
 
-**Status: open.**
+**Status: fixed in part.**
 
-**How it showed.** A review measured 630 bytes of live heap for each table of the index. At the peak a checkpoint adds one every 13 s, which is 1.5 GB of memory for each year of unbroken peak.
+**How it showed.** A review measured 630 bytes of live heap for each table of the index. At the peak a checkpoint added one every 13 s, which is 1.5 GB of memory for each year of unbroken peak.
 
-**Cause.** Tables of IDs follow one another in the order of birth, and Pebble merges only tables that overlap. Small ones are linked so that they do, and those of a busy ledger are not.
+**Cause.** Tables of IDs follow one another in the order of birth, and Pebble merges only tables that overlap. Small ones were linked so that they do, and those of a busy ledger were not.
 
-**Fix.** Not yet attempted. Raising the size up to which tables are linked, with larger files in Pebble, would slow the growth many times. It costs rewriting, which `TestABusyLedgersTablesOfIDsAreNeverRewritten` forbids today.
+**Fix.** Every table is linked, and Pebble merges them up to 128 MiB. Merged tables have no filter, which would outgrow the cache. On a real file system, 160 checkpoints of 2^18 IDs left 9 tables, where there was one for each. By arithmetic that is about 90 MB for each year at the peak, beside 158 TB of history.
 
-**Tests.** `TestABusyLedgerLeavesFewTablesOfIDs` is expected to fail, with `16 checkpoints leave 16 tables`.
+Linking alone made it worse, since Pebble cut its output at 4 MiB: 200 checkpoints left 298 tables. What growth remains needs either tables of unbounded size, whose merging would take more than a node's reserve of room, or dropping old history.
 
-**Cost.** None so far.
+**Tests.** Without the fix, `TestABusyLedgerLeavesFewTablesOfIDs` printed `16 checkpoints leave 16 tables`. `TestAnIDIsRewrittenOnlyAFewTimes` takes the place of a test that forbade any rewriting, and so demanded the bug. `TestFullTablesOfIDsDoNotAddUp` is expected to fail, with `the tables have grown`.
 
-**Attempts to break it.** There is no fix to break. An independent review ran the test 12 times on a busy machine, twice under the race detector, and each run failed with this symptom.
+**Cost.** An ID is written about six times, where it was written once. In one run each of `BenchmarkSave` with 20 million trades on a busy machine, the store's CPU rose from 1.2 to 2.5 µs for a trade, which is under 3% of a core at the peak. A look-up of an old ID rose from 25 to 35 µs, a read of an old batch from 106 to 164 µs, and a start from 0.4 to 0.6 s.
+
+**Attempts to break it.** None yet.
