@@ -167,6 +167,7 @@ test-ordering:
 	go test -count 1 -parallel $(call each,2) -timeout 2h -v ./internal/order -run 'NoLiar|HonestRounds|Adapts|Timeouts|LocksHold|Clocks' -full $(ARGS)
 	go test -count 1 -timeout 2h ./internal/order -run 'Unscripted|ACrashAfter' -full -unscripted 1000 $(ARGS)
 	go test -count 1 -timeout 2h ./internal/order -run 'Unscripted' -watermarks -lost-logs 30 -unscripted 200 $(ARGS)
+	go test -count 1 -timeout 2h ./internal/order -run 'Unscripted' -watermarks -old-folders 30 -unscripted 200 $(ARGS)
 	go test -count 1 -timeout 2h ./internal/lab/sim -run 'BesideASilentSeat|AThirdOfTheDealers' -blackout-stride 1
 	go test -count 1 -parallel $(call each,8) -timeout 30m -v ./internal/lab/planted -run OrderingFlaw -planted
 

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/watermark"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -43,11 +44,52 @@ func (n *node) openWatermark() (err error) {
 		n.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
 			"file", n.KeyFile+watermark.Suffix)
 	}
-	return errors.Join(err, n.hold(v.State))
+	return errors.Join(err, n.keepTip(v, v.block), n.hold(v.State))
 }
 
 // hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.
 func (n *node) hold(s *ledger.State) error { return n.mark.Hold(s.Tip.Height, s.Decrees) }
+
+// keepTip puts a block beside the watermark, if the node is a dealer in v. It comes before hold.
+func (n *node) keepTip(v *view, b *ledger.Block) error {
+	if !v.dealer || b == nil {
+		return nil
+	}
+	return n.mark.SetTip(b.Header.Height, wire.Marshal(b))
+}
+
+// restoreTip adds the block from beside the watermark, if the node comes to lack only that one.
+// It has gone on from there, and so may not vote for it again, and no other honest dealer need have its seal.
+func (n *node) restoreTip() {
+	var b ledger.Block
+	if !n.rolledBack(n.now()) || wire.Unmarshal(n.mark.Tip(), &b) != nil {
+		return
+	}
+	for {
+		changed := n.changed.next()
+		v := n.now()
+		if !n.rolledBack(v) {
+			return
+		}
+		if v.Tip.Height+1 >= b.Header.Height {
+			if good, _ := v.Chain.CheckRun([]ledger.Block{b}); good == 1 {
+				n.addSealed(&b)
+			}
+			return
+		}
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// addSealed queues a checked block, as if it had been fetched.
+func (n *node) addSealed(b *ledger.Block) {
+	reply := &remote.BlocksReply{Blocks: []ledger.Block{*b}}
+	_, _ = n.takeBlocks(pulled{BlocksReply: reply, first: b.Header.Height}) // only a false block is refused
+}
 
 // rolledBack reports whether v is too far below the watermark for the node to vote, or to tell its height.
 // It may lack the last block that it held: if every copy of that is lost, its voters decide it again.

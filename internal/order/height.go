@@ -101,6 +101,16 @@ func (h *height) saw(seat, round int) {
 	}
 }
 
+// beyond returns the seats that are known to have left a round.
+func (h *height) beyond(round int) (seats quorum.Seats) {
+	for seat, reached := range h.reached {
+		if reached > round {
+			seats.Add(seat)
+		}
+	}
+	return seats
+}
+
 func (h *height) tally(kind seal.Kind, round int) *tally {
 	t := h.tallies[ballot{kind, round}]
 	if t == nil {

@@ -13,7 +13,6 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
-	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/seal"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/watermark"
@@ -298,5 +297,41 @@ func TestALockThatOneDealerAloneHasStopsNothing(t *testing.T) {
 
 func TestALockedDealerOnAnOldFolderStopsNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 101, `no block in a minute`, func(t *testing.T) { restartsWithALock(t, true) })
+	restartsWithALock(t, true)
+}
+
+// A dealer's two records contradict each other, so it can neither repeat its last vote nor sign it anew.
+// The others have not had that vote, and the liar is silent. The round must end without it.
+func TestAVoteThatCannotBeRepeatedStopsNothing(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]seal.Kind{"prevote": seal.Prevote, "precommit": seal.Precommit} {
+		t.Run(name, func(t *testing.T) {
+			inWild(t, scenario{Seats: 4, Seed: 1}, []int{0, 1, 2, 3}, func(w *wild) {
+				const victim = 3
+				w.marked, w.mute = true, true
+				w.reboot(victim)
+				w.pass(500 * ms) // all prevote for no block
+				if kind == seal.Precommit {
+					w.show(victim, position{1, 0, step(seal.Prevote)}, seal.BlockID{})
+					w.pass(20 * ms)
+				}
+				unsent := w.seats[victim].engine.Load().signer.remembered()
+				if unsent.last.position != (position{1, 0, step(kind)}) {
+					w.t.Fatalf("it last signed at %v", unsent.last.position)
+				}
+				unsent.last.block, unsent.votes[kind-1].block = blockA, blockA
+
+				r := w.runs[victim]
+				r.powerOff()
+				check(w.t, files{r.left, r.folder(), w.chain.Epoch}.recordFile().replace(&unsent))
+				r.log = nil
+				w.reboot(victim)
+				w.mute = false
+				if !w.makes(time.Minute) {
+					w.describe(victim)
+					w.t.Error("no block in a minute")
+				}
+			})
+		})
+	}
 }

@@ -36,6 +36,9 @@ const (
 	// stuckAfter is the number of statuses in one round after which the driver no longer
 	// leaves it to the machine to begin the wait for prevotes.
 	stuckAfter = 4
+	// overdueAfter is how many waits for a proposal a round lasts before it is overdue. If the timeouts
+	// cover the delays, every honest dealer has precommitted after two.
+	overdueAfter = 3
 
 	idleAsk = time.Second
 	maxAsk  = 400 * time.Millisecond

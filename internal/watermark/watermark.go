@@ -74,6 +74,9 @@ type File struct {
 	path string
 	mark atomic.Pointer[Mark]
 
+	spares [2]*blockFile
+	tip    *blockFile
+
 	mu     sync.Mutex // held over each write
 	file   disk.File
 	slot   int // the one that was last synced
@@ -86,6 +89,7 @@ type File struct {
 // node show. past must be unsure if they show that the node has run before.
 func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey, past Mark) (*File, error) {
 	f, owner := &File{fs: fsys, path: keyFile + Suffix}, ownerOf(ledger, node)
+	f.spares, f.tip = [2]*blockFile{f.blockFile("locked-0"), f.blockFile("locked-1")}, f.blockFile("tip")
 	m, err := read(fsys, f.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

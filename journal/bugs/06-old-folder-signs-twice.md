@@ -26,7 +26,7 @@ In `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` the liar
 
 - A dealer voted twice in 3 of 200 seeds. A crash can leave a vote in the folder alone, so that it never leaves. If the dealer starts on an earlier folder and votes otherwise, and the folder of the crash is put back after that, it sent the first vote too, or forgot a lock. Two records that contradict each other now give the later lock and no vote to send again. Without that, `TestAFolderWithASignatureThatNeverLeftContradictsNothing` printed `it would send a vote that contradicts one that has left` and `it has forgotten what it signed`. With it, the same seeds and 100 more gave no double vote and no fork.
   A second review broke this mend by putting the folder of the crash back twice. The first start had copied that folder's last signature to the watermark, so the second saw no contradiction, and would send the vote. Records at one position whose votes differ now count as contradicting too. Without that, the same test printed `put back twice: it would send a vote that contradicts one that has left`. A one-off model of the two records, with 400,000 random histories of crashes and of rollbacks of one disk, gave 238 double votes before this change and none after. It lost no lock, and dropped no vote without a rollback. A third review ran that test, and otherwise only read this last change. It found no double vote, since the change can only drop votes and leaves the position and the lock alone. It found no halt after a blackout: without a rollback, two records at one position are copies of one write, so their votes agree.
-- About one seed in ten stopped beside the silent liars, each with a dealer locked at that height. That is [bug 101](101-locked-dealer-on-an-old-folder.md).
+- About one seed in ten stopped beside the silent liars, each with a dealer locked at that height. That was [bug 101](101-locked-dealer-on-an-old-folder.md).
 
 It found no halt without a rollback. With one seat of four silent, it cut the power of all other nodes, tearing writes, at each of the first 600 writes of the founding and of a handover, which covers both (`TestABlackoutInTheFoundingBesideASilentSeat`, `TestABlackoutInAHandoverBesideASilentSeat`). No node took its files for old or was locked out, and saving resumed each time.
 

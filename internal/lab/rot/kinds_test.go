@@ -45,6 +45,8 @@ type fileKind struct {
 var fileKinds = []fileKind{
 	{name: "key", pattern: "key", fate: ratcheted},
 	{name: "watermark", pattern: "key.mark", fate: changing},
+	{name: "watermark's locked block", pattern: "key.locked-*.mark", fate: changing},
+	{name: "watermark's last block", pattern: "key.tip.mark", fate: changing},
 	{name: "sealed keys", pattern: "spare", fate: changing},
 	{name: "owner", pattern: "owner", fate: fixed},
 	{name: "re-sharing", pattern: "secrets", fate: fixed},
