@@ -44,6 +44,8 @@ type height struct {
 	present      quorum.Seats                 // have sent anything at this height
 	holds        [quorum.MaxSeats]digest.Hash // by seat, the last block that it prevoted
 	lockedUnseen quorum.Seats                 // have precommitted a block that we lacked
+	lockers      quorum.Seats                 // have precommitted any block
+	disputed     bool                         // some round's date had too many doubters
 	shownTip     quorum.Seats                 // were still at the last height, and have been sent its decision
 
 	ahead quorum.Seats // claim to have finished

@@ -35,6 +35,7 @@ const (
 	statusTag
 	contentTag
 	verdictTag
+	doubtTag
 )
 
 func (*votes) tag() uint8    { return votesTag }
@@ -42,6 +43,7 @@ func (*proposal) tag() uint8 { return proposalTag }
 func (*status) tag() uint8   { return statusTag }
 func (*content) tag() uint8  { return contentTag }
 func (*verdict) tag() uint8  { return verdictTag }
+func (*doubt) tag() uint8    { return doubtTag }
 
 // EpochOf returns the epoch whose engine a message is for, or 0 if it is cut short.
 func EpochOf(msg []byte) uint64 {
@@ -87,6 +89,8 @@ func (m *message) Code(c *wire.Codec) {
 			m.payload = new(content)
 		case verdictTag:
 			m.payload = new(verdict)
+		case doubtTag:
+			m.payload = new(doubt)
 		default:
 			c.Fail("unknown message %d", tag)
 			return
@@ -203,3 +207,8 @@ func (v *verdict) Code(c *wire.Codec) {
 	v.seal.Code(c)
 	v.content.Code(c)
 }
+
+// A doubt says that its sender withholds its prevote, because the round's block is dated ahead of its clock.
+type doubt struct{ round int }
+
+func (d *doubt) Code(c *wire.Codec) { c.Int(&d.round, seal.MaxRound) }

@@ -101,13 +101,14 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 	switch p := m.payload.(type) {
 	case *votes:
 		e.noteVotes(from, h, p)
+		h.notePrecommit(from, p)
 		if p.seats != only(from) && !h.keeps(p.round) && !e.peers[from].farVotes.allow(now, farEvery) {
 			return
 		}
 		e.compareVotes(from, h, p, now, out)
 		news, forgers := h.addVotes(from, p)
 		e.shun(forgers, now)
-		if news || !h.active {
+		if news || !h.active || h.disputed {
 			h.active = true
 			e.Wake()
 		}
@@ -121,6 +122,9 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 		if h == e.current {
 			e.answer(from, p, now, out)
 		}
+	case *doubt:
+		h.noteDoubt(from, p.round)
+		e.Wake()
 	// Blocks are hashed outside the lock.
 	case *proposal:
 		if h.proposers == nil {

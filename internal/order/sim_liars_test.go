@@ -57,6 +57,7 @@ type plot struct {
 	signed   map[mark][]packet
 	offered  quorum.Seats
 	voted    [2]quorum.Seats // by kind, the dealers that have had their votes
+	doubted  quorum.Seats    // the dealers that have had their doubts
 	prodded  quorum.Seats    // the dealers that have had a hoarded seal or a false status
 
 	group     quorum.Seats // honest dealers that make a quorum with the liars
@@ -176,6 +177,9 @@ func (s *sim) lie() {
 		}
 		s.level, s.highestLevel = v.level, max(s.highestLevel, v.level)
 		t := target{s, s.plot(v), v, seat, views}
+		if s.Doubting {
+			t.doubt()
+		}
 		if s.Attack != mute {
 			t.showHoardedSeal()
 			t.play()
@@ -202,6 +206,14 @@ func (t target) once(done *quorum.Seats) bool {
 func (t target) offer(kind blockKind) {
 	if t.once(&t.offered) {
 		t.engine.Receive(t.proposer, t.offers[kind])
+	}
+}
+
+func (t target) doubt() {
+	if t.once(&t.doubted) {
+		for liar := range t.liars.Each() {
+			t.engine.Receive(liar, encode(t.chain.Epoch, t.at.height, &doubt{t.at.round}))
+		}
 	}
 }
 

@@ -1,15 +1,17 @@
 # 103. More than 10 wrong clocks beside 21 silent dealers stall saving
 
-**Status: open.**
+**Status: fixed in part.**
 
-**How it showed.** A review of the fix of [bug 50](50-one-slow-clock.md) went past the number of wrong clocks that it allows for. In the simulator at 7 seats, with two dead, two slow clocks held a batch for 65 s and two fast ones for 44 s. With 4 seats, one slow clock beside one dead dealer held it for 27 s. Nothing is lost, but the runbook says that trades are saved as ever. A clock counts as wrong when it is over 10 s out.
+**How it showed.** A review of the fix of [bug 50](50-one-slow-clock.md) went past the number of wrong clocks that it allows for. In the simulator at 7 seats, with two dead, two slow clocks held a batch for 65 s and two fast ones for 44 s, where those had cost 16 s before that fix. Nothing is lost. A clock counts as wrong when it is over 10 s out.
 
-**Cause.** Too few dealers accept a date to overrule the rest, so only the proposers with the slower clocks make blocks. Once more than half of the turns miss, the timeouts grow to their limit, and each missed turn takes 14 s or more. At 64 seats that takes 11 slow clocks or 12 fast ones.
+**Cause.** Too few dealers accept a date to overrule the rest, so only the proposers with the slower clocks make blocks. Once more than half of the turns miss, the timeouts grow to their limit, and each missed turn was waited out, for 14 s or more. At 64 seats that takes 11 slow clocks or 12 fast ones.
 
-**Fix.** None was built beyond that of bug 50, which says why a lower threshold and earlier dates were both dropped. That fix made the case of fast clocks worse, from 16 s to 44 s, because a refusal of a date now waits for a majority. A dealer whose clock has never been overruled could refuse at once, which should win that back, but would not end the stall. Mending the clocks does, and the timeouts then fall as slowly as in [bug 49](49-slow-after-a-partition.md).
+**Fix.** A dealer that withholds its prevote for a date now says so. When those seats and the ones that are down leave no majority, the round is [futile](../../docs/spec/ordering.md#wrong-clocks), and ends without its waits. Both cases now hold a batch for under 0.3 s. No date is chosen or accepted otherwise than before, so this misdates no receipt.
 
-**Tests.** `TestManySlowClocksStallNothing` and `TestManyFastClocksStallNothing` are expected to fail, with `beside wrong clocks a batch waited 1m5.477s, at level 6` and `43.726s`. Their controls are `TestSlowClocksStopNoBlock` and `TestAFewFastClocksStallNothing`.
+What remains is silent dealers that keep their links up, as liars and paused processes do. The same clocks then stall saving as before, and the cost of bug 50's fix is not won back for 12 or more fast ones. A dealer that sees 11 doubts and 21 silent seats cannot tell that from 11 liars beside 21 honest dealers that are slow, for which the timeouts must grow. Counting seats as down once they have long been silent was not built: by reasoning, liars could keep slow honest dealers behind with quick blocks of their own, and so make every honest round futile. Bug 50 says why a lower threshold and earlier dates were dropped.
 
-**Cost.** None.
+**Tests.** Without the fix, `TestManySlowClocksStallNothing` and `TestManyFastClocksStallNothing` printed `beside wrong clocks a batch waited 1m5.477s, at level 6` and `43.726s`. `TestWrongClocksBesideTheDeadStallNothingInAnyOrder` tries other orders of turns, and one of them waited 4.7 s without the rule for dead proposers. `TestFalseDoubtsAboutClocksCostNoHonestRound` has liars doubt every date, and lost 3 honest rounds when a futile round did not wait to hear of a lock. `TestManyWrongClocksBesideMuteLiarsStallNothing` is expected to fail. No real process was run with a wrong clock.
 
-**Attempts to break it.** There is no fix to break.
+**Cost.** One more message of 22 bytes to each dealer, from each that finds a block dated ahead. The level still rises while the clocks are wrong, so liars can use the longer timeouts as in [bug 49](49-slow-after-a-partition.md).
+
+**Attempts to break it.** None yet.

@@ -37,6 +37,8 @@ var orderingFlaws = []flaw{
 	{"the timeouts never shrink", []edit{{"internal/turn/turn.go", "max(t.Level, 1)-1, 0", "t.Level, 0"}}, "order.TestLiarsCannotKeepTheTimeoutsUp"},
 	{"a spare copy is not synced", []edit{{"internal/order/spare.go", "f.open[f.free].SyncData()", "nil"}}, "order.TestLocksHoldThroughCrashesBesideLiars"},
 	{"a lock's spare copy is written over", []edit{{"internal/order/spare.go", "{ f.free = 1 - f.free }", "{}"}}, "order.TestLocksHoldThroughCrashesBesideLiars"},
+	{"a round whose date cannot pass is waited out", []edit{{roundGo, "\td.judgeDate(r)\n", ""}}, "order.TestManyFastClocksStallNothing"},
+	{"a futile round does not wait to hear of a lock", []edit{{roundGo, "d.noLockToHearOf(r)", "true"}}, "order.TestFalseDoubtsAboutClocksCostNoHonestRound"},
 	{"a header may hold any turn", []edit{{driverGo, "d.cfg.App.Turn(block.Header) == r.turn", "true"}}, "order.TestTimeoutsGrowAcrossHeights"},
 }
 
