@@ -6,9 +6,13 @@
 
 **Cause.** The level rises when turns miss, and falls only one step in two laps. Dealers cannot tell liars who vote for no block, beside an absent dealer, from honest dealers that are too slow for the timeouts. In the second case the level must rise.
 
-**Fix.** One was tried, and dropped. A dealer counted its level afresh when a seat returned after half a lap of silence, once for each seat. That cut the wait from 28 s to 1.1 s. But a liar can be silent and return too. With one honest dealer 1.8 s slow, the timeouts must grow, and the liars then return one at a time, each as soon as the level has risen. In the simulator the wait for the first honest block went from 26 s to 149 s at 22 seats, and from 54 s to 429 s at 40. So the fix gave liars a longer stall than the one that it cured, and broke step 3 of the [argument for liveness](../../docs/spec/ordering.md#liveness). It also did nothing after a slow or lossy spell.
+**Fix.** Two were tried, and dropped. In the first, a dealer counted its level afresh when a seat returned after half a lap of silence, once for each seat. That cut the wait from 28 s to 1.1 s. But a liar can be silent and return too. With one honest dealer 1.8 s slow, the timeouts must grow, and the liars then return one at a time, each as soon as the level has risen. In the simulator the wait for the first honest block went from 26 s to 149 s at 22 seats, and from 54 s to 429 s at 40. So the fix gave liars a longer stall than the one that it cured, and broke step 3 of the [argument for liveness](../../docs/spec/ordering.md#liveness). It also did nothing after a slow or lossy spell.
 
-Rationing such returns for the whole committee would bound that harm, but liars could then spend the ration just before the honest dealer is back. That was not built. No proof shows that a fix is impossible.
+Rationing such returns for the whole committee would bound that harm, but liars could then spend the ration just before the honest dealer is back. That was not built.
+
+The second stopped the level at 4, in place of 6. The wait after the partition fell to 7.2 s, though three liars in a row would by arithmetic still pass 10 s. But a committee within the bounds that ordering assumes then never made a block. With two of 7 seats dead, one dealer 0.95 s slow and 2.4 s to compose or check a block, none came in three minutes, where one comes after 44 s at level 6. A halt is worse than the bug.
+
+That shows the conflict. An honest turn within those bounds can need over 7 s, so once liars have passed for slow dealers, two of their turns outlast 10 s. A fix must therefore cut the timeouts on some sign that the trouble is over, and liars could give each sign that was considered. No proof shows that a fix is impossible.
 
 **Tests.** `TestOrderingResumesPromptlyAfterALongPartition` is expected to fail, and prints `after the partition a batch waited 28.342s, at level 6`. `TestOrderingResumesPromptlyAfterAShortPartition` is its control.
 
