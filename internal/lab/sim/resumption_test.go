@@ -1,0 +1,44 @@
+//go:build !race
+
+package sim
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/knownbug"
+)
+
+// One dealer of four is cut off, perhaps through a draw, and another then crashes. Once the cut
+// has healed a quorum of honest dealers is connected, so saving must resume within 10 s.
+func healBesideADeadDealer(t *testing.T, throughADraw bool) {
+	o := Options{Seats: 4, Latency: func(_, _ netip.Addr) time.Duration { return 40 * time.Millisecond }}
+	Run(t, o, func(t *testing.T, c *Cluster) {
+		r, away, dead := newHandoverRig(t, c), c.Nodes()[0], c.Nodes()[1]
+		must(t, r.save(time.Minute))
+		heal := c.Network.Cut(func(from, to netip.Addr) bool { return from == away.IP || to == away.IP })
+		if throughADraw {
+			r.draw(dead)
+		} else {
+			time.Sleep(10 * time.Second)
+		}
+		dead.Crash()
+		heal()
+		began := time.Now()
+		must(t, r.save(time.Minute))
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("saving resumed only %v after the partition", took)
+		}
+	})
+}
+
+func TestSavingResumesWithinTenSecondsOfAPartitionBesideADeadDealer(t *testing.T) {
+	t.Parallel()
+	healBesideADeadDealer(t, false)
+}
+
+func TestSavingResumesWithinTenSecondsOfAPartitionThatHidADraw(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 111, `saving resumed only .* after the partition`, func(t *testing.T) { healBesideADeadDealer(t, true) })
+}
