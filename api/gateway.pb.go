@@ -479,7 +479,10 @@ type BlocksRequest struct {
 	// At most this many blocks; 0 leaves it to the gateway.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How long to wait if the first block does not exist yet. The gateway may wait less.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Optional: the proof that the member holds a grant key. If the ledger has a grant for that key,
+	// the member's later questions do not compete with those of members who have none.
+	GrantClaim    []byte `protobuf:"bytes,5,opt,name=grant_claim,json=grantClaim,proto3" json:"grant_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +554,13 @@ func (x *BlocksRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *BlocksRequest) GetGrantClaim() []byte {
+	if x != nil {
+		return x.GrantClaim
+	}
+	return nil
 }
 
 type isBlocksRequest_From interface {
@@ -1550,12 +1560,14 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
 	"knownEpoch\"1\n" +
 	"\x11CommitteeResponse\x12\x1c\n" +
-	"\tcommittee\x18\x01 \x01(\fR\tcommittee\"~\n" +
+	"\tcommittee\x18\x01 \x01(\fR\tcommittee\"\x9f\x01\n" +
 	"\rBlocksRequest\x12\x18\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x12\x1c\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\x06\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1f\n" +
+	"\vgrant_claim\x18\x05 \x01(\fR\n" +
+	"grantClaimB\x06\n" +
 	"\x04from\"L\n" +
 	"\x0eBlocksResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.sealed.v1.BlockR\x06blocks\x12\x10\n" +

@@ -60,6 +60,7 @@ type vice struct {
 	absence   func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
 	relays    func(*read.Query) quorum.Seats                                // the only dealers that it asks
 	shown     func(sealed []byte) error                                     // sees what each look-up and read carries, and may fail it
+	claimed   func(grantClaim []byte)                                       // sees what each call for blocks carries
 	registry  uint64                                                        // the height that it passes off as the last
 	record    func(*ledger.RegistryRecord)
 }
@@ -274,6 +275,9 @@ var forgesCommittees = vice{committee: func(r *api.CommitteeResponse) {
 
 // Blocks gives three at a time, and never waits.
 func (f *fake) Blocks(_ context.Context, r *api.BlocksRequest) (*api.BlocksResponse, error) {
+	if see := f.get().claimed; see != nil {
+		see(r.GrantClaim)
+	}
 	response := new(api.BlocksResponse)
 	for _, b := range f.world.Blocks() {
 		if b.Header.Height >= r.GetHeight() && b.Header.End() > r.GetPosition() && len(response.Blocks) < 3 {

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // Settle yields every trade that the member's grants cover, in order, from a
@@ -99,8 +100,9 @@ func (s *settlement) run(ctx context.Context, yield func(*Trade) bool) error {
 	work := func(ctx context.Context, b *block, entry int) ([]verdict, error) {
 		return s.member.settleEntry(ctx, b, entry, first, &s.key, held)
 	}
+	claim := wire.Marshal(read.NewGrantClaim(s.member.ledger.verifier.Ledger(), s.member.Address().Sign, &s.key))
 	// Starting one position back shows the blocks without trades that may follow it, and so their decrees.
-	for step := range stream(ctx, s.member, max(first-1, s.from), s.follow, work) {
+	for step := range stream(ctx, s.member, max(first-1, s.from), s.follow, claim, work) {
 		if step.err != nil {
 			return step.err
 		}

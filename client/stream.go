@@ -26,7 +26,7 @@ func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[E
 		return found, nil
 	}
 	return func(yield func(Entry, error) bool) {
-		for step := range stream(ctx, m, from, follow, work) {
+		for step := range stream(ctx, m, from, follow, nil, work) {
 			if step.err != nil {
 				yield(Entry{}, step.err)
 				return
@@ -57,8 +57,8 @@ type step[T any] struct {
 }
 
 // stream works on many entries at once, and yields their results in order. Unless it
-// yields an error or is stopped, it has reached the proven end of the ledger.
-func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
+// yields an error or is stopped, it has reached the proven end of the ledger. The claim may be nil.
+func stream[T any](ctx context.Context, m *Member, from uint64, follow bool, grantClaim []byte,
 	work func(ctx context.Context, b *block, entry int) ([]T, error)) iter.Seq[step[T]] {
 	return func(yield func(step[T]) bool) {
 		var running sync.WaitGroup
@@ -79,7 +79,7 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool,
 				return false
 			}
 		}
-		w := &walk{member: m, from: max(from, 1), follow: follow, sought: make(chan struct{})}
+		w := &walk{member: m, from: max(from, 1), follow: follow, grantClaim: grantClaim, sought: make(chan struct{})}
 		if !follow {
 			running.Go(func() { w.seekEnd(ctx) })
 		}

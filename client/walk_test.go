@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -141,5 +142,39 @@ func endBesideAFailingGateway(t *testing.T, fail func(context.Context) error) {
 	}
 	if ctx.Err() != nil {
 		t.Error("the stream had the proof of the end, and waited for a page until its time was up")
+	}
+}
+
+// A gateway serves a grant's holder first. Find must not tell it which grant key is the member's.
+func TestOnlySettlementClaimsItsGrant(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.Trade(2, 100)
+	office := s.through(t, s.good).Member(readtest.Settlement)
+	_, key := readtest.Settlement.GrantKey()
+	s.good.set(vice{claimed: func(encoded []byte) {
+		if len(encoded) > 0 {
+			t.Error("Find shows the grant key")
+		}
+	}})
+	for _, err := range office.Find(within(t, time.Minute), 1, false) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var claims atomic.Int64
+	s.good.set(vice{claimed: func(encoded []byte) {
+		var claim read.GrantClaim
+		if wire.Unmarshal(encoded, &claim) == nil && claim.Key == key && claim.Holds(s.Genesis.ID(), office.Address().Sign) {
+			claims.Add(1)
+		}
+	}})
+	for _, err := range office.Settle(within(t, time.Minute), 1, false) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if claims.Load() == 0 {
+		t.Error("settlement made no valid claim")
 	}
 }

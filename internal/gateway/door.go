@@ -25,6 +25,8 @@ const (
 	answerBytes    = 64 << 10 // of answers, for each place: a gigabyte in all
 	// Calls without a member's token have a smaller room, so that they never keep a member out.
 	strangerPlaces = 1 << 11
+	// The questions of members who hold a grant have a room too, so that no crowd of others stops settlement.
+	granteePlaces = 1 << 13
 
 	// suspectedFor is how long a conviction by comparison costs a member its priority.
 	suspectedFor = time.Minute
@@ -79,9 +81,11 @@ type door struct {
 	members           *members
 	trades, questions *admission.PreemptiveRoom
 	anonymous         *admission.PreemptiveRoom // for questions without a member's token
+	granted           *admission.PreemptiveRoom // for questions of members who hold a grant
 	doubtful          *admission.PreemptiveRoom // for calls whose trades are in doubt
 	waste             atomic.Int64              // places of trades that were dealt in vain, fading
 	desks             [errands]*admission.Desk
+	grantees          grantees
 	// Calls without a token are charged to where they come from. Addresses are
 	// without number, so they share these by a secret hash.
 	strangers [1 << 12]account
@@ -99,6 +103,7 @@ func newDoor(m *members) *door {
 	d.doubtful = admission.NewPreemptiveRoom(admission.MaxWindow)
 	d.questions = admission.NewPreemptiveRoom(questionPlaces)
 	d.anonymous = admission.NewPreemptiveRoom(strangerPlaces)
+	d.granted = admission.NewPreemptiveRoom(granteePlaces)
 	for i := range d.desks {
 		d.desks[i] = admission.NewDesk()
 		d.desks[i].Adjust(deskSizes[i])
@@ -195,6 +200,9 @@ func (d *door) caller(call api.Call, now time.Time) (*account, *admission.Preemp
 	member, err := d.members.authenticate(call.Token, now)
 	if err == nil {
 		call.Identify(&member.key)
+		if grant := d.grantees.accountOf(member); grant != nil && call.Procedure != api.GatewayServiceSubmitProcedure {
+			return grant, d.granted, nil
+		}
 		return member, d.questions, nil
 	}
 	if needsNoToken(call.Procedure) {

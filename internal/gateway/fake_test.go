@@ -60,7 +60,8 @@ type fakeDealers struct {
 	manifests  map[batch.ID]*batch.Manifest
 	ordered    map[string]bool
 	receipts   map[share.ID][]byte
-	delivered  []map[batch.ID]bool // by seat
+	delivered  []map[batch.ID]bool   // by seat
+	registry   ledger.RegistryRecord // as of the next block
 	posts      int
 	shed       int
 	committees int    // requests for one
@@ -150,7 +151,7 @@ func (f *fakeDealers) seal(body ledger.Body) *ledger.Block {
 	tip, c := &f.chain.Tip, f.chain.Committee
 	h := ledger.Header{
 		Epoch: c.Epoch, Height: tip.Height + 1, Previous: tip.Hash(), First: tip.End(),
-		Entries: len(body.Entries), Body: digest.Of(digest.BlockBody, &body),
+		Entries: len(body.Entries), Body: digest.Of(digest.BlockBody, &body), Registry: f.registry.Digest(),
 	}
 	for _, e := range body.Entries { // one at most
 		h.Trades = e.Counted.Len()
@@ -279,6 +280,9 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 			return make([]byte, m.MaxReply), nil
 		}
 		return []byte{byte(seat)}, nil
+	case remote.Registry:
+		tip := &f.blocks[len(f.blocks)-1]
+		return wire.Marshal(&ledger.RegistryProof{Header: tip.Header, Seal: tip.Seal, Record: f.registry}), nil
 	case remote.Committee:
 		f.committees++
 		return f.dealer(seat).Committee(request)

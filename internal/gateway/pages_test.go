@@ -15,7 +15,6 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/gateway/admission"
-	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/share"
 )
@@ -141,7 +140,6 @@ func TestHundredsOfMembersCannotStarveSettlementOfOldBlocks(t *testing.T) {
 		})
 	}
 	t.Run("control with 200", func(t *testing.T) { starve(t, 200) })
-	t.Run("600", func(t *testing.T) {
-		knownbug.Fails(t, 66, `settlement got no page`, func(t *testing.T) { starve(t, 600) })
-	})
+	t.Run("600", func(t *testing.T) { starve(t, 600) })
+	t.Run("2,000", func(t *testing.T) { starve(t, 2000) })
 }

@@ -31,7 +31,15 @@ type Room struct {
 type Share struct {
 	held    atomic.Int64
 	waiting atomic.Bool // it has a Turn at a Desk
+
+	// seniority orders the Turns at a Desk, the least first. It is drawn when the member
+	// first finds the Desk full, and kept until a Turn has come. Zero is none.
+	seniority atomic.Int64
+	preferred bool
 }
+
+// Prefer puts a new Share's Turns before those of all that are not preferred.
+func (s *Share) Prefer() { s.preferred = true }
 
 // Held returns the number of places held.
 func (s *Share) Held() int { return int(s.held.Load()) }

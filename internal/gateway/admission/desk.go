@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ const (
 	// turnover is how many questions a place serves in a second, when all is well.
 	turnover = 10
 
-	// maxTurns bounds the members that wait at a Desk.
+	// maxTurns is how many members may wait at a Desk before it takes only those who go ahead of the last.
 	maxTurns = 256
 )
 
@@ -30,6 +31,8 @@ const (
 //
 // A member who has no place at a full Desk may wait for its Turn, and while any does, nobody
 // else enters. Otherwise a few members who ask all the time would get every place that comes free.
+// Turns come in the order in which members first asked, even if they were turned away or gave up
+// meanwhile. So however many others ask, each of them passes a member at most once.
 type Desk struct {
 	Room
 	window           *Window
@@ -37,15 +40,19 @@ type Desk struct {
 
 	queued atomic.Int32 // the length of turns, which keeps all but a full Desk free of the lock
 	mu     sync.Mutex
-	turns  []*Turn
+	turns  []*Turn // by seniority
+
+	drawn    atomic.Int64 // the last seniority that was given out
+	youngest atomic.Int64 // that of the last of turns
 }
 
 // A Turn is one member's wait at a Desk.
 type Turn struct {
 	// Come is closed when the places have been taken for the member.
-	Come   chan struct{}
-	share  *Share
-	places int
+	Come      chan struct{}
+	share     *Share
+	places    int
+	seniority int64
 }
 
 // Enter is that of a Room, but passes nobody who waits.
@@ -59,18 +66,37 @@ func (d *Desk) Leave(s *Share, places int) {
 	d.callNext()
 }
 
-// Wait returns a Turn, or nil if the member has a place or a Turn already, or too many wait.
+// Wait returns a Turn, or nil if the member has a place or a Turn already, or too many who are senior to it wait.
 func (d *Desk) Wait(s *Share, places int) *Turn {
-	if s.held.Load() > 0 || places > MinDesk || d.queued.Load() >= maxTurns || s.waiting.Swap(true) {
+	if s.held.Load() > 0 || places > MinDesk {
 		return nil
 	}
-	t := &Turn{Come: make(chan struct{}), share: s, places: places}
+	seniority := d.seniorityOf(s)
+	if d.queued.Load() >= maxTurns && seniority > d.youngest.Load() || s.waiting.Swap(true) {
+		return nil
+	}
+	t := &Turn{Come: make(chan struct{}), share: s, places: places, seniority: seniority}
 	d.mu.Lock()
-	d.turns = append(d.turns, t)
+	i := sort.Search(len(d.turns), func(i int) bool { return d.turns[i].seniority > seniority })
+	d.turns = slices.Insert(d.turns, i, t)
+	d.youngest.Store(d.turns[len(d.turns)-1].seniority)
 	d.queued.Add(1)
 	d.mu.Unlock()
 	d.callNext()
 	return t
+}
+
+// seniorityOf draws a member's seniority unless it has one. That of a preferred member is zero.
+func (d *Desk) seniorityOf(s *Share) int64 {
+	if s.preferred {
+		return 0
+	}
+	if kept := s.seniority.Load(); kept > 0 {
+		return kept
+	}
+	drawn := d.drawn.Add(1)
+	s.seniority.Store(drawn)
+	return drawn
 }
 
 // GiveUp ends a Turn, and gives back its places if it has come meanwhile.
@@ -93,6 +119,7 @@ func (d *Desk) callNext() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for len(d.turns) > 0 && d.Room.Enter(d.turns[0].share, d.turns[0].places) {
+		d.turns[0].share.seniority.Store(0)
 		close(d.turns[0].Come)
 		d.remove(0)
 	}
