@@ -12,7 +12,7 @@ So both SDKs now put a failed look-up or read again with the seal that it depend
 
 No fix exists for the case that nobody in reach has the seal, and no member who has it asks. Nothing then tells the block from one that was locked and will be replaced, so serving from a lock was rejected. Nor can a seal give a new committee the body of a closing block that none of it voted on: a gateway, a node or an ex-dealer must supply that.
 
-**Tests.** `TestTheHoldersServeATradeWhoseSealTheyMissed`, `TestTheHoldersServeATradeWhoseSealOnlyItsReaderHas`, `TestAThresholdServesATradeWhoseReceiptOutranItsBlock` and `TestAThresholdThatMissedAClosingBlockServesOldTrades`, each with a control. Between them, each fault runs with nothing restarted, with the gateway restarted, and with the dealers restarted too. Further cases have only one dealer precommit, the reader start from the trade's ID, and a gateway show 1,000 forged seals. All run in simulation, at 4 and 7 seats, with the same nodes seated before and after the closing block. With the gateway passing no seal on, all ten cases with a missed seal and a restart failed, with `0 dealers answered`, `too few dealers answered` or `this gateway has not caught up with the ledger`.
+**Tests.** `TestTheHoldersServeATradeWhoseSealTheyMissed`, `TestTheHoldersServeATradeWhoseSealOnlyItsReaderHas`, `TestAThresholdServesATradeWhoseReceiptOutranItsBlock` and `TestAThresholdThatMissedAClosingBlockServesOldTrades`, each with a control. Between them, each fault runs with nothing restarted, with the gateway restarted, and with the dealers restarted too. Further cases have only one dealer precommit, the reader start from the trade's ID, and a gateway show 1,000 forged seals. In `TestAnExDealerBringsNewDealersTheClosingBlockThatAReaderShows` the closing block seats other nodes. All run in simulation, at 4 and 7 seats. With the gateway passing no seal on, all eleven cases with a missed seal and a restart failed, with `0 dealers answered`, `too few dealers answered` or `this gateway has not caught up with the ledger`.
 
 `TestForgersCannotCrowdOutAReadersSeal` and `TestOneGatewayCannotUseUpAnothersOffers` check the rations. `TestAFailedQuestionIsPutAgainWithItsSeal` and `TestTypeScriptPutsAFailedQuestionAgainWithItsSeal` check that each SDK shows the right seal and no other. Without the SDKs' part they printed `the dealers lack that block`. The rig `hideOutcome` in `internal/node` hides both new messages too, or a gateway could reveal the outcome that its tests hide. None of their assertions changed.
 
