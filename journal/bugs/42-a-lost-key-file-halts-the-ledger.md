@@ -6,7 +6,7 @@
 
 **Cause.** A dealer without its node key cannot offer, and a seat that has not offered votes with its node key. So any liar can have a working voting key replaced by the one key that its dealer has lost.
 
-**Fix.** A node keeps a spare of its keys in its data folder, encrypted to its operator's public key, and durable before any rekey is sent. `sealed operator reset` opens it and puts the lost key into the reset file. The node then votes with that key as a late winner, which needs no block, and erases it when the reset is ordered. This covers refreshes, draws and standbys, and no rule of the ledger changes. A node that loses its data folder as well has no spare, and counts among the 21 like a dead one.
+**Fix.** A node keeps a spare of its keys in its data folder, encrypted to its operator's public key, and durable before any rekey is sent. `sealed operator reset` opens it and puts the lost key into the reset file. The node then votes with that key as a late winner, which needs no block, and erases it when the reset is ordered. This covers refreshes, draws and standbys, and no rule of the ledger changes. A node that loses its data folder as well has no spare, and counts among the 21 like a dead one. So does one that loses its key file again before it has seen its reset ordered, since the spare does not yet hold the reset's key.
 
 The first fix kept the spare in the clear with an epoch's secrets. It was undone, because it gave the node key to whoever copied the data folder: see below. Four other designs were rejected by reasoning.
 
@@ -15,7 +15,7 @@ The first fix kept the spare in the clear with an epoch's secrets. It was undone
 - *A spare in the clear that cannot rekey.* A copy of a data folder would vote in a later committee whenever the true node is late.
 - *A spare under a secret that the key file holds.* An old key file or reset would open every later spare.
 
-**Tests.** `TestARefreshTurnsNoLostKeyFileIntoAHaltForGood` and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes, and printed `ten minutes after the reset nothing is saved`. Their operator now opens the spare, as the tool does. `TestAResetBringsBackAVoteWithoutABlock` adds a restored key file, a standby, a rekey on its way, and crashes at the node's writes. See also `TestARecoveredKeyBeginsNoSecondRecord`, `TestOnlyItsOperatorOpensASpare`, `TestRecoveredKeysSignNoRekeyAndGoWithTheReset` and `TestAResetCarriesTheKeysInTheSpare`. The thief of `TestACopyOfADataFolderWinsNoLaterShare` takes the spare too, and about half of the heists' resets use it.
+**Tests.** `TestARefreshTurnsNoLostKeyFileIntoAHaltForGood` and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes, and printed `ten minutes after the reset nothing is saved`. Their operator now opens the spare, as the tool does. `TestAResetBringsBackAVoteWithoutABlock` adds a restored key file, a standby, a rekey on its way, and crashes at the node's writes. See also `TestARecoveredKeyBeginsNoSecondRecord`, `TestOnlyItsOperatorOpensASpare`, `TestRecoveredKeysSignNoRekeyAndGoWithTheReset` and `TestAResetCarriesTheKeysInTheSpare`. The thief of `TestACopyOfADataFolderWinsNoLaterShare` takes the spare too, and about half of the heists' resets use it. `TestADamagedSpareIsWrittenAgain` checks that a node mends the file. The case of the draw was also played once by hand, with four real nodes and the real command: saving stopped, and resumed after the reset.
 
 **Cost.** A node writes one more file of 100 bytes twice for each rekey, at the same time as its key file, whose format is now version 2. An operator that makes a reset on another machine must bring the spare. The ledger still stops until that reset. A thief with both a data folder and its operator's key has the node key of that time, and can use it to vote as a late winner without an alarm. With the operator's key alone it can take the whole node, but raises one.
 
