@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/code"
@@ -13,17 +14,37 @@ import (
 
 // A Recorder collects a History from many goroutines. Each method takes the
 // error that the client got, and fills in Done and Outcome.
+//
+// No client ever waits for it. On a machine that is short of CPU a lock passes from one
+// waiter to the next more slowly than trades end, and its queue would show as the ledger's.
+// So a client leaves its entry on a stack, and files all that are there only if nobody else is doing so.
 type Recorder struct {
-	mu      sync.Mutex
+	unfiled  atomic.Pointer[entry]
+	readable atomic.Pointer[savedTrades] // as of the last filing
+
+	mu sync.Mutex // held while filing
+	savedTrades
 	h       History
-	trades  list[Trade]
 	resends list[Trade]
 	bad     list[BadTrade]
 	reads   list[Read]
 	settled list[Settled]
-	saved   list[int] // indexes into trades
 
 	firstSaved chan struct{}
+}
+
+// savedTrades finds the trades that have receipts among all that have ended.
+type savedTrades struct {
+	trades list[Trade]
+	saved  list[int] // indexes into trades
+}
+
+// An entry is the end of one call.
+type entry struct {
+	done    time.Duration
+	failure Failure
+	file    func(done time.Duration, o Outcome)
+	earlier *entry
 }
 
 // NewRecorder returns a Recorder for a load that begins at start.
@@ -33,71 +54,112 @@ func NewRecorder(start time.Time, bodies Bodies) *Recorder {
 
 // Trade records the end of a first submission.
 func (r *Recorder) Trade(t Trade, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t.Done, t.Outcome = r.stamp(err)
-	if err == nil {
-		if r.saved.len == 0 {
-			close(r.firstSaved)
+	r.add(err, func(done time.Duration, o Outcome) {
+		t.Done, t.Outcome = done, o
+		if err == nil {
+			r.saved.add(r.trades.len)
 		}
-		r.saved.add(r.trades.len)
-	}
-	r.trades.add(t)
+		r.trades.add(t)
+	})
 }
 
 // Resend records the end of a second submission.
 func (r *Recorder) Resend(t Trade, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t.Done, t.Outcome = r.stamp(err)
-	r.resends.add(t)
+	r.add(err, func(done time.Duration, o Outcome) {
+		t.Done, t.Outcome = done, o
+		r.resends.add(t)
+	})
 }
 
 // Bad records the end of a cheat.
 func (r *Recorder) Bad(t BadTrade, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t.Done, t.Outcome = r.stamp(err)
-	r.bad.add(t)
+	r.add(err, func(done time.Duration, o Outcome) {
+		t.Done, t.Outcome = done, o
+		r.bad.add(t)
+	})
 }
 
 // Setback records that an attempt at an honest trade failed at a gateway.
 func (r *Recorder) Setback(gateway string, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, outcome := r.stamp(err)
-	r.h.setback(Setback{gateway, r.h.Failure(outcome).Code}, 1)
+	r.add(err, func(_ time.Duration, o Outcome) {
+		r.h.setback(Setback{gateway, r.h.Failure(o).Code}, 1)
+	})
 }
 
 // Lookup records the end of a look-up.
 func (r *Recorder) Lookup(l Lookup, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, l.Outcome = r.stamp(err)
-	r.h.Lookups = append(r.h.Lookups, l)
+	r.add(err, func(_ time.Duration, o Outcome) {
+		l.Outcome = o
+		r.h.Lookups = append(r.h.Lookups, l)
+	})
 }
 
 // Read records the end of a read.
 func (r *Recorder) Read(read Read, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	read.Done, read.Outcome = r.stamp(err)
-	r.reads.add(read)
+	r.add(err, func(done time.Duration, o Outcome) {
+		read.Done, read.Outcome = done, o
+		r.reads.add(read)
+	})
 }
 
 // Settled records a line of the settlement stream.
 func (r *Recorder) Settled(s Settled, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s.Done, s.Outcome = r.stamp(err)
-	r.settled.add(s)
+	r.add(err, func(done time.Duration, o Outcome) {
+		s.Done, s.Outcome = done, o
+		r.settled.add(s)
+	})
 }
 
 // Receipt keeps a whole receipt.
 func (r *Recorder) Receipt(receipt Receipt) {
+	r.add(nil, func(time.Duration, Outcome) {
+		r.h.Receipts = append(r.h.Receipts, receipt)
+	})
+}
+
+// add takes the time at which a call ended, and sees to it that file is called with r.mu held.
+func (r *Recorder) add(err error, file func(done time.Duration, o Outcome)) {
+	e := &entry{done: time.Since(r.h.Start), failure: failureOf(err), file: file, earlier: r.unfiled.Load()}
+	for !r.unfiled.CompareAndSwap(e.earlier, e) {
+		e.earlier = r.unfiled.Load()
+	}
+	r.tryFiling()
+}
+
+// tryFiling must also follow every release of r.mu, for the entries that came while it was held.
+func (r *Recorder) tryFiling() {
+	for r.unfiled.Load() != nil && r.mu.TryLock() {
+		r.fileAll()
+		r.mu.Unlock()
+	}
+}
+
+// fileAll empties the stack, oldest first. The caller holds r.mu.
+func (r *Recorder) fileAll() {
+	var entries []*entry
+	for e := r.unfiled.Swap(nil); e != nil; e = e.earlier {
+		entries = append(entries, e)
+	}
+	before := r.saved.len
+	for _, e := range slices.Backward(entries) {
+		e.file(e.done, r.h.outcome(e.failure))
+	}
+	if r.saved.len == before {
+		return
+	}
+	r.readable.Store(new(r.savedTrades))
+	if before == 0 {
+		close(r.firstSaved)
+	}
+}
+
+// inspect calls look once all entries so far are filed.
+func (r *Recorder) inspect(look func()) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.h.Receipts = append(r.h.Receipts, receipt)
+	r.fileAll()
+	look()
+	r.mu.Unlock()
+	r.tryFiling()
 }
 
 // FirstSaved is closed once a trade has been saved.
@@ -110,56 +172,55 @@ const neighbourhood = 256
 // their number, and returns a place among them, oldest first. The trade is the one
 // nearest that place that suits, or the chosen one if none in its neighbourhood does.
 func (r *Recorder) Saved(choose func(saved int) int, suits func(Trade) bool) (Trade, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.saved.len == 0 {
+	s := r.readable.Load()
+	if s == nil {
 		return Trade{}, false
 	}
-	chosen := choose(r.saved.len)
+	chosen := choose(s.saved.len)
 	for distance := range neighbourhood {
 		for _, place := range [...]int{chosen - distance, chosen + distance} {
-			if place >= 0 && place < r.saved.len && suits(r.savedAt(place)) {
-				return r.savedAt(place), true
+			if place >= 0 && place < s.saved.len && suits(s.at(place)) {
+				return s.at(place), true
 			}
 		}
 	}
-	return r.savedAt(chosen), true
+	return s.at(chosen), true
 }
 
-func (r *Recorder) savedAt(place int) Trade { return r.trades.at(r.saved.at(place)) }
+func (s *savedTrades) at(place int) Trade { return s.trades.at(s.saved.at(place)) }
 
 // Counts returns how many trades have been saved, given up and settled.
 func (r *Recorder) Counts() (saved, failed, settled int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.saved.len, r.trades.len - r.saved.len, r.settled.len
+	r.inspect(func() {
+		saved, failed, settled = r.saved.len, r.trades.len-r.saved.len, r.settled.len
+	})
+	return saved, failed, settled
 }
 
 // History returns all that has been recorded.
 func (r *Recorder) History() *History {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	h := r.h
-	h.Trades, h.Resends, h.Reads, h.Settled = r.trades.all(), r.resends.all(), r.reads.all(), r.settled.all()
-	h.Bad, h.Setbacks = r.bad.all(), maps.Clone(h.Setbacks)
+	var h History
+	r.inspect(func() {
+		h = r.h
+		h.Trades, h.Resends, h.Reads, h.Settled = r.trades.all(), r.resends.all(), r.reads.all(), r.settled.all()
+		h.Bad, h.Setbacks = r.bad.all(), maps.Clone(h.Setbacks)
+	})
 	return &h
 }
 
-func (r *Recorder) stamp(err error) (time.Duration, Outcome) {
-	var f Failure
+func failureOf(err error) Failure {
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		f = Failure{Unanswered, err.Error()}
+		return Failure{Unanswered, err.Error()}
 	case err != nil:
-		f = Failure{code.Of(err), err.Error()}
+		return Failure{code.Of(err), err.Error()}
 	}
-	return time.Since(r.h.Start), r.h.outcome(f)
+	return Failure{}
 }
 
-// A list grows without copying, which under the lock would hold up every client
-// and show in the figures.
+// A list grows without moving or changing what it holds, so a copy of it can be read while it grows.
 type list[T any] struct {
-	chunks [][]T
+	chunks []*[chunk]T
 	len    int
 }
 
@@ -167,11 +228,18 @@ const chunk = 4096
 
 func (l *list[T]) add(v T) {
 	if l.len%chunk == 0 {
-		l.chunks = append(l.chunks, make([]T, 0, chunk))
+		l.chunks = append(l.chunks, new([chunk]T))
 	}
-	l.chunks[l.len/chunk] = append(l.chunks[l.len/chunk], v)
+	l.chunks[l.len/chunk][l.len%chunk] = v
 	l.len++
 }
 
 func (l *list[T]) at(i int) T { return l.chunks[i/chunk][i%chunk] }
-func (l *list[T]) all() []T   { return slices.Concat(l.chunks...) }
+
+func (l *list[T]) all() []T {
+	all := slices.Grow([]T(nil), l.len)
+	for _, c := range l.chunks {
+		all = append(all, c[:min(chunk, l.len-len(all))]...)
+	}
+	return all
+}

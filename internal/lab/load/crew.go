@@ -1,12 +1,19 @@
 package load
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // A crew does jobs on up to a limit of goroutines. It reuses them, because growing a
 // new stack for every trade would be a good part of the load's cost. The one that
 // finished last goes first: the collector has not yet shrunk its stack.
+//
+// Each goroutine has a context of its own. Every call with a deadline takes its parent
+// context's lock, and controllers that share nothing must not queue for one.
 type crew[T any] struct {
-	work   func(T)
+	ctx    context.Context
+	work   func(context.Context, T)
 	unused int
 	wg     sync.WaitGroup
 
@@ -16,8 +23,8 @@ type crew[T any] struct {
 	all   []chan T
 }
 
-func newCrew[T any](limit int, work func(T)) *crew[T] {
-	c := &crew[T]{work: work, unused: limit}
+func newCrew[T any](ctx context.Context, limit int, work func(context.Context, T)) *crew[T] {
+	c := &crew[T]{ctx: ctx, work: work, unused: limit}
 	c.freed.L = &c.mu
 	return c
 }
@@ -43,8 +50,10 @@ func (c *crew[T]) hire() {
 	c.unused--
 	c.idle, c.all = append(c.idle, inbox), append(c.all, inbox)
 	c.wg.Go(func() {
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
 		for job := range inbox {
-			c.work(job)
+			c.work(ctx, job)
 			c.mu.Lock()
 			c.idle = append(c.idle, inbox)
 			c.mu.Unlock()

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,7 @@ import (
 func TestACrewWaitsOnlyAtItsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var done atomic.Int32
-		c := newCrew(10, func(d time.Duration) {
+		c := newCrew(t.Context(), 10, func(_ context.Context, d time.Duration) {
 			time.Sleep(d)
 			done.Add(1)
 		})

@@ -129,7 +129,7 @@ func play[J job](ctx context.Context, l *Load, schedule iter.Seq[J], most int, d
 	if l.Part >= l.Parts {
 		return
 	}
-	crew := newCrew(most, func(j J) { do(ctx, j) })
+	crew := newCrew(ctx, most, do)
 	defer crew.finish()
 	pace := newPacer(l.Start)
 	for j := range schedule {
