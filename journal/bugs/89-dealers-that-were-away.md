@@ -12,12 +12,12 @@ A prototype was not safe, because silent liars could fill every disk with spares
 
 One part is open, by that choice. Spares that are dropped or lost no longer help. The cap is 64 GiB or a sixteenth of the free space. By arithmetic 64 GiB last 26 minutes at the peak with 21 seats silent, and about 50 beside a gateway that spends its whole quota on needless spares. One that has its batches ordered can be quicker. With 21 seats silent, every cure must leave the whole ciphertext with each acknowledger, so a finite disk must in the end either drop some or refuse acks. The second would let silent liars stop saving.
 
-**Tests.** `TestAThresholdThatWasAwayWhenATradeWasSavedServesIt` printed `3 honest dealers are in reach, and cannot serve a saved trade` without the fix. So do `TestAThresholdThatWasAwayServesATradeAfterAllHaveRestarted` and `TestDealersThatWereAwayServeLargeBatches` when dealers serve no spares. The last includes liars that sign and keep nothing. The first case, on real processes at 7 dealers, now holds.
+**Tests.** `TestAThresholdThatWasAwayWhenATradeWasSavedServesIt` printed `3 honest dealers are in reach, and cannot serve a saved trade` without the fix. So do `TestAThresholdThatWasAwayServesATradeAfterAllHaveRestarted` and `TestDealersThatWereAwayServeLargeBatches` when dealers serve no spares. The last includes liars that sign and keep nothing. The first case now holds on real processes: twice at 7 dealers, once at 16, and once at 64 with 50 trades a second.
 
 - Lying gateways: `TestAFalseCoverIsRefused`, `TestADealerAcknowledgesNothingWithoutACover` and `TestFirstTripsThatLeadNowhereAreBounded`.
 - The cap and failures: `TestSilentSeatsFillNoDiskAndStopNoSaving`, `TestSparesGiveWayAsTheDiskFills` and `TestSparesThatFailStopNoStartAndNoAck`.
 - Power: `TestSparesSurviveALossOfPowerAtEveryWrite` and `TestWhatADealerSignsForSurvivesALossOfPower`.
-- Overload: `TestAnOverloadOfTheFirstTripSlowsTheGatewayAndAddsNoColumns`.
+- Overload: `TestAnOverloadOfTheFirstTripSlowsTheGatewayAndAddsNoColumns`. The tests of `make test-overloads` pass too, and `TestASmallSiege` saved all 420,000 trades with a p99 of 3.3 s, as before.
 - The open part: `TestAThresholdThatWasAwayForLongerThanTheCapLastsServesTheOldestTrade` is expected to fail, with the symptom above.
 
 Three tests described the old format. `TestVectors` has a delivery with a cover, `TestEveryByteOfADeliveryCounts` checks three forms of cover as well, and `TestBytesPerShare` keeps its 600 bytes for all but the cover and the first trip, and bounds those too. Two tests of write-offs now remove the spares as well when they lose a batch, since the nodes otherwise mend it.
