@@ -22,13 +22,14 @@ const (
 // A peer is the scheduler's record of one other node.
 type peer struct {
 	committee.Node
-	held     [2]load   // by class, late requests included
-	late     int       // open requests that are late
-	earned   int       // answers in time since its last penalty
-	lied     bool      // its last answer of any size was false, so it is asked for little
-	strikes  int       // each doubles the next penalty, and each answer in time takes one away
-	avoided  time.Time // until when it is asked last
-	skipped  time.Time // until when it is left out even where it is preferred
+	held     [2]load       // by class, late requests included
+	late     int           // open requests that are late
+	earned   int           // answers in time since its last penalty
+	lied     bool          // its last answer of any size was false, so it is asked for little
+	strikes  int           // each doubles the next penalty, and each answer in time takes one away
+	avoided  time.Time     // until when it is asked last
+	skipped  time.Time     // until when it is left out even where it is preferred
+	took     time.Duration // for its last answer in time
 	quickest time.Duration
 	rebased  int       // see window
 	served   time.Time // when it last answered in time

@@ -14,10 +14,12 @@
 
 **Cost.** None.
 
-**Attempts to break it.** An independent review found that a part of the bug remains. Liars that stall, trickle or drip, beside 536 stalling standbys, cost at most 7.8 s on 100 seeds each. But dealers and standbys that send true blocks after 0.9 s kept the dealer behind for over 10 s on 4 seeds of 40, and for 51 s at worst; lying dealers alone did so on 1 seed. By reading, those that answer first raise the patience and become the peers that have lately served the node, which it draws 256 times as often as others, so it seldom asks the honest dealers that would undo both. So the heir of the deleted test is weaker in a way that matters. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` is expected to fail.
+**Attempts to break it.** An independent review found that a part of the bug remains. Liars that stall, trickle or drip, beside 536 stalling standbys, cost at most 7.8 s on 100 seeds each. But dealers and standbys that send true blocks after 0.9 s kept the dealer behind for over 10 s on 4 seeds of 40, and for 51 s at worst; lying dealers alone did so on 1 seed. By reading, those that answer first raise the patience and become the peers that have lately served the node, which it draws 256 times as often as others, so it seldom asks the honest dealers that would undo both. So the heir of the deleted test is weaker in a way that matters. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` showed that.
 
 The review tried three ways of drawing the sources of ranges evenly: one time in four, every other time while the patience is raised, and always. They brought the worst seed to 23, 19 and 11 s, but each made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail, so none was kept.
 
 It also judged the limit of 15 s to be looser than F3, and it had been set after 10 s was missed. `TestShortRepliesDoNotKeepADealerBehind` now holds that case to 10 s, and is expected to fail. The check at 15 s stays beside it, with its seeds. The lying dealers of the passing case send more than they are asked for, which helps the node, so a case was added in which they do not.
 
 A second reader compared the rewritten test with the old one. It keeps every case, seed and limit, and these tests gave the same result in four runs of four.
+
+That part has since been narrowed. While the node takes in next to nothing, a search for blocks no longer favours a peer whose last answer was slow. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` now passes, where 4 of its 64 seeds took over 10 s and the worst 51 s. With answers after 0.7 s, the worst seed fell from 20 s to 7 s. But 3 of the next 128 seeds still take 17 to 21 s, for a reason that was not found, so `TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind` is expected to fail. By reading, liars that deliver just over 64 KiB a second escape the rule too. Without that condition the first 64 seeds took 4.4 s at most, but the test of a narrow link failed again. The rule can cost a node on a very slow link more handshakes. No real process was run with it, and it has had no review.

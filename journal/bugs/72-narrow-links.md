@@ -12,7 +12,7 @@ That cures the case of small batches. It does not cure batches of about 40 KB. I
 
 These attempts failed. Halving the window on a slow answer lets liars that answer in 0.8 s starve a fast link. A floor of 8 or 16 KiB changed nothing in the simulator. The cut at all rates made `TestRebuildingEveryColumnOnABusyMachine` fail. Trusting a mate for 4 s after each timely answer left 2 seeds of 16 failing in place of 7, and would give a lying mate more hold.
 
-**Tests.** The simulator's link can now drop replies, which are sent again as TCP would. `TestANodeReturnsOverANarrowLinkThatDropsPackets` failed on all 16 seeds without the fix, with about 3.6 times the backlog taken in, and now takes at most 1.3 times. `TestLargeBatchesCrossANarrowLink` shows what is left, and is expected to fail. `TestANodeReturnsOverANarrowLink` is the control, with small batches and a queue that drops nothing.
+**Tests.** The simulator's link can now drop replies, which are sent again as TCP would. `TestANodeReturnsOverANarrowLinkThatDropsPackets` failed on all 16 seeds without the fix, with about 3.6 times the backlog taken in, and now takes at most 1.3 times. On the next 32 seeds, which it does not run, 3 still miss the bytes. `TestLargeBatchesCrossANarrowLink` shows what is left, and is expected to fail. `TestANodeReturnsOverANarrowLink` is the control, with small batches and a queue that drops nothing.
 
 **Cost.** A lying pool mate that answers some requests in time can delay another column by 4 s in place of 1 s, also one that a vote waits for. A node that is short of CPU fetches with a smaller window. The effect on the slowest trades under load was not measured.
 

@@ -65,7 +65,11 @@ type restart struct {
 
 // within fails at the first of so many seeds on which the dealer is not level in time.
 func (r restart) within(t *testing.T, allowed time.Duration, seeds uint64) {
-	for seed := range seeds {
+	r.withinFrom(t, allowed, 0, seeds)
+}
+
+func (r restart) withinFrom(t *testing.T, allowed time.Duration, first, end uint64) {
+	for seed := first; seed < end; seed++ {
 		w := newWorld(t, 64, 1, seed)
 		w.blockBytes, w.sealed, w.idle, w.hints = 16<<10, 1500, true, false
 		w.replyLimit = r.replyLimit
@@ -122,11 +126,18 @@ func TestShortRepliesDoNotKeepADealerBehind(t *testing.T) {
 }
 
 // Liars that are the first to answer set the patience, and become the peers that have lately served the
-// node. It then keeps to them for as long as they answer just in time, and seldom asks an honest dealer.
+// node. It must ask other dealers all the same.
 func TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind(t *testing.T) {
+	t.Parallel()
+	slow := dawdlers(900 * time.Millisecond)
+	restart{slow, slow, 536, realReply}.within(t, f3Time, 64)
+}
+
+// The same liars still succeed on a few seeds in a hundred.
+func TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 71, `the dealer is at block`, func(t *testing.T) {
 		slow := dawdlers(900 * time.Millisecond)
-		restart{slow, slow, 536, realReply}.within(t, f3Time, 64)
+		restart{slow, slow, 536, realReply}.withinFrom(t, f3Time, 64, 192)
 	})
 }
