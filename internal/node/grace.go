@@ -1,18 +1,63 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/random"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
 )
 
-// An epoch's secrets leave the disk as soon as its closing block is durable there. Its term
-// goes on for a grace, with the keys in memory alone, so that readers can finish by key
+// An epoch's secrets leave the disk as soon as its closing block is durable, there or with the next committee.
+// Its term goes on for a grace, with the keys in memory alone, so that readers can finish by key
 // shares. Neither step waits for the node's other work, which a slow disk can hold up for
 // longer. A restart ends the grace, at a cost only of time.
 const grace = 10 * time.Second
+
+const (
+	// slowClose is how long the sync of a closing block takes before a dealer turns to the next committee.
+	slowClose = 500 * time.Millisecond
+	// askEvery is the pause between two of its members that are then asked.
+	askEvery = 50 * time.Millisecond
+)
+
+// retireIfSucceeded is for a dealer whose closing block is slow to sync, and runs until it has.
+// The secrets must stay for as long as a loss of power could take that block from everybody.
+// A seal of the next committee rules that out, since each signer had the block on its disk.
+func (n *node) retireIfSucceeded(ctx context.Context, closed ledger.Chain) {
+	if !follow.Sleep(ctx, slowClose) {
+		return
+	}
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	dealers, epoch := closed.Committee.Nodes(), closed.Committee.Epoch
+	earlier := n.succeeded.Load()
+	for seat := random.Shared.IntN(len(dealers)); follow.Sleep(ctx, askEvery); seat = (seat + 1) % len(dealers) {
+		dealer := dealers[seat]
+		if n.is(dealer) {
+			continue
+		}
+		n.running.Go(func() {
+			call, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			first, err := remote.At(n.Network, dealer).Block(call, closed.Tip.Height+1)
+			if err != nil || closed.Check(first) != nil || !n.succeeded.CompareAndSwap(earlier, epoch) {
+				return
+			}
+			found()
+			n.Log.Warn("the disk is slow to sync a closing block, so the old secrets go on the next committee's seal", "epoch", epoch-1)
+			n.beginGrace(epoch)
+			n.changed.raise()
+		})
+	}
+}
+
+// sitting returns the first epoch whose secrets may still be needed.
+func (n *node) sitting() uint64 { return max(n.now().Committee.Epoch, n.succeeded.Load()) }
 
 // beginGrace starts the grace of every term before the sitting epoch.
 func (n *node) beginGrace(sitting uint64) {

@@ -175,41 +175,94 @@ func TestAnErasureWaitsForNoOtherWork(t *testing.T) {
 	r.loses("key shares", r.hasKeyShares)
 }
 
+// A slowClose is a dealer whose disk does not finish the sync of a closing block.
+type slowClose struct {
+	retiree
+	losePower func() // stops the node, and leaves of its history's log only what was synced
+}
+
+// closeSlowly returns once the first node of four waits for that sync. So many others are stopped beforehand.
+func closeSlowly(t *testing.T, stopped int) slowClose {
+	journal := filepath.Join(t.TempDir(), "vigil")
+	c := newCluster(t, 4, 4)
+	victim := c.Nodes()[0]
+	var ending atomic.Uint64
+	var waiting atomic.Bool
+	var synced sync.Map // by a segment's path, its size
+	stuck, release := context.WithCancel(context.Background())
+	var failure atomic.Pointer[error]
+	c.fs = func(p devnet.Process) disk.FS {
+		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
+			epoch := ending.Load()
+			if p != victim || op != "sync" || !strings.Contains(path, node.HistoryDir) {
+				return do()
+			}
+			info, err := os.Stat(path)
+			if epoch > 0 && sittingOnDisk(c.DataDir(p), journal) > epoch {
+				waiting.Store(true)
+				<-stuck.Done()
+				if err := failure.Load(); err != nil {
+					return *err
+				}
+			}
+			if err == nil && strings.Contains(path, filepath.Join(node.HistoryDir, "log", "0")) {
+				synced.Store(path, info.Size())
+			}
+			return do()
+		})
+	}
+	r := c.up().retiree(victim)
+	t.Cleanup(release)
+	c.stop(c.Nodes()[4-stopped:]...)
+	ending.Store(r.epoch)
+	ok(t, c.CallRound(c.ctx, 1))
+	c.until(c.Nodes()[1], "saw the victim sync the closing block", func(*remote.StatusReply) bool { return waiting.Load() })
+	return slowClose{r, func() {
+		failure.Store(&os.ErrInvalid)
+		release()
+		_ = c.stops[victim.Name]()
+		ending.Store(0)
+		for path, size := range synced.Range {
+			ok(t, os.Truncate(path.(string), size.(int64)))
+		}
+	}}
+}
+
+func (r slowClose) losesSecretsInTime() {
+	time.Sleep(5 * time.Second)
+	if r.hasSecrets() {
+		r.c.t.Error("the dealer still has its secrets 5 s after the closing block")
+	}
+}
+
 // The sync of the closing block outlasts the 5 s that P12 allows from when the block is in the log.
 // The control is TestAnErasureWaitsForNoOtherWork, in which that sync alone is quick.
 func TestSecretsGoInTimeThoughTheClosingBlockIsSlowToSync(t *testing.T) {
+	closeSlowly(t, 0).losesSecretsInTime()
+}
+
+// With another dealer down, the next committee can seal nothing without the slow one.
+func TestSecretsGoInTimeThoughTheNextCommitteeWaitsForTheSlowDisk(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 106, `still has its secrets 5 s after the closing block`, func(t *testing.T) {
-		journal := filepath.Join(t.TempDir(), "vigil")
-		t.Run("cluster", func(t *testing.T) {
-			c := newCluster(t, 4, 4)
-			victim := c.Nodes()[0]
-			var ending atomic.Uint64
-			var waiting atomic.Bool
-			var stuck sync.RWMutex
-			c.fs = func(p devnet.Process) disk.FS {
-				return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
-					epoch := ending.Load()
-					if p == victim && op == "sync" && epoch > 0 && strings.Contains(path, node.HistoryDir) && sittingOnDisk(c.DataDir(p), journal) > epoch {
-						waiting.Store(true)
-						stuck.RLock()
-						defer stuck.RUnlock()
-					}
-					return do()
-				})
-			}
-			r := c.up().retiree(victim)
-			stuck.Lock()
-			defer stuck.Unlock()
-			ending.Store(r.epoch)
-			ok(t, c.CallRound(c.ctx, 1))
-			c.until(c.Nodes()[1], "saw the victim sync the closing block", func(*remote.StatusReply) bool { return waiting.Load() })
-			time.Sleep(5 * time.Second)
-			if r.hasSecrets() {
-				t.Error("the dealer still has its secrets 5 s after the closing block")
-			}
-		})
+		t.Run("cluster", func(t *testing.T) { closeSlowly(t, 1).losesSecretsInTime() })
 	})
+}
+
+func TestADealerReturnsWithNeitherItsOldSecretsNorTheClosingBlock(t *testing.T) {
+	r := closeSlowly(t, 0)
+	c := r.c
+	r.loses("secrets", r.hasSecrets)
+	r.losePower()
+	if sitting := sittingOnDisk(c.DataDir(r.Process), filepath.Join(t.TempDir(), "vigil")); sitting != r.epoch {
+		t.Fatalf("epoch %d sits on its disk, so the closing block was not lost", sitting)
+	}
+	// With only a threshold of dealers, nothing is read without its new vault share, and no refresh can give it one.
+	c.stop(c.Nodes()[2:]...)
+	c.start(r.Process)
+	c.readAll(client.AnyRoad)
+	c.start(c.Nodes()[2])
+	c.save(1)
 }
 
 // sittingOnDisk returns the epoch that sits after the last block in a data folder, synced or not, or 0 if it cannot tell.

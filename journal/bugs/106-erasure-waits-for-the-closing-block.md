@@ -1,15 +1,21 @@
 # 106. On a very slow disk, old secrets outlive their deadline
 
-**Status: open.**
+**Status: fixed in part.**
 
 **How it showed.** Once [its script ran again](87-one-machine-did-not-run.md), `erasure` with 16 dealers at 300 trades a second failed P12 in both of two runs. There four nodes share a disk that is held to 40 operations a second. Secrets stayed for up to 11.5 and 10.5 s, where 5 are allowed, and key shares for up to 21.4 and 20.6 s, where 15 are. All were erased in the end, and no other check failed. Commit 1724c7b, from before the fixes in this folder, failed one such run too, with 7.7 s for secrets. The machine was overloaded with other work in all three runs, and none was made on a quiet one. They are too few to tell whether the fixes made it worse.
 
-**Cause.** The lab counts from when the closing block is in a node's log, synced or not. The node erases its secrets, and begins the grace of its key shares, only once that block is durable. In the worst case the block was in the log 11 s before the node took it as its tip, and the secrets went at that moment. The cross-check counts from the tip, and saw at most 9.9 s for key shares.
+**Cause.** The lab counts from when the closing block is in a node's log, synced or not. The node erased its secrets, and began the grace of its key shares, only once that block was durable. In the worst case the block was in the log 11 s before the node took it as its tip, and the secrets went at that moment. The cross-check counts from the tip, and saw at most 9.9 s for key shares.
 
-**Fix.** Not yet attempted. Erasing before the sync is not safe as it stands: a loss of power could then leave dealers with neither the closing block nor the keys to decide it again, which P12 also forbids. What is left to try is to make the block durable sooner, apart from the columns that share its log.
+**Fix.** Erasing before the sync is not safe by itself: a loss of power could leave dealers with neither the closing block nor the keys to decide it again. But each signer of the next committee's first block has the closing block on its disk. So a dealer whose sync takes over half a second asks that committee for its first block, and on a valid seal erases its secrets and begins the grace. The lab's audit, which let a disk lack an epoch's keys only beside the closing block, now also allows it once the next committee has sealed a block.
 
-**Tests.** `TestSecretsGoInTimeThoughTheClosingBlockIsSlowToSync` holds up that one sync, and is expected to fail with `still has its secrets 5 s after the closing block`. Its control is `TestAnErasureWaitsForNoOtherWork`. `make test-one-machine` fails on this bug, with its limits unchanged.
+Keeping unordered columns out of the history's log ([bug 45](45-unordered-batches-stay.md)) was not enough: a run with that alone failed, with 7.9 s for secrets and 17.5 s for key shares.
 
-**Cost.** None.
+What stays open is a slow sync while the next committee seals nothing, as when it needs that very dealer. Nothing then shows that the closing block is durable anywhere. Also, the copy of the keys that the handover keeps in memory goes only when the sync has ended.
 
-**Attempts to break it.** There is no fix to break.
+**Tests.** Without the fix, `TestSecretsGoInTimeThoughTheClosingBlockIsSlowToSync` printed `the dealer still has its secrets 5 s after the closing block`. In `TestADealerReturnsWithNeitherItsOldSecretsNorTheClosingBlock` the dealer then loses power, and serves reads as one of only f + 1. The run of `make test-one-machine` was played once with the fix and its limits unchanged, on an overloaded machine, and passed: secrets stayed for at most 4.6 s, and key shares for 11.5 s. Nine erasures in it went by the seal.
+
+`TestSecretsGoInTimeThoughTheNextCommitteeWaitsForTheSlowDisk` is expected to fail, with the same words.
+
+**Cost.** A dealer asks for one block 20 times a second while that sync is slow. After a loss of power in that time it has no keys of the old epoch, and serves nothing until it has fetched the closing block.
+
+**Attempts to break it.** None yet.

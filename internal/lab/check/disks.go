@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/lab/tap"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
@@ -160,7 +161,7 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		}
 		if logs[ack.Epoch] == nil {
 			from, k := next.Found, a.order.seated(secrets, ack.Epoch)
-			if k == nil && holdsClosing(history, ack.Epoch) && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
+			if k == nil && (holdsClosing(history, ack.Epoch) || a.order.succeeded(ack.Epoch, next.Start)) && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
 				from, k, retired[ack.Epoch] = life.Held, s.Secrets(a.order, ack.Epoch), true
 			}
 			if k == nil {
@@ -194,10 +195,16 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 }
 
 // holdsClosing reports whether a disk has the block that closed an epoch. Only then may it
-// lack that epoch's keys.
+// lack that epoch's keys, unless the epoch has been succeeded.
 func holdsClosing(history *store.Store, epoch uint64) bool {
 	tip := history.Tip()
 	return tip != nil && (tip.Header.Epoch > epoch || tip.Header.Epoch == epoch && tip.Header.Closes())
+}
+
+// succeeded reports whether the committee after an epoch had sealed a block by some time.
+func (o *Order) succeeded(epoch uint64, by time.Time) bool {
+	first := slices.IndexFunc(o.Sealed, func(b *ledger.Block) bool { return b.Header.Epoch > epoch })
+	return first >= 0 && timeOf(&o.Sealed[first].Header).Before(by)
 }
 
 func (a *diskAudit) collect(history *store.Store, ack *tap.Ack, refused batch.Bitmap, shares []group.Scalar, who string) {
