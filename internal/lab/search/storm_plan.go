@@ -16,10 +16,12 @@ var troubles = []struct {
 	{"blackouts", 50},       // other nodes lose power at the same instant
 	{"kills", 40},           // a process is killed, acts on what is only in the page cache, and then loses power
 	{"gateway restarts", 35},
-	{"wipes", 40},     // a data folder is emptied
-	{"damage", 60},    // or, in place of a wipe, loses one part or has bits flipped
-	{"rollbacks", 30}, // or is replaced by an old copy
-	{"full disks", 20},
+	{"wipes", 40},           // a data folder is emptied
+	{"damage", 60},          // or, in place of a wipe, loses one part or has bits flipped
+	{"rollbacks", 30},       // or is replaced by an old copy
+	{"lost watermarks", 25}, // the watermark goes with the data folder, or by itself
+	{"rot", 25},             // bits flip under a running node
+	{"full disks", 20},      // at once, or as the files grow
 
 	// The network.
 	{"partitions", 40},
@@ -34,7 +36,8 @@ var troubles = []struct {
 	{"grants", 20},
 	{"gateway decrees", 20},
 	{"replacements", 30},
-	{"bursts", 12}, // of trades, so that batches have a reserve
+	{"streams", 50}, // readers ask for the ledger's end, and for all the trades up to it
+	{"bursts", 12},  // of trades, so that batches have a reserve
 
 	// The liars.
 	{"mischief", 60},      // they drop, delay, corrupt and replay messages

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/lab/liar"
@@ -164,7 +166,7 @@ func (t *stormTrial) becalm(r *rand.Rand) {
 	close(*t.calm.Load())
 	for _, h := range t.hosts {
 		h.slowness.Store(0)
-		h.Full.Store(false)
+		h.makeRoom()
 		atomic.StoreInt64(&h.skew, 0)
 		if h.role() == lying {
 			t.cast(h, silent)
@@ -215,6 +217,56 @@ func (t *stormTrial) inquire(r *rand.Rand) {
 		if errors.Is(err, code.UnknownID) || errors.Is(err, code.NotAuthorized) || errors.Is(err, code.WrittenOff) {
 			t.fail("denial", "%v", err)
 		}
+	}
+}
+
+// stream asks for the ledger's end, or for the latest trades up to it. No answer need come, but
+// none may leave out a trade that had its receipt before the question.
+func (t *stormTrial) stream(r *rand.Rand) {
+	all := t.receipts()
+	if len(all) == 0 {
+		return
+	}
+	slices.SortFunc(all, func(a, b saved) int { return cmp.Compare(a.receipt.Position, b.receipt.Position) })
+	due := all[max(0, len(all)-1-r.IntN(6)):]
+	from, last := due[0].receipt.Position, due[len(due)-1].receipt
+	ctx, cancel := context.WithTimeout(t.Context(), oneOf(r, 4*time.Second, 20*time.Second))
+	defer cancel()
+	// arrived takes the next trade of a stream, which must not have passed over one that is due.
+	arrived := func(e client.Entry) {
+		if len(due) == 0 || e.Position < due[0].receipt.Position {
+			return
+		}
+		if e.ID != due[0].receipt.ID || e.Position != due[0].receipt.Position {
+			t.fail("denial", "a stream gave position %d, and not the trade at %d", e.Position, due[0].receipt.Position)
+		}
+		due = due[1:]
+	}
+	switch m := t.regular(counterparty); r.IntN(3) {
+	case 0:
+		if end, err := m.End(ctx); err == nil && end <= last.Position {
+			t.fail("denial", "the ledger is proven to end before position %d, although %d is saved", end, last.Position)
+		}
+		return
+	case 1:
+		for entry, err := range m.Find(ctx, from, false) {
+			if err != nil {
+				return
+			}
+			arrived(entry)
+		}
+	default:
+		l := t.Client()
+		defer l.Close()
+		for trade, err := range l.Member(t.seed.Keys(devnet.Settlement)).Settle(ctx, from, false) {
+			if err != nil {
+				return
+			}
+			arrived(trade.Entry)
+		}
+	}
+	if len(due) > 0 {
+		t.fail("denial", "a stream ended without an error before position %d", due[0].receipt.Position)
 	}
 }
 
@@ -291,8 +343,15 @@ func (t *stormTrial) readFromAThreshold(reader *client.Member, all []saved) {
 		})
 	})
 	random.Shared.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
+	// Damage is mended only once it is found, so a dealer with flipped bits may stay, but does not count.
+	count := 0
+	for sound := 0; sound < quorum.Size(t.plan.Seats).Threshold() && count < len(kept); count++ {
+		if !kept[count].flipped.Load() {
+			sound++
+		}
+	}
 	for _, h := range t.nodes() {
-		if !slices.Contains(kept[:quorum.Size(t.plan.Seats).Threshold()], h) {
+		if !slices.Contains(kept[:count], h) {
 			h.PowerOff(0)
 		}
 	}

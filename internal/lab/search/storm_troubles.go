@@ -18,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/random"
+	"tidewater.example/sealed/internal/watermark"
 )
 
 // A host is a process, and what the trial does to it.
@@ -25,6 +26,7 @@ type host struct {
 	*sim.Process
 	acting             atomic.Int32
 	everLied, lostDisk atomic.Bool
+	flipped            atomic.Bool // it may have damage that it has yet to find
 	wasFull            atomic.Bool // its disk has been full
 	outages            chan outage
 	relapse            atomic.Int64 // writes until its power fails again, if positive
@@ -38,6 +40,13 @@ type host struct {
 }
 
 func (h *host) role() role { return role(h.acting.Load()) }
+
+func (h *host) makeRoom() {
+	h.Full.Store(false)
+	if h.Size.Load() > 0 {
+		h.Size.Store(1 << 40) // with no size at all, the node could not measure its room
+	}
+}
 
 // An outage is a time for which a process is down.
 type outage struct {
@@ -251,6 +260,8 @@ func (t *stormTrial) storm(number int) {
 		"grants":           t.grantAndRevoke,
 		"gateway decrees":  t.removeAndAdmit,
 		"fog":              t.befog,
+		"rot":              t.rot,
+		"streams":          t.stream,
 		"full disks":       t.fillDisks,
 		"slow disks":       t.slowDisks,
 		"clocks":           t.setClocks,
@@ -360,12 +371,16 @@ func (t *stormTrial) befog(r *rand.Rand) {
 // fillDisks leaves some nodes, or all, no room in their data folders for a while. That loses no data, so they stay honest.
 func (t *stormTrial) fillDisks(r *rand.Rand) {
 	share, lasts := oneOf(r, 20, 50, 100), ms(oneOf(r, 50, 1000, 4000, 12000))
+	size := oneOf(r, 0, 1+r.Int64N(4<<20))
 	for _, h := range t.nodes() {
 		if r.IntN(100) < share {
-			t.say("for %v the disk of %s is full", lasts, h.Name)
+			t.say("for %v the disk of %s has a size of %d", lasts, h.Name, size)
 			h.wasFull.Store(true)
-			h.Full.Store(true)
-			defer h.Full.Store(false)
+			h.Full.Store(size == 0)
+			if size > 0 {
+				h.Size.Store(size)
+			}
+			defer h.makeRoom()
 		}
 	}
 	t.nap(lasts)
@@ -392,33 +407,62 @@ func (t *stormTrial) setClocks(r *rand.Rand) {
 	}
 }
 
-// loseDisk wipes a node's data folder or rolls it back, if the count of faulty nodes allows it.
-func (t *stormTrial) loseDisk(h *host, rollback bool) {
-	backup := h.backup.Load()
+// mayHarm reports whether the count of faulty nodes allows harm to a node's files. If so, the node is counted.
+func (t *stormTrial) mayHarm(h *host) bool {
 	t.look()
 	founded := h.Status().Epoch > 0 // a founder that loses its disk in the founding may found again
 	t.mu.Lock()
-	allowed := t.storming() && founded && t.tip.TipEpoch > 0 && (backup != nil || !rollback) && t.charge(h)
-	t.mu.Unlock()
-	if !allowed {
+	defer t.mu.Unlock()
+	allowed := t.storming() && founded && t.tip.TipEpoch > 0 && t.charge(h)
+	if allowed {
+		h.lostDisk.Store(true)
+	}
+	return allowed
+}
+
+// loseDisk wipes or damages a node's data folder, or rolls it back.
+func (t *stormTrial) loseDisk(h *host, rollback bool) {
+	backup := h.backup.Load()
+	if rollback && backup == nil || !t.mayHarm(h) {
 		return
 	}
-	o, why := someOutage(), "and its data folder"
-	o.meanwhile = h.Wipe
-	if rollback {
-		o.meanwhile, why = func() { h.Restore(backup) }, "and returns with an old data folder"
+	harm, why := h.Wipe, "and its data folder"
+	switch {
+	case rollback:
+		harm, why = func() { h.Restore(backup) }, "and returns with an old data folder"
+	case t.plan.has("damage") && chance(75):
+		part := oneOf(random.Shared, node.HistoryDir, node.EngineDir, node.KeySharesDir, keyring.Prefix, node.HistoryDir+"/index", "", "", "", "")
+		harm, why = func() { h.Tamper(func(files disk.FS) { t.damage(h, files, part) }) }, "and some of its data"
 	}
-	if !rollback && t.plan.has("damage") && chance(75) {
-		o.meanwhile, why = func() { h.Tamper(func(files disk.FS) { t.damage(h, files) }) }, "and some of its data"
+	o := someOutage()
+	o.meanwhile = harm
+	if t.plan.has("lost watermarks") && chance(50) {
+		alone := chance(50)
+		if alone {
+			why = "and nothing"
+		}
+		why += " with its watermark"
+		o.meanwhile = func() {
+			if !alone {
+				harm()
+			}
+			h.Tamper(func(files disk.FS) { _ = files.Remove(t.KeyPath(h.Process.Process) + watermark.Suffix) })
+		}
 	}
-	h.lostDisk.Store(true)
 	t.cut(h, o, why)
 }
 
-// damage removes one part of a data folder, or flips bits in some of its files.
-func (t *stormTrial) damage(h *host, files disk.FS) {
+// rot flips bits in the files of a running node.
+func (t *stormTrial) rot(r *rand.Rand) {
+	h := oneOf(r, t.nodes()...)
+	if files := h.Disk(); files != nil && t.mayHarm(h) {
+		t.damage(h, files, "")
+	}
+}
+
+// damage removes one part of a data folder. If none is named, it flips bits in some of the files.
+func (t *stormTrial) damage(h *host, files disk.FS, part string) {
 	dir, r := t.DataDir(h.Process.Process), random.Shared
-	part := oneOf(r, node.HistoryDir, node.EngineDir, node.KeySharesDir, keyring.Prefix, node.HistoryDir+"/index", "", "", "", "")
 	var paths []string
 	var walk func(string)
 	walk = func(path string) {
@@ -437,9 +481,13 @@ func (t *stormTrial) damage(h *host, files disk.FS) {
 	walk(dir)
 	for n := oneOf(r, 1, 4, 16); part == "" && len(paths) > 0 && n > 0; n-- {
 		path := oneOf(r, paths...)
-		info, _ := files.Stat(path)
+		info, err := files.Stat(path)
+		if err != nil || info.Size() == 0 {
+			continue // a running node has removed it
+		}
 		at := r.Int64N(info.Size())
 		t.say("%s has a bit flipped in %s, at %d of %d", h.Name, path[len(dir):], at, info.Size())
+		h.flipped.Store(true)
 		_ = disktest.Flip(files, path, at)
 	}
 }
