@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/remote"
 )
 
 // requireTrade requires a trade to be saved within [Bound] in a calm. A longer wait is put down to
@@ -17,9 +18,15 @@ func (t *stormTrial) requireTrade() {
 	marked := make(chan map[int]time.Duration)
 	go func() {
 		lost := make(map[int]time.Duration) // by bug
-		for follow.Sleep(ctx, time.Second) {
-			if bug := t.stallingBug(); bug > 0 {
-				lost[bug] += time.Second
+		for refreshed := false; follow.Sleep(ctx, time.Second); {
+			switch p, keyless := t.awaitsKeys(); {
+			case !keyless:
+			case p.Phase == handover.Idle:
+				lost[restingRequest] += time.Second
+			case p.Refresh:
+				refreshed = true
+			case refreshed:
+				lost[behindADraw] += time.Second
 			}
 		}
 		marked <- lost
@@ -37,7 +44,7 @@ func (t *stormTrial) requireTrade() {
 	if lost[restingRequest] <= secondRest {
 		delete(lost, restingRequest)
 	}
-	if waited-min(lost[restingRequest], thirdRest)-min(lost[behindADraw], drawAndRetry) > Bound {
+	if waited-min(lost[restingRequest], thirdRest)-min(lost[behindADraw], longestRetry) > Bound {
 		t.failLater("slow trade", "a trade waited for %v; the times with the marks of open bugs are %v", waited, lost)
 		return
 	}
@@ -54,32 +61,23 @@ func (t *stormTrial) requireTrade() {
 // These open bugs stop saving for a while, by keeping an honest dealer without keys beside f silent ones.
 const (
 	restingRequest = 51 // no attempt runs, although the dealer is level with the ledger
-	behindADraw    = 52 // a draw runs, and no refresh opens until it ends
+	behindADraw    = 52 // a refresh has given it no keys, and the retry of a draw now runs
 )
 
 // Bug 51 explains only a wait that is longer than secondRest, and neither bug explains more than its limit.
 const (
 	secondRest   = 33 * time.Second
 	thirdRest    = 2 * time.Minute
-	drawAndRetry = 2 * (97 * time.Second)
+	longestRetry = 97 * time.Second
 )
 
-// stallingBug returns the open bug whose marks the ledger has at this moment, or 0.
-func (t *stormTrial) stallingBug() int {
+// awaitsKeys reports whether an honest dealer has no keys although it is level with the ledger, and how the handover stands.
+func (t *stormTrial) awaitsKeys() (*remote.Progress, bool) {
 	t.mu.Lock()
 	tip, dealers := t.tip, t.sitting().members
 	t.mu.Unlock()
-	keyless := slices.ContainsFunc(dealers, func(h *host) bool {
+	return tip.Progress, slices.ContainsFunc(dealers, func(h *host) bool {
 		s := h.Status()
 		return h.role() == honest && s.CaughtUp && s.Epoch == tip.Epoch && !s.Dealing
 	})
-	switch {
-	case !keyless:
-		return 0
-	case tip.Progress.Phase == handover.Idle:
-		return restingRequest
-	case !tip.Progress.Refresh:
-		return behindADraw
-	}
-	return 0
 }
