@@ -111,7 +111,7 @@ func (k *Keeper) sendResets(ctx context.Context) error {
 }
 
 func (k *Keeper) sendReset(ctx context.Context, g genesis.Gateway, note []byte) {
-	gateway := api.NewClient(api.Audience{Ledger: k.Genesis.ID(), Gateway: g.Key}, g.Address)
+	gateway := api.NewClientOver(k.Dial, api.Audience{Ledger: k.Genesis.ID(), Gateway: g.Key}, g.Address)
 	defer gateway.Close()
 	call, cancel := context.WithTimeout(ctx, resetTimeout)
 	defer cancel()

@@ -43,6 +43,7 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 	case !l.self.Up() || l.self.everLied.Load():
 	case accused != nil && (accused.everLied.Load() || accused.lostDisk.Load()):
 	case l.self.lostDisk.Load() && (strings.HasPrefix(text, "the record of this dealer's votes is lost") || strings.HasPrefix(text, "both copies of a secrets file")):
+	case l.self.lostKeys.Load() && (strings.HasPrefix(text, "key: the key file is lost") || strings.HasPrefix(text, "locked out")):
 	case l.self.wasFull.Load() && (mentionsFullDisk(text) || strings.HasPrefix(text, "the disk is nearly full")):
 	case strings.HasPrefix(text, "key: the ledger lists no node"): // a successor that is early, or a node that was replaced
 	case accused != nil && accused == t.host(t.lyingGateway().Key) && t.plan.has("gateway decrees"):

@@ -20,6 +20,7 @@ var troubles = []struct {
 	{"damage", 60},          // or, in place of a wipe, loses one part or has bits flipped
 	{"rollbacks", 30},       // or is replaced by an old copy
 	{"lost watermarks", 25}, // the watermark goes with the data folder, or by itself
+	{"lost keys", 25},       // a key file is lost, and its operator resets the node
 	{"rot", 25},             // bits flip under a running node
 	{"full disks", 20},      // at once, or as the files grow
 

@@ -48,7 +48,8 @@ type stormTrial struct {
 	mischief atomic.Pointer[mood] // of the liars
 	fog      atomic.Pointer[fog]
 	bold     atomic.Int64
-	removing atomic.Bool // the lying gateway is being removed and admitted again
+	removing atomic.Bool          // the lying gateway is being removed and admitted again
+	keyless  atomic.Pointer[host] // the node that waits for its reset, or nil
 	archive  archive
 
 	// lapse is the first broken promise that need not end the trial. It is reported if all else holds.
@@ -316,7 +317,7 @@ func (t *stormTrial) audit() {
 	t.require("whole nodes", func() bool {
 		return !slices.ContainsFunc(t.nodes(), func(h *host) bool {
 			s := h.Status()
-			return !s.CaughtUp || s.LockedOut || s.Height < tip.Height || s.Missing > 0 && !h.replaced || s.Damaged > 0
+			return t.keyless.Load() == h || !s.CaughtUp || s.LockedOut || s.Height < tip.Height || s.Missing > 0 && !h.replaced || s.Damaged > 0
 		})
 	})
 	t.require("erasure", func() bool {

@@ -26,6 +26,7 @@ type host struct {
 	*sim.Process
 	acting             atomic.Int32
 	everLied, lostDisk atomic.Bool
+	lostKeys           atomic.Bool
 	flipped            atomic.Bool // it may have damage that it has yet to find
 	wasFull            atomic.Bool // its disk has been full
 	outages            chan outage
@@ -260,6 +261,7 @@ func (t *stormTrial) storm(number int) {
 		"grants":           t.grantAndRevoke,
 		"gateway decrees":  t.removeAndAdmit,
 		"fog":              t.befog,
+		"lost keys":        t.loseKeys,
 		"rot":              t.rot,
 		"streams":          t.stream,
 		"full disks":       t.fillDisks,
@@ -413,7 +415,7 @@ func (t *stormTrial) mayHarm(h *host) bool {
 	founded := h.Status().Epoch > 0 // a founder that loses its disk in the founding may found again
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	allowed := t.storming() && founded && t.tip.TipEpoch > 0 && t.charge(h)
+	allowed := t.storming() && founded && t.tip.TipEpoch > 0 && t.keyless.Load() != h && t.charge(h)
 	if allowed {
 		h.lostDisk.Store(true)
 	}
@@ -537,7 +539,7 @@ func (t *stormTrial) removeAndAdmit(r *rand.Rand) {
 // replace follows the operators' guide: the old node stays up.
 func (t *stormTrial) replace(r *rand.Rand) {
 	old := oneOf(r, t.nodes()...)
-	if _, _, founder := t.Genesis.Node(old.Key); !founder || old.replaced || len(t.Nodes()) >= t.plan.Seats*t.plan.Pool+3 {
+	if _, _, founder := t.Genesis.Node(old.Key); !founder || old.replaced || t.keyless.Load() == old || len(t.Nodes()) >= t.plan.Seats*t.plan.Pool+3 {
 		return
 	}
 	old.replaced = true
