@@ -74,6 +74,9 @@ func (p pool) try(plan search.Plan) (r result) {
 			panicked = output
 		}
 		r = died(err, panicked)
+		if bytes.HasPrefix(panicked, []byte(standstill)) {
+			r.Broken = "standstill"
+		}
 		keepStory(r, output)
 		return r
 	}
@@ -104,6 +107,9 @@ func TestTrial(t *testing.T) {
 	}
 	var heartbeats atomic.Uint64
 	go watchForDeadlock(&heartbeats)
+	if plan.Storms > 0 {
+		go watchForStandstill(&heartbeats)
+	}
 	hooks := search.Hooks{Heartbeat: func() { heartbeats.Add(1) }, Done: func(o search.Outcome) {
 		text, _ := json.Marshal(o)
 		fmt.Printf("%s%s\n", outcomeMark, text)
@@ -130,4 +136,18 @@ func watchForDeadlock(heartbeats *atomic.Uint64) {
 	}
 	debug.SetTraceback("all")
 	panic("simulated time has stopped: look for a goroutine that waits for a mutex")
+}
+
+const standstill = "simulated time stands still while goroutines run"
+
+// watchForStandstill ends a process in which something spins. That need not be a bug: Pebble retries
+// the compaction of a damaged table without a pause, while its node waits for a timer in order to stop.
+func watchForStandstill(heartbeats *atomic.Uint64) {
+	for before := uint64(0); ; before = heartbeats.Load() {
+		time.Sleep(time.Minute)
+		if heartbeats.Load() == before {
+			debug.SetTraceback("all")
+			panic(standstill)
+		}
+	}
 }

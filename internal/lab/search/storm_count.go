@@ -193,6 +193,9 @@ func (t *stormTrial) describe() string {
 		lines[0] += "; winners " + t.winners.String()
 	}
 	t.mu.Unlock()
+	if o := t.lapse.Load(); o != nil {
+		lines = append(lines, "earlier, "+o.Broken+": "+o.Detail)
+	}
 	for _, h := range t.nodes() {
 		s := h.Status()
 		line := fmt.Sprintf("%s: block %d, epoch %d, lacks %d", h.Name, s.Height, s.Epoch, s.Missing)
