@@ -245,3 +245,23 @@ func TestABadSectorInTheRecordCostsNothing(t *testing.T) {
 		}
 	}
 }
+
+// A process is killed at some step of beginning its record. Its next run finds what is only in the
+// page cache, begins the record again and notes that it has. The power then fails.
+func TestARecordThatWasBegunAcrossAKillSurvivesALossOfPower(t *testing.T) {
+	for steps, finished := 0, false; !finished; steps++ {
+		mem, left := disktest.NewMem(), steps
+		killed := disktest.Intercept(mem, func(_, _ string, do func() error) error {
+			left--
+			if left < 0 {
+				return errors.New("killed")
+			}
+			return do()
+		})
+		finished = CreateRecord(killed, "/engine", 0, signingKey.Public()) == nil
+		check(t, CreateRecord(mem, "/engine", 0, signingKey.Public()))
+		if _, err := (files{mem.Crash(), "/engine", 0}).recordFile().read(); err != nil {
+			t.Errorf("after a kill at step %d and a loss of power, the record is lost: %v", steps, err)
+		}
+	}
+}
