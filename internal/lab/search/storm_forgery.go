@@ -109,7 +109,7 @@ func (t *stormTrial) overhear(from *host, message []byte) {
 	var b ballot
 	if err := wire.Unmarshal(message, &b); err != nil {
 		// A ballot copies the format of package order, and must not fall behind it unnoticed.
-		if kind := order.KindOf(message); kind != "content" && kind != "verdict" && kind != "junk" {
+		if kind := order.KindOf(message); slices.Contains([]string{"prevote", "precommit", "proposal", "status"}, kind) {
 			t.fail("harness", "a %s is no ballot: %v", kind, err)
 		}
 		return
@@ -324,7 +324,7 @@ func (f stormFilter) plot() {
 				round: max(0, heard.round+oneOf(r, 0, 0, 0, 0, -1, -1, -2, 1, 2)),
 			})
 		case choice == 5 && t.plan.has("mischief"):
-			method, message = remote.Vote, t.archive.pick("vote/"+oneOf(r, "prevote", "precommit", "proposal", "status", "content", "verdict"))
+			method, message = remote.Vote, t.archive.pick("vote/"+oneOf(r, "prevote", "precommit", "proposal", "status", "content", "verdict", "doubt"))
 		case choice == 6 && t.plan.has("mischief"):
 			message = t.archive.pick("post/" + oneOf(r, "partial", "rekey", "enough", "resharing", "complaint", "accept", "ask", "decree"))
 		case choice == 7 && t.plan.has("false notes") && tip.Progress.Phase == handover.Keying:
