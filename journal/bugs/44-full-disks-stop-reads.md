@@ -10,7 +10,7 @@
 
 At first a gateway gave up on a full dealer at once. With another dealer down, the batch then waited two minutes for that one, the member was told nothing, and room did not help. So the gateway repeats the delivery, and gives up on all seats only when no quorum is left.
 
-What stays open is a disk that something else fills at once, reserve and all. The node then stops as before, and cannot start until there is room.
+What stays open is a disk that something else fills at once, reserve and all. The node then stops as before, and cannot start until there is room. A start that writes only to memory was considered and not built: such a node would have to tell heights and take blocks that are not durable, and could not pass a closing block.
 
 **Tests.** Without the reserve, `TestDisksThatTradesFillStopOnlySaving` printed `n3 stopped: syncing a batch: … no space left on device`, and `TestHandoversDoNotUseUpTheLastOfTheRoom` printed `the ledger has gone on from block 57 to 62`. `TestADealerThatIsShortOfRoomFollowsTheOrderOrStops` and `TestADealerVotesAgainWheneverItHasRoom` cover a single dealer. `TestEveryDiskFills`, of `make show`, ran seven real dealers on a tmpfs of 32 MB each. Saving stopped after 1,799 trades. All were rebuilt, also after every process was killed and started on the full disks, and saving resumed with no restart once the disks were enlarged.
 
