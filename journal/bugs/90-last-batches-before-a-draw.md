@@ -1,14 +1,16 @@
 # 90. New dealers can lack the last batches before a draw
 
-**Status: open.**
+**Status: fixed in part.**
 
 **How it showed.** A pool missed a batch, and its requests for columns went unanswered. Its standby was then drawn, got a vault share and voted. With only it and one other dealer of four in reach, which is a threshold, the trade could not be read. Nothing is lost: the other new dealers, or the last committee's, hold the columns.
 
-**Cause.** A winner's offer vouches for every batch but those of the last 64 blocks. The new committee's first block shows that 43 of its dealers hold those, and up to 21 may still lack them. This is [bug 89](89-dealers-that-were-away.md) again, but its cover would not help, since the acknowledgers are no longer dealers.
+**Cause.** A winner's offer vouches for every batch but those of the last 64 blocks. The new committee's first block shows that 43 of its dealers hold those, and up to 21 may still lack them. This is [bug 89](89-dealers-that-were-away.md) again.
 
-**Fix.** None that is safe is known, and none was built. Any 22 new dealers may include only one of the 43 that voted first, so that one would have to hold the whole of those batches before its vote. That is about 0.7 GB for each dealer at the peak, and 21 silent winners could force the pause that it takes at every handover. This is an argument from cost, and no proof that a fix cannot exist.
+**Fix.** The cover of bug 89 helps by luck: if an acknowledger of the batch keeps its seat and is in reach, the new dealer gets its column from that one's spares. A draw need leave none of them seated, and for that case no safe fix is known, and none was built. Any 22 new dealers may include only one of the 43 that voted first, so that one would have to hold the whole of those batches before its vote. That is about 0.7 GB for each dealer at the peak, and 21 silent winners could force the pause that it takes at every handover. This is an argument from cost, and no proof that a fix cannot exist.
 
-**Tests.** `TestANewDealerWhoseRepairsWereSlowServesTheLastTradeBeforeItsDraw` is expected to fail, with `2 honest dealers are in reach, and cannot serve a saved trade`. Its control is `TestANewDealerServesTheLastTradeBeforeItsDraw`.
+**Tests.** `TestANewDealerWhoseRepairsWereSlowServesTheLastTradeBeforeItsDraw` is expected to fail, with `2 honest dealers are in reach, and cannot serve a saved trade`. Its control is `TestANewDealerServesTheLastTradeBeforeItsDraw`. `TestANewDealerGetsItsColumnFromAnAcknowledgerThatStays` shows the part that the cover cures.
+
+The first test used to take the dealer of seat 1 as the other one, whether or not that was new. With the cover it then passed in 7 runs of 12, exactly those in which that dealer had kept its seat. It now draws until both dealers are new, with the same assertion and limits.
 
 **Cost.** None.
 

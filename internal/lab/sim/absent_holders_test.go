@@ -84,8 +84,9 @@ func (n lostDeliveries) Call(ctx context.Context, to peer.Addr, m peer.Method, r
 }
 
 // A standby is drawn just after a trade is saved. If its pool is slow, that has missed the batch, and has had
-// no answer to its requests for columns. Then only it and one other new dealer of four are in reach.
-func readFromANewDealer(t *testing.T, slow bool) {
+// no answer to its requests for columns. Then only it and one other dealer of four are in reach.
+// That one is new too, or else it acknowledged the batch and has kept its seat. Draws go on until one has that outcome.
+func readFromANewDealer(t *testing.T, slow, otherStays bool) {
 	var held atomic.Bool
 	var pool []*Process
 	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
@@ -107,12 +108,14 @@ func readFromANewDealer(t *testing.T, slow bool) {
 			nodes := c.Nodes()
 			return nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.Status().Dealer && p.Status().Seat == seat })]
 		}
-		for before := dealerOf(0); dealerOf(0) == before; {
+		var left []*Process
+		for left == nil {
+			before := []*Process{dealerOf(0), dealerOf(1), dealerOf(2), dealerOf(3)}
 			held.Store(false)
 			time.Sleep(30 * time.Second)
 			held.Store(slow)
 			must(t, r.save(time.Minute))
-			epoch := before.Status().Epoch + 1
+			epoch := before[0].Status().Epoch + 1
 			r.callRound()
 			r.require("the next committee", func() bool {
 				return !slices.ContainsFunc(c.Nodes(), func(p *Process) bool {
@@ -120,9 +123,13 @@ func readFromANewDealer(t *testing.T, slow bool) {
 					return s.TipEpoch < epoch || s.Dealer && !s.Vault
 				})
 			})
+			for seat := 1; seat < len(before) && left == nil; seat++ {
+				if dealerOf(0) != before[0] && (dealerOf(seat) == before[seat]) == otherStays {
+					left = []*Process{dealerOf(0), dealerOf(seat)}
+				}
+			}
 		}
 		time.Sleep(30 * time.Second)
-		left := []*Process{dealerOf(0), dealerOf(1)}
 		for _, p := range c.Nodes() {
 			if !slices.Contains(left, p) {
 				p.Crash()
@@ -135,10 +142,16 @@ func readFromANewDealer(t *testing.T, slow bool) {
 
 func TestANewDealerServesTheLastTradeBeforeItsDraw(t *testing.T) {
 	t.Parallel()
-	readFromANewDealer(t, false)
+	readFromANewDealer(t, false, false)
+}
+
+// A dealer that keeps its seat still has the spare columns of the last round.
+func TestANewDealerGetsItsColumnFromAnAcknowledgerThatStays(t *testing.T) {
+	t.Parallel()
+	readFromANewDealer(t, true, true)
 }
 
 func TestANewDealerWhoseRepairsWereSlowServesTheLastTradeBeforeItsDraw(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 90, `in reach, and cannot serve a saved trade`, func(t *testing.T) { readFromANewDealer(t, true) })
+	knownbug.Fails(t, 90, `in reach, and cannot serve a saved trade`, func(t *testing.T) { readFromANewDealer(t, true, false) })
 }
