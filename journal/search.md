@@ -117,3 +117,6 @@ To see how sharp storms are, fixes were taken out one at a time. Each plan named
 | Bug 9 | Not found in 101 trials. A flip must hit about 100 bytes of one file. |
 
 Bug 1 was not tried. The review did not find it in 118 trials that were aimed at it, and ordering's own simulator does.
+
+Storms then gained full disks, bits that flip under a running node, lost watermarks, lost key files and checks of streams. About 1,000 trials, on the commits of that day, found one new bug, [112](bugs/112-a-kill-loses-a-new-record.md).
+Three trials ended in a standstill of simulated time. In each, Pebble retried a failed flush or compaction without a pause while its node was stopping. One failed because a dealer had damage that it had not yet found, and three because a simulated disk ceased to report its size. The trial was corrected for those four.

@@ -75,7 +75,7 @@ func (p pool) try(plan search.Plan) (r result) {
 		}
 		r = died(err, panicked)
 		if bytes.HasPrefix(panicked, []byte(standstill)) {
-			r.Broken = "standstill"
+			r.Broken, r.Detail = "standstill", standstill+"; -keep saves their stacks"
 		}
 		keepStory(r, output)
 		return r
@@ -141,7 +141,7 @@ func watchForDeadlock(heartbeats *atomic.Uint64) {
 const standstill = "simulated time stands still while goroutines run"
 
 // watchForStandstill ends a process in which something spins. That need not be a bug: Pebble retries
-// the compaction of a damaged table without a pause, while its node waits for a timer in order to stop.
+// a failed flush or compaction without a pause, while its node waits for a timer in order to stop.
 func watchForStandstill(heartbeats *atomic.Uint64) {
 	for before := uint64(0); ; before = heartbeats.Load() {
 		time.Sleep(time.Minute)
