@@ -161,3 +161,35 @@ func TestFirstTripsThatLeadNowhereAreBounded(t *testing.T) {
 		}
 	})
 }
+
+// A gateway needs no silent seat to send spares, and need not have their batches ordered. It sends
+// three times the cap, in two runs of the dealer.
+func TestOneGatewayCannotPushOutTheSparesOfAnother(t *testing.T) {
+	const seat, away, maxBytes = 3, 0, 1 << 20
+	inMeshWith(t, sim.Options{Seats: 4, Gateways: 2, SpareBytes: maxBytes}, func(w *mesh) {
+		deliver := func(b *batch.Batch) *batch.Batch {
+			_, err := w.at(seat).Deliver(w.ctx, b.Delivery(seat))
+			ok(w.t, err)
+			return b
+		}
+		honest := deliver(w.batches(20, 2048)())
+		defer w.play(w.Gateways[1])()
+		junk := w.batches(2, 60<<10)
+		for run := range 2 {
+			first := deliver(junk())
+			for sent := 0; sent < 3*maxBytes/2; sent += first.Manifest.ColumnSize() {
+				deliver(junk())
+			}
+			if w.supplies(seat, away, first) {
+				w.t.Errorf("in run %d the cap was not reached", run)
+			}
+			if !w.supplies(seat, away, honest) {
+				w.t.Fatalf("in run %d one gateway's batches have pushed out the only spare of another's", run)
+			}
+			w.process(seat).Crash()
+			w.process(seat).Start()
+			w.await(seat, "the restart", func(s *remote.StatusReply) bool { return s.Dealing })
+			time.Sleep(5 * time.Second)
+		}
+	})
+}

@@ -36,20 +36,19 @@ type mesh struct {
 }
 
 func inMesh(t *testing.T, size quorum.Size, test func(*mesh)) {
+	inMeshWith(t, sim.Options{Seats: int(size)}, test)
+}
+
+func inMeshWith(t *testing.T, options sim.Options, test func(*mesh)) {
 	t.Parallel()
 	w := &mesh{ends: make(map[sign.PublicKey]*meshEnd)}
-	wrap := func(_ context.Context, p *sim.Process, links peer.Network) peer.Network {
+	options.Wrap = func(_ context.Context, p *sim.Process, links peer.Network) peer.Network {
 		w.ends[p.Key].Network = links
 		return w.ends[p.Key]
 	}
-	sim.Run(t, sim.Options{Seats: int(size), Wrap: wrap}, func(t *testing.T, c *sim.Cluster) {
+	sim.Run(t, options, func(t *testing.T, c *sim.Cluster) {
 		w.Cluster, w.t, w.ctx = c, t, c.Context()
-		key, err := config.LoadKey(c.KeyPath(c.Gateways[0].Process))
-		ok(t, err)
-		links, err := peer.New(key, peer.Options{Sockets: c.Network.Sockets(c.Gateways[0].IP)})
-		ok(t, err)
-		defer links.Close()
-		w.gateway = &meshEnd{Network: links, mesh: w, id: key.Public()}
+		defer w.play(c.Gateways[0])()
 		for _, p := range c.Nodes() {
 			w.ends[p.Key] = &meshEnd{mesh: w, id: p.Key}
 		}
@@ -60,6 +59,16 @@ func inMesh(t *testing.T, size quorum.Size, test func(*mesh)) {
 		time.Sleep(3 * time.Second) // the rekeys that follow the founding are ordered meanwhile
 		test(w)
 	})
+}
+
+// play makes a gateway the one that the test plays, and returns what closes its links.
+func (w *mesh) play(gateway *sim.Process) (done func()) {
+	key, err := config.LoadKey(w.KeyPath(gateway.Process))
+	ok(w.t, err)
+	links, err := peer.New(key, peer.Options{Sockets: w.Network.Sockets(gateway.IP)})
+	ok(w.t, err)
+	w.gateway = &meshEnd{Network: links, mesh: w, id: key.Public()}
+	return func() { links.Close() }
 }
 
 // A meshEnd stands between one process and its links.

@@ -14,8 +14,8 @@ const spareReview = 10 * time.Second
 // keepSpares makes the spare columns of a cover durable, if it can. A failure raises an alarm and
 // stops neither the node nor its ack. Silent seats decide how many spares there are, so they
 // could otherwise stop saving.
-func (n *node) keepSpares(round uint64, id batch.ID, spares []batch.Column) {
-	n.noteSpareFailure(n.spares.Put(round, id, spares))
+func (n *node) keepSpares(round uint64, gateway sign.PublicKey, id batch.ID, spares []batch.Column) {
+	n.noteSpareFailure(n.spares.Put(round, gateway, id, spares))
 }
 
 func (n *node) noteSpareFailure(err error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store/segment"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -34,12 +36,13 @@ const (
 	leastAlone = 4 << 10
 
 	spareKind    segment.Kind = 1
-	spareLogName              = "%010d-round-%d"
+	spareLogName              = "%010d-round-%d-%x"
 )
 
 // Spares keeps the columns that a dealer holds for other seats. They are public ciphertext and
 // no part of history, so losing them loses no trade. Liars decide how many there are. So they
-// have a cap, at which the oldest are dropped, and no failure here needs to stop a node.
+// have a cap, and no failure here needs to stop a node. At the cap the gateway that has the
+// most loses its oldest, so that one cannot push out the others' by sending spares that nobody needs.
 // It is safe for concurrent use.
 type Spares struct {
 	// Reserve, if set before any call, returns the bytes of a disk of some size that do not count as free.
@@ -52,17 +55,18 @@ type Spares struct {
 	bytes, dropped atomic.Int64
 
 	mu      sync.Mutex
-	logs    []*spareLog // oldest first
-	current *spareLog   // the one that is written to, or nil
-	listed  bool        // logs includes those of earlier runs
-	next    uint64      // the number of the next log
-	room    int64       // the cap, as of the last look at the disk
+	logs    []*spareLog                  // oldest first
+	current map[sign.PublicKey]*spareLog // by gateway, the one that is written to
+	listed  bool                         // logs includes those of earlier runs
+	next    uint64                       // the number of the next log
+	room    int64                        // the cap, as of the last look at the disk
 	closed  bool
 }
 
-// A spareLog holds some of the spares of one round.
+// A spareLog holds some of the spares of one round and one gateway.
 type spareLog struct {
 	number, round uint64
+	gateway       sign.PublicKey
 	bytes         int64
 	log           *segment.Log // nil until it is loaded
 	records       map[batch.ID][]spareRecord
@@ -77,11 +81,11 @@ type spareRecord struct {
 // NewSpares returns the spares under dir, with a cap of maxBytes, or of the default for 0.
 // It does not touch the disk. Those of earlier runs can be read after Load.
 func NewSpares(fsys disk.FS, dir string, maxBytes int64) *Spares {
-	return &Spares{fs: fsys, dir: dir, maxBytes: cmp.Or(maxBytes, DefaultSpareBytes)}
+	return &Spares{fs: fsys, dir: dir, maxBytes: cmp.Or(maxBytes, DefaultSpareBytes), current: make(map[sign.PublicKey]*spareLog)}
 }
 
 func (s *Spares) path(l *spareLog) string {
-	return s.fs.PathJoin(s.dir, fmt.Sprintf(spareLogName, l.number, l.round))
+	return s.fs.PathJoin(s.dir, fmt.Sprintf(spareLogName, l.number, l.round, l.gateway[:]))
 }
 
 // list finds the logs of earlier runs, unless it has. Nothing is written before that, or they
@@ -100,7 +104,9 @@ func (s *Spares) list() error {
 	slices.Sort(names)
 	for _, name := range names {
 		l := new(spareLog)
-		if _, err := fmt.Sscanf(name, spareLogName, &l.number, &l.round); err == nil {
+		var gateway []byte
+		if _, err := fmt.Sscanf(name, spareLogName, &l.number, &l.round, &gateway); err == nil && len(gateway) == len(l.gateway) {
+			l.gateway = sign.PublicKey(gateway)
 			l.bytes = s.measure(l)
 			s.bytes.Add(l.bytes)
 			s.logs, s.next = append(s.logs, l), l.number+1
@@ -207,13 +213,13 @@ func (g *spareGroup) record() []byte {
 	return wire.Append(make([]byte, segment.HeaderSize, size), g)
 }
 
-// Put keeps those of a batch's spares that are not kept yet, and returns once all are durable. It makes
-// room by dropping the oldest. After an error they may be lost, and the next Put starts a new log.
-func (s *Spares) Put(round uint64, id batch.ID, cols []batch.Column) error {
+// Put keeps those of a batch's spares that are not kept yet, and returns once all are durable. It drops
+// others to make room. After an error they may be lost, and the next Put starts a new log.
+func (s *Spares) Put(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) error {
 	if len(cols) == 0 {
 		return nil
 	}
-	l, err := s.append(round, id, cols)
+	l, err := s.append(round, gateway, id, cols)
 	if l == nil {
 		return err
 	}
@@ -223,14 +229,11 @@ func (s *Spares) Put(round uint64, id batch.ID, cols []batch.Column) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current == l {
-		return s.finish()
-	}
-	return err
+	return cmp.Or(s.finish(l), err)
 }
 
 // append returns the log to sync, if there is one.
-func (s *Spares) append(round uint64, id batch.ID, cols []batch.Column) (*spareLog, error) {
+func (s *Spares) append(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) (*spareLog, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.list(); err != nil {
@@ -239,7 +242,7 @@ func (s *Spares) append(round uint64, id batch.ID, cols []batch.Column) (*spareL
 	held := s.held(id)
 	cols = slices.DeleteFunc(slices.Clone(cols), func(col batch.Column) bool { return held.Has(col.Seat) })
 	if len(cols) == 0 {
-		return s.current, nil
+		return s.current[gateway], nil
 	}
 	perRecord := len(cols)
 	if len(cols[0].Pieces) >= leastAlone {
@@ -247,24 +250,24 @@ func (s *Spares) append(round uint64, id batch.ID, cols []batch.Column) (*spareL
 	}
 	const overhead = 128 // of a record, and of the witness that may follow it
 	size := int64(len(cols) * (len(cols[0].Pieces) + overhead))
-	if err := s.prepare(round, size); err != nil {
+	if err := s.prepare(round, gateway, size); err != nil {
 		return nil, err
 	}
-	l := s.current
+	l := s.current[gateway]
 	l.bytes += size
 	s.bytes.Add(size)
 	for columns := range slices.Chunk(cols, perRecord) {
 		g := spareGroup{id, columns}
 		place, err := l.log.Append(spareKind, g.record())
 		if err != nil {
-			return nil, cmp.Or(s.finish(), err)
+			return nil, cmp.Or(s.finish(l), err)
 		}
 		l.records[id] = append(l.records[id], spareRecord{place, g.seats()})
 	}
 	return l, nil
 }
 
-// held returns the seats whose columns of a batch are durable, or will be once the current log is synced. s.mu is held.
+// held returns the seats whose columns of a batch are durable, or will be once its gateway's current log is synced. s.mu is held.
 func (s *Spares) held(id batch.ID) (seats quorum.Seats) {
 	for _, l := range s.logs {
 		for _, r := range l.records[id] {
@@ -276,25 +279,29 @@ func (s *Spares) held(id batch.ID) (seats quorum.Seats) {
 	return seats
 }
 
-// prepare leaves a current log of a round, with room for so many bytes. s.mu is held.
-func (s *Spares) prepare(round uint64, size int64) error {
-	if l := s.current; l != nil && (l.round < round || l.bytes >= min(s.room/logsInCap, maxSpareLog)) {
-		_ = s.finish() // it is reported to those who wait for its sync
+// prepare leaves a gateway a current log of a round, with room for so many bytes. s.mu is held.
+func (s *Spares) prepare(round uint64, gateway sign.PublicKey, size int64) error {
+	if l := s.current[gateway]; l != nil && (l.round < round || l.bytes >= min(s.room/logsInCap, maxSpareLog)) {
+		_ = s.finish(l) // it is reported to those who wait for its sync
 	}
-	if s.current == nil {
+	if s.current[gateway] == nil {
 		s.lookAtDisk()
 	}
 	if size > s.room {
 		s.dropped.Add(size)
 		return fmt.Errorf("%d bytes of spare columns are over the cap of %d", size, s.room)
 	}
-	if err := s.makeRoom(size); err != nil || s.current != nil {
+	if err := s.makeRoom(gateway, size); err != nil {
+		s.dropped.Add(size)
 		return err
+	}
+	if s.current[gateway] != nil {
+		return nil
 	}
 	if err := disk.MakeDir(s.fs, s.dir); err != nil {
 		return err
 	}
-	l := &spareLog{number: s.next, round: round, records: make(map[batch.ID][]spareRecord)}
+	l := &spareLog{number: s.next, round: round, gateway: gateway, records: make(map[batch.ID][]spareRecord)}
 	var marker segment.Marker
 	rand.Read(marker[:])
 	log, err := segment.Open(s.fs, s.path(l), marker, math.MaxUint32)
@@ -302,19 +309,18 @@ func (s *Spares) prepare(round uint64, size int64) error {
 		return err
 	}
 	l.log = log
-	s.logs, s.current = append(s.logs, l), l
+	s.logs, s.current[gateway] = append(s.logs, l), l
 	s.next++
 	return nil
 }
 
-// finish closes the current log. One that failed before it held anything is removed, so
+// finish closes a log, if it is current. One that failed before it held anything is removed, so
 // that a disk which fails every write gathers no logs. s.mu is held.
-func (s *Spares) finish() error {
-	l := s.current
-	if l == nil {
+func (s *Spares) finish(l *spareLog) error {
+	if s.current[l.gateway] != l {
 		return nil
 	}
-	s.current = nil
+	delete(s.current, l.gateway)
 	err := l.log.Close()
 	l.failed = err != nil
 	if l.failed && len(l.records) == 0 {
@@ -337,33 +343,49 @@ func (s *Spares) lookAtDisk() {
 	s.room = min(s.room, int64(free/freeParts))
 }
 
-// makeRoom drops the oldest logs until so many more bytes are within the cap. s.mu is held.
-func (s *Spares) makeRoom(size int64) (err error) {
-	batches := 0
-	for _, l := range s.logs {
-		batches += len(l.records)
-	}
-	fits := func() bool { return s.bytes.Load()+size <= s.room && batches < maxSpareBatches }
-	if fits() {
-		return nil
-	}
-	for _, l := range slices.Clone(s.logs) {
-		err = s.remove(l)
-		if err == nil {
-			s.dropped.Add(l.bytes)
-			batches -= len(l.records)
+// makeRoom drops logs until so many more bytes of a gateway's are within the cap. Each is the oldest
+// of the gateway that would have the most. s.mu is held.
+func (s *Spares) makeRoom(gateway sign.PublicKey, size int64) (err error) {
+	stuck := make(map[*spareLog]bool)
+	for {
+		batches := 0
+		for _, l := range s.logs {
+			batches += len(l.records)
 		}
-		if fits() {
+		overfull := s.bytes.Load()+size > s.room
+		if !overfull && batches < maxSpareBatches {
 			return nil
 		}
+		logs := slices.DeleteFunc(slices.Clone(s.logs), func(l *spareLog) bool { return stuck[l] })
+		shares := make(map[sign.PublicKey]int64) // of the limit that is reached
+		for _, l := range logs {
+			if overfull {
+				shares[l.gateway] += l.bytes
+			} else {
+				shares[l.gateway] += int64(len(l.records))
+			}
+		}
+		if overfull {
+			shares[gateway] += size
+		}
+		most := slices.Max(append(slices.Collect(maps.Values(shares)), 0))
+		oldest := slices.IndexFunc(logs, func(l *spareLog) bool { return shares[l.gateway] == most })
+		if oldest < 0 {
+			return cmp.Or(err, errors.New("no other spare columns can make room"))
+		}
+		l := logs[oldest]
+		if failure := s.remove(l); failure != nil {
+			stuck[l], err = true, failure
+		} else {
+			s.dropped.Add(l.bytes)
+		}
 	}
-	return cmp.Or(err, errors.New("old spare columns cannot be removed"))
 }
 
 // remove needs no sync, since a log that comes back is counted and removed again. s.mu is held.
 func (s *Spares) remove(l *spareLog) error {
-	if s.current == l {
-		s.current = nil
+	if s.current[l.gateway] == l {
+		delete(s.current, l.gateway)
 		l.failed = l.log.Close() != nil
 	}
 	if err := s.fs.RemoveAll(s.path(l)); err != nil {
@@ -374,7 +396,7 @@ func (s *Spares) remove(l *spareLog) error {
 	return nil
 }
 
-// Trim removes the spares of rounds before first, and the oldest of the rest if the disk has filled up around them.
+// Trim removes the spares of rounds before first, and others too if the disk has filled up around them.
 func (s *Spares) Trim(first uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -388,7 +410,7 @@ func (s *Spares) Trim(first uint64) error {
 		}
 	}
 	s.lookAtDisk()
-	return cmp.Or(failures, s.makeRoom(0))
+	return cmp.Or(failures, s.makeRoom(sign.PublicKey{}, 0))
 }
 
 // Get returns the spares of a batch that can be read, or fewer if a seat's is among them.
@@ -432,9 +454,12 @@ func (s *Spares) Bytes() int64 { return s.bytes.Load() }
 func (s *Spares) Dropped() int64 { return s.dropped.Load() }
 
 // Close ends all writing.
-func (s *Spares) Close() error {
+func (s *Spares) Close() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	return s.finish()
+	for _, l := range s.current {
+		err = cmp.Or(err, s.finish(l))
+	}
+	return err
 }

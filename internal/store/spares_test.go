@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/sign"
 )
 
 const sparesDir = "/spares"
@@ -26,9 +27,11 @@ func spareBatch(i int) (id batch.ID, cols []batch.Column) {
 	return batch.ID{byte(i), byte(i >> 8), 1}, cols
 }
 
-func putSpares(s *Spares, round uint64, i int) error {
+func putSpares(s *Spares, round uint64, i int) error { return putSparesOf(s, round, 0, i) }
+
+func putSparesOf(s *Spares, round uint64, gateway byte, i int) error {
 	id, cols := spareBatch(i)
-	return s.Put(round, id, cols)
+	return s.Put(round, sign.PublicKey{gateway}, id, cols)
 }
 
 func holdsSpares(s *Spares, i int) bool {
@@ -89,6 +92,41 @@ func TestSparesStayUnderTheirCapByDroppingTheOldest(t *testing.T) {
 	for i := batches - 25; i < batches; i++ {
 		if !holdsSpares(s, i) {
 			t.Errorf("batch %d of %d was dropped", i, batches)
+		}
+	}
+}
+
+// Gateway 0 has less than a third of the cap, and the oldest spares. Two others send several times the cap.
+func TestSparesAreDroppedFromTheGatewayThatHasTheMost(t *testing.T) {
+	const maxBytes, few, batches = 256 << 10, 10, 300
+	mem := disktest.NewMem()
+	s := NewSpares(mem, sparesDir, maxBytes)
+	for i := range batches {
+		if i%70 == 69 {
+			mem = mem.Crash()
+			s = NewSpares(mem, sparesDir, maxBytes)
+		}
+		gateway := 1 + 2*i/batches
+		if i < few {
+			gateway = 0
+		}
+		if err := putSparesOf(s, 1, byte(gateway), i); err != nil || !holdsSpares(s, i) {
+			t.Fatalf("batch %d is not kept: %v", i, err)
+		}
+		if _, size := spareFiles(mem); size > maxBytes {
+			t.Fatalf("after batch %d the spares take %d bytes", i, size)
+		}
+	}
+	s = loadedSpares(t, mem.Crash(), maxBytes)
+	huge := []batch.Column{{Pieces: make([]byte, maxBytes*3/4)}}
+	if err := s.Put(1, sign.PublicKey{3}, batch.ID{}, huge); err == nil || s.Dropped() == 0 {
+		t.Errorf("one batch has taken most of the cap, or its loss is not counted: %v", err)
+	}
+	for i := range few {
+		for _, i := range []int{i, batches/2 - 1 - i, batches - 1 - i} {
+			if !holdsSpares(s, i) {
+				t.Errorf("batch %d of %d was dropped", i, batches)
+			}
 		}
 	}
 }
@@ -260,7 +298,7 @@ func TestSparesAreSafeForConcurrentUse(t *testing.T) {
 		for user := range 4 {
 			users.Go(func() {
 				for i := range 50 {
-					if err := putSpares(s, 1, 50*user+i); err != nil {
+					if err := putSparesOf(s, 1, byte(user%3), 50*user+i); err != nil {
 						t.Error(err)
 					}
 					holdsSpares(s, i)
