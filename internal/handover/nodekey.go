@@ -7,6 +7,8 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/ratchet"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 const (
@@ -43,7 +45,7 @@ func (p *Participant) TakeReset(s *State, reset *ratchet.File, nowMs uint64) err
 		reset.Erase()
 		return err
 	}
-	reset.Voted = p.key.Voted
+	reset.Voted = p.LastSeated() // a lost key file has forgotten it, and the secrets may be lost next
 	p.key.Erase()
 	p.key, p.verdict, p.keyDirty, p.courier = reset, ratchet.Resetting, true, courier{}
 	if p.tenure != nil && p.tenure.secrets == nil {
@@ -76,7 +78,7 @@ func (p *Participant) followKey(s *State, nowMs uint64) {
 	var changed bool
 	p.verdict, changed = p.key.Follow(s.rules.Ledger, s.keys.Entry(p.key.ID))
 	if changed {
-		p.keyDirty, p.spared, p.courier = true, false, courier{}
+		p.keyDirty, p.courier = true, courier{}
 	}
 	// The ledger will not take this reset any more, so the node raises the alarm again and wants another.
 	if p.verdict == ratchet.Resetting && p.key.Pending.Note.Expired(nowMs) {
@@ -90,14 +92,23 @@ func (p *Participant) mayRekey() bool { return p.verdict == ratchet.Current && p
 func (p *Participant) rekey(s *State, offer []byte) {
 	p.key.Rekey(s.rules.Ledger, s.drawsEnded(), offer, p.rand)
 	p.keyDirty = true
-	p.spared = false
 }
 
-// keepSpare has the spare follow the key file. It waits until the node has caught up and finds
-// its key listed, so that a lost or restored key file never displaces a good spare.
+// LoadSpare hands over the last Output.Spare, if there is a good one. Call it before the first Step.
+func (p *Participant) LoadSpare(spare []byte) {
+	if wire.Unmarshal(spare, &p.spare) != nil {
+		p.spare = ratchet.Spare{}
+	}
+}
+
+// keepSpare has the spare hold each key that is, or may become, a voting key which the node could lack.
 func (p *Participant) keepSpare(s *State) {
-	if p.verdict == ratchet.Current && !p.spared {
-		p.out.Spare, p.spared = p.key.Spare(s.rules.Ledger, s.keys.Entry(p.key.ID).Operator), true
+	var wanted sign.PublicKey
+	if t := p.tenure; t.seated && t.secrets == nil {
+		wanted = s.sitting.Seats[t.seat].Signing
+	}
+	if e := s.keys.Entry(p.key.ID); e != nil && p.spare.Follow(s.rules.Ledger, p.key, e, wanted) {
+		p.out.Spare = wire.Marshal(&p.spare)
 	}
 }
 

@@ -291,6 +291,7 @@ func (m *sim) restart(nd *node, disk []byte) *Participant {
 	if err != nil {
 		m.t.Fatal(err)
 	}
+	p.LoadSpare(nd.spare)
 	p.Found(new(*nd.founding))
 	return p
 }

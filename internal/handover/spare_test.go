@@ -43,6 +43,46 @@ func TestAResetBringsBackAVoteWithoutABlock(t *testing.T) {
 			m.post(m.dealer(1), new(Ask))
 			return nd
 		},
+		"restored while a rekey is held back": func(m *sim) *node {
+			nd := m.dealer(0)
+			backup := nd.keyFile()
+			m.hold = func(from *node, _ *Note) bool { return from == nd }
+			nd.p.rekey(m.head(), nil)
+			held := (&Rekey{nd.p.key.Pending.Note}).Encode()
+			m.step()
+			lose(m, nd, backup)
+			m.run(1_000)
+			m.hold = nil
+			m.transmit(nd, nil, held)
+			m.post(m.dealer(1), new(Ask))
+			return nd
+		},
+		"lost again with a reset on its way": func(m *sim) *node {
+			nd := m.dealer(0)
+			lose(m, nd, nd.noKeyFile())
+			m.run(1_000)
+			if err := m.takeReset(nd, m.resetWithSpare(nd)); err != nil {
+				m.t.Fatal(err)
+			}
+			m.step()
+			lose(m, nd, nd.noKeyFile())
+			m.post(m.dealer(1), new(Ask))
+			return nd
+		},
+		"after a reset without the spare": func(m *sim) *node {
+			nd := m.dealer(0)
+			lose(m, nd, nd.noKeyFile())
+			m.post(m.dealer(1), new(Ask))
+			m.untilEpoch(2, 20_000)
+			m.hold = func(from *node, _ *Note) bool { return from == nd }
+			if err := m.takeReset(nd, m.reset(nd)); err != nil {
+				m.t.Fatal(err)
+			}
+			m.until("the reset", 5_000, func() bool { return !nd.p.LockedOut() })
+			m.hold = nil
+			lose(m, nd, nd.noKeyFile()) // as the runbook says
+			return nd
+		},
 	} {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
@@ -95,5 +135,42 @@ func TestARecoveredKeyBeginsNoSecondRecord(t *testing.T) {
 	out := m.restart(nd, nd.disk()).Step(m.head(), Input{NowMs: m.nowMs})
 	if out.NewlySeated || decode[ratchet.File](t, out.KeyFile).Voted != 2 {
 		t.Fatal("the node begins a second record, or does not note that it has voted")
+	}
+}
+
+// A late winner votes, loses its key file and takes up a reset. It then loses its data folder, and its record with that.
+func TestAResetRemembersThatTheNodeHasVoted(t *testing.T) {
+	m, _ := settled(t, 4, 1)
+	nd := m.dealer(0)
+	nd.disturbed = true
+	m.hold = func(from *node, _ *Note) bool { return from == nd }
+	m.draw()
+	m.halted = true
+	m.restore(nd, snapshot{nd.disk(), nd.noKeyFile()})
+	m.run(1_000)
+	if err := m.takeReset(nd, m.resetWithSpare(nd)); err != nil {
+		t.Fatal(err)
+	}
+	m.step()
+	if m.restart(nd, nil).Step(m.head(), Input{NowMs: m.nowMs}).NewlySeated {
+		t.Fatal("the node begins a second record")
+	}
+}
+
+// A late winner returns after its epoch, and gets the blocks, but is never told that it has caught up.
+// It has then erased its voting key, so a copy of it must not give that to a later thief of its operator's key.
+func TestASpareKeepsNoVotingKeyOfAPastEpoch(t *testing.T) {
+	m, th := settled(t, 4, 1)
+	nd := m.dealer(0)
+	m.hold = func(from *node, _ *Note) bool { return from == nd }
+	m.draw()
+	voting := m.head().sitting.Seats[0].Signing
+	m.transmit(nd, nil, (&Rekey{nd.p.key.Pending.Note}).Encode())
+	m.crash(nd, dayMs)
+	m.draw()
+	nd.p, nd.height = m.restart(nd, nd.disk()), len(m.blocks)-1
+	m.act(nd, nd.p.Step(m.head(), Input{NowMs: m.nowMs}))
+	if th.copy(nd); th.keys[voting] != nil {
+		t.Fatal("the copy holds the voting key of an epoch that the node has seen close")
 	}
 }

@@ -46,7 +46,7 @@ func (th *thief) copy(nd *node) {
 			secrets = append(secrets, p.tenure.secrets)
 		}
 	}
-	for _, key := range keys {
+	for _, key := range slices.Concat(th.openSpare(nd), keys) {
 		th.keepNodeKey(nd, new(*key))
 	}
 	for _, k := range secrets {
@@ -54,6 +54,17 @@ func (th *thief) copy(nd *node) {
 			th.keepSecrets(k)
 		}
 	}
+}
+
+// openSpare returns the keys in a node's spare. Operators' keys never change, so the thief may yet get each one.
+func (th *thief) openSpare(nd *node) []*sign.PrivateKey {
+	file := &ratchet.File{ID: nd.Key}
+	if nd.spare != nil {
+		if err := file.Recover(th.m.rules.Ledger, nd.operator, nd.spare); err != nil {
+			th.m.t.Fatal(err)
+		}
+	}
+	return file.Recovered
 }
 
 func (th *thief) keepNodeKey(nd *node, key *sign.PrivateKey) *sign.PrivateKey {

@@ -141,7 +141,7 @@ func (f *File) Code(c *wire.Codec) {
 	}
 	wire.Optional(c, &f.Pending)
 	c.U64(&f.Voted)
-	wire.Each(c, &f.Recovered, maxKeys, func(key **sign.PrivateKey) { codeKey(c, key) })
+	wire.Each(c, &f.Recovered, maxSpareKeys, func(key **sign.PrivateKey) { codeKey(c, key) })
 }
 
 func (p *Pending) Code(c *wire.Codec) {

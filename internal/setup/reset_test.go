@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/keyring"
 	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
 )
 
 // A resetter is the first operator of a founded ledger, and one of its nodes.
@@ -93,7 +94,9 @@ func TestAResetCarriesTheKeysInTheSpare(t *testing.T) {
 	r, out := newResetter(t), filepath.Join(t.TempDir(), "key.reset")
 	lost, _, err := keyring.ReadKeyFile(disk.OS, r.node.Key)
 	check(t, err)
-	spare := lost.Spare(r.genesis.ID(), r.table.Entry(r.node.ID).Operator)
+	var sealed ratchet.Spare
+	sealed.Follow(r.genesis.ID(), lost, r.table.Entry(r.node.ID), sign.PublicKey{})
+	spare := wire.Marshal(&sealed)
 	check(t, disk.MakeDir(disk.OS, r.node.Dir))
 	check(t, disk.Replace(disk.OS, filepath.Join(r.node.Dir, keyring.SpareName), spare))
 	refused(t, r.folders[0].Reset(r.node, spare[1:], out, time.Now()), "cannot open the spare")

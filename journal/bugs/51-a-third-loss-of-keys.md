@@ -23,4 +23,4 @@ These were tried or rejected.
 
 **Cost.** Liars come nearer to their limit. By arithmetic, 21 of them get 48 refreshes in 15 minutes where they got 43, and the limit is 49. Five get 17 in the test, which is their limit. The handover's state has one more number.
 
-**Attempts to break it.** None yet of the fix. Before it, an independent review ran the first test 15 times, and it failed each time. Given longer, saving resumed by itself after 127 s.
+**Attempts to break it.** An independent review ran a round of 15 minutes at 64 seats in the handover's simulator, with 21 liars that asked whenever they could. They got 48 refreshes, and the draw opened on time. When they also stalled every attempt they got fewer, but one was nearly always running. The tests of [bug 5](05-refreshes-lose-a-trade.md) still pass. Before the fix, another review ran the first test 15 times, and it failed each time. Given longer, saving resumed by itself after 127 s.

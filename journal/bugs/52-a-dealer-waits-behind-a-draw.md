@@ -18,4 +18,4 @@
 
 **Cost.** A draw whose first attempt lapses can take one refresh longer. Liars' refreshes are as many at most, but slow ones can follow each other with 3 s between. A seat can post one more request in an attempt. The handover's state holds the paused draw and one more number.
 
-**Attempts to break it.** None yet of the fix. Before it, an independent review ran the first test 15 times, and it failed each time. Given longer, saving resumed by itself after 91 s.
+**Attempts to break it.** An independent review had 21 liars of 64 ask whenever they could and withhold every accept, in the handover's simulator, while one honest winner was late for all but a retry. The draw closed 159 s after it was due, with the vault key intact. With whole nodes it crashed every honest dealer of four at 12 moments from the opening of the refresh before a retry. Each time saving resumed within a minute, the retry closed and every trade was read. Before the fix, another review ran the first test 15 times, and it failed each time. Given longer, saving resumed by itself after 91 s.
