@@ -20,7 +20,7 @@ func (m *Member) confirm(ctx context.Context, g *gateway, h *ledger.Header, sinc
 		return err
 	}
 	epoch := l.verifier.Latest().Epoch
-	err := l.reader.Confirm(ctx, relay{m, g}, h)
+	err := l.reader.Confirm(ctx, &relay{member: m, gateway: g}, h)
 	if errors.Is(err, code.StaleEpoch) || errors.Is(err, code.Unavailable) {
 		return l.moveOn(ctx, g, m.credential, epoch, err)
 	}

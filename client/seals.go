@@ -11,7 +11,8 @@ import (
 
 // The dealers in reach may have voted for the last block and missed its seal. If they are fewer than a
 // quorum they cannot seal it again, and a gateway that has restarted has forgotten it. So a question that
-// a gateway has failed is put again with the seal that it depends on: docs/spec/reading.md has the argument.
+// a gateway has failed, or that too few have answered, is put again with the seal that it depends on:
+// docs/spec/reading.md has the argument.
 //
 // A question carries only the seal of its own block, or the public one that closed the last epoch.
 // Any other would tell a gateway in which block the member has traded through another.

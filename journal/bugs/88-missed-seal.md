@@ -16,6 +16,10 @@ No fix exists for the case that nobody in reach has the seal, and no member who 
 
 `TestForgersCannotCrowdOutAReadersSeal` and `TestOneGatewayCannotUseUpAnothersOffers` check the rations. `TestAFailedQuestionIsPutAgainWithItsSeal` and `TestTypeScriptPutsAFailedQuestionAgainWithItsSeal` check that each SDK shows the right seal and no other. Without the SDKs' part they printed `the dealers lack that block`. The rig `hideOutcome` in `internal/node` hides both new messages too, or a gateway could reveal the outcome that its tests hide. None of their assertions changed.
 
-**Cost.** Two new methods between gateways and dealers, and a new field of `Lookup` and `Read`. A question that is put again after `unavailable` grows by 3.2 KB. A save sends and waits for nothing more, and its client notes the receipt's header in memory. While the ledger stands still and reads fall short, each gateway sends each dealer one block and one seal a second.
+**Cost.** Two new methods between gateways and dealers, and a new field of `Lookup` and `Read`. A question that is put again after `unavailable`, or after too few answers, grows by 3.2 KB. A save sends and waits for nothing more, and its client notes the receipt's header in memory. While the ledger stands still and reads fall short, each gateway sends each dealer one block and one seal a second.
 
-**Attempts to break it.** An independent review had a lying gateway send four dealers 1,200 forged next blocks by the method `sealed`, between honest trades. The dealers refused them, and the ledger went on: `TestAGatewayCannotOfferAForgedBlock`. Each cost a dealer the check of a seal, and they have since been rationed. By reading, the last block is enough, since any threshold includes a dealer that voted for it and so has the one before. The review also checked that `hideOutcome` was as strict as before. None yet for the showing of seals.
+**Attempts to break it.** An independent review had a lying gateway send four dealers 1,200 forged next blocks by the method `sealed`, between honest trades. The dealers refused them, and the ledger went on: `TestAGatewayCannotOfferAForgedBlock`. Each cost a dealer the check of a seal, and they have since been rationed. By reading, the last block is enough, since any threshold includes a dealer that voted for it and so has the one before. The review also checked that `hideOutcome` was as strict as before.
+
+An independent review of the showing of seals found a way round it. A reader showed its seal only after an attempt had failed, and liars who answered one at a time, each after 2.8 s, put that off. At 64 seats in simulation the read took 66 s, and `sealed read` gives up after 30. Both SDKs now show the seal as soon as one query falls short, and the same read takes about 6 s. Without that, `TestLiarsCannotKeepAReaderFromShowingItsSeal` printed `the read took 17.2s` at 16 seats (`-stall-seats 64` gives the full size), and `TestTypeScriptShowsItsSealOnceAReadFallsShort` printed `22 queries came without the seal`. This mend has had no second reader. In that test the holders and the gateway lose power, and in one case the holders' disks are too full for voting. Neither stopped the read.
+
+By reading only, the review found no fork and no way past a revocation: a shown seal takes the path of a pulled block, and changes neither the watermark nor whether the dealer answers. It found that a seal which a lying gateway has marked can tell lying dealers that one member is asking, which [the specification](../../docs/spec/reading.md#showing-the-seal) now says. It checked that `hideOutcome` hides no less than before.

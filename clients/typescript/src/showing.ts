@@ -27,9 +27,19 @@ export class LastBlock {
   }
 }
 
-/** Returns a service whose look-ups and reads carry a seal. */
-export const showing = (service: Service, sealed?: Bytes): Service => ({
-  ...service,
-  lookup: (request) => service.lookup({ id: request.id, challenge: request.challenge, sealed }),
-  read: (request) => service.read({ query: request.query, want: request.want, avoid: request.avoid, sealed }),
-});
+/**
+ * Returns a service for one attempt, whose look-ups and reads carry a seal once that is due. It also comes due when a read falls
+ * short, since liars who answer one at a time can keep the attempt from failing for longer than the member waits.
+ */
+export function showing(service: Service, seal: () => Bytes | undefined, due: boolean): Service {
+  const sealed = () => (due ? seal() : undefined);
+  return {
+    ...service,
+    lookup: ({ id, challenge }) => service.lookup({ id, challenge, sealed: sealed() }),
+    async read({ query, want = 0, avoid }) {
+      const response = await service.read({ query, want, avoid, sealed: sealed() });
+      due ||= response.answers.length < want;
+      return response;
+    },
+  };
+}
