@@ -20,4 +20,6 @@ Two changes close them. Members who wait for the dealers keep their seniority wh
 
 In `TestHundredsOfMembersCannotStarveSettlementOfOldBlocks`, a greedy member whose wait has run out now asks again at once, so that the result does not depend on the order in which goroutines wake. A second reader found that stricter, with the same limits, and it gave the same result in 20 runs of 20.
 
-None yet for seniority and the precedence of grants.
+An independent review turned the precedence against members. Nine holders of a grant who asked all the time took every place at a narrowed desk, and the ledger may have 1,024 grants. Holders now get no two turns in a row while another member waits, and cannot fill the queue against it. Without that, `TestPreferredMembersCannotTakeEveryTurn` printed `100 places came free, and none went to the member who is not preferred`. This mend has had no second reader.
+
+By reading only, the review found that a claim is of no use with another member's token or on another ledger, that it reaches no node, and that a gateway keeps one key for each member and one account for each grant. The tests of old blocks keep their limits, and the fake dealers only gained a registry.

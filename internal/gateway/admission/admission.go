@@ -38,7 +38,7 @@ type Share struct {
 	preferred bool
 }
 
-// Prefer puts a new Share's Turns before those of all that are not preferred.
+// Prefer lets a new Share's Turns pass those of all that are not preferred.
 func (s *Share) Prefer() { s.preferred = true }
 
 // Held returns the number of places held.

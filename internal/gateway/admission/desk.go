@@ -32,7 +32,8 @@ const (
 // A member who has no place at a full Desk may wait for its Turn, and while any does, nobody
 // else enters. Otherwise a few members who ask all the time would get every place that comes free.
 // Turns come in the order in which members first asked, even if they were turned away or gave up
-// meanwhile. So however many others ask, each of them passes a member at most once.
+// meanwhile. So however many others ask, each of them passes a member at most once,
+// except for preferred members, who have every other Turn.
 type Desk struct {
 	Room
 	window           *Window
@@ -41,6 +42,8 @@ type Desk struct {
 	queued atomic.Int32 // the length of turns, which keeps all but a full Desk free of the lock
 	mu     sync.Mutex
 	turns  []*Turn // by seniority
+
+	calledPreferred bool // the last Turn that came was a preferred member's; mu guards it
 
 	drawn    atomic.Int64 // the last seniority that was given out
 	youngest atomic.Int64 // that of the last of turns
@@ -71,8 +74,9 @@ func (d *Desk) Wait(s *Share, places int) *Turn {
 	if s.held.Load() > 0 || places > MinDesk {
 		return nil
 	}
-	seniority := d.seniorityOf(s)
-	if d.queued.Load() >= maxTurns && seniority > d.youngest.Load() || s.waiting.Swap(true) {
+	// If all who wait are preferred, there is room for another member however many they are.
+	seniority, youngest := d.seniorityOf(s), d.youngest.Load()
+	if d.queued.Load() >= maxTurns && youngest > 0 && seniority > youngest || s.waiting.Swap(true) {
 		return nil
 	}
 	t := &Turn{Come: make(chan struct{}), share: s, places: places, seniority: seniority}
@@ -118,11 +122,27 @@ func (d *Desk) callNext() {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for len(d.turns) > 0 && d.Room.Enter(d.turns[0].share, d.turns[0].places) {
-		d.turns[0].share.seniority.Store(0)
-		close(d.turns[0].Come)
-		d.remove(0)
+	for len(d.turns) > 0 {
+		i := d.next()
+		t := d.turns[i]
+		if !d.Room.Enter(t.share, t.places) {
+			return
+		}
+		d.calledPreferred = t.share.preferred
+		t.share.seniority.Store(0)
+		close(t.Come)
+		d.remove(i)
 	}
+}
+
+// next returns the index of the Turn that is to come. Preferred members get no two in a row
+// while another waits, or as few of them as the Desk has places could shut out everybody else.
+func (d *Desk) next() int {
+	other := sort.Search(len(d.turns), func(i int) bool { return !d.turns[i].share.preferred })
+	if d.calledPreferred && other < len(d.turns) {
+		return other
+	}
+	return 0
 }
 
 func (d *Desk) remove(i int) {

@@ -45,3 +45,43 @@ func TestADeskClosesOnItsOwnDelay(t *testing.T) {
 		t.Errorf("%d questions at once, which take %v", crowd, delay)
 	}
 }
+
+// More holders of a grant than the desk has places ask again as soon as they are served.
+func TestPreferredMembersCannotTakeEveryTurn(t *testing.T) {
+	waitBesidePreferred(t, MinDesk+1)
+	waitBesidePreferred(t, 2*maxTurns)
+}
+
+func waitBesidePreferred(t *testing.T, preferred int) {
+	d := NewDesk()
+	d.Adjust(MinDesk)
+	var served, waiting []*Turn
+	for range preferred {
+		s := new(Share)
+		s.Prefer()
+		waiting = append(waiting, d.Wait(s, 1))
+	}
+	hasCome := func(t *Turn) bool {
+		select {
+		case <-t.Come:
+			return true
+		default:
+			return false
+		}
+	}
+	member := d.Wait(new(Share), 1)
+	if member == nil {
+		t.Fatalf("beside %d preferred members, no other may wait", preferred)
+	}
+	for range 100 {
+		for len(waiting) > 0 && hasCome(waiting[0]) {
+			served, waiting = append(served, waiting[0]), waiting[1:]
+		}
+		d.Leave(served[0].share, 1)
+		if hasCome(member) {
+			return
+		}
+		served, waiting = served[1:], append(waiting, d.Wait(served[0].share, 1))
+	}
+	t.Error("100 places came free, and none went to the member who is not preferred")
+}
