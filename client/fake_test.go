@@ -59,6 +59,7 @@ type vice struct {
 	tip       func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
 	absence   func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
 	relays    func(*read.Query) quorum.Seats                                // the only dealers that it asks
+	dealers   read.Source                                                   // answers queries in place of the world
 	shown     func(sealed []byte) error                                     // sees what each look-up and read carries, and may fail it
 	claimed   func(grantClaim []byte)                                       // sees what each call for blocks carries
 	registry  uint64                                                        // the height that it passes off as the last
@@ -310,7 +311,11 @@ func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse,
 	if relays := f.get().relays; relays != nil {
 		r.Avoid |= ^uint64(relays(q))
 	}
-	answers, err := f.world.Ask(ctx, q, int(r.Want), quorum.Seats(r.Avoid))
+	var dealers read.Source = f.world
+	if other := f.get().dealers; other != nil {
+		dealers = other
+	}
+	answers, err := dealers.Ask(ctx, q, int(r.Want), quorum.Seats(r.Avoid))
 	response := new(api.ReadResponse)
 	for seat, answer := range answers {
 		response.Answers = append(response.Answers, &api.Answer{Seat: uint32(seat), Answer: answer})

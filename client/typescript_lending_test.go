@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/share"
 )
 
 func TestTypeScriptTakesColumnsOneAtATime(t *testing.T) {
@@ -20,5 +21,16 @@ func TestTypeScriptTakesColumnsOneAtATime(t *testing.T) {
 		if q.Text == read.Columns && q.ColumnSize != b.Manifest.ColumnSize() {
 			t.Errorf("a query says that a column has %d bytes, not %d", q.ColumnSize, b.Manifest.ColumnSize())
 		}
+	}
+}
+
+func TestTypeScriptGoesOnToColumnsWhenItLacksLentRuns(t *testing.T) {
+	s, ts := scripted(t, 64)
+	draft := s.Draft(share.MaxBody)
+	staller := s.SaveAmongStallers(draft, 1)
+	s.good.set(vice{dealers: staller})
+	ts.expect("", request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
+	if staller.Waits() > 9 {
+		t.Errorf("the read waited for %d queries of 3 s each", staller.Waits())
 	}
 }

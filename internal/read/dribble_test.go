@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -94,4 +95,47 @@ func (s *trickler) Ask(ctx context.Context, q *read.Query, _ int, avoid quorum.S
 		return map[int][]byte{seat: []byte("junk")}, nil
 	}
 	return s.World.Ask(ctx, q, 1, avoid)
+}
+
+// The honest dealers' roots are forged, and the trades are so large that each has room for one run. Some of those
+// are the same, so the reader must go on to the columns, and must not first hear out the liars one by one.
+func TestLiarsCannotOutlastAReadThatLacksLentRuns(t *testing.T) {
+	for _, atOnce := range []int{1, 5, 19} { // the last two fill a response with runs, and with pieces
+		for _, road := range []read.Road{read.AnyRoad, read.VaultRoad} {
+			w := readtest.New(t, 64)
+			draft := w.Draft(share.MaxBody)
+			source, began := w.SaveAmongStallers(draft, atOnce), time.Now()
+			now := func() time.Time { return began.Add(time.Duration(source.Waits()) * 3 * time.Second) }
+			job, key := jobFor(t, w, draft.ID(), readtest.Counterparty)
+			results, err := read.NewReader(w.Verifier, now).Read(t.Context(), source, job, key, road)
+			if err != nil {
+				t.Fatal(err)
+			}
+			wantTrades(t, []*share.Draft{draft}, results...)
+			t.Logf("with %d liars at a time, on road %d, %d queries waited", atOnce, road, source.Waits())
+			if source.Waits() > 9 {
+				t.Errorf("with %d liars at a time, the read waited for %d queries of 3 s each; `sealed read` gives up after 30 s", atOnce, source.Waits())
+			}
+		}
+	}
+}
+
+// With no liar, any t dealers serve a trade from bare pieces, whatever its size and whichever roots were forged.
+// Ex-dealers are asked for nothing else.
+func TestBarePiecesSufficeWhateverRootsWereForged(t *testing.T) {
+	for _, n := range []quorum.Size{4, 7, 16, 33, 63, 64} {
+		w := readtest.New(t, n)
+		forged := seats(int(n)-n.Faulty(), n.Faulty())
+		w.Break(readtest.Faults{Down: n.All() &^ forged &^ 1})
+		for _, size := range []int{1, 2000, 5000, 20_000, share.MaxBody} {
+			draft := w.Draft(size)
+			if _, err := w.Save(forged, w.Splitter().Split(draft)); err != nil {
+				t.Fatal(err)
+			}
+			wantTrades(t, []*share.Draft{draft}, readOne(t, w, newReader(w), draft.ID(), readtest.Counterparty, read.VaultRoad))
+			if queries := w.Queries(); len(queries) != 1 {
+				t.Errorf("at %d seats, a trade of %d bytes took %d queries", n, size, len(queries))
+			}
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/erasure"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/quorum"
@@ -74,6 +75,9 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	case len(h.Columns) == 0:
 	case q.Text == Pieces || q.Text == ProvenPieces:
 		d.Pieces = q.fitting(h.Manifest.Size(), h.pieces(q))
+		if q.Text == Pieces && len(d.Pieces) < len(h.Columns) {
+			d.Pieces = h.ownPiece(q)
+		}
 	case q.Text == Columns:
 		d.Columns = []batch.Column{h.columnBeside(q.Held)}
 	}
@@ -98,6 +102,21 @@ func (h *Holding) pieces(q *Query) iter.Seq[Piece] {
 			}
 		}
 	}
+}
+
+// ownPiece works out this seat's piece from those of the threshold of columns that it keeps instead of its own. It
+// matches no root, but a bare piece need not. Unlike a few of the others', it is one that no other honest dealer gives.
+func (h *Holding) ownPiece(q *Query) []Piece {
+	n := h.Manifest.Size()
+	others := make([][]byte, n)
+	for p := range h.pieces(q) {
+		others[p.Seat] = p.Bare
+	}
+	all, err := erasure.Recover(n, others, 1<<h.Seat)
+	if err != nil {
+		return nil
+	}
+	return []Piece{{Seat: h.Seat, Bare: all[h.Seat]}}
 }
 
 // columnBeside returns one of the dealer's columns that the reader lacks, or else its first. The

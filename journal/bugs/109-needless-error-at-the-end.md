@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked, by reading, for a stream that now ends early or hides an error, and found none: an error is dropped only once the walk has the block that was proven to be the last. It ran the test 30 times under the race detector, without a failure. The test's first case and its limit are as they were.

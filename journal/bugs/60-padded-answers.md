@@ -14,4 +14,8 @@ That first fix left the bound high, because a dealer whose root was forged sent 
 
 **Cost.** A query for columns has 12 more bytes. If a gateway forged a batch's roots and fewer than 22 other honest dealers answer, a read takes more calls: six for an entry in the worst case tested. Each can wait 3 s for dealers that are silent. A read of a large trade that has reached the second rung takes up to five calls where it took one.
 
-**Attempts to break it.** An independent review looked, by reading only, for an honest answer above the bound, and for a reader that an emptied answer would stop, in Go or in TypeScript. It found neither. None yet for the second fix.
+**Attempts to break it.** An independent review looked, by reading only, for an honest answer above the bound, and for a reader that an emptied answer would stop, in Go or in TypeScript. It found neither.
+
+An independent review found that the second fix had caused a delay. Dealers with forged roots had room for one piece or run of a large trade, and some gave the same. So 22 honest dealers no longer completed a rung, and the reader heard out 21 liars one by one: up to 48 queries of 3 s each, in both SDKs. Three changes mend that. Such a dealer now works out the bare piece of its own seat. A reader goes on to columns once everybody has had time and only runs are lacking. And a dealer that never acknowledged a batch is no longer asked last for lacking its key shares. The attack that is kept as a test cost 24 such queries and now costs 4, or 8 if the liars fill each response with padding. They were counted, and not timed on real nodes. The tests are `TestLiarsCannotOutlastAReadThatLacksLentRuns`, `TestTypeScriptGoesOnToColumnsWhenItLacksLentRuns` and `TestBarePiecesSufficeWhateverRootsWereForged`. Without the mends they printed `the read waited for` and `a trade of 65536 bytes took 3 queries`. The mends have had no second reader.
+
+The review also read sound and malformed trades of four sizes from forged batches, at every size of committee from 4 to 64 in Go and at nine of them in TypeScript. No honest answer was above its bound. It found the new `TestAnHonestAnswerIsWithinItsQuerysBound` as strict as the old: its path is one hash shorter, and is still the longest that a batch can have. The gateway's tests of padding keep their limits.

@@ -34,6 +34,9 @@ const AFTER_LIE_MS = 300_000;
 // How long after the closing block the ex-dealers are still asked first. They keep their key shares for a short grace only.
 const KEY_SHARES_LAST_MS = 15_000;
 
+// The size past which a gateway returns the answers so far to a query for no columns.
+const PIECE_BUDGET = 128 << 10;
+
 /**
  * The dealers that are asked last. Only reads under a grant may share one, since the grant's key links those anyway.
  * Dealers could otherwise lie to one member about a bait, and know its later reads by which of them it avoids.
@@ -219,6 +222,11 @@ export class Climb {
         this.#leftKeyShares = true;
         return;
       }
+      // So could they if dealers with forged roots had room for too few runs. Those are asked again only for columns.
+      // A response that reached its budget is short for that reason, and liars must not gain the cost of columns by it.
+      const size = answered.reduce((sum, seat) => sum + answers.get(seat)!.length, 0);
+      const hasShares = !rung.secret || rung.shares.size >= this.#t;
+      if (allHadTime && size < PIECE_BUDGET && heard.size >= this.#t && hasShares && rung.text === Text.ProvenPieces) return;
     }
   }
 
@@ -247,7 +255,9 @@ export class Climb {
     const withheld = d.verdict === Verdict.Denied || d.verdict === Verdict.Unsure;
     if (withheld) rung.withheld.add(seat);
     if (d.verdict === Verdict.Denied) rung.denials.add(seat);
-    return withheld || ((!secret || !!d.share) && (!text || d.pieces.length + d.columns.length > 0));
+    // A dealer that never said that it holds key shares is no less use on the next rung for lacking them.
+    const owesShare = secret && (secret !== Secret.KeyShares || holders(this.proof.entry.certificate, this.proof.index).includes(seat));
+    return withheld || ((!owesShare || !!d.share) && (!text || d.pieces.length + d.columns.length > 0));
   }
 
   /** A share that is no scalar or no point counts as zero, and is caught like any other lie. */

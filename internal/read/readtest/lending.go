@@ -1,8 +1,10 @@
 package readtest
 
 import (
+	"context"
 	"crypto/rand"
 	"slices"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/quorum"
@@ -31,4 +33,54 @@ func (w *World) SaveJunkAmongLenders() (share.ID, *Block, []Faults) {
 		*d = read.Disclosure{Parts: make([]read.Part, len(d.Parts)), Columns: []batch.Column{b.holdings[lacking].Columns[0]}}
 	}
 	return split.Commitment.ID(), b, []Faults{{Down: w.Size.All() &^ forged &^ 1}, {Down: w.Size.All() &^ forged &^ liars &^ 1, Liars: liars, Lie: lend}}
+}
+
+// A Staller is an honest gateway beside liars who answer only when the honest answers are too few, a few at a time,
+// at the last moment, and with as much junk as a gateway passes on. One of them spoils the bare pieces at once.
+type Staller struct {
+	*World
+	liars  quorum.Seats
+	atOnce int
+	waits  atomic.Int64
+}
+
+// SaveAmongStallers saves a trade, and a run's worth of the largest neighbours, in a batch whose last f roots are forged.
+// Only those f and one other honest dealer are up, beside f liars of whom so many answer at a time.
+func (w *World) SaveAmongStallers(d *share.Draft, atOnce int) *Staller {
+	f := w.Size.Faulty()
+	some := quorum.Size(f).All()
+	forged, liars := some<<(int(w.Size)-f), some<<w.Size.Threshold()
+	splits := []*share.Split{w.Splitter().Split(d)}
+	for range batch.RunLength - 1 {
+		splits = append(splits, w.Splitter().Split(w.Draft(share.MaxBody)))
+	}
+	_, err := w.Save(forged, splits...)
+	w.must(err)
+	spoiler := quorum.Seats(1) << w.Size.Threshold()
+	w.Break(Faults{Down: w.Size.All() &^ forged &^ spoiler &^ 1, Liars: spoiler, Lie: WrongText})
+	return &Staller{World: w, liars: liars &^ spoiler, atOnce: atOnce}
+}
+
+// Waits returns how many queries would each have lasted for the gateway's 3 s.
+func (s *Staller) Waits() int { return int(s.waits.Load()) }
+
+// Ask implements read.Source.
+func (s *Staller) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	answers, err := s.World.Ask(ctx, q, want, avoid)
+	if err != nil || len(answers) == want {
+		return answers, err
+	}
+	s.waits.Add(1)
+	size, most := 0, min(want, len(answers)+s.atOnce)
+	for _, answer := range answers {
+		size += len(answer)
+	}
+	for seat := range (s.liars &^ avoid).Each() {
+		if len(answers) == most || q.Text != read.Columns && size >= read.PieceBudget {
+			break
+		}
+		answers[seat] = make([]byte, q.MaxAnswer(s.Size))
+		size += len(answers[seat])
+	}
+	return answers, nil
 }
