@@ -67,7 +67,13 @@ func (p *policy) refuses(err error) bool {
 		return false
 	}
 	c := code.Of(err)
-	return c != "" && c == p.refusal || c == code.UnknownMember || c == code.Unauthenticated
+	return c != "" && c == p.refusal || refusesMember(err)
+}
+
+// refusesMember reports whether a gateway has turned away the member, whatever it asked.
+func refusesMember(err error) bool {
+	c := code.Of(err)
+	return c == code.UnknownMember || c == code.Unauthenticated
 }
 
 func retryAfter(err error) time.Duration {

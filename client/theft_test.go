@@ -24,6 +24,7 @@ import (
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/merkle"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/read"
@@ -764,6 +765,49 @@ func TestANewcomerGoesSealBySealOnlyFromARecentRoster(t *testing.T) {
 		}
 		if got := s.good.count(committees); got != fetches+1 {
 			t.Errorf("with a roster that is %v old, two runs made %d fetches", age, got)
+		}
+	}
+}
+
+// Liars can end 49 more epochs in each round, and a clock that is behind makes any roster look recent.
+func TestANewcomerFetchesAtMostAWeekOfCommittees(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.bad.stop()
+	o := client.Options{Roster: s.rosterAged(24 * time.Hour)}
+	for range member.AnchorEpochs + 50 {
+		s.Handover()
+	}
+	r, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*time.Minute), counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A slow machine may have it take up its walk again, and ask for the latest each time.
+	if got := s.good.count(committees); got <= member.AnchorEpochs || got >= member.AnchorEpochs+50 || r.Epoch != s.Epoch() {
+		t.Errorf("%d fetches, and a receipt of epoch %d", got, r.Epoch)
+	}
+}
+
+// Gateways give past committees only to members, so a newcomer meets its refusal on the way to the latest.
+func TestANewcomerIsToldWhyItIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []code.Code{code.UnknownMember, code.Unauthenticated} {
+		s := newSite(t, 4)
+		o := client.Options{Roster: s.rosterAged(24 * time.Hour)}
+		s.Handover()
+		s.Handover()
+		s.bad.set(refusing(refusal))
+		var calls atomic.Int32
+		s.good.set(vice{gate: func(context.Context, string) error {
+			if calls.Add(1) == 1 { // anyone may have the latest
+				return nil
+			}
+			return refusal
+		}})
+		ctx := within(t, ample)
+		_, err := s.connect(t, o).Member(readtest.Author).Via("good").Submit(ctx, counterparty, body)
+		if client.CodeOf(err) != refusal || ctx.Err() != nil {
+			t.Errorf("every gateway says %s, and Submit gives %v", refusal, err)
 		}
 	}
 }

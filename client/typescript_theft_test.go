@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
 )
@@ -174,17 +175,37 @@ func TestTypeScriptForgetsAFalsePastCommittee(t *testing.T) {
 	ts.saves(s.Genesis, lookup)
 }
 
+// pinRoster has a profile's roster pin the sitting committee, and say that it took its seats so long ago.
+func (s *site) pinRoster(t *testing.T, profile string, age time.Duration) {
+	path := filepath.Join(profile, "roster")
+	roster, err := client.LoadRoster(path, s.Genesis)
+	must(t, err)
+	pinned := s.rosterAged(age)
+	roster.Pin, roster.PinTimeMs = pinned.Pin, pinned.PinTimeMs
+	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, roster.Digest())}
+	must(t, os.Remove(path), roster.Save(path))
+}
+
+func TestTypeScriptNewcomerFetchesAtMostAWeekOfCommittees(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	ts, profile := newScript(t), s.profile(t, ann, s.good)
+	s.pinRoster(t, profile, 24*time.Hour)
+	for range member.AnchorEpochs + 50 {
+		s.Handover()
+	}
+	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000})
+	// A slow machine may have it take up its walk again, and ask for the latest each time.
+	if got := s.good.count(committees); got <= member.AnchorEpochs || got >= member.AnchorEpochs+50 {
+		t.Errorf("%d fetches", got)
+	}
+}
+
 func TestTypeScriptNewcomerIsNotFooledByOldChainShares(t *testing.T) {
 	t.Parallel()
 	s, thief, early := newRobbedSite(t)
 	ts, profile := newScript(t), s.profile(t, ann, s.bad)
-	path := filepath.Join(profile, "roster")
-	roster, err := client.LoadRoster(path, s.Genesis)
-	must(t, err)
-	pinned := s.rosterAged(6 * 24 * time.Hour)
-	roster.Pin, roster.PinTimeMs = pinned.Pin, pinned.PinTimeMs
-	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, roster.Digest())}
-	must(t, os.Remove(path), roster.Save(path))
+	s.pinRoster(t, profile, 6*24*time.Hour)
 
 	thief.usesOldChainShares(s, early, committee.Version)
 	if ts.fooled(profile) {

@@ -23,7 +23,7 @@ const (
 // FindTip would get there too, but it fetches each committee from every node that answers, and waits for each in turn.
 // So liars who make Approach stop early cost time, and nothing else. Seeds are as for FindTip.
 func Approach(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, age time.Duration, seeds ...string) {
-	if !v.Anchored() || age < approachAge {
+	if age < approachAge {
 		return
 	}
 	nodes := remote.Seeds(network, seeds)
@@ -31,7 +31,7 @@ func Approach(ctx context.Context, network peer.Network, g *genesis.Genesis, v *
 		nodes = append(nodes, remote.At(network, node))
 	}
 	var served []remote.Node // the node that gave the last stride, if any
-	for reached := uint64(0); v.Pin().Epoch > reached; {
+	for reached := uint64(0); v.Anchored() && v.Pin().Epoch > reached; {
 		reached = v.Pin().Epoch
 		search := Search{Sources: slices.Concat(served, Shuffled(nodes)), Width: 1, Hedge: approachHedge}
 		misses := 0

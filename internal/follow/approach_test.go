@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/wire"
@@ -63,6 +64,26 @@ func TestAWeekOfCommitteesIsFetchedAboutOnce(t *testing.T) {
 		t.Logf("%d committees in %v", n.sent, took)
 		if v.Pin() != n.State.Committee.Summary() || n.sent > 800 || took > 30*time.Second {
 			t.Errorf("after %v and %d committees, the pin is of epoch %d", took, n.sent, v.Pin().Epoch)
+		}
+	})
+}
+
+// Liars can end 49 more epochs in each round. A gateway must not have to fetch them all before it serves.
+func TestLiarsRefreshesDoNotLengthenAStart(t *testing.T) {
+	t.Parallel()
+	const pinned, sitting = 3, 3 + 50*672
+	n := &distantNodes{Ledger: ledgertest.Old(t, 4, sitting)}
+	synctest.Test(t, func(t *testing.T) {
+		v, began := ledger.NewVerifier(n.Genesis), time.Now()
+		roster := &member.Roster{Pin: new(n.Proven(pinned).Summary()), PinTimeMs: uint64(began.Add(time.Hour - member.AnchorAge).UnixMilli())}
+		roster.PinVerifier(v)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		Approach(ctx, n, n.Genesis, v, roster.PinAge())
+		synctest.Wait()
+		reached := v.Pin().Epoch
+		if _, err := v.Advance(n.Proven(sitting).Encode()); err != nil || reached < pinned+672 || n.sent > 800 {
+			t.Errorf("after %v and %d committees, the pin is of epoch %d, and the latest gives %v", time.Since(began), n.sent, reached, err)
 		}
 	})
 }

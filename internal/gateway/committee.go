@@ -65,8 +65,8 @@ func (g *gateway) pastCommittee(ctx context.Context, epoch uint64) (_ *ledger.Pr
 	if c, err := g.verifier.Committee(epoch); err == nil {
 		return c, nil
 	}
-	if !g.door.byMember(ctx) {
-		return nil, code.Unauthenticated.Errorf("only a member may ask for a committee that has left")
+	if err := g.door.onlyMembers(ctx); err != nil {
+		return nil, err
 	}
 	done, err := g.door.send(ctx, fetchingOne, 1)
 	if err != nil {

@@ -51,6 +51,8 @@ func TestCommitteesCostTheDealersLittle(t *testing.T) {
 	}
 	_, err := r.client.Committee(r.ctx, nil, &api.CommitteeRequest{Epoch: 2})
 	r.want(code.Unauthenticated, err)
+	_, err = r.client.Committee(r.ctx, r.as(rigMembers), &api.CommitteeRequest{Epoch: 2})
+	r.want(code.UnknownMember, err)
 	if fetches() != before {
 		t.Error("strangers made the gateway ask the dealers")
 	}

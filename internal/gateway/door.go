@@ -259,9 +259,16 @@ func awaitTurn(ctx context.Context, desk *admission.Desk, share *admission.Share
 	return false
 }
 
-// byMember reports whether the visit in ctx is charged to a member, and not to a stranger.
-func (d *door) byMember(ctx context.Context) bool {
-	return ctx.Value(visitKey{}).(*visit).room != d.anonymous
+// onlyMembers refuses the visit in ctx if it is charged to a stranger, and says what is wrong with its token.
+func (d *door) onlyMembers(ctx context.Context) error {
+	v := ctx.Value(visitKey{}).(*visit)
+	if v.room != d.anonymous {
+		return nil
+	}
+	if _, err := d.members.authenticate(v.call.Token, v.arrived); err != nil {
+		return err
+	}
+	return code.Unavailable.Errorf("the roster has just changed; ask again")
 }
 
 // dealersBusy turns away an errand that was let in.

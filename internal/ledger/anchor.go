@@ -19,8 +19,16 @@ func (v *Verifier) Anchor(epoch uint64) {
 	}
 }
 
+// AnchorUntil has v behave as if anchored until its pin reaches an epoch. Only seals
+// can take it there, so a thief of the chain key cannot end this by naming a later one.
+func (v *Verifier) AnchorUntil(epoch uint64) { v.anchoredUntil.Store(epoch) }
+
 // Anchored reports whether v moves only by the seal of the pinned committee.
-func (v *Verifier) Anchored() bool { return v.anchored.Load() }
+func (v *Verifier) Anchored() bool { return v.anchoredAt(v.Pin().Epoch) }
+
+func (v *Verifier) anchoredAt(pinned uint64) bool {
+	return v.anchored.Load() || pinned < v.anchoredUntil.Load()
+}
 
 // A gapError says that an anchored Verifier must first learn the committee of this epoch.
 type gapError struct{ epoch uint64 }
@@ -34,7 +42,7 @@ func (e *gapError) Unwrap() error { return code.BadCommittee }
 // reaches refuses a proof that would move an anchored pin on the word of the chain key alone.
 // A step to the next epoch does not, because agrees holds its outgoing committee to the pin.
 func (v *Verifier) reaches(p *CommitteeProof, pinned uint64) error {
-	if v.anchored.Load() && (len(p.KeyChanges) > 0 || p.Last().Next.Epoch > pinned+1) {
+	if v.anchoredAt(pinned) && (len(p.KeyChanges) > 0 || p.Last().Next.Epoch > pinned+1) {
 		return &gapError{pinned + 1}
 	}
 	return nil

@@ -27,7 +27,8 @@ type Verifier struct {
 	known knownCommittees
 
 	// anchored says that the pin moves only by the seal of the pinned committee: see Anchor.
-	anchored atomic.Bool
+	anchored      atomic.Bool
+	anchoredUntil atomic.Uint64 // the same holds while the pin is of an epoch before this
 
 	proofs     memo[error]
 	seals      memo[error]
