@@ -10,7 +10,7 @@ import (
 // registry gets the registry, without its pools, from one gateway and proves it
 // against the verified header h. If a decree has changed the registry since h, it
 // proves the later one, and returns the later header instead of h. An honest gateway
-// gives that of the tip, so one from before the pinned committee was named has to be confirmed.
+// gives that of the tip, so one from before the pin has to be confirmed, unless it moved the pin.
 func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (record *ledger.RegistryRecord, at *ledger.Header, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -29,7 +29,7 @@ func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (re
 	if err != nil {
 		return nil, nil, err
 	}
-	if v := m.ledger.verifier; at != h && !v.LatestProven().NamedBy(at) {
+	if v := m.ledger.verifier; at != h && !v.SawClosing(at) {
 		if err := m.confirm(ctx, g, at, v.Pin().Epoch); err != nil {
 			return nil, nil, err
 		}

@@ -571,6 +571,82 @@ func TestOldVotingKeysDoNotForgeAWriteOff(t *testing.T) {
 	}
 }
 
+// forgesTheClosing returns a vice that proves the true sitting committee by a closing block which the keys
+// of the epoch before have sealed again, and that gives that block as the tip. It returns the block too.
+func (s *site) forgesTheClosing(t *testing.T, change func(*ledger.Header)) (vice, *ledger.Block) {
+	blocks := s.Blocks()
+	closing := s.Reseal(blocks[len(blocks)-1], change)
+	outgoing, err := s.Verifier.Committee(closing.Header.Epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	truth, forged := s.Verifier.LatestProven().Encode(), outgoing.Then(closing).Encode()
+	return vice{
+		committee: func(r *api.CommitteeResponse) {
+			if bytes.Equal(r.Committee, truth) {
+				r.Committee = forged
+			}
+		},
+		tip: func(challenge digest.Hash) (*attest.TipProof, error) {
+			p, err := s.good.honestTip(challenge)
+			if err == nil {
+				p.Tip = *closing.Sealed()
+			}
+			return p, err
+		},
+	}, closing
+}
+
+// A pin holds a committee's summary, and not the header that named it.
+func TestOldVotingKeysDoNotForgeTheTipByThePinsClosingBlock(t *testing.T) {
+	t.Parallel()
+	g, early := newRobbedGrid(t)
+	forging, _ := g.forgesTheClosing(t, func(h *ledger.Header) { h.First, h.Roster = early.Header.End(), early.Header.Roster })
+	g.bad.set(forging)
+	m := g.pinned(t, readtest.Author)
+	for g.bad.count(reads) == 0 {
+		if end, err := m.End(within(t, 3*patience)); err == nil && end != 3 {
+			t.Fatalf("End gave position %d, and not 3", end)
+		} else if err == nil {
+			break // on a slow machine the honest gateway was the first to prove the committee
+		}
+	}
+
+	// The member has kept the false proof, which refuses the true tip only until the committee's first block.
+	g.Trade(1, 100)
+	if end, err := m.End(within(t, ample)); err != nil || end != 4 {
+		t.Errorf("End gave position %d, and not 4: %v", end, err)
+	}
+}
+
+// writesOffByTheClosing is writesOffTheFirstTrade by way of the closing block in the sitting committee's proof.
+func (p *thief) writesOffByTheClosing(t *testing.T, s *site) {
+	record := wire.Clone(&s.Registry(uint64(len(s.Blocks()))).Record)
+	record.WrittenOff = ledger.Spans{{First: 1, Last: 1}}
+	forging, closing := s.forgesTheClosing(t, func(h *ledger.Header) { h.Registry = record.Digest() })
+	forging.read = func(q *read.Query) *api.ReadResponse {
+		if len(q.Trades) > 0 {
+			return new(api.ReadResponse)
+		}
+		return nil
+	}
+	p.registry.Store(&ledger.RegistryProof{Header: closing.Header, Seal: closing.Seal, Record: *record})
+	p.set(forging)
+}
+
+func TestOldVotingKeysDoNotForgeAWriteOffByThePinsClosingBlock(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	thief.writesOffByTheClosing(t, s)
+	s.good = s.bad // the thief is the only gateway
+	m := s.connect(t, client.Options{Roster: s.rosterAged(0)}).Member(readtest.Counterparty)
+	for thief.count(api.GatewayServiceRegistryProcedure) < 2 {
+		if _, err := m.Read(within(t, 3*patience), early.Manifest.ID(0)); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("Read gave the error %v", err)
+		}
+	}
+}
+
 // The trade is a true one, as the read shows, but what its receipt says of it is the thief's.
 func TestOldVotingKeysDoNotMisdateARead(t *testing.T) {
 	t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/read"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -130,6 +131,31 @@ func TestTypeScriptTakesNoForgedWriteOff(t *testing.T) {
 	thief.writesOffTheFirstTrade(s, early)
 	for thief.count(api.GatewayServiceRegistryProcedure) < 3 {
 		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
+	}
+}
+
+func TestTypeScriptTakesNoWriteOffByThePinsClosingBlock(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	ts, profile := newScript(t), s.profile(t, ann, s.bad)
+	s.pinRoster(t, profile, 0)
+	thief.writesOffByTheClosing(t, s)
+	for thief.count(api.GatewayServiceRegistryProcedure) < 3 {
+		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
+	}
+}
+
+func TestTypeScriptTakesNoTipByAForgedClosingBlock(t *testing.T) {
+	t.Parallel()
+	g, early := newRobbedGrid(t)
+	ts, submit := newScript(t), request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: 1000}
+	forging, _ := g.forgesTheClosing(t, func(h *ledger.Header) { h.Roster = early.Header.Roster })
+	g.setBoth(forging)
+	for g.calls(api.GatewayServiceTipProcedure) < 3 {
+		ts.expect(code.Unavailable, submit)
+	}
+	if sent := g.calls(submits); sent > 0 {
+		t.Fatalf("a trade was sent %d times to keys that are retired", sent)
 	}
 }
 

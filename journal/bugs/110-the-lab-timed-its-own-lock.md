@@ -14,4 +14,4 @@ This is one of two causes of that tail. The other is that the machine is full: s
 
 **Cost.** Two small allocations for each entry, in the lab alone.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and ran the recorder's and the load's tests five times under the race detector. No limit, timing, workload or seed changed. A call's end is still timed after the SDK has returned and its start from when it was due, so only the wait for the recorder has left the figures. An earlier end makes the check of real-time order and the settlement's lag stricter. `History` files whatever is left, and no check depends on the order in which trades were filed. Each goroutine's context has the load's deadline. The client that files can be kept busy by others' entries, which can only lengthen a wait that is reported. The review did not run `siege` again.

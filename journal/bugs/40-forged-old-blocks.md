@@ -28,4 +28,8 @@ Keys that are no older than a member's own pin still fool a call that hears only
 - **Grants.** At such a moment a forged registry made `Settle` leave out a covered trade, with no error: "Settle gave the positions [3]" (`TestOldVotingKeysDoNotHideAGrant`).
 - **Write-offs.** A forged registry made a read end with `written_off` (`TestOldVotingKeysDoNotForgeAWriteOff`, `TestTypeScriptTakesNoForgedWriteOff`), as this entry had admitted.
 
-For the last two, the header of a registry is now confirmed if it is from before the pinned committee was named. An honest gateway that is up to date sends none such. A second review found that the gateway still passed such a registry on. So one quick sitting dealer with old keys could have its members refuse the registry again and again until the next block. A gateway now turns to another dealer if a header of its tip's height is not its tip. Without that, `TestOldVotingKeysDoNotKeepTheRegistryFromMembers` printed "the gateway passed on a registry that the keys of epoch 1 had sealed". A third review ran that test, and otherwise only read that change. It found no hole: a lower header is refused already, and so is a higher one from an epoch whose end the gateway knows. A true header of the tip's height is the tip, so no honest dealer is passed over. The review found no true tip or registry that the mends refuse (`TestAnHonestMemberIsServedJustAfterAHandover`), and on real nodes with four dealers, names resolved throughout two handovers. [Bug 11](11-forged-receipt-for-a-kept-draft.md) has the attacks on the confirmation itself. The same review found the false past committee, by reading. Nobody has yet tried to break its mend, or that of `Read`.
+For the last two, the header of a registry is now confirmed if it is from before the pinned committee was named. An honest gateway that is up to date sends none such. A second review found that the gateway still passed such a registry on. So one quick sitting dealer with old keys could have its members refuse the registry again and again until the next block. A gateway now turns to another dealer if a header of its tip's height is not its tip. Without that, `TestOldVotingKeysDoNotKeepTheRegistryFromMembers` printed "the gateway passed on a registry that the keys of epoch 1 had sealed". A third review ran that test, and otherwise only read that change. It found no hole: a lower header is refused already, and so is a higher one from an epoch whose end the gateway knows. A true header of the tip's height is the tip, so no honest dealer is passed over. The review found no true tip or registry that the mends refuse (`TestAnHonestMemberIsServedJustAfterAHandover`), and on real nodes with four dealers, names resolved throughout two handovers. [Bug 11](11-forged-receipt-for-a-kept-draft.md) has the attacks on the confirmation itself. The same review found the false past committee, by reading.
+
+A fourth review found a way round the mends of the tip and the registry. They trusted the closing header in the proof of the pinned committee, but a roster's pin holds no header, so the keys of the epoch before can prove the true committee by a false one. A newcomer's `End` gave too early a position, a read ended with `written_off`, and TypeScript sent a trade to retired keys (`TestOldVotingKeysDoNotForgeTheTipByThePinsClosingBlock`, `TestOldVotingKeysDoNotForgeAWriteOffByThePinsClosingBlock`, `TestTypeScriptTakesNoWriteOffByThePinsClosingBlock`, `TestTypeScriptTakesNoTipByAForgedClosingBlock`). That header is now confirmed too, unless the member went on by it from its last pin. So a member that has just started pays one more round trip between a handover and the next block, and a running one pays nothing. A member that has taken the false proof refuses the true tip until that block. This mend has had no second reader.
+
+That review also had a lying gateway answer 384 concurrent reads and a settlement with junk, over 12 epochs, with two of seven dealers lying and two down. All were served, under the race detector. The liar made the member fetch about 380 committees where 12 would do, which is one for each lie. It checked the changed case of `TestTypeScriptStaysOnTheFirstRung`: the old one demanded the bug, and the rest is as strict as before. It only read the gateway's random order and the showing of seals, and found no read that they fail.

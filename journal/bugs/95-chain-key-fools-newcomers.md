@@ -6,10 +6,10 @@
 
 **Cause.** A proof of a committee has the same size at any age because the chain key, which never changes, vouches for it. A roster's pin had no date, so its holder could not tell how far it would have to go by seals alone.
 
-**Fix.** A roster now carries the time at which its pinned committee took its seats, under the authority's signatures. If that is within 7 days, a member in either SDK, a gateway, and the authority's `propose` and `apply` go on from the pin one seal at a time. The search for the tip would have fetched each committee from every node, so a gateway or a command first fetches them from one node at a time. These stay open:
+**Fix.** A roster now carries the time at which its pinned committee took its seats, under the authority's signatures. If that is within 7 days, a member in either SDK, a gateway, and the authority's `propose` and `apply` go on from the pin one seal at a time, for up to 672 epochs. The search for the tip would have fetched each committee from every node, so a gateway or a command first fetches them from one node at a time. These stay open:
 
 - **Whoever has only genesis,** as `sealed verify` and the commands that take no roster do. It cannot tell the true history from one that a thief has continued from an old epoch with that epoch's secrets, since both are made in the same way. So no proof removes the attack. To check every seal since genesis would raise its price from 22 shares to 43 voting keys, for 770 MB for each year of the ledger's age, in each receipt too.
-- **Whoever's roster is over 7 days old,** with no checkpoint from the last 30. That is a choice, and no proof: a longer reach costs 2 MB a day, and with none a newcomer's cost would grow with the ledger's age, against promise P30. Any change of the roster renews its pin. If the roster before was that old, the new pin rests on the chain key.
+- **Whoever's roster is over 7 days or 672 epochs old,** with no checkpoint from the last 30. That is a choice, and no proof: a longer reach costs 2 MB a day, and with none a newcomer's cost would grow with the ledger's age, against promise P30. Liars' refreshes can use up the 672 epochs in under four hours. Any change of the roster renews its pin. If the roster before was that old, the new pin rests on the chain key.
 - **A holder who signs** has no network, and checks a new pin by the chain key. So it relies on the proposer to have gone by the seals.
 - **43 voting keys that are no older than a pin** forge the committees after it, by the first argument.
 
@@ -17,6 +17,11 @@ To give `sealed verify` a checkpoint or a roster was considered, and not built. 
 
 **Tests.** Without the anchor, `TestOldChainSharesDoNotFoolANewcomer` printed "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger", `TestTypeScriptNewcomerIsNotFooledByOldChainShares` "it took a receipt from the thief's committee", and `TestTheChainKeyDoesNotFoolAnObserverWithARoster` "the survey found a committee of epoch 8". In `TestTheChainKeyDoesNotFoolAStartingGateway` the gateway never became ready. The first one's roster now has a date, and two handovers follow it. No test sets a thief on the commands themselves. `TestANewcomerGoesSealBySealOnlyFromARecentRoster` and `TestAWeekOfCommitteesIsFetchedAboutOnce` bound the cost. `TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster` and `TestOldChainSharesDoNotForgeAReceiptFromGenesis` are expected to fail, with the first of those messages.
 
-**Cost.** A roster has one more field. A member's first run, each start of a gateway, and each `propose` and `apply` fetch 22 KB for each epoch since the roster was made. With rounds of 15 minutes that is at most 672 committees or 15 MB, where a newcomer fetched 33 KB. In simulated time, with four seats and nodes 200 ms away, a gateway's 672 took 18 s, where its whole start is otherwise held to 5 s. Liars can slow that down, or leave it to the search for the tip, which downloads more. A member fetches them one by one, which by bug 12's figures takes TypeScript 48 s on loopback. Bug 12's loss of recovery now applies to these newcomers too.
+**Cost.** A roster has one more field. A member's first run, each start of a gateway, and each `propose` and `apply` fetch 22 KB for each epoch since the roster was made. That is at most 672 committees or 15 MB, where a newcomer fetched 33 KB. In simulated time, with four seats and nodes 200 ms away, a gateway's 672 took 18 s, where its whole start is otherwise held to 5 s. Liars can slow that down, or leave it to the search for the tip, which downloads more. A member fetches them one by one, which by bug 12's figures takes TypeScript 48 s on loopback. Bug 12's loss of recovery now applies to these newcomers too.
 
-**Attempts to break it.** Before the fix, an independent review found the argument sound for someone with only genesis, and pointed out that it did not cover a member with a roster. None yet on the fix.
+**Attempts to break it.** Before the fix, an independent review found the argument sound for someone with only genesis, and pointed out that it did not cover a member with a roster. A second review found two harms that the fix did within the fault model. Their mends have had no second reader.
+
+- **The walk had no bound.** Liars can end 49 more epochs in each round, which makes a week 33,600 committees, and a clock that is behind makes any roster look recent. A gateway had fetched 1,200 after 30 s, and could not take the latest (`TestLiarsRefreshesDoNotLengthenAStart`). Both SDKs fetched every one (`TestANewcomerFetchesAtMostAWeekOfCommittees`, `TestTypeScriptNewcomerFetchesAtMostAWeekOfCommittees`). The roster's anchor now ends 672 seals after its pin. A member that is restarted on the way is anchored by its checkpoint, and still pays for every epoch, as [bug 12](12-old-chain-shares.md) has it.
+- **A newcomer was not told why it was refused.** Gateways give past committees only to members, and the Go SDK took that refusal for an outage. With a key that is not on the roster, or a wrong clock, `Submit` ran to its deadline and gave `unavailable` (`TestANewcomerIsToldWhyItIsRefused`). The gateway now says what is wrong with the token, and the SDK passes that on.
+
+The review checked the changed tests. `TestOldChainSharesDoNotFoolANewcomer` has the same assertion, its former case is kept as the expected failure with an old roster, and the roster's vectors only gained cases. By arithmetic, a full walk outlasts a command's default of 30 s once a fetch takes 45 ms, so a newcomer's first command may have to be run again. It goes on from its checkpoint.
