@@ -169,6 +169,16 @@ func lostDisk(h *history.History, name string) (times []time.Time) {
 	return times
 }
 
+// killed returns when each fault that stopped a process began.
+func killed(h *history.History, name string) (times []time.Time) {
+	for _, f := range h.Faults {
+		if f.Befell(name) && f.Kind.Stops() {
+			times = append(times, h.Start.Add(f.Began))
+		}
+	}
+	return times
+}
+
 // usurped returns the epochs in which a node's seat had a thief's keys.
 func usurped(h *history.History, order *check.Order, name string) (epochs []uint64) {
 	for _, l := range h.Theft().Loot {
@@ -185,7 +195,7 @@ func (e *Experiment) suspects(ctx context.Context, h *history.History, order *ch
 	for _, p := range c.Processes {
 		s := &check.Suspect{
 			Name: p.Name, Data: dataDir(c, p), KeyFile: c.KeyPath(p), Log: c.LogPath(p), Vigil: tap.Vigil(tapDir(c, p)),
-			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name), Usurped: usurped(h, order, p.Name),
+			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name), Killed: killed(h, p.Name), Usurped: usurped(h, order, p.Name),
 		}
 		if s.Lives, err = tap.Lives(tapDir(c, p)); err == nil {
 			s.Metrics, suspects = metrics(ctx, p), append(suspects, s)

@@ -6,7 +6,7 @@
 
 **Cause.** The lab counts from when the closing block is in a node's log, synced or not. The node erased its secrets, and began the grace of its key shares, only once that block was durable. In the worst case the block was in the log 11 s before the node took it as its tip, and the secrets went at that moment. The cross-check counts from the tip, and saw at most 9.9 s for key shares.
 
-**Fix.** Erasing before the sync is not safe by itself: a loss of power could leave dealers with neither the closing block nor the keys to decide it again. But each signer of the next committee's first block has the closing block on its disk. So a dealer whose sync takes over half a second asks that committee for its first block, and on a valid seal erases its secrets and begins the grace. The lab's audit, which let a disk lack an epoch's keys only beside the closing block, now also allows it once the next committee has sealed a block.
+**Fix.** Erasing before the sync is not safe by itself: a loss of power could leave dealers with neither the closing block nor the keys to decide it again. But each signer of the next committee's first block has the closing block on its disk. So a dealer whose sync takes over half a second asks that committee for its first block, and on a valid seal erases its secrets and begins the grace. The lab's audit, which let a disk lack an epoch's keys only beside the closing block, now also allows it if the next committee sealed a block before that node stopped.
 
 Keeping unordered columns out of the history's log ([bug 45](45-unordered-batches-stay.md)) was not enough: a run with that alone failed, with 7.9 s for secrets and 17.5 s for key shares.
 
@@ -18,4 +18,6 @@ What stays open is a slow sync while the next committee seals nothing, as when i
 
 **Cost.** A dealer asks for one block 20 times a second while that sync is slow. After a loss of power in that time it has no keys of the old epoch, and serves nothing until it has fetched the closing block.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review held up that sync at three of four outgoing dealers, among 16 nodes in one process, until they had erased. It then stopped everything and took the closing block from those three. The fourth and a dealer of the next committee stayed down, as did the standbys. In all five runs every trade was rebuilt, and a new one was saved. A sixth did not count, because the draw seated two of the slow dealers again.
+
+It found the audit too lenient. That excused lost keys by any seal before the node's next start, even one that came while the node was down. Now the seal must precede the node's death (`TestOnlyASealInADealersLifeExcusesItsLostKeys`), a change that has had no second reader. The deadlines of P12 are as they were.

@@ -29,6 +29,9 @@ const (
 
 	// maxExamined is about how many trades have their stored shares' values checked.
 	maxExamined = 20_000
+
+	// killTakes is the time that the lab may need to stop a fault's victims.
+	killTakes = time.Second
 )
 
 // A Suspect is a node or gateway, with the evidence that it left.
@@ -43,6 +46,7 @@ type Suspect struct {
 	Lied     bool
 	Sound    bool        // it never lied, and has recovered from every fault
 	LostDisk []time.Time // when it was wiped or rolled back
+	Killed   []time.Time // when each fault that stopped it began
 	Usurped  []uint64    // the epochs in which its seat had a thief's keys
 }
 
@@ -161,7 +165,7 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		}
 		if logs[ack.Epoch] == nil {
 			from, k := next.Found, a.order.seated(secrets, ack.Epoch)
-			if k == nil && (holdsClosing(history, ack.Epoch) || a.order.succeeded(ack.Epoch, next.Start)) && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
+			if k == nil && (holdsClosing(history, ack.Epoch) || a.order.succeeded(ack.Epoch, s.death(life, next))) && a.order.sequel.retired(ctx, ack.Epoch, next.Start) {
 				from, k, retired[ack.Epoch] = life.Held, s.Secrets(a.order, ack.Epoch), true
 			}
 			if k == nil {
@@ -174,10 +178,11 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 			}
 			logs[ack.Epoch] = log
 		}
-		if holdsClosing(history, ack.Epoch) && !a.order.ordered[ack.Batch] && history.FirstOrdered(ack.Batch) == 0 {
-			continue // no block has ordered it, and none can
-		}
-		if manifest, column := history.Has(ack.Batch); !manifest || !column {
+		manifest, column := history.Has(ack.Batch)
+		// If no block has ordered it and none can, only its key shares are owed.
+		void := holdsClosing(history, ack.Epoch) && !a.order.ordered[ack.Batch] && history.FirstOrdered(ack.Batch) == 0
+		held := manifest && column
+		if !held && !void {
 			a.Add(unbacked, "%s lacks the manifest or column of batch %v", who, ack.Batch)
 			continue
 		}
@@ -187,7 +192,7 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		refused, shares, err := logs[ack.Epoch].Get(ack.Batch)
 		if err != nil || len(shares) != ack.Count || slices.ContainsFunc(slices.Collect(refused.Each()), func(i int) bool { return !has(ack.Refused, i) }) {
 			a.Add(unbacked, "%s lacks key shares of batch %v", who, ack.Batch)
-		} else if int(ack.Batch[0])%a.stride == 0 {
+		} else if held && int(ack.Batch[0])%a.stride == 0 {
 			a.collect(history, &ack, refused, shares, who)
 		}
 	}
@@ -199,6 +204,17 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 func holdsClosing(history *store.Store, epoch uint64) bool {
 	tip := history.Tip()
 	return tip != nil && (tip.Header.Epoch > epoch || tip.Header.Epoch == epoch && tip.Header.Closes())
+}
+
+// death returns a time by which a life had ended. A seal that came after it cannot be why that life erased its keys.
+func (s *Suspect) death(life, next *tap.Life) time.Time {
+	end := next.Start
+	for _, began := range s.Killed {
+		if killed := began.Add(killTakes); began.After(life.Start) && killed.Before(end) {
+			end = killed
+		}
+	}
+	return end
 }
 
 // succeeded reports whether the committee after an epoch had sealed a block by some time.
