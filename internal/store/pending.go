@@ -169,10 +169,16 @@ func (s *Store) PutPending(id batch.ID, m *batch.Manifest, cols []batch.Column) 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	crammed := func() bool { return s.pending.charged[m.Gateway] >= s.limits.pendingBytes }
+	if crammed() { // perhaps only with batches of an epoch that has just ended
+		if err := s.settleIfDue(); err != nil {
+			return err
+		}
+	}
 	maps.DeleteFunc(parts, func(t table, _ []byte) bool { return s.keeps(pendingKey{t, id}) })
 	isOrdered := s.index.has(ordered.of(id))
 	// A manifest that comes alone has a certificate, and a vote may wait for it.
-	if parts[columns] != nil && !isOrdered && s.pending.charged[m.Gateway] >= s.limits.pendingBytes {
+	if parts[columns] != nil && !isOrdered && crammed() {
 		return ErrTooMuchPending
 	}
 	for _, t := range []table{manifests, columns} {
@@ -228,7 +234,7 @@ func (s *Store) loadPending(k pendingKey, place segment.Place) (*cached, error) 
 }
 
 // notePendingRead forgets a record that is damaged. One that the disk failed to read counts as absent
-// until a read succeeds, like a suspect of the history. s.mu is held.
+// until a read succeeds, like a suspect of the history, and is then promoted if its block has come. s.mu is held.
 func (s *Store) notePendingRead(k pendingKey, place segment.Place, result error) {
 	r, ok := s.pending.get(k)
 	switch {
@@ -239,6 +245,9 @@ func (s *Store) notePendingRead(k pendingKey, place segment.Place, result error)
 	default:
 		r.suspect = result != nil
 		s.pending.set(k, &r)
+		if !r.suspect && s.index.has(ordered.of(k.batch)) {
+			_ = s.promote(k) // an error stops the store
+		}
 	}
 }
 
@@ -298,6 +307,14 @@ func (s *Store) sitting() uint64 {
 	default:
 		return tip.Header.Epoch
 	}
+}
+
+// settleIfDue settles the records if any may be of an epoch that has ended. s.mu is held.
+func (s *Store) settleIfDue() error {
+	if s.pending.settled >= s.sitting() {
+		return nil
+	}
+	return s.settle()
 }
 
 // settle promotes the records that blocks have ordered, and forgets those that none can. s.mu is held.
@@ -394,9 +411,7 @@ func (s *Store) reviewPending() (ended bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.pending
-	if p.settled < s.sitting() {
-		err = s.settle()
-	}
+	err = s.settleIfDue()
 	last := p.segment(p.log.Last())
 	return last.all > 0 && last.oldest < s.sitting(), err
 }

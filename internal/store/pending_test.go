@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -273,4 +274,126 @@ func TestAPendingBatchIsReadWhileItMoves(t *testing.T) {
 		must(t, errors.Join(d.put(s), order(s, false, d), s.Tidy()))
 	}
 	must(t, errors.Join(order(s, true, waiting), s.Tidy()))
+}
+
+// A gap that stayed open would keep the dealer from the next committee's first vote, and no fetch would close it.
+func TestAReadThatSucceedsClosesTheGapOfAPendingBatch(t *testing.T) {
+	var failing atomic.Bool
+	fsys := disktest.FailReads(disktest.NewMem(), func(path string, _ int64, _ int) error {
+		if failing.Load() && strings.Contains(path, "pending") {
+			return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+		}
+		return nil
+	})
+	s, d := openTiny(t, fsys), newRandom(7).delivery(0, 0, 500)
+	must(t, errors.Join(d.put(s), s.PutManifest(d.id, d.manifest), s.Close()))
+	s = openTiny(t, fsys)
+	defer s.Close()
+	failing.Store(true)
+	must(t, errors.Join(order(s, true, d), s.Tidy()))
+	failing.Store(false)
+	must(t, errors.Join(d.heldBy(s), s.Tidy()))
+	if left, err := s.Retry(); left > 0 || err != nil || len(s.Missing(1)) > 0 {
+		t.Errorf("the batch has been read, yet %d reads fail (%v), and the gaps are %v", left, err, s.Missing(1))
+	}
+}
+
+func TestAGatewayHasRoomAsSoonAsTheEpochEnds(t *testing.T) {
+	r, limits := newRandom(8), tiny
+	limits.pendingBytes = leastCharge
+	s, err := open(disktest.NewMem(), "/store", limits)
+	must(t, err)
+	defer s.Close()
+	must(t, r.delivery(0, 0, 100).put(s))
+	if err := r.delivery(0, 0, 100).put(s); !errors.Is(err, ErrTooMuchPending) {
+		t.Fatalf("a batch beyond the bound gives: %v", err)
+	}
+	must(t, errors.Join(order(s, true), r.delivery(1, 0, 100).put(s)))
+}
+
+// Batches are ordered twice, delivered after their block, or left out. Power fails again and again
+// on the same disk, which may also lose its index, and the lost blocks come again with only their manifests.
+func TestRepeatedLossesOfPowerTakeNoAcknowledgedBatch(t *testing.T) {
+	t.Parallel()
+	sweep(t, 12, func(seed int) error {
+		r, mem := newRandom(uint64(seed)), disktest.NewMem()
+		var chain [][]*delivery // by height; a nil batch closes the epoch
+		var waiting, acked []*delivery
+		var epoch uint64
+		listed := make(map[*delivery]bool)
+		follow := func(s *Store) error {
+			for _, entries := range chain[s.height():] {
+				closes := len(entries) > 0 && entries[0] == nil
+				if closes {
+					entries = entries[1:]
+				}
+				for _, d := range entries {
+					if held, _ := s.Has(d.id); !held {
+						if err := s.PutManifest(d.id, d.manifest); err != nil {
+							return err
+						}
+					}
+				}
+				if err := errors.Join(order(s, closes, entries...), s.Tidy()); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		for life := range 12 {
+			var mu sync.Mutex
+			var left *disktest.Mem
+			changes, percent, running := 1+r.IntN(150), 50*r.IntN(3), mem
+			cut := func() bool { mu.Lock(); defer mu.Unlock(); return left != nil }
+			s, err := open(disktest.Intercept(running, func(_, _ string, do func() error) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if changes--; changes == 0 {
+					left = running.Tear(percent, uint64(life))
+				}
+				return do()
+			}), "/store", tiny)
+			if err != nil {
+				return err
+			}
+			err = follow(s)
+			for _, d := range acked {
+				if listed[d] || d.manifest.Epoch == epoch {
+					err = errors.Join(err, d.heldBy(s))
+				}
+			}
+			for _, gap := range s.Missing(1000) {
+				if slices.ContainsFunc(acked, func(d *delivery) bool { return d.id == gap.Batch }) {
+					err = errors.Join(err, fmt.Errorf("block %d has a gap", gap.Height))
+				}
+			}
+			for err == nil && !cut() {
+				if len(waiting) == 0 || r.IntN(3) == 0 {
+					waiting = append(waiting, r.delivery(epoch, 0, 100+r.IntN(900)))
+				}
+				d := waiting[r.IntN(len(waiting))]
+				switch step := r.IntN(12); {
+				case step < 7:
+					if err = errors.Join(d.put(s), s.Sync()); !cut() {
+						acked = append(acked, d)
+					}
+				case step < 11:
+					chain, listed[d] = append(chain, []*delivery{d}), true
+				default:
+					chain, listed[d] = append(chain, []*delivery{nil, d}), true
+					waiting, epoch = nil, epoch+1
+				}
+				err = errors.Join(err, follow(s))
+			}
+			if err := errors.Join(err, s.Close()); err != nil {
+				return fmt.Errorf("seed %d, life %d: %w", seed, life, err)
+			}
+			if mem = left; r.IntN(3) == 0 {
+				if err := mem.RemoveAll("/store/index"); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
 }

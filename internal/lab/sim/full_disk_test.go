@@ -5,8 +5,10 @@ package sim
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,8 +21,11 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -298,5 +303,45 @@ func TestABatchThatCanNeverBeOrderedLeavesTheDisk(t *testing.T) {
 		if victim.Status().Trades == 0 && kept() {
 			t.Error("three rounds later, a dealer still keeps a batch that was never ordered")
 		}
+	})
+}
+
+// strand leaves on a dealer's disk as many unordered batches of a gateway as it takes. An honest gateway comes
+// to that after hours in which no quorum acknowledged its batches, or in which cheaters alone filled them.
+func strand(t *testing.T, dealer *Process, gateway sign.PublicKey) {
+	m := &batch.Manifest{Header: batch.Header{Epoch: dealer.Status().Epoch, Gateway: gateway}}
+	dealer.Crash()
+	defer dealer.Start()
+	history, err := store.Open(dealer.image.files, filepath.Join(dealer.cluster.DataDir(dealer.Process), node.HistoryDir))
+	must(t, err)
+	var id batch.ID
+	for i := uint64(0); err == nil; i++ {
+		binary.BigEndian.PutUint64(id[:], i)
+		err = history.PutPending(id, m, []batch.Column{{}})
+	}
+	if !errors.Is(err, store.ErrTooMuchPending) {
+		t.Fatal(err)
+	}
+	must(t, history.Close())
+}
+
+// The round lasts a day, and only the end of an epoch frees that room.
+func TestAGatewayWhoseBatchesWereNeverOrderedIsNotShutOut(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r := newHandoverRig(t, c)
+		must(t, r.save(time.Minute))
+		epoch := r.furthest().Status().Epoch
+		for _, p := range c.Nodes()[:2] {
+			strand(t, p, c.Gateways[0].Key)
+		}
+		if err := r.save(10 * time.Second); err != nil {
+			t.Fatalf("the gateway is shut out: %v\n%s", err, r.describe())
+		}
+		time.Sleep(5 * time.Minute)
+		if now := r.furthest().Status().Epoch; now != epoch+1 {
+			t.Errorf("%d epochs have ended", now-epoch)
+		}
+		r.readsFirstAndLast("after the refresh")
 	})
 }
