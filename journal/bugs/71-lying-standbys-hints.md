@@ -22,4 +22,6 @@ It also judged the limit of 15 s to be looser than F3, and it had been set after
 
 A second reader compared the rewritten test with the old one. It keeps every case, seed and limit, and these tests gave the same result in four runs of four.
 
-That part has since been narrowed. While the node takes in next to nothing, a search for blocks no longer favours a peer whose last answer was slow. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` now passes, where 4 of its 64 seeds took over 10 s and the worst 51 s. With answers after 0.7 s, the worst seed fell from 20 s to 7 s. But 3 of the next 128 seeds still take 17 to 21 s, for a reason that was not found, so `TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind` is expected to fail. By reading, liars that deliver just over 64 KiB a second escape the rule too. Without that condition the first 64 seeds took 4.4 s at most, but the test of a narrow link failed again. The rule can cost a node on a very slow link more handshakes. No real process was run with it, and it has had no review.
+That part has since been narrowed. While the node takes in next to nothing, a search for blocks no longer favours a peer whose last answer was slow. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` now passes, where 4 of its 64 seeds took over 10 s and the worst 51 s. With answers after 0.7 s, the worst seed fell from 20 s to 7 s. But 3 of the next 128 seeds still take 17 to 21 s, for a reason that was not found, so `TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind` is expected to fail. By reading, liars that deliver just over 64 KiB a second escape the rule too. Without that condition the first 64 seeds took 4.4 s at most, but the test of a narrow link failed again. The rule can cost a node on a very slow link more handshakes. No real process was run with it.
+
+An independent review tried liars that answer after 0.24, 0.4, 0.74 and 0.9 s, two of which are just inside the rule's limits, on 40 new seeds each. Without the rule 6 of the 160 runs took over 10 s, and the worst 58 s. With it none did. It did not try liars that deliver just over 64 KiB a second, or explain the 3 seeds.
