@@ -164,7 +164,7 @@ test-flat:
 # Ordering's simulator at 64 seats, and then with each rule taken out. It takes half an hour of CPU.
 # ARGS='-seed 1000' tries other seeds.
 test-ordering:
-	go test -count 1 -parallel $(call each,2) -timeout 2h -v ./internal/order -run 'NoLiar|HonestRounds|Adapts|Timeouts|LocksHold|Clocks' -full $(ARGS)
+	go test -count 1 -parallel $(call each,2) -timeout 2h -v ./internal/order -run 'NoLiar|HonestRounds|Adapts|Timeouts|LocksHold|Clocks|Futile' -full $(ARGS)
 	go test -count 1 -timeout 2h ./internal/order -run 'Unscripted|ACrashAfter' -full -unscripted 1000 $(ARGS)
 	go test -count 1 -timeout 2h ./internal/order -run 'Unscripted' -watermarks -lost-logs 30 -unscripted 200 $(ARGS)
 	go test -count 1 -timeout 2h ./internal/order -run 'Unscripted' -watermarks -old-folders 30 -unscripted 200 $(ARGS)

@@ -9,22 +9,29 @@ import (
 	"tidewater.example/sealed/internal/seal"
 )
 
-// noteDoubt records that a seat finds a round's block dated ahead.
-func (h *height) noteDoubt(seat, round int) {
-	if h.keeps(round) {
-		h.tally(seal.Prevote, round).refusers.Add(seat)
-	}
+// noteDoubt records that a seat finds a round's block dated ahead, and reports whether that is news.
+func (h *height) noteDoubt(seat, round int) bool {
+	return h.keeps(round) && h.tally(seal.Prevote, round).refuse(seat)
 }
 
 // notePrecommit records a seat's own precommit, which a tally ignores once it has a quorum.
-func (h *height) notePrecommit(seat int, v *votes) {
+// It reports whether that could end a futile round.
+func (h *height) notePrecommit(seat int, v *votes) bool {
 	switch {
 	case v.kind != seal.Precommit || v.seats != only(seat):
 	case !v.block.IsZero():
 		h.lockers.Add(seat)
 	case h.keeps(v.round):
-		h.tally(seal.Precommit, v.round).refusers.Add(seat)
+		return h.tally(seal.Precommit, v.round).refuse(seat) && h.disputed
 	}
+	return false
+}
+
+// refuse adds a seat to the refusers, and reports whether it was missing.
+func (t *tally) refuse(seat int) bool {
+	missing := !t.refusers.Has(seat)
+	t.refusers.Add(seat)
+	return missing
 }
 
 // down returns the seats to which there is no link.

@@ -101,14 +101,14 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 	switch p := m.payload.(type) {
 	case *votes:
 		e.noteVotes(from, h, p)
-		h.notePrecommit(from, p)
+		refused := h.notePrecommit(from, p)
 		if p.seats != only(from) && !h.keeps(p.round) && !e.peers[from].farVotes.allow(now, farEvery) {
 			return
 		}
 		e.compareVotes(from, h, p, now, out)
 		news, forgers := h.addVotes(from, p)
 		e.shun(forgers, now)
-		if news || !h.active || h.disputed {
+		if news || refused || !h.active {
 			h.active = true
 			e.Wake()
 		}
@@ -123,8 +123,9 @@ func (e *Engine) dispatch(from int, m *message, now time.Time, out *effects) {
 			e.answer(from, p, now, out)
 		}
 	case *doubt:
-		h.noteDoubt(from, p.round)
-		e.Wake()
+		if h.noteDoubt(from, p.round) {
+			e.Wake()
+		}
 	// Blocks are hashed outside the lock.
 	case *proposal:
 		if h.proposers == nil {

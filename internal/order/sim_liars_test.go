@@ -43,6 +43,7 @@ const (
 	rewind attack = "rewind" // their blocks claim the turn of round 0, to hide the turns that were missed since
 	quick  attack = "quick"  // a valid proposal comes at once, so that no dealer stretches its timeouts
 	anchor attack = "anchor" // one dealer locks early in each height, and later liars propose junk, so that an old turn is decided
+	sever  attack = "sever"  // some get a block that is dated ahead, one dealer alone finds the round futile, and no liar votes in an honest turn
 )
 
 var tricks = []attack{idler, locker, late, burn, hide, rehide, commit, last, dark, early, hurry, strand, lag, hoard, oust, replay, rewind}
@@ -123,7 +124,7 @@ func (s *sim) plot(v view) *plot {
 	if p.trick == rewind {
 		claimed = h.turn(0)
 	}
-	for _, kind := range []blockKind{hungBlock, junkBlock, otherBlock, goodBlock} {
+	for _, kind := range []blockKind{aheadBlock, hungBlock, junkBlock, otherBlock, goodBlock} {
 		header := wire.Marshal(&stamp{turn: claimed, kind: kind})
 		p.id = v.engine.rules.Block(h.number, header, nil).ID
 		signature := s.chain.SignProposal(s.keys[p.proposer], h.number, round, -1, p.id)
@@ -276,7 +277,7 @@ func (t target) play() {
 	lastPrevotes, lastPrecommits := ending(t.round.until[0], 0), ending(t.round.until[1], 0)
 	switch t.trick {
 	case "":
-		if t.honest.Has(t.proposer) {
+		if t.honest.Has(t.proposer) && t.Attack != sever {
 			t.spoilHonestTurn()
 		}
 	case idler:
@@ -297,6 +298,12 @@ func (t target) play() {
 		}
 		t.vote(seal.Prevote, none)
 		t.vote(seal.Precommit, none)
+	case sever:
+		t.split(aheadBlock)
+		if isVictim {
+			t.doubt()
+			t.vote(seal.Precommit, none)
+		}
 	case late, rewind, quick:
 		if t.trick != late || ending(t.round.deadline, checking) {
 			t.offer(goodBlock)

@@ -14,4 +14,11 @@ What remains is silent dealers that keep their links up, as liars and paused pro
 
 **Cost.** One more message of 22 bytes to each dealer, from each that finds a block dated ahead. The level still rises while the clocks are wrong, so liars can use the longer timeouts as in [bug 49](49-slow-after-a-partition.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found two holes, and mended both. The mends have had no second reader.
+
+- With no wrong clock, a lying proposer could give some dealers a block dated ahead, and have one dealer alone find the round futile. That one entered the next round early and gave up on its honest proposer too soon, if the work took all the time allowed. `TestADealerThatLeavesAFutileRoundEarlyCostsNoHonestRound` printed `1 honest proposers lost their round`, and passed without the rule for futile rounds. The next proposal is now due no sooner than if the wait had run.
+- Each copy of a doubt, or of a vote at a disputed height, woke the driver to look at every link under the engine's lock. `TestRepeatedDoubtsAndVotesCauseNoWork` printed `100 copies of a *order.doubt had it look at its links 400 times`. Only news wakes it now.
+
+Other attacks failed, on the code with the first mend. In 51 simulated runs, 17 kinds of liar also sent doubts to all dealers, to one or to half, and cost no honest round. In 15 more, beside a dealer 0.9 or 1.8 s slow, their doubts did not keep the timeouts from growing. Unscripted liars with doubts, beside random wrong clocks, failing links and crashes, caused no fork and no halt in 350 seeds. By reading, a doubt can only bring forward a vote for no block, so it misdates nothing.
+
+The full form of `TestWrongClocksBesideTheDeadStallNothingInAnyOrder` was changed after it had failed, from 7 slow clocks of 22 to 4, and from 2 s to 8 s. The review agrees that it was wrong: the simulator's slow clocks accept only their own blocks, so with 7 no block can have more than 9 of the 12 prevotes needed. It keeps its limit of 1 s, and passes.

@@ -39,6 +39,7 @@ var orderingFlaws = []flaw{
 	{"a lock's spare copy is written over", []edit{{"internal/order/spare.go", "{ f.free = 1 - f.free }", "{}"}}, "order.TestLocksHoldThroughCrashesBesideLiars"},
 	{"a round whose date cannot pass is waited out", []edit{{roundGo, "\td.judgeDate(r)\n", ""}}, "order.TestManyFastClocksStallNothing"},
 	{"a futile round does not wait to hear of a lock", []edit{{roundGo, "d.noLockToHearOf(r)", "true"}}, "order.TestFalseDoubtsAboutClocksCostNoHonestRound"},
+	{"the block after a futile round is due early", []edit{{roundGo, "\t\t\td.pacer.dueAt = later(d.pacer.dueAt, r.until[i])\n", ""}}, "order.TestADealerThatLeavesAFutileRoundEarlyCostsNoHonestRound"},
 	{"a header may hold any turn", []edit{{driverGo, "d.cfg.App.Turn(block.Header) == r.turn", "true"}}, "order.TestTimeoutsGrowAcrossHeights"},
 }
 
