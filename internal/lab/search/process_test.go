@@ -44,12 +44,9 @@ type result struct {
 func (p pool) try(plan search.Plan) (r result) {
 	p <- struct{}{}
 	defer func() { <-p }()
-	died := func(err error, output []byte) result {
-		return result{Outcome: search.Outcome{Broken: "died", Detail: fmt.Sprintf("%v\n%.100000s", err, output), Plan: plan}}
-	}
 	program, err := os.Executable()
 	if err != nil {
-		return died(err, nil)
+		return died(plan, err, nil)
 	}
 	// CometBFT syncs its log to a real file, which costs nothing in memory.
 	dir, err := os.MkdirTemp("/dev/shm", "sealed-search")
@@ -57,7 +54,7 @@ func (p pool) try(plan search.Plan) (r result) {
 		dir, err = os.MkdirTemp("", "sealed-search")
 	}
 	if err != nil {
-		return died(err, nil)
+		return died(plan, err, nil)
 	}
 	defer os.RemoveAll(dir)
 
@@ -69,14 +66,7 @@ func (p pool) try(plan search.Plan) (r result) {
 	output, err := trial.CombinedOutput()
 	told, outcome, _ := bytes.Cut(output, []byte(outcomeMark))
 	if json.NewDecoder(bytes.NewReader(outcome)).Decode(&r.Outcome) != nil {
-		_, panicked, _ := bytes.Cut(output, []byte("\npanic: "))
-		if panicked == nil {
-			panicked = output
-		}
-		r = died(err, panicked)
-		if bytes.HasPrefix(panicked, []byte(standstill)) {
-			r.Broken, r.Detail = "standstill", standstill+"; -keep saves their stacks"
-		}
+		r = died(plan, err, output)
 		keepStory(r, output)
 		return r
 	}
@@ -86,6 +76,28 @@ func (p pool) try(plan search.Plan) (r result) {
 	}
 	r.cpu = trial.ProcessState.UserTime() + trial.ProcessState.SystemTime()
 	return r
+}
+
+// died returns the result of a trial that ended with no outcome.
+func died(plan search.Plan, err error, output []byte) result {
+	if _, panicked, found := bytes.Cut(append([]byte("\n"), output...), []byte("\npanic: ")); found {
+		output = panicked
+	}
+	o := search.Outcome{Broken: "died", Detail: fmt.Sprintf("%v\n%.100000s", err, output), Plan: plan}
+	if bytes.HasPrefix(output, []byte(standstill)) {
+		o.Broken, o.Detail = "standstill", standstill+"; -keep saves their stacks"
+	}
+	return result{Outcome: o}
+}
+
+func TestAStandstillIsToldFromACrashWithOrWithoutAStory(t *testing.T) {
+	for _, story := range []string{"", "1.000 n3 loses power\n"} {
+		for cause, want := range map[string]string{standstill: "standstill", "nil map": "died"} {
+			if r := died(search.Plan{}, nil, []byte(story+"panic: "+cause)); r.Broken != want {
+				t.Errorf("%q after the story %q counts as %q", cause, story, r.Broken)
+			}
+		}
+	}
 }
 
 // keepStory saves what a trial printed, if it broke a promise. A plan may not do so again.
@@ -140,8 +152,8 @@ func watchForDeadlock(heartbeats *atomic.Uint64) {
 
 const standstill = "simulated time stands still while goroutines run"
 
-// watchForStandstill ends a process in which something spins. That need not be a bug: Pebble retries
-// a failed flush or compaction without a pause, while its node waits for a timer in order to stop.
+// watchForStandstill ends a process in which something spins. It goes by the real clock, so a
+// machine that starves the process for a minute ends it too.
 func watchForStandstill(heartbeats *atomic.Uint64) {
 	for before := uint64(0); ; before = heartbeats.Load() {
 		time.Sleep(time.Minute)
