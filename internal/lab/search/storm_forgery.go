@@ -109,7 +109,7 @@ func (t *stormTrial) overhear(from *host, message []byte) {
 	var b ballot
 	if err := wire.Unmarshal(message, &b); err != nil {
 		// A ballot copies the format of package order, and must not fall behind it unnoticed.
-		if kind := order.KindOf(message); slices.Contains([]string{"prevote", "precommit", "proposal", "status"}, kind) {
+		if kind := order.KindOf(message); !slices.Contains([]string{"content", "verdict", "doubt", "junk"}, kind) {
 			t.fail("harness", "a %s is no ballot: %v", kind, err)
 		}
 		return

@@ -214,11 +214,16 @@ func (t *stormTrial) inquire(r *rand.Rand) {
 			continue
 		}
 		s := oneOf(r, all[len(all)-1], all[len(all)-1], oneOf(r, all...))
-		err := t.lookUp(m.By(oneOf(r, client.AnyRoad, client.VaultRoad)), s, 4*time.Second)
-		if errors.Is(err, code.UnknownID) || errors.Is(err, code.NotAuthorized) || errors.Is(err, code.WrittenOff) {
-			t.fail("denial", "%v", err)
-		}
+		_ = t.undenied(t.lookUp(m.By(oneOf(r, client.AnyRoad, client.VaultRoad)), s, 4*time.Second))
 	}
+}
+
+// undenied returns the error of a read of a saved trade, unless it is a wrong answer. That fails a check of its own.
+func (t *stormTrial) undenied(err error) error {
+	if errors.Is(err, code.UnknownID) || errors.Is(err, code.NotAuthorized) || errors.Is(err, code.WrittenOff) {
+		t.fail("denial", "%v", err)
+	}
+	return err
 }
 
 // stream asks for the ledger's end, or for the latest trades up to it. No answer need come, but
@@ -307,7 +312,7 @@ func (t *stormTrial) progress() {
 // audit requires every trade that has a receipt to be read, and every honest node to be whole again.
 func (t *stormTrial) audit() {
 	all := t.receipts()
-	t.timed("settlement", func() error { return t.settle(all, patience) })
+	t.timed("settlement", func() error { return t.undenied(t.settle(all, patience)) })
 	t.mu.Lock()
 	tip := t.tip
 	for _, h := range t.hosts { // those that were faulty must recover too
@@ -325,7 +330,7 @@ func (t *stormTrial) audit() {
 	})
 	reader := t.regular(counterparty)
 	t.timed("read", func() error {
-		return forEach(all, func(s saved) error { return t.lookUp(reader, s, patience) })
+		return forEach(all, func(s saved) error { return t.undenied(t.lookUp(reader, s, patience)) })
 	})
 	t.readFromAThreshold(reader, all)
 }
@@ -344,22 +349,21 @@ func (t *stormTrial) readFromAThreshold(reader *client.Member, all []saved) {
 		})
 	})
 	random.Shared.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
-	// Damage is mended only once it is found, so a dealer with flipped bits may stay, but does not count.
-	count := 0
-	for sound := 0; sound < quorum.Size(t.plan.Seats).Threshold() && count < len(kept); count++ {
-		if !kept[count].flipped.Load() {
-			sound++
-		}
+	// Damage is mended only once it is found, so a dealer with flipped bits does not count. It stays
+	// only if there are too few others, or it could serve what one of those has lost.
+	sound := slices.DeleteFunc(slices.Clone(kept), func(h *host) bool { return h.flipped.Load() })
+	if threshold := quorum.Size(t.plan.Seats).Threshold(); len(sound) >= threshold {
+		kept = sound[:threshold]
 	}
 	for _, h := range t.nodes() {
-		if !slices.Contains(kept[:count], h) {
+		if !slices.Contains(kept, h) {
 			h.PowerOff(0)
 		}
 	}
 	t.timed("threshold", func() error {
 		for range 8 {
 			if err := t.read(reader.By(client.VaultRoad), oneOf(random.Shared, all...), patience); err != nil {
-				return err
+				return t.undenied(err)
 			}
 		}
 		return nil

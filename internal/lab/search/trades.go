@@ -153,6 +153,8 @@ func (t *rig) settle(all []saved, limit time.Duration) error {
 		for _, s := range unseen {
 			if s.receipt.Position == trade.Position {
 				t.compare(s, trade)
+			} else if s.receipt.Position < trade.Position {
+				t.fail("denial", "settlement gave position %d, and left out the trade at %d", trade.Position, s.receipt.Position)
 			}
 		}
 		unseen = slices.DeleteFunc(unseen, func(s saved) bool { return s.receipt.Position == trade.Position })
