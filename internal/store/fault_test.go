@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -325,7 +326,7 @@ func TestPebbleIsNotToldThatItsCatalogFailed(t *testing.T) {
 				return syscall.EIO
 			}
 			return do()
-		}), s.log, fault}
+		}), s.log, fault, nil}
 		f, err := fsys.Create("/MANIFEST-000001", disk.Category)
 		must(t, err)
 		for range 2 {
@@ -335,5 +336,70 @@ func TestPebbleIsNotToldThatItsCatalogFailed(t *testing.T) {
 		if must(t, f.Close()); !errors.Is(fault.Err(), syscall.EIO) || after > 0 || fsys.Remove("/MANIFEST-000001") == nil {
 			t.Errorf("after a failed %s: fault %v, and %d more changes", failing, fault.Err(), after)
 		}
+	}
+}
+
+// The second run shows blocks that the first never synced. The power then fails, at once or after a checkpoint.
+func TestWhatAStoreShowsAfterAKillSurvivesALossOfPower(t *testing.T) {
+	t.Parallel()
+	h := newHistory(7, 20)
+	changes, err := h.failAt(math.MaxInt64, "")
+	must(t, err)
+	height := func(fsys disk.FS, meanwhile func()) (height uint64, err error) {
+		s, err := open(fsys, "/store", tiny)
+		if err != nil {
+			return 0, err
+		}
+		if tip := s.tip.Load(); tip != nil {
+			height = tip.Header.Height
+		}
+		meanwhile()
+		return height, s.Close()
+	}
+	sweep(t, int(changes), func(step int) error {
+		var synced atomic.Int64
+		mem := disktest.NewMem()
+		doomed, _ := disktest.KillAfter(mem, step)
+		if s, _ := h.run(doomed, &synced); s != nil {
+			s.Close()
+		}
+		var early *disktest.Mem
+		shown, err := height(mem, func() { early = mem.Crash() })
+		if err != nil {
+			return fmt.Errorf("after a kill at step %d: %w", step, err)
+		}
+		for _, left := range []*disktest.Mem{early, mem.Crash(), mem.Tear(50, uint64(step))} {
+			kept, err := height(left, func() {})
+			if err == nil {
+				err = h.recovers(left, int(synced.Load()))
+			}
+			if err != nil || kept < shown {
+				return fmt.Errorf("after a kill at step %d and a loss of power, %d of %d blocks are left: %v", step, kept, shown, err)
+			}
+		}
+		return nil
+	})
+}
+
+// A node takes a while to stop. Pebble would spend all of it trying again, with no pause.
+func TestAFailedIndexRestsUntilItIsClosed(t *testing.T) {
+	s := openTiny(t, disktest.NewMem())
+	db := s.index.db
+	must(t, s.index.set([]byte("unflushed"), nil))
+	s.fault.set(syscall.EIO)
+	if s.index.flush() == nil {
+		t.Fatal("a failed index was flushed")
+	}
+	before := db.Metrics()
+	time.Sleep(100 * time.Millisecond)
+	if tries := db.Metrics().Flush.Count - before.Flush.Count; tries > 1 {
+		t.Errorf("Pebble tried %d flushes after the fault", tries)
+	}
+	if ok, grant := s.index.options.Experimental.CompactionScheduler.TrySchedule(); ok {
+		grant.Done()
+		t.Error("Pebble may begin a compaction after the fault")
+	}
+	if err := s.Close(); !errors.Is(err, syscall.EIO) {
+		t.Errorf("closing gave %v", err)
 	}
 }

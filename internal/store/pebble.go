@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/disk"
@@ -20,11 +21,20 @@ type indexFS struct {
 	disk.FS
 	log   *segment.Log
 	fault *fault
+
+	closing <-chan struct{}
 }
+
+// flushCategory is how Pebble marks the table that a flush writes.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 
 // Create syncs the log first. Whatever goes into a table was fixed before the
 // table was created, so the records that it names are durable.
 func (i indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
+	// Pebble would try a failed flush again at once, for as long as the node takes to stop.
+	if category == flushCategory && i.fault.Err() != nil {
+		<-i.closing
+	}
 	var f disk.File
 	err := cmp.Or(i.fault.Err(), i.fault.set(i.log.Sync()))
 	if err == nil {
@@ -95,6 +105,29 @@ func (c catalog) Sync() error {
 func (c catalog) Close() error {
 	c.fault.set(c.File.Close())
 	return nil
+}
+
+// untilFault begins no compaction after a fault, since Pebble would try each again at once.
+type untilFault struct {
+	pebble.CompactionScheduler
+	fault *fault
+}
+
+func (u untilFault) Register(goroutines int, db pebble.DBForCompaction) {
+	u.CompactionScheduler.Register(goroutines, faultable{db, u.fault})
+}
+
+// A faultable is the database as its scheduler sees it.
+type faultable struct {
+	pebble.DBForCompaction
+	fault *fault
+}
+
+func (f faultable) GetAllowedWithoutPermission() int {
+	if f.fault.Err() != nil {
+		return 0
+	}
+	return f.DBForCompaction.GetAllowedWithoutPermission()
 }
 
 // fatalOnly is Pebble's logger. It keeps Pebble from ending the process, so that

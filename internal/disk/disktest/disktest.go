@@ -3,7 +3,10 @@ package disktest
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -142,3 +145,16 @@ func (f *file) WriteAt(p []byte, at int64) (n int, err error) {
 
 func (f *file) Sync() error     { return f.step("sync", f.path, f.File.Sync) }
 func (f *file) SyncData() error { return f.step("sync", f.path, f.File.SyncData) }
+
+// KillAfter returns fsys as a process sees it that is killed after so many changes: the later ones
+// fail, and what it has written stays in the page cache. killed reports whether it has come to that.
+func KillAfter(fsys disk.FS, changes int) (_ disk.FS, killed func() bool) {
+	var tried atomic.Int64
+	step := func(op, path string, do func() error) error {
+		if tried.Add(1) > int64(changes) {
+			return &fs.PathError{Op: op, Path: path, Err: syscall.ECANCELED}
+		}
+		return do()
+	}
+	return Intercept(fsys, step), func() bool { return tried.Load() > int64(changes) }
+}
