@@ -31,7 +31,7 @@ type Outbox struct {
 // Outbox opens the member's outbox in a folder, which it makes if need be. The
 // folder holds unsaved trades in the clear.
 func (m *Member) Outbox(dir string) (*Outbox, error) {
-	if err := disk.MakeDir(disk.OS, dir); err != nil {
+	if err := disk.MakeHome(disk.OS, dir); err != nil {
 		return nil, code.BadConfig.Errorf("outbox: %v; choose a folder that you may write to", err)
 	}
 	sweep(dir)

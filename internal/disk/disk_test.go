@@ -83,3 +83,16 @@ func TestFilesArePrivateInAnOpenDirectory(t *testing.T) {
 		t.Fatalf("got %v, %v", info.Mode(), err)
 	}
 }
+
+func TestFoldersThatWereMadeAcrossAKillSurviveALossOfPower(t *testing.T) {
+	for changes, more := 0, true; more; changes++ {
+		mem := disktest.NewMem()
+		doomed, killed := disktest.KillAfter(mem, changes)
+		_ = disk.MakeHome(doomed, "/a/b/c")
+		more = killed()
+		must(t, disk.MakeHome(mem, "/a/b/c"))
+		if _, err := mem.Crash().Stat("/a/b/c"); err != nil {
+			t.Errorf("after a kill at step %d and a loss of power, the folder is lost: %v", changes, err)
+		}
+	}
+}

@@ -91,3 +91,19 @@ func TestAFolderKeepsOneIntactProofAgainstEachNode(t *testing.T) {
 	}
 	keeps(3, 3)
 }
+
+func TestAProofThatWasKeptAcrossAKillSurvivesALossOfPower(t *testing.T) {
+	for changes, more := 0, true; more; changes++ {
+		mem, proof := disktest.NewMem(), proofAt(1, seal.Prevote)
+		doomed, killed := disktest.KillAfter(mem, changes)
+		_, _ = (&Folder{FS: doomed, Dir: "/evidence"}).Keep(key.Public(), proof)
+		more = killed()
+		path, err := (&Folder{FS: mem, Dir: "/evidence"}).Keep(key.Public(), proof)
+		if err == nil {
+			_, err = Read(mem.Crash(), path)
+		}
+		if err != nil {
+			t.Errorf("after a kill at step %d and a loss of power, the proof is lost: %v", changes, err)
+		}
+	}
+}

@@ -32,11 +32,9 @@ func (f *Folder) Keep(accused sign.PublicKey, proof *DoubleVote) (path string, e
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	path = f.FS.PathJoin(f.Dir, hex.EncodeToString(accused[:])+suffix)
-	if _, err := Read(f.FS, path); err == nil {
-		return path, nil
-	}
-	err = disk.MakeDir(f.FS, f.Dir)
-	if err == nil {
+	if _, err = Read(f.FS, path); err == nil {
+		err = disk.SyncDir(f.FS, f.Dir) // whoever wrote it may have been killed before this step
+	} else if err = disk.MakeDir(f.FS, f.Dir); err == nil {
 		err = disk.Replace(f.FS, path, wire.Marshal(proof))
 	}
 	if err != nil {

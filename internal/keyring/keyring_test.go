@@ -279,3 +279,27 @@ func TestOtherFilesAreNotItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// The first run is killed as it saves a new epoch or retires an old one.
+func TestWhatIsLoadedAfterAKillSurvivesALossOfPower(t *testing.T) {
+	for changes, more := 0, true; more; changes++ {
+		mem := newDisk(t, saved(1, "", 1))
+		doomed, killed := disktest.KillAfter(mem, changes)
+		r := New(doomed, "/n")
+		if _, _, err := r.Load(0); err == nil && r.Save(saved(2, "", 1, 2)) == nil {
+			_ = r.Retire(2)
+		}
+		more = killed()
+		r = New(mem, "/n")
+		shown, _, err := r.Load(0)
+		must(t, err)
+		kept, lost, err := New(mem.Crash(), "/n").Load(0)
+		if err != nil || len(lost) > 0 || !bytes.Equal(kept, shown) {
+			t.Errorf("after a kill at step %d and a loss of power, other secrets are loaded, and %v are lost: %v", changes, lost, err)
+		}
+		must(t, r.Retire(2))
+		if left := holding(mem.Crash(), 1); len(left) > 0 {
+			t.Errorf("after a kill at step %d and a loss of power, %v hold a retired secret", changes, left)
+		}
+	}
+}

@@ -50,7 +50,7 @@ type settings struct {
 func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile, error) {
 	text, err := toml.Marshal(settings{Version: version, Genesis: genesisPath, Roster: rosterPath})
 	if err == nil {
-		err = disk.MakeDir(disk.OS, dir)
+		err = disk.MakeHome(disk.OS, dir)
 	}
 	if err == nil {
 		err = disk.CreatePlain(filepath.Join(dir, keyFile), config.MemberSeed.Line(seed))

@@ -397,3 +397,29 @@ func TestRepeatedLossesOfPowerTakeNoAcknowledgedBatch(t *testing.T) {
 		return nil
 	})
 }
+
+// The second run acknowledges again each batch that it finds, and tidies away what the first had copied.
+func TestAPendingBatchThatIsFoundAfterAKillSurvivesALossOfPower(t *testing.T) {
+	t.Parallel()
+	sweep(t, 260, func(step int) error {
+		d, mem := newDealing(), disktest.NewMem()
+		doomed, _ := disktest.KillAfter(mem, step)
+		if s, err := open(doomed, "/store", tiny); err == nil {
+			_ = d.run(s)
+			s.Close()
+		}
+		s, err := open(mem, "/store", tiny)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		acked := int(d.acked.Load())
+		if acked < len(d.batches) && d.batches[acked].heldBy(s) == nil {
+			acked++
+		}
+		if err := errors.Join(d.check(mem.Crash(), acked), s.Tidy(), d.check(mem.Crash(), acked)); err != nil {
+			return fmt.Errorf("after a kill at step %d: %w", step, err)
+		}
+		return nil
+	})
+}

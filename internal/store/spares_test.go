@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -309,6 +310,65 @@ func TestSparesAreSafeForConcurrentUse(t *testing.T) {
 		err := s.Close()
 		if _, size := spareFiles(mem); err != nil || size > maxBytes {
 			t.Errorf("the spares take %d bytes: %v", size, err)
+		}
+	}
+}
+
+// The second run writes no spare again that it finds.
+func TestSparesThatAreFoundAfterAKillSurviveALossOfPower(t *testing.T) {
+	const batches = 6
+	for changes, more := 0, true; more; changes++ {
+		mem := disktest.NewMem()
+		doomed, killed := disktest.KillAfter(mem, changes)
+		s := NewSpares(doomed, sparesDir, 0)
+		for i := range batches {
+			_ = putSparesOf(s, uint64(i/4), byte(i%2), i)
+		}
+		more = killed()
+		s = loadedSpares(t, mem, 0)
+		for i := range batches {
+			must(t, putSparesOf(s, uint64(i/4), byte(i%2), i))
+			if !holdsSpares(loadedSpares(t, mem.Crash(), 0), i) {
+				t.Errorf("after a kill at step %d and a loss of power, batch %d is lost", changes, i)
+			}
+		}
+	}
+}
+
+// Several liars send batches of any size at once, through new rounds, restarts and losses of power.
+func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
+	const maxBytes, honest = 512 << 10, 8 // which take under a ninth of the cap
+	for seed := range uint64(8) {
+		mem, liars := disktest.NewMem(), 1+seed
+		s := NewSpares(mem, sparesDir, maxBytes)
+		for i := range honest {
+			var lying sync.WaitGroup
+			for liar := range liars {
+				r := rand.New(rand.NewPCG(seed, liar<<8+uint64(i)))
+				lying.Go(func() {
+					for n := range 10 {
+						cols := []batch.Column{{Seat: r.IntN(4), Pieces: make([]byte, 1+r.IntN(maxBytes>>r.IntN(12)))}}
+						_ = s.Put(uint64(r.IntN(1+i)), sign.PublicKey{1 + byte(liar)}, batch.ID{byte(liar), byte(i), 2, byte(n / 2)}, cols)
+					}
+				})
+			}
+			lying.Go(func() { _ = errors.Join(s.Load(t.Context()), s.Trim(0)) })
+			err := putSpares(s, uint64(i/2), i)
+			lying.Wait()
+			must(t, err)
+			if _, size := spareFiles(mem); size > maxBytes {
+				t.Fatalf("seed %d: the spares take %d bytes", seed, size)
+			}
+			if i%3 == 2 {
+				mem = mem.Tear(50, seed)
+				s = NewSpares(mem, sparesDir, maxBytes)
+			}
+		}
+		s = loadedSpares(t, mem.Crash(), maxBytes)
+		for i := range honest {
+			if !holdsSpares(s, i) {
+				t.Errorf("seed %d: %d liars have pushed out batch %d", seed, liars, i)
+			}
 		}
 	}
 }

@@ -241,3 +241,28 @@ func TestAWatermarkStaysBrokenAfterAFailedSync(t *testing.T) {
 		}
 	}
 }
+
+// The second run acts on what the first has left in the page cache, and stores its block again, as a node does.
+func TestWhatAWatermarkShowsAfterAKillSurvivesALossOfPower(t *testing.T) {
+	tip, spare := []byte("tip"), []byte("spare")
+	for changes, more := 0, true; more; changes++ {
+		mem := disktest.NewMem()
+		doomed, killed := disktest.KillAfter(mem, changes)
+		f, err := Open(doomed, keyFile, digest.Hash{1}, sign.PublicKey{2}, Mark{})
+		if err == nil && f.SetTip(7, tip) == nil && f.SetSpare(3, 0, spare) == nil {
+			for _, change := range life {
+				_ = change.do(f)
+			}
+		}
+		more = killed()
+		f = open(t, mem, Mark{})
+		must(t, f.SetTip(7, tip))
+		if f.Mark().Signed == 0 {
+			must(t, f.SetSpare(3, 0, spare))
+		}
+		after := open(t, mem.Crash(), Mark{Unsure: true})
+		if !same(after.Mark(), f.Mark()) || !bytes.Equal(after.Tip(), tip) || !bytes.Equal(after.Spare(0), spare) {
+			t.Errorf("after a kill at step %d and a loss of power, it has %+v, %q and %q", changes, after.Mark(), after.Tip(), after.Spare(0))
+		}
+	}
+}
