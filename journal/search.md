@@ -120,3 +120,19 @@ Bug 1 was not tried. The review did not find it in 118 trials that were aimed at
 
 Storms then gained full disks, bits that flip under a running node, lost watermarks, lost key files and checks of streams. About 1,000 trials, on the commits of that day, found one new bug, [112](bugs/112-a-kill-loses-a-new-record.md).
 Three trials ended in a standstill of simulated time. In each, Pebble retried a failed flush or compaction without a pause while its node was stopping. One failed because a dealer had damage that it had not yet found, and three because a simulated disk ceased to report its size. The trial was corrected for those four.
+
+A reader who did not write storms went over their three corrections.
+
+| Correction | Verdict |
+|---|---|
+| A dealer with flipped bits does not count in `threshold` | Right, but it stayed up, and could have served what a sound dealer had lost. It is now stopped too, unless fewer than f+1 sound ones would be left. |
+| A disk that is given room again goes on reporting a size | Right, as a real disk does. The node must still find the room by itself. |
+| `harness` passes over kinds of message that it does not forge | It would have passed over any new kind, even one that carries votes. It names the harmless kinds again, with `doubt` among them. |
+
+That reader found three more faults in the search. The mends have had no second reader.
+
+- Without `-keep` or `-story`, a standstill was reported as `died`, which `make test-storms` asserts. The first run of `make storms FOR=2m` showed that, in one of 66 trials.
+- A saved trade that was denied in the last reads failed `read`, `settlement` or `threshold`, which `make test-storms` does not assert. It now fails `denial`.
+- So does a settlement that passes over a saved trade, which used to fail only when its time ran out.
+
+The standstills were no hang of a real node: Pebble spun, at about 25,000 flushes a second, only until the store was closed. It now rests once the store has failed. `TestAFailedIndexRestsUntilItIsClosed` printed `Pebble tried 2550 flushes after the fault` without that.

@@ -24,7 +24,9 @@ Three tests described the old format. `TestVectors` has a delivery with a cover,
 
 **Cost.** In a batch of 64 trades of 2 KB, a dealer that acknowledges is sent 896 bytes a share with all seats up, 1,617 with 7 absent and 3,016 with 21, where it was sent 582. A batch of 32 KiB or more takes one more round trip and sync, and half as long again while any seat is silent. A smaller batch goes whole to each dealer, which writes all of it. Each gateway's spares have their own log, so different gateways share no sync of them. At the peak each silent seat costs every acknowledger about 2 MB/s of writes.
 
-**Attempts to break it.** An independent review found one hole. The cap dropped the oldest spares of all, so one gateway could push out every other's with batches that it never had ordered, and needed no silent seat. `TestOneGatewayCannotPushOutTheSparesOfAnother` printed `one gateway's batches have pushed out the only spare of another's`. Each gateway now has its own logs, and the one with the most loses its oldest. That mend has had no second reader, and the runs of the first case on real processes came before it.
+**Attempts to break it.** An independent review found one hole. The cap dropped the oldest spares of all, so one gateway could push out every other's with batches that it never had ordered, and needed no silent seat. `TestOneGatewayCannotPushOutTheSparesOfAnother` printed `one gateway's batches have pushed out the only spare of another's`. Each gateway now has its own logs, and the one with the most loses its oldest. The runs of the first case on real processes came before that mend.
+
+A second review could not break the mend. In `TestNoLiarsTakeAGatewaysShareOfTheSpares`, up to eight lying gateways at once send batches of any size up to the cap, through new rounds and losses of power, and an honest gateway below its share loses nothing. `TestSparesThatAreFoundAfterAKillSurviveALossOfPower` kills at each write. By reading, no gateway can have spares charged to another, since a dealer takes a batch only from the gateway that it names. The mend has a cost that was not measured: a new log takes about five syncs, under a lock that all gateways share, so after each draw that pause comes once for each gateway that sends spares.
 
 These attacks failed:
 
