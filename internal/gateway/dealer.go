@@ -71,7 +71,8 @@ type dealer struct {
 	owed      []*parcel // oldest first
 	owedBytes int
 	lastAck   time.Time
-	reached   time.Time // when the newest delivery that it has answered began
+	delivered int // how many deliveries have begun
+	reached   int // the number of the newest that it has answered
 	seen      seen
 }
 
@@ -82,6 +83,7 @@ type seen struct {
 
 type parcel struct {
 	shipment *shipment
+	number   int // among the dealer's deliveries, or zero for a public part
 	size     int
 	giveUp   context.CancelFunc
 }
@@ -93,21 +95,23 @@ func newDealer(node remote.Node, m seatMetrics) *dealer {
 // deliver returns the dealer's ack, or nil if it gives up.
 func (d *dealer) deliver(s *shipment, delivery batch.Outgoing) (ack *batch.Ack) {
 	began := time.Now()
-	err := d.send(s, delivery.Held(), delivery.Size(), func(ctx context.Context) (err error) {
+	d.mu.Lock()
+	d.delivered++
+	number := d.delivered
+	d.mu.Unlock()
+	err := d.send(s, number, delivery.Held(), delivery.Size(), func(ctx context.Context) (err error) {
 		ack, err = d.Deliver(ctx, delivery.Encode())
 		return err
 	})
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {
-		if s.overdue.Load() && s.wanted.Err() != nil && d.lastAck.After(began) && !d.reached.After(began) {
+		if s.overdue.Load() && s.wanted.Err() != nil && d.lastAck.After(began) && !d.wentPast(number) {
 			d.skipOverdue()
 		}
 		return nil
 	}
-	if d.lastAck = time.Now(); began.After(d.reached) {
-		d.reached = began
-	}
+	d.lastAck, d.reached = time.Now(), max(d.reached, number)
 	refused := min(ack.Refused.Len(), s.trades)
 	d.seen.ackDelay += (time.Since(began) - d.seen.ackDelay) / 8
 	d.seen.accepted += uint64(s.trades - refused)
@@ -116,10 +120,22 @@ func (d *dealer) deliver(s *shipment, delivery batch.Outgoing) (ack *batch.Ack) 
 	return ack
 }
 
+// wentPast reports whether the dealer has left a delivery behind: of those after it, up to the newest
+// that it has answered, it owes fewer than half. One that is overloaded may answer a few out of turn,
+// but still owes most. The caller holds d.mu.
+func (d *dealer) wentPast(number int) bool {
+	overtaken := 0
+	for _, p := range d.owed {
+		if number < p.number && p.number < d.reached {
+			overtaken++
+		}
+	}
+	return 2*overtaken < d.reached-number
+}
+
 // skipOverdue is for a dealer that answers, but has fallen so far behind that a batch which needed it
 // was given up. It would come to each of the next just too late as well, and finish none. So it is
-// spared those that are overdue, and goes on with the newest. One that has answered a later batch
-// is not behind in that way. The caller holds d.mu.
+// spared those that are overdue, and goes on with the newest. The caller holds d.mu.
 func (d *dealer) skipOverdue() {
 	d.lastAck = time.Time{} // so that those it is spared do not set this off again
 	for _, p := range d.owed {
@@ -131,7 +147,7 @@ func (d *dealer) skipOverdue() {
 
 // store sends a dealer its public part, and returns its unchecked signature, or nil if it gives up.
 func (d *dealer) store(s *shipment, part []byte) (stored *batch.Stored) {
-	err := d.send(s, len(part), len(part), func(ctx context.Context) (err error) {
+	err := d.send(s, 0, len(part), len(part), func(ctx context.Context) (err error) {
 		stored, err = d.Store(ctx, part)
 		return err
 	})
@@ -143,10 +159,10 @@ func (d *dealer) store(s *shipment, part []byte) (stored *batch.Stored) {
 
 // send queues a call, and repeats it for as long as that is of use. The call
 // holds so many bytes while it waits, and carries size bytes once it is made.
-func (d *dealer) send(s *shipment, held, size int, call func(context.Context) error) (err error) {
+func (d *dealer) send(s *shipment, number, held, size int, call func(context.Context) error) (err error) {
 	ctx, giveUp := context.WithCancel(s.wanted)
 	defer giveUp()
-	p := &parcel{s, held, giveUp}
+	p := &parcel{s, number, held, giveUp}
 	d.owe(p)
 	for pause := firstRetry; ; pause = min(2*pause, maxRetry) {
 		err = d.attempt(ctx, size, call)

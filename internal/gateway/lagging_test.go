@@ -152,10 +152,8 @@ func (n *jumbledSeat) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 }
 
 func TestTradesThatNeedAnOverloadedDealerOutOfOrderArePaced(t *testing.T) {
-	knownbug.SometimesFails(t, 100, `\b[1-3]?\d trades were saved, where the slowest dealer could check`, func(t *testing.T) {
-		jumbled := func(d *fakeDealers) peer.Network { return &jumbledSeat{fakeDealers: d, seat: 3, perSecond: 2} }
-		overloadBy(t, jumbled, rigMembers, 30, 256, 2)
-	})
+	jumbled := func(d *fakeDealers) peer.Network { return &jumbledSeat{fakeDealers: d, seat: 3, perSecond: 2} }
+	overloadBy(t, jumbled, rigMembers, 30, 256, 2)
 }
 
 // Every member sends one trade at the same moment, so that they share a batch. A liar refuses them all.

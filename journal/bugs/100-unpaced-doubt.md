@@ -33,4 +33,6 @@ A fourth review saw the test of that last mend fail without it, and **found that
 | the newest at every tenth turn | 49 | 36 to 39 |
 | the newest at every third turn | 47 | 30 |
 
-The last two are below the 40 that `TestTradesThatNeedAnOverloadedDealerArePaced` asks of a dealer that keeps order. By reading, a real dealer admits a gateway's batches in the order in which they reach its queue, and opens several at once. So it would take a delivery that is sent again, or a small batch that overtakes large ones, to disturb the order. How often that happens was not measured. The mend stays, since without it a dealer that kept up lost trades. No further one was tried, and `TestTradesThatNeedAnOverloadedDealerOutOfOrderArePaced` is expected to fail in most runs: it did in 39 of 40.
+The last two are below the 40 that `TestTradesThatNeedAnOverloadedDealerArePaced` asks of a dealer that keeps order. By reading, a real dealer admits a gateway's batches in the order in which they reach its queue, and opens several at once. So it would take a delivery that is sent again, or a small batch that overtakes large ones, to disturb the order. How often that happens was not measured.
+
+That is now mended too. One answer out of turn no longer shows that a dealer keeps up: it must have answered most of the batches from the missed one to the newest that it has answered. Without that, `TestTradesThatNeedAnOverloadedDealerOutOfOrderArePaced` printed `30 trades were saved, where the slowest dealer could check 50`. With it, 47 were saved in each of eight runs, and `TestADealerThatMissesOneBatchIsNotSparedTheRest` still passes. Nobody has yet tried to break this mend.
