@@ -16,7 +16,7 @@ import (
 // large ones, they could use up the limit and leave honest trades waiting.
 const smallCertificates = 2
 
-// MaxCertificates bounds what a Tally issues: the small ones, one for each halving
+// MaxCertificates bounds what Certify issues: the small ones, one for each halving
 // of MaxTrades, and the last.
 const MaxCertificates = smallCertificates + 10 + 1
 
@@ -93,13 +93,9 @@ func (t *Tally) Certify(linger bool) (*Certificate, Bitmap) {
 			break
 		}
 		seats := t.needed(ready)
-		if bad := forged(t.scope, t.id, t.acksOf(seats&^t.verified), t.keys); bad != 0 {
-			t.acked &^= bad
-			t.forged |= bad
-			t.verified |= seats &^ bad
+		if !t.verify(seats) {
 			continue
 		}
-		t.verified |= seats
 		if small {
 			t.small++
 		}
@@ -109,6 +105,30 @@ func (t *Tally) Certify(linger bool) (*Certificate, Bitmap) {
 		return &Certificate{Epoch: t.scope.Epoch, Batch: t.id, Count: len(t.refusers), Acks: t.acksOf(seats)}, ready
 	}
 	return nil, nil
+}
+
+// Bare returns a certificate of any quorum of acks, which need accept no trade, or nil if there is no quorum.
+func (t *Tally) Bare() *Certificate {
+	var seats quorum.Seats
+	for seat := range t.acked.Each() {
+		if seats.Add(seat); seats.Len() < t.scope.Size.Quorum() {
+			continue
+		}
+		if t.verify(seats) {
+			return &Certificate{Epoch: t.scope.Epoch, Batch: t.id, Count: len(t.refusers), Acks: t.acksOf(seats)}
+		}
+		seats &= t.acked
+	}
+	return nil
+}
+
+// verify reports whether the acks of these seats are all signed, and drops those that are not.
+func (t *Tally) verify(seats quorum.Seats) bool {
+	bad := forged(t.scope, t.id, t.acksOf(seats&^t.verified), t.keys)
+	t.acked &^= bad
+	t.forged |= bad
+	t.verified |= seats &^ bad
+	return bad == 0
 }
 
 // Lost returns the trades that no longer can reach a quorum in this batch. The set

@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
@@ -66,7 +65,7 @@ func (n quotaKeepers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	return n.fakeDealers.Call(ctx, to, m, request)
 }
 
-// Cheaters take turns to send one large trade each to a quiet gateway, so that no batch of theirs is ordered.
+// Cheaters take turns to send one large trade each to a quiet gateway, so that no batch of theirs holds a good trade.
 // None sends enough to be throttled. Each stands for 64, and each of the 33 sends once.
 func TestManyMembersWithABadTradeEachDoNotShutAQuietGateway(t *testing.T) {
 	attack := func(t *testing.T, victims ...int) {
@@ -88,7 +87,23 @@ func TestManyMembersWithABadTradeEachDoNotShutAQuietGateway(t *testing.T) {
 		})
 	}
 	t.Run("control with good shares", func(t *testing.T) { attack(t) })
-	t.Run("bad shares", func(t *testing.T) {
-		knownbug.Fails(t, 63, `the honest trade has no receipt`, func(t *testing.T) { attack(t, 0, 1, 2, 3) })
+	t.Run("bad shares", func(t *testing.T) { attack(t, 0, 1, 2, 3) })
+}
+
+// One dealer refuses the trade and another is silent, so its batch stays open for ten seconds.
+func TestALargeBatchInDoubtIsListedBeforeItIsGivenUp(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.set(paused, 3)
+		d, err := share.NewDraft(r.members[0], r.genesis.ID(), r.Counterparty.Address(), r.Bytes(share.MaxBody), r.Now, r.Rand)
+		r.must(err)
+		saved := r.submit(r.client, 0, r.split(d, 0))
+		time.Sleep(3 * time.Second)
+		r.with(func() {
+			if tip := r.chain.Tip; tip.Entries != 1 || tip.Trades != 0 {
+				t.Errorf("the last block lists %d batches and counts %d trades, want 1 and 0", tip.Entries, tip.Trades)
+			}
+		})
+		r.set(honest, 3)
+		r.saved(saved)
 	})
 }

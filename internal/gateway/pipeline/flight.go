@@ -62,7 +62,9 @@ type flight[T any] struct {
 	reprieve time.Duration // added to maxLateness
 
 	offers    []offer
-	certified bool // it has had a certificate
+	certified bool // it has had a certificate for some trade
+	bare      bool // it has had one that only asks for it to be listed
+	listed    bool // a block has listed it
 }
 
 type slot[T any] struct {
@@ -72,11 +74,11 @@ type slot[T any] struct {
 	look   uint64
 }
 
-// An offer is a certificate that some trade still depends on.
+// An offer is a certificate that some trade still depends on, or a bare one whose batch is not yet listed.
 type offer struct {
 	certificate *batch.Certificate
-	trades      batch.Bitmap
-	repeat      time.Time // zero until it is first sent
+	trades      batch.Bitmap // none if it is bare
+	repeat      time.Time    // zero until it is first sent
 	interval    time.Duration
 }
 
@@ -99,6 +101,9 @@ func (p *Pipeline[T]) advance(f *flight[T], now time.Time) {
 	}
 
 	f.offers = slices.DeleteFunc(f.offers, func(o offer) bool {
+		if o.trades.Len() == 0 {
+			return f.listed || f.certified || expired
+		}
 		for i := range o.trades.Each() {
 			if f.open.Has(i) {
 				return false
@@ -167,6 +172,14 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 	}
 	p.listDoubted(f, now)
 	p.listOverdue(f, now)
+	if f.needsBare() {
+		// Checking the acks may find forged ones, and so lose trades.
+		forged := f.tally.Forged()
+		if c := f.tally.Bare(); c != nil {
+			f.offers, f.bare = append(f.offers, offer{certificate: c}), true
+		}
+		changed = changed || f.tally.Forged() != forged
+	}
 	// No trade is lost while a quorum of seats have not been heard from.
 	if changed && f.tally.Waiting().Len() < p.scope.Size.Quorum() {
 		for i := range f.tally.Lost().Each() {
@@ -183,6 +196,16 @@ func (p *Pipeline[T]) certify(f *flight[T], now time.Time, expired bool) {
 		}
 		p.out.Closed = append(p.out.Closed, closed)
 	}
+}
+
+// needsBare reports whether a batch must be listed although it has no trade to save. Dealers charge it
+// to the gateway until then, so cheaters could otherwise use up the quota of a gateway that is quiet.
+// A batch in doubt is listed only if it is large. Its columns have then gone ahead, so a slow dealer has none to repair.
+func (f *flight[T]) needsBare() bool {
+	if f.certified || f.bare || f.acked.IsZero() {
+		return false
+	}
+	return f.overdue && f.signers != 0 || f.tally.Done()
 }
 
 // outOfPatience reports whether to give up on the seats that have not answered a batch, as a quorum has.

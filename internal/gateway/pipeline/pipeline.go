@@ -205,6 +205,7 @@ func (p *Pipeline[T]) Manifest(id batch.ID) *batch.Manifest {
 // settles. Each has a position now: here, or else where it was saved before.
 func (p *Pipeline[T]) Ordered(c *batch.Certificate, settle func(index int, ticket T)) {
 	if f := p.flight(c.Batch); f != nil {
+		f.listed = true
 		for i := range c.Accepted(p.scope.Size).Each() {
 			if ticket, ok := f.take(i); ok {
 				settle(i, ticket)

@@ -59,3 +59,31 @@ func TestOneBurstOfBadSharesDoesNotShutAnHonestGateway(t *testing.T) {
 		})
 	}
 }
+
+// Dealers take back a batch's charge, and its room among the pending ones, when a block lists it.
+func TestABatchOfBadTradesIsListedAndSavesNothing(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		g := startGrid(t, c, 2)
+		honest, cheater, p := g.controller(0), g.controller(1), c.Gateways[0]
+		splitter, err := cheater.Splitter(t.Context())
+		must(t, err)
+		d, err := cheater.Prepare(cheater.Address(), make([]byte, client.MaxBody))
+		must(t, err)
+		split := splitter.Split(d)
+		for seat := range split.Sealed {
+			split.Sealed[seat][0]++
+		}
+		before := c.Nodes()[0].Status()
+		gateway := api.NewClientOver(g.sockets(1).Dial, api.Audience{Ledger: g.Genesis.ID(), Gateway: p.Key}, p.Address)
+		if _, err := gateway.Submit(t.Context(), api.NewCredential(g.keys[1].Signer()), wire.Marshal(split)); !errors.Is(err, code.BadShare) {
+			t.Fatalf("the bad trade: %v", err)
+		}
+		time.Sleep(10 * time.Second)
+		if after := c.Nodes()[0].Status(); after.Height != before.Height+1 || after.Trades != before.Trades {
+			t.Errorf("the batch made %d blocks and %d trades, want 1 and 0", after.Height-before.Height, after.Trades-before.Trades)
+		}
+		_, err = honest.Submit(t.Context(), honest.Address(), []byte("trade"))
+		must(t, err)
+	})
+}

@@ -46,6 +46,26 @@ func TestALaterCertificateIsWantedForDoubtfulTrades(t *testing.T) {
 	}
 }
 
+func TestABatchWithNoAcceptedTradeIsListedOnce(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
+	bare := l.Offer(batch.Bitmap{0b1}, l.Draft())
+	a.Offer(bare)
+	a.Offer(bare)
+	a.Strike(l.Add(ledger.Proposal{}), l.State)
+	if waiting := len(a.Proposal(l.State, now).Offers); waiting != 1 {
+		t.Fatalf("%d certificates wait for a block, want 1", waiting)
+	}
+	b := l.Add(a.Proposal(l.State, now))
+	a.Strike(b, l.State)
+	if b.Header.Entries != 1 || b.Header.Trades != 0 {
+		t.Errorf("the block lists %d batches and counts %d trades", b.Header.Entries, b.Header.Trades)
+	}
+	if !a.Idle(l.State, now) || a.Wants(bare.Certificate) {
+		t.Error("it would be listed again")
+	}
+}
+
 func TestAnEarlyNoteWaitsAndThenExpires(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	a, now := New(4), time.UnixMilli(int64(l.State.Tip.TimeMs))
