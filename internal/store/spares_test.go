@@ -337,7 +337,7 @@ func TestSparesThatAreFoundAfterAKillSurviveALossOfPower(t *testing.T) {
 
 // Several liars send batches of any size at once, through new rounds, restarts and losses of power.
 func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
-	const maxBytes, honest = 512 << 10, 8 // which take under a ninth of the cap
+	const maxBytes, honest = 512 << 10, 6 // which take under a ninth of the cap
 	for seed := range uint64(8) {
 		mem, liars := disktest.NewMem(), 1+seed
 		s := NewSpares(mem, sparesDir, maxBytes)
