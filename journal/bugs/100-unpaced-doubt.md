@@ -10,7 +10,7 @@
 
 A member with no credit may still have one trade at a time, and those alone can be more than 10 s of the dealer's work. Turning such members away would let cheaters shut them out, which is bug 29. So two more rules keep that dealer's work from being lost. A gateway waits 10 s longer, at most twice, while most of a batch needs a dealer that is answering earlier ones. And when such a dealer does miss a batch, it is spared every overdue one, and goes on with the newest. With 40 members and 20 s of work, either rule alone was not enough: skipping saved 27 to 36 of 50, and waiting saved 24. Together they saved 49 of 50, and 268 to 272 of 300 over 150 s.
 
-One part is open. A dealer that takes about 10 s over a single batch looks like one that is mute, and is given up. For full batches that is a dealer below about 100 trades a second for each gateway. With the dealer above at half its speed, batches grew to 12 s of work, and 87 to 98 of 150 trades were saved. Waiting the whole 30 s after any one answer was tried, and saved 90. Smaller batches for such a dealer were not tried. The fixes of bugs 29 and 30 stay, since their faults need no overload.
+One part is open. A dealer that takes about 10 s over a single batch looks like one that is mute, and is given up. For full batches that is a dealer below about 100 trades a second for each gateway. With the dealer above at half its speed, batches grew to 12 s of work, and 87 to 98 of 150 trades were saved. Waiting the whole 30 s after any one answer was tried, and saved 90. So was waiting 30 s for any dealer that most of a batch needs, even a silent one. That saved the batch of twenty seconds, but `TestTradesInDoubtKeepNoHonestTradeOut` failed, and the dealer that answers out of order saved 39 of 50 in place of 47. Smaller batches for such a dealer were not tried. The fixes of bugs 29 and 30 stay, since their faults need no overload.
 
 **Tests.** `TestTradesThatNeedAnOverloadedDealerArePaced`. Without the fix its case of few members printed `0 trades were saved, where the slowest dealer could check 250`, and with it about 250 are saved. Its case of many members printed `10 trades were saved, where the slowest dealer could check 50` with credit alone. `TestOneLateBatchLeavesABusyMemberHalfOfItsPace` is described below. The case of twenty seconds in `TestABatchThatNeedsASlowDealerIsSaved` is expected to fail. `TestAStormOfTradesInDoubtKeepsNoHonestTradeOut` and `TestASmallSiege` pass on the final fix. All of this ran in simulated time only.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A node still asks as many callers for their status, but takes at most 5 KiB from each, which holds an honest one, but for the case at the end. Of those that claim a later epoch it asks one a second for the proof. It draws that one among the newest claims, so liars gain nothing by answering first or by claiming beforehand. They can now answer with 170 KB/s at most, or 130 KB/s while blocks come in.
 
-That is still beside the window, and is half of a link of 250 KB/s, so this part is open. An honest proof can take 71 KB, and junk is known only once it has come, so fewer bytes mean fewer proofs. Halving them again would double the time below, for which saving can wait. The fix for bug 4 stays, because that bug stopped the ledger.
+That is still beside the window, and is half of a link of 250 KB/s, so this part is open. An honest proof can take 71 KB, and junk is known only once it has come, so fewer bytes mean fewer proofs. Asking for a proof only every other second while blocks come in was tried, and made `TestLyingCallersAddLittleToTheWindow` pass. But liars who hand out old blocks then kept a winner from an honest proof for 28 s on average and 121 s at worst, so `TestALookoutGetsAnHonestProofAmongFalseClaims` failed. Saving can wait for that winner, so the change was not kept. What is left to try is a proof that comes in small steps, each checked before the next, which changes the protocol. The fix for bug 4 stays, because that bug stopped the ledger.
 
 **Tests.** `TestLyingCallersCannotFillANarrowLinkWithJunk` runs whole nodes in simulated time. Without the fix it printed `liars sent 458877 bytes in one second to a node whose link carries 250000` for padded statuses, and 861160 for false proofs. `TestLyingCallersCannotFloodANarrowLink` multiplies the questions among 600 nodes by the largest replies that a node takes, and now passes with its limit unchanged. `TestLyingCallersAddLittleToTheWindow` is expected to fail, with `liars may send`. Nothing was run on a real link.
 

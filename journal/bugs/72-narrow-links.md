@@ -12,6 +12,17 @@ That cures the case of small batches. It does not cure batches of about 40 KB. I
 
 These attempts failed. Halving the window on a slow answer lets liars that answer in 0.8 s starve a fast link. A floor of 8 or 16 KiB changed nothing in the simulator. The cut at all rates made `TestRebuildingEveryColumnOnABusyMachine` fail. Trusting a mate for 4 s after each timely answer left 2 seeds of 16 failing in place of 7, and would give a lying mate more hold.
 
+A later attempt found a second cause. A request starts while the window has any room, so it can overfill it, and ranges of blocks matter most. Making each background request wait up to 1 s until it fits, at rates up to 512 KiB/s, left 6 of 128 runs with large batches failing in place of 54, and 1 of 16 slow rebuilds in place of 5. It was not kept, because it lets near liars keep a far node behind: `TestNearLiarsCannotKeepAFarNodeBehind` failed on 31 seeds of 300, where none had. Narrower forms did no better:
+
+| The change | Large batches that fail, of 128 | Why it was not kept |
+|---|---|---|
+| Ranges never wait | 43 | `TestANodeReturnsOverANarrowLinkThatDropsPackets` failed |
+| Ranges wait only while a manifest or column is wanted | 6 | That only hides the harm from a test whose blocks are empty. With batches in them, 5 far nodes of 30 were still behind after 90 s, where none had been |
+| Ranges wait only behind a manifest or column in flight | 43 | It gains little |
+| Ranges wait only while the window is under 64 KiB | 25 | 3 far nodes of 30 were still behind after 90 s |
+
+Waiting 4 s for any late copy on a narrow link changed almost nothing. Limiting each cut to a quarter of the window made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail. All of this ran in the simulator only.
+
 **Tests.** The simulator's link can now drop replies, which are sent again as TCP would. `TestANodeReturnsOverANarrowLinkThatDropsPackets` failed on all 16 seeds without the fix, with about 3.6 times the backlog taken in, and now takes at most 1.3 times. On the next 32 seeds, which it does not run, 3 still miss the bytes. `TestLargeBatchesCrossANarrowLink` shows what is left, and is expected to fail. `TestANodeReturnsOverANarrowLink` is the control, with small batches and a queue that drops nothing.
 
 **Cost.** A lying pool mate that answers some requests in time can delay another column by 4 s in place of 1 s, also one that a vote waits for. A node that is short of CPU fetches with a smaller window. The effect on the slowest trades under load was not measured.
