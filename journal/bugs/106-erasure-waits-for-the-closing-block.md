@@ -20,4 +20,4 @@ What stays open is a slow sync while the next committee seals nothing, as when i
 
 **Attempts to break it.** An independent review held up that sync at three of four outgoing dealers, among 16 nodes in one process, until they had erased. It then stopped everything and took the closing block from those three. The fourth and a dealer of the next committee stayed down, as did the standbys. In all five runs every trade was rebuilt, and a new one was saved. A sixth did not count, because the draw seated two of the slow dealers again.
 
-It found the audit too lenient. That excused lost keys by any seal before the node's next start, even one that came while the node was down. Now the seal must precede the node's death (`TestOnlyASealInADealersLifeExcusesItsLostKeys`), a change that has had no second reader. The deadlines of P12 are as they were.
+It found the audit too lenient. That excused lost keys by any seal before the node's next start, even one that came while the node was down. Now the seal must precede the node's death (`TestOnlyASealInADealersLifeExcusesItsLostKeys`), a change that has had no second reader. The deadlines of P12 are as they were, and every planted bug was still caught.

@@ -18,4 +18,6 @@ What stays open is a disk that something else fills at once, reserve and all. Th
 
 **Cost.** Saving stops 2 GiB sooner. Once more than 21 dealers are below half of the reserve, no decree or handover is ordered until there is room. A node that is short of room while the others go on saving still stops in the end.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review took every dealer's room away and gave it back every few seconds, under load, with crashes and a draw, among 4 and 7 seats at 60 to 235 ms from one another. In eight simulated runs the engines started about 1,750 times. No dealer was reported to sign twice or abstained, every trade was rebuilt, and saving resumed within 2.3 s. With no dealer voting, a trade of an earlier epoch was read by its receipt and by its ID, also after a blackout. Revocations were only read through: a dealer with no engine keeps its note of one that it has precommitted, and attests nothing.
+
+It found that full disks on some dealers could leave a gateway shut out by the others, which is mended under [bug 45](45-unordered-batches-stay.md).
