@@ -23,6 +23,7 @@ var (
 
 	bugFile   = regexp.MustCompile(`^journal/bugs/0*(\d+)-`)
 	bugStatus = regexp.MustCompile(`(?m)^\*\*Status: (fixed|fixed in part|open)\.\*\*$`)
+	bugFinder = regexp.MustCompile(`(?m)^\*\*Status: .*\n\n\*\*Found by\.\*\* \S`)
 	bugTest   = regexp.MustCompile(`(?m)^\s*knownbug\.(?:Sometimes)?Fails\(t, (\d+),`)
 )
 
@@ -82,6 +83,14 @@ func TestCitedTestsExist(t *testing.T) {
 			if !slices.ContainsFunc(tests, is) {
 				t.Errorf("%s cites %s, which does not exist", name, match[0])
 			}
+		}
+	}
+}
+
+func TestEveryBugSaysWhoFoundIt(t *testing.T) {
+	for name, text := range files(t, ".md") {
+		if path.Dir(name) == "journal/bugs" && !bugFinder.MatchString(text) {
+			t.Errorf("%s needs a paragraph that begins with **Found by.** right after its status", name)
 		}
 	}
 }

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of ordering, at 1724c7b.
+
 **How it showed.** Liars prevoted two ways in one round and fell silent. The next, honest, proposer cited that polka. One honest dealer lost power while it wrote its precommit, and restarted with all that it had synced. It never precommitted, so no block was made again, on a perfect network. Restarting every dealer did not help. A blackout that cost f+1 dealers their logs between two rounds had the same end.
 
 **Cause.** CometBFT begins its wait for prevotes only when a prevote arrives after its own. `Machine.ExpectQuorum` changes the vote set without going through the log, so a replay refused the liars' second votes, lacked the cited polka, and took in all of the round's prevotes before it had voted. Whatever it was given afterwards was a duplicate. With lost logs, the quorum of prevotes was gone altogether.

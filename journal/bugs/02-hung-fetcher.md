@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of links and catch-up, at 1724c7b.
+
 **How it showed.** A review set 537 standbys' keys against real dealer processes. A dealer hears 16 accusations at a time and gives each a minute, so the standbys could have a hearing run out just as its request became late. In the first round of attack, 3 of 3 dealers stopped fetching for good, and ignored SIGTERM. No dealer lied.
 
 **Cause.** `Scheduler.Step` reported a search as exhausted although its caller had just dropped it, if the search had a `Wait` and its request became late in that same step. `Fetcher.finish` then sent on a nil channel while it held the fetcher's lock.

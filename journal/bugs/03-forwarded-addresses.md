@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A review had f lying dealers pass the bytes that arrived at their own addresses on to one honest dealer. On real processes at 7 seats, one trade was saved in 30 s, where the control with silent liars saved 100 in 10 s. The liars needed no control of the network.
 
 **Cause.** A dialler proved its keys to whoever answered. The honest dealer took each forwarded link for one of the caller's own, and since it keeps eight links of a caller, it closed the real ones. That cut off one dealer more than a quorum can spare.

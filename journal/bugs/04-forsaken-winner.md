@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent seeded search over whole nodes, and an independent review of links and catch-up, both at 1724c7b.
+
 **How it showed.** A review's seeded search found it, in 2 of about 120 trials that left no honest standby. A standby is cut off while it wins a seat. The new committee signs its first block, the last one leaves, and f new dealers fall silent. On a perfect network nothing was then saved again: `n0 sits in epoch 2, and believes that it is a standby in epoch 1`.
 
 **Cause.** Once a node had caught up, it asked only the dealers that it knew, and never again its seeds or other nodes. The new dealers could not tell it either, because their offers had replaced their keys, so it took them for strangers.

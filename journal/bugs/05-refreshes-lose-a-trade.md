@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of keys and the handover, and an independent review of storage, both at 1724c7b.
+
 **How it showed.** Two reviews found it apart, with whole nodes in simulated time. One dealer of four was wiped in each of three epochs while requests for columns were slow. Each came back with new keys and voted, without its column. After the third, the trade could not be read, although no committee had had more than one faulty dealer. A liar that asks for refreshes could do the same to a trade of any age.
 
 **Cause.** Each epoch has its own 21 faulty dealers, so each must begin with 22 honest holders of every batch. A draw makes sure of that, and a refresh did not. Its first block waits only for the last epoch's batches, on the ground that the offers vouch for the older ones. They did not: a dealer that still had keys offered whatever it lacked, and any dealer ignored the last 64 blocks, which can span several epochs.

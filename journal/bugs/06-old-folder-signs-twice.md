@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of ordering showed the fork there, and one of storage named a second case.
+
 **How it showed.** A review had a dealer precommit a liar's block, which one honest dealer committed. The dealer came back with an older copy of its data folder, and signed another block at that height. A founder that was wiped during the founding could do the same, since its founding key lies outside the folder. And a dealer that had lost both its blocks and its signing record knew so only until its next restart, after which it counted its own old height towards a quorum. The documents excused all three as one of the 21.
 
 **Cause.** All that a dealer knew of its past lay in the data folder, and it believed any signing record that passed its checksum.

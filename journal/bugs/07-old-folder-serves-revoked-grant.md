@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** The check of the promises on real processes, at 1724c7b. A part of it was known before.
+
 **How it showed.** In a check on real processes, a grant was revoked while 21 dealers and a gateway were cut off. One more dealer then restarted on an older data folder, on their side of the cut. Three seconds later the former holder read every trade that they had. By reading, a dealer that had precommitted the revocation and was cut off before it stored the block served the grant too.
 
 **Cause.** A node answers readers once f + 1 dealers are level with it, so that 22 can serve when the rest are down. Nothing told it that it had once been further. And a dealer's precommit kept it from denying a reader, but not from serving one.

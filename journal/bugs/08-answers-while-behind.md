@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of links and catch-up, at 1724c7b.
+
 **How it showed.** A review stopped a dealer, revoked a grant, and started the dealer again with a backlog that took some seconds to fetch. Nobody was cut off, and every honest dealer told it that it was behind. The liars told it a height of zero. Three seconds after its start it gave its vault share of a trade to the revoked grant.
 
 **Cause.** A node answers readers once f + 1 dealers, itself included, are no further along and 3 s have passed, so that 22 dealers can serve when the rest are down. That rule did not look at what the other dealers had said, and f liars and the node itself are f + 1.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent seeded search over whole nodes, at 1724c7b.
+
 **How it showed.** A review's seeded search met the panic in a whole node, in one of 78 trials that damaged disks. The review shrank it to two tests of the store, of which the other showed a store at its full height that said, with no error, that saved trades were not saved.
 
 **Cause.** Each start gives Pebble a new manifest. Its first record lists the tables, and only later ones say which sequence numbers those have used. Pebble takes a damaged second record for a torn write, keeps the tables, and counts from 10 again. Keys with higher numbers are then hidden, or a key gets one number twice and a compaction panics. The store saw no error, and so did not rebuild the index.

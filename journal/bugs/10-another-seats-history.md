@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of storage, at 1724c7b.
+
 **How it showed.** A review started one dealer of four, in each of three rounds, on the `history` of a node of another seat, as after a mix-up of volumes. Each said `voting true, missing 0, damaged 0`, and in the end `the saved trade cannot be read`. It takes an operator's mistake, but the harm never healed.
 
 **Cause.** The file `owner` lies outside `history`, and nothing compared the stored columns with the node's seat. The node lacked no batch, and so vouched at every draw for columns that it did not have.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** An independent review of the fixes of [bug 29](29-trades-in-doubt.md) and [bug 30](30-late-blocks.md).
+
 **How it showed.** A review of the fixes of [bug 29](29-trades-in-doubt.md) and [bug 30](30-late-blocks.md) had one of four dealers refuse every share, in simulated time, while another could check a third of the trades that were offered. Before those fixes the gateway saved what that dealer could check, after 2 s each, and told the rest `overloaded`. With them, once members had earned credit, it took every trade and saved none.
 
 **Cause.** Liars who refuse every share make the slowest honest dealer necessary. A quorum still answers at once, which the window took for progress, and each trade then gave its places back. So nothing slowed the members. The dealer's queue grew to the 10 s after which a gateway gives up, and each batch was given up before the dealer had finished it.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the fix of [bug 6](06-old-folder-signs-twice.md).
+
 **How it showed.** An independent review of [bug 6](06-old-folder-signs-twice.md) gave the simulator's dealers a watermark, and put back an older engine folder after 30% of their crashes. In 4 of 40 seeds no block came once the liars fell silent. The liars had completed a polka for one dealer alone, or for a few, and each of those had then lost it with its folder.
 
 **Cause.** The watermark bound a dealer to its past, but did not keep what it needed to go on from there. That stopped ordering in three ways, since the other 42 are no quorum.

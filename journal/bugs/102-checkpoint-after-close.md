@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** A run of the tests on a busy machine. The record does not say whose run it was, but the bug was entered with the attempts to break the fixes of members and rosters.
+
 **How it showed.** On a busy machine, `TestACheckpointNeverMovesBack` failed once as it cleaned up, with "directory not empty".
 
 **Cause.** Calls share the fetch of a committee, so that fetch can outlast the call that began it. `Close` waited for the writes that had begun, but a fetch that ended afterwards could begin another. This was found by reading, and the first failure was not reproduced.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** An independent review of the fix of [bug 50](50-one-slow-clock.md).
+
 **How it showed.** A review of the fix of [bug 50](50-one-slow-clock.md) went past the number of wrong clocks that it allows for. In the simulator at 7 seats, with two dead, two slow clocks held a batch for 65 s and two fast ones for 44 s, where those had cost 16 s before that fix. Nothing is lost. A clock counts as wrong when it is over 10 s out.
 
 **Cause.** Too few dealers accept a date to overrule the rest, so only the proposers with the slower clocks make blocks. Once more than half of the turns miss, the timeouts grow to their limit, and each missed turn was waited out, for 14 s or more. At 64 seats that takes 11 slow clocks or 12 fast ones.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** Two runs of the gateway's tests on a busy machine. The record does not say whose runs they were.
+
 **How it showed.** `TestRead` failed twice at a load of over 100, once with `got the answers of 0011000000`.
 
 **Cause.** The test, and not the gateway. A gateway that has asked every dealer returns what it has after 300 ms of silence, and the reader asks again. The test demanded all four honest answers in real time. Holding up two of the calls for 2 s gave the same message in six runs of six. Starving or pausing the whole process did not, in over 300 runs, so it is not proved that the original failures had no other cause.

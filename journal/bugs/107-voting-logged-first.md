@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** The check of the promises on real processes.
+
 **How it showed.** The check of the promises on real processes reported that a rolled-back dealer voted before it had caught up. Its log had `voting` 7 ms before `caught up`. No vote was early: the node was at block 3263, and the last receipt before its start was of block 3261.
 
 **Cause.** The node set the flag that lets the engine start, and wrote its log line afterwards.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** A run of `TestFaults` on a busy machine. The record does not say whose run it was.
+
 **How it showed.** `TestFaults/roll_back_a_disk_late` failed once on a busy machine. One of eight settlements that ran side by side waited until its deadline, with `the gateway has not reached block 109` from both gateways. The other seven ended.
 
 **Cause.** Found by reading, and present at 1724c7b. The ledger's end is proven beside the walk. If the proof came after the walk had found that it was not done, and before it asked for its next page, it asked for the block after the end and took no answer for final. On an idle ledger that block never comes.

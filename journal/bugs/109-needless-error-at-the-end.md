@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the fix of [bug 108](108-stream-misses-its-end.md).
+
 **How it showed.** A review of the fix of [bug 108](108-stream-misses-its-end.md) had the proof of the end come while a request for the next page was under way. If the gateway then went down, `Find` yielded every trade and ended with `unavailable`. If the quorum fell silent, it ended with `unconfirmed`. It takes a real outage at that moment, and gives no wrong answer.
 
 **Cause.** A request for a page that was under way did not notice that the end had been proven.

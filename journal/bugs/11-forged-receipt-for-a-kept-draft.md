@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
+
 **How it showed.** A review gave a gateway the voting keys of epoch 1, which is beyond the fault model. A member pinned to epoch 4 made a trade, crashed, and called `Outbox.Flush`. It took a receipt of epoch 1 for a trade that was never saved, and dropped the draft. `UnmarshalDraft` and TypeScript's `save` were open likewise.
 
 **Cause.** A receipt from before the trade was made is refused, but a kept draft does not record when it was made. Recording that would not do, since the keys of the epochs through which a draft waits grow old too.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** Runs of the fault workload `siege` on one machine. The record does not say whose runs they were.
+
 **How it showed.** Under `siege` on one machine the slowest trades waited over 30 s, and on a machine that was short of CPU many were reported as unanswered. In a run with probes, the gateways' windows stood wide open and they saved each trade in about a second, through ten seconds in which the lab counted none. The busiest and the quietest members waited alike. A dump of the load's goroutines then showed 56,847 that had their receipts, and were waiting to record them.
 
 **Cause.** Every client recorded the end of its call under one lock, and the time was taken under that lock. When threads are often off their cores, a lock passes from one waiter to the next more slowly than trades end. The waiters also used up the load's 65,536 places in flight, so that later trades were not sent at all. A smaller queue formed for the lock of the one context that all calls shared. The ledger had no part in either.

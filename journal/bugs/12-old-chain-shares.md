@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
+
 **How it showed.** A review gave a gateway 22 shares of the chain key from epoch 1, which is beyond the fault model. A controller that had just traded in epoch 4, and had an honest gateway too, took a committee of epoch 2^40 and a receipt for a trade that was never saved. Its checkpoint then kept it from trading after a restart. One lying dealer misled a running gateway in the same way.
 
 **Cause.** Proofs of constant size rest on the chain key, which never changes, and a verifier took any later committee that the key certified. Before such proofs it had gone from seal to seal, so this was a regression.

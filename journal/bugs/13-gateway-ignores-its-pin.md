@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
+
 **How it showed.** A review gave one node the voting keys of epoch 1, which is beyond the fault model, and had it answer a starting gateway first. The gateway turned ready on a false ledger, or exited with `too_old`, although its roster pinned epoch 5.
 
 **Cause.** The gateway never passed its roster's pin to its verifier.

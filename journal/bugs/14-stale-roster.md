@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of a member's own machine, at 1724c7b.
+
 **How it showed.** A review had the authority retire a stolen key and admit the member again, on real processes. A member whose roster file had not been replaced still resolved the name to the old key. `submit` exited with 0, settlement called the trade `retired_counterparty`, and the thief read it through a gateway that was kept on the old roster. The TypeScript client did the same.
 
 **Cause.** Names were resolved from the roster file alone. Only settlement ever fetched a roster, and no client looked at the roster that its receipt's header names.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of a member's own machine, at 1724c7b.
+
 **How it showed.** A review saved a trade under a reference, had the authority replace a party's keys, and ran the same command again, on real processes. After the counterparty's change it got `replayed`, for which the guide's next step is a new reference, and so a second sale. After the author's, the guide prescribed a new profile. Its outbox was empty, and the example controller sold one quarter of an hour twice.
 
 **Cause.** The outbox told trades apart by a hash of both parties' present keys, while the user had given a name. An energy trade's body holds those keys too. Nothing carried an outbox over to a new key.

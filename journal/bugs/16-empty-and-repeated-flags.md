@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of reading, settlement and the commands confirmed it there.
+
 **How it showed.** A script ran `sealed submit --ref "$ORDER"` with the variable unset, and ran it again after a crash. The trade was saved at two positions. `--to m1 --to m2` saved the trade for m2 and said nothing. Both were seen on real processes.
 
 **Cause.** The parser takes an empty text for a flag that was left out, and lets the last of two values win.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. Three independent reviews confirmed it there: of what clients and gateways believe, of a member's own machine, and of reading.
+
 **How it showed.** On a running ledger, a review admitted a member with a mistyped `--roster`. `propose`, `sign` and `apply` all succeeded, and `apply` said that the new file was roster 1 and should be copied to everybody. Settlement with that file called a good trade `unknown_author`. Signing the first roster again to correct a card had the same effect.
 
 **Cause.** The first roster took effect with no decree. Headers named number 0 until the first change, every signed roster covered number 0, and so nothing on the ledger told two first rosters apart.

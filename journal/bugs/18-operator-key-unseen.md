@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, at 1724c7b.
+
 **How it showed.** Anyone may write a proposal. The writer of a `replace-node` put a key of its own in the place of the operator's, and `show` and `sign` printed exactly the honest text. On real processes the writer then reset the new node and took its seat.
 
 **Cause.** The description of a node left out `OperatorKey`. The test of the whole kind found more that was signed and not shown: the link of a first decree, and the milliseconds of the expiry. Neither gave a writer any power.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A node ran in a folder that others could enter, with the usual umask. Another user opened `secrets-N.new` in a loop, and in the first handover read the dealer's voting key and vault share. A review saw this on real processes in six runs of seven.
 
 **Cause.** `disk.OS` created each file for all to read, and made it private afterwards. Whoever opened it in between kept the descriptor. Files that `OpenReadWrite` or `Lock` created were never made private at all.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of secrecy, at 1724c7b.
+
 **How it showed.** A review flipped one bit of one sealed value in one node's copy of the state, at 64 seats. The node then published a sub-share of an honest dealer: in a complaint, in a plea after the closing block, or in its answer to a liar's false plea. The liars hold 21 more of those, so they had a 22nd share, and with it the vault key and the chain key. The review named two more paths by reading, and a fourth was found while fixing them.
 
 **Cause.** The check of a sub-share failed open. Whatever went wrong in it, the result was "bad", and "bad" publishes a sub-share. The four paths were these.

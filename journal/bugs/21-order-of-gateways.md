@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of secrecy, at 1724c7b.
+
 **How it showed.** A review ran one dealer that only took notes, beside 8 honest gateways and 40 members, and delayed messages. It named the author of 37 to 40 trades of 40, and the counterparty of 31 to 37. That is inside the fault model.
 
 **Cause.** The Go SDK drew one order of gateways when it connected, and kept it for trades and reads. Dealers see a slow call come by one gateway after another, so the order was a lasting name. A gateway that had failed also stayed last until it was next used, and for 60 s in TypeScript, so dealers could write a mark into a member.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of keys and the handover, at 1724c7b.
+
 **How it showed.** A review had five liars of 16 ask for a refresh just before their turns to propose. They ordered a quorum of offers, left out four honest ones, and held the turn for 10 s. Those four dealers began the next epoch without keys, so no trade could be saved without the liars.
 
 **Cause.** The wait for the last offers ends after 7 s, once 22 dealers say "enough". An honest dealer said so even while a missing winner's offer waited on its own agenda.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of links and catch-up, at 1724c7b.
+
 **How it showed.** In a review, 537 standbys each had a real dealer call them, by an accusation or by a vote that named a later epoch. Each sent most of a large reply, and then a byte now and then. The dealer grew from 77 to 2,407 MiB in 27 s, and the attack was called off there.
 
 **Cause.** A link's reader made room for a reply on its header's word, up to 12 MB, and held it until the last byte came, however long ago the call had ended. Any byte kept the link alive. Gateways call nodes through the same code.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of links and catch-up, at 1724c7b.
+
 **How it showed.** In a review, 537 standbys each made eight links to a real dealer, and on each sent all but the last byte of a TLS handshake message of 256 KiB. The dealer grew from 71 to 2,896 MiB.
 
 **Cause.** A link limited what TLS could read only until the introductions were over. But TLS takes handshake messages at any time, and keeps each until it is whole. No allowance counted those bytes.

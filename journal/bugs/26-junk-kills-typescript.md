@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of a member's own machine, at 1724c7b.
+
 **How it showed.** A review sat on the path to one gateway, with no key. It held back the TLS handshake until the call had ended at another gateway, and then sent it with junk behind it. The process died of an uncaught exception, and with it any draft that was only in memory.
 
 **Cause.** `pinned` took its error listener off the socket when it handed that to Node's agent, and the agent adds none if the request has been aborted.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A review killed the only gateway of a real cluster, and had the authority admit another, as the runbook says. `apply` printed `unconfirmed: whether decree 1 is or will be ordered is unknown`. With every node and the whole authority well, no trade could be saved or read again.
 
 **Cause.** The authority posted decrees only through the gateways that the ledger lists. Gateways that were all taken over could likewise drop the decree that removes them.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, at 1724c7b.
+
 **How it showed.** A review had one member ask each gateway 50 times a second about a block that does not exist, beside five liars in 16 seats who ignored look-ups and requests for the registry. Neither the author, the counterparty nor a grant holder could read a saved trade in a minute, and settlement gave nothing. The member alone and the liars alone achieved nothing.
 
 **Cause.** Honest dealers wait half a second before they refuse such a query, and the gateway charges them as much again. Liars answered at once. So the liars ranked first, and the wait before a second dealer is asked grew to 2 s, which is all the time that a look-up has. No honest dealer was ever asked.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the gateway and the save path, at 1724c7b.
+
 **How it showed.** A review had forty members spoil f shares of each trade, while one more dealer left deliveries unanswered. In simulation, 459 of 700 honest trades got no receipt in 20 s, and no cheater was blamed. This is the complaint storm that the ledger must withstand.
 
 **Cause.** Such a trade stayed in doubt for 10 s. It held its place all that time, could not be made to give way, and ended with no blame. The comparison convicted nobody, since the cheaters used a size that no honest trade had. Once the room was full nothing was saved, so the window closed and the attack got cheaper.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** The fault workload `siege` showed the symptom. An independent review of the gateway and the save path found the cause, at 1724c7b.
+
 **How it showed.** `siege` on 600 nodes left trades unsaved while the dealers had CPU to spare. A review reproduced it in simulation, where work is free: with certificates 2.2 s late, 138,608 of 420,000 trades got no receipt. That is not shown to be the whole of the miss on 600 nodes.
 
 **Cause.** The window took any delay over 2 s for a queue, and closed to two seconds' worth of the rate that it saw. But the wait for a block behind faulty proposers does not fall with the load. A smaller window saved fewer trades at the same delay, and shrank again, down to 1,024 places.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the gateway and the save path, at 1724c7b.
+
 **How it showed.** A review had sixteen members send 1,280 good trades a second in padded requests, on connections from which they read nothing. Every honest trade was turned away. No dealer was faulty.
 
 **Cause.** A saved trade could not be made to give up its places for 2 s, so that under overload it had time to take its receipt. That held even if its member was not reading, and padding made each trade take 13 places.

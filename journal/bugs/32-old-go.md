@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A review found it by reading. `go.mod` said `go 1.26.0`, so an older Go fetched exactly that release. The review named two flaws in its TLS 1.3, a deadlock by key updates (CVE-2026-32283, mended in 1.26.2) and endless key updates (CVE-2026-56862, mended in 1.26.6). Any stranger reaches that code on a node's port and on a gateway's.
 
 **Cause.** The `go` line named the language's version, and was never raised for fixes in the standard library.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** A run of `TestFaults` under the race detector. The record does not say whose run it was.
+
 **How it showed.** `TestFaults/black_out_a_handover` failed once, under the race detector on six busy cores. Its two blackouts are scheduled 1.5 s apart. With the gap taken out, three runs of three on real processes failed with `all its victims were down`.
 
 **Cause.** The lab, and not the ledger. Each fault began by the clock alone. When the first blackout overran, the second struck processes that were still dead, and the lab rightly refused to count a fault that nobody had felt.

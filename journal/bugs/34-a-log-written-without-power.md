@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent reviewer who merged the trial fixes of nine reviews of 1724c7b, and ran the tests on them.
+
 **How it showed.** `TestPowerFailsAtEveryWriteOfARekey/on_all/2` once ended with an honest node that was locked out.
 
 **Cause.** The test's rig, and not the node. A node whose power is cut runs on, unheard, on a disk that is thrown away. But CometBFT writes its log to the real file system, which the next run did inherit. If it was that node's turn, it proposed a block with a rekey whose key had reached only the discarded disk. The next run replayed the proposal, the others sealed it, and the ledger listed a key that nobody held. A real node syncs a key before it posts the rekey, and writes nothing once its power has failed. This cause gives the same symptom at will. The one original failure left too little to prove that it had no other.

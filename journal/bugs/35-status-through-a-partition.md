@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, at 1724c7b.
+
 **How it showed.** Four dealers were split two and two, and the operator reached both sides. After a trade had waited for 30 s, every line said `ready` and the command exited with 0.
 
 **Cause.** The report counted only each dealer's word on itself.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what clients and gateways believe, at 1724c7b.
+
 **How it showed.** The authority allowed version 2, withdrew that, allowed it again, and then applied its old withdrawal. The command said that the decree was on the ledger and exited with 0, while version 2 stayed allowed. A rise cannot be undone.
 
 **Cause.** `authority.inForce` looked only at the registry, which does not hold the version that is allowed, and assumed that nothing undoes this act.

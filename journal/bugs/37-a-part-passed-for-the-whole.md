@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what clients and gateways believe, and an independent review of reading, settlement and the commands, both at 1724c7b.
+
 **How it showed.** A node that lied, or had only missed a handover, said that epoch 1 was the latest. `sealed handovers` printed that one and exited with 0, while epoch 3 sat. And `examples/statement` netted only what its grant covered: a member who was owed 0.28 was shown to owe 0.07.
 
 **Cause.** `handovers` asked only that node for the end. `Settle` passes over positions that no grant covers, as it should, and the example did not look for the gaps.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the gateway and the save path, at 1724c7b.
+
 **How it showed.** A review sent a saved trade again through a gateway that had not seen its block, while the dealers were shedding look-ups. The answer was `overloaded`, which the specification defines as "the trade was not sent on". The Go SDK was not misled, but a client that believed the table could have made a second trade.
 
 **Cause.** The gateway learned from the block that the trade was a duplicate, looked up its receipt, and passed on the refusal of that look-up.

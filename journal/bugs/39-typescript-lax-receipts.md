@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what clients and gateways believe, at 1724c7b.
+
 **How it showed.** A review wrote a receipt's position 4 as `3.99999999999999999` or `40000e-4`, or added `"__proto__":{}`. TypeScript verified each, so a person could be shown something that the proof does not cover.
 
 **Cause.** `receiptFile` compared what `JSON.parse` had rounded, and looked names up through the prototype.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
+
 **How it showed.** A review gave a gateway the voting keys of epoch 1, which is beyond the fault model. After a `PendingError`, `Lookup` gave a member that was pinned to epoch 4 a receipt of epoch 1, for a trade that the gateway had dropped. Old shares of the chain key can forge a past committee likewise.
 
 **Cause.** Nothing in a pin commits to the past, so an old block rested on its own committee's seal alone.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, at 1724c7b, as it examined the admitted limit that junk gets a receipt.
+
 **How it showed.** A review found it by reading. A split whose ciphertext is junk still matches its commitments, so dealers save it. The outbox then dropped the draft, and every reader found `malformed_trade`.
 
 **Cause.** Nothing checked a split's contents between computing it and sending it.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of keys and the handover confirmed it there.
+
 **How it showed.** In a review, one sitting dealer of four lost its key file and nothing else. It still voted. The liar asked for a refresh, and fell silent once that had closed. No block was ever made again, so the operator's reset could not be ordered. A draw that seats that node again has the same effect. At 64 seats it takes 21 silent dealers beside the one that is locked out.
 
 **Cause.** A dealer without its node key cannot offer, and a seat that has not offered votes with its node key. So any liar can have a working voting key replaced by the one key that its dealer has lost.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
+
 **How it showed.** A review computed the next version for 21 lying winners and one honest winner on the old build, after the authority's decree. It rose, and 42 honest dealers could vote in it. Ordering would stop when the liars fell silent.
 
 **Cause.** The version rose with 43 offers, of which 21 may be the liars'.

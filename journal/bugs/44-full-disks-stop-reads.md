@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of storage confirmed it there.
+
 **How it showed.** A review found it by reading. Every node keeps the same history, so disks of one size fill on the same day. No trade could then be read until operators made room. Nothing is lost.
 
 **Cause.** A node stops at its first failed write, and a start must write.

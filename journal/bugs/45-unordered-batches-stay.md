@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of storage confirmed it there.
+
 **How it showed.** A review found it by reading, and the first test below showed it. A gateway has its batches acknowledged, and never offers them for ordering. Within its quota that added 97 GB a day to every dealer, by arithmetic, and the bytes stayed after the authority had removed it.
 
 **Cause.** A dealer wrote a batch into its history before it acknowledged it, and the history's segments are never rewritten.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of storage confirmed it there.
+
 **How it showed.** A review measured 630 bytes of live heap for each table of the index. At the peak a checkpoint added one every 13 s, which is 1.5 GB of memory for each year of unbroken peak.
 
 **Cause.** Tables of IDs follow one another in the order of birth, and Pebble merges only tables that overlap. Small ones were linked so that they do, and those of a busy ledger were not.

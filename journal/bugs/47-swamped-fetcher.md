@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** The check of the promises on real processes, at 1724c7b.
+
 **How it showed.** A review wiped 20 of 128 real nodes, on 12 cores and under load. Some were not ready after six minutes. One had 12,122 goroutines waiting for the fetcher's lock, and 1 GB of memory against the usual 130 MB.
 
 **Cause.** Every answer took the fetcher's lock to say that it had arrived, and again to run a whole step of the scheduler. An answer that waited for the lock counted as late, so another was asked for, and the queue grew.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of storage, at 1724c7b.
+
 **How it showed.** A review cut a dealer's power while it stored fetched blocks, so that the block which closed its epoch survived and an earlier one was torn. Two minutes after its return the dealer still served readers with that epoch's keys, and had its key shares on its disk. P12 allows 10 s.
 
 **Cause.** The node fetched the torn block and then took up the later ones from its own log, in `resume`. Unlike `extend`, that never began the grace of the term that had ended.

@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** An independent review of ordering, at 1724c7b. A part of it was known before.
+
 **How it showed.** While one honest dealer is cut off, f liars make every turn miss, and the timeouts grow to their limit. Once the network is whole, each lying proposer can use up 14 s or more. In the simulator at 7 seats, two in a row held a batch for 28 s. Nothing is lost and saving does resume, but P18 allows 10 s. By arithmetic, the timeouts take about half an hour to fall at 64 seats.
 
 **Cause.** The level rises when turns miss, and falls only one step in two laps. Dealers cannot tell liars who vote for no block, beside an absent dealer, from honest dealers that are too slow for the timeouts. In the second case the level must rise.

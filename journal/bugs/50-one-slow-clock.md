@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of ordering, at 1724c7b. A part of it was known before.
+
 **How it showed.** A dealer whose clock was over 10 s slow refused every other dealer's block as dated ahead. Beside 21 dead or silent dealers its vote is needed, so only its own turn made a block, and the timeouts grew. A review saw blocks minutes apart in the simulator at 16 seats.
 
 **Cause.** Each dealer took its own clock for the truth, whatever the others said.

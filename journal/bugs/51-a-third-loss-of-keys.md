@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of keys and the handover confirmed it there.
+
 **How it showed.** In a review, a liar asked for a refresh whenever one honest dealer was down, and in the end fell silent. That dealer's third request for keys rested for 120 s, and nothing was saved meanwhile. Saving then resumes by itself, and nothing is lost.
 
 **Cause.** A seat's requests in one round rested for 3 s, 30 s and then 120 s. That was the only limit on liars' refreshes, and the ledger cannot tell their requests from their victim's: a liar can stay out of a refresh and then ask, just as the victim does.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** An independent seeded search over whole nodes, at 1724c7b.
+
 **How it showed.** A review's random faults stopped saving for 91 s, once. An epoch began with a late winner, which has no keys, and a draw followed at once. A winner offered keys and fell silent. The draw lapsed after 45 s, and its retry waited 45 s more. Saving then resumes by itself, and nothing is lost.
 
 **Cause.** A refresh opened only while no other attempt ran, and a request's rest began again when any attempt ended. So the waits added up. Beside 21 silent liars, saving needs every honest dealer's keys.

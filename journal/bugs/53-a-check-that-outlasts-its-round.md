@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of ordering, at 1724c7b.
+
 **How it showed.** Just before its deadline a liar proposed one batch under 256 different sets of acks. Checking them cost every dealer 0.17 to 0.35 s of CPU, where a turn has 0.22 s, so the next honest proposer missed its turn.
 
 **Cause.** `term.Check` verified the certificates without looking at its context, and the driver waits for that call before it composes or checks the next block.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** The seeded search showed an unexplained wait, which the documents of 1724c7b admitted. An independent review of ordering traced a like one there.
+
 **How it showed.** A review of ordering traced a slow trial of the seeded search, of seed 308780000169, to a new dealer that waited for columns after its first requests for them had failed. That fitted the fetcher's wait of 10 s for a staller, which is as long as P18 allows for everything. Whether it also explains the 21 s that seed 625264000265 once took is not known.
 
 **Cause.** A search asked each peer once, and ended only when no request was open. If the honest dealers' calls failed, as during a partition, one liar that never answered kept the search open for 10 s, and so kept the node from asking them again.

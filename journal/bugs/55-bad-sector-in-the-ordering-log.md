@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of ordering, at 1724c7b.
+
 **How it showed.** By reading, and then in a test. A dealer whose `wal-*` could not be read stopped as soon as it had a block to vote on, and did so again after each restart.
 
 **Cause.** Recovery dropped the log from its first bad checksum on, but took a failed read for a fatal error. Yet the log can be lost with no harm: the signing record holds the lock, and the spare holds the locked block.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of storage, at 1724c7b.
+
 **How it showed.** A review read in the source of Linux that a read with `O_DIRECT` reports a bad sector as `ENODATA`, and not as `EIO`. With that error injected, the scrub retried one height every 10 s for ever, mended nothing, and checked nothing after it.
 
 **Cause.** `segment.Unreadable` knows the errors of buffered reads. The scrub took any other for a passing lack of resources, and began the same height again.

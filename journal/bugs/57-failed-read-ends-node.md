@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of races and hangs, at 1724c7b.
+
 **How it showed.** A review had one read of a manifest fail while its block was being added, and the process exited. Real processes with small segments exited in this way six times when bytes of their logs were changed. No data was lost.
 
 **Cause.** A fetched block's manifests are read when it is queued, and again by `Store.Append`. `extend` took every error of that second read for a failed write, and stopped the node.

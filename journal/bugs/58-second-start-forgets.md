@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of storage, at 1724c7b.
+
 **How it showed.** A review damaged the last block of a store that was over 16 epochs old, and started it three times. The first start knew that the log had gone further than its tip. The later ones took the lower height for certain, against S10.
 
 **Cause.** Only a witness in the log knew of the damaged block. The first start made a checkpoint beyond that witness, so no later start read it.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of a member's own machine confirmed it there.
+
 **How it showed.** After the authority had replaced a member's keys, a review got `unknown_member` with the old profile and `not_authorized` with the new one, and `find` left the earlier trades out. So a member could not check the trades that a thief had made in its name.
 
 **Cause.** A client had one key, both to show gateways and to read with. Gateways refuse a retired key, and dealers serve only the key that a trade names.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, at 1724c7b.
+
 **How it showed.** A review had five liars in 16 seats answer each query with 10 MiB. On a link of 5 Mbit/s, five reads in five of a trade of 2 KB failed.
 
 **Cause.** A gateway relayed up to 26 MiB in answer to a query whose honest answers have under a kilobyte each. The client's call ends after 15 s, the honest answers were lost with it, and the next attempt met the same liars.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, at 1724c7b.
+
 **How it showed.** A review had a gateway give one true block every 0.9 s, while the ledger made ten a second. Five seconds after the last of 100 trades, settlement had 21. There was no error, and no timeout fired.
 
 **Cause.** A stream keeps to one gateway, and only slow trades counted against a gateway. Each answer came just before the call would have gone to a second one.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, and an independent review of a member's own machine, both at 1724c7b.
+
 **How it showed.** A review left just a threshold of honest dealers up, of whom one had no key share, and had one liar answer each query after 2.8 s. Beside five liars a read took 17.8 s, against 6.1 s. At 64 seats it made 22 such queries, which outlasts the deadlines of `sealed read` and `sealed settle`. The TypeScript client did the same.
 
 **Cause.** The reader asked for the missing key shares for as long as any dealer answered, though the vault would have served it at once.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the gateway and the save path, at 1724c7b.
+
 **How it showed.** A review had one member send 2,600 trades of 64 KB with bad shares, once, to a gateway of four dealers in simulation. Five seconds later an honest trade took 57 s.
 
 **Cause.** A dealer charges each batch to its gateway until it is ordered, and a batch that holds only bad trades never was, so its charge stayed for a minute. The gateway went on dealing the queued trades of a member that it had already throttled.

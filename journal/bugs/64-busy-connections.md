@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the gateway and the save path, at 1724c7b.
+
 **How it showed.** A review filled a gateway with idle controllers beside one that had over a thousand trades in flight. It closed two connections of the busy one and kept the idle ones, so those trades were dealt again elsewhere.
 
 **Cause.** A member's second connection ranked behind every member's first, and the SDK opens one for each 512 calls.

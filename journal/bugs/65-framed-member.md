@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of the gateway and the save path confirmed it there.
+
 **How it showed.** It was a known limit, shown in simulation. A lying gateway, or a counterparty, tells one lying dealer which trades are a member's, and that dealer refuses just those. About a dozen had an honest gateway turn the member away for a minute, again and again.
 
 **Cause.** A conviction by comparison was punished like certain evidence. But the acks of a framed member are exactly those of a cheater who spoils a few shares, so no rule can tell the two apart.

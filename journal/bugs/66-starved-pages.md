@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of the gateway and the save path confirmed it there.
+
 **How it showed.** It was a known limit, shown in simulation. 600 members who each held 31 of a gateway's places for questions had every call for a page of blocks ended, which stops settlement. That is fewer than the 5% of members that may cheat.
 
 **Cause.** A call for blocks took 32 places whatever its page held. With so many members a fair share is less, so its caller was the largest holder, and the first to give way.

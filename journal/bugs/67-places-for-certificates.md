@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of the gateway and the save path confirmed it there.
+
 **How it showed.** By reading, and then in a test. A certificate that reaches a dealer before its batch waits for it in one of 64 places. A lying gateway sent the certificate of a withheld batch over and over, and took them all. The dealer then dropped an honest gateway's early certificate, and could not propose it.
 
 **Cause.** All gateways shared the places.

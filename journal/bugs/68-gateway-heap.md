@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** `make test-flat` showed the growth, which was already known at 1724c7b. The record does not say whose run it was. An independent review of the gateway and the save path narrowed down where to look.
+
 **How it showed.** In `make test-flat`, a real gateway's live heap went from 6,722 KB after 250 handovers to 7,037 KB after 1,000. A review found no such growth on scripted dealers.
 
 **Cause.** That test calls each round by a decree. A gateway limits how often it relays each decree, and kept that allowance until the decree expired, which may take 30 days. Heap profiles of the real gateway showed it as the only part that grew steadily: 43 KB from handover 100 to 250, and 60 KB more by 600. So the growth was for each decree, and rounds that come by the clock did not cause it.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of links and catch-up confirmed it there.
+
 **How it showed.** In a review, one address that kept 1,100 idle connections to a node, and dialled again when put out, kept a distant dealer from making any link. Fifty links a second shut out every other stranger, such as an auditor or a node that is locked out.
 
 **Cause.** A node that was full of handshakes, or of strangers, closed the oldest link of the kind, whoever had caused the crowding.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of links and catch-up confirmed it there.
+
 **How it showed.** A review worked it out by reading. Each of 42 lying dealers and winners could keep an unfinished request of 6 MiB on each of eight links. One gateway could keep 8 × 64 MiB in open calls.
 
 **Cause.** What dealers, winners and gateways may have in hand was counted for each link, and a key may have eight.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** An independent review of links and catch-up, at 1724c7b.
+
 **How it showed.** In the simulator of catch-up, a review restarted a dealer five minutes behind, on a link without limit, beside 21 lying dealers and 536 standbys that claim a later epoch and then stall. It took 17 to 85 s to be level, where F3 allows 10 s.
 
 **Cause.** The node drew evenly among all who claimed to be ahead, so the stallers had nine turns in ten. And one lying dealer's low height, told beside a true range, ended the ranges and put the node back at that draw.

@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of links and catch-up confirmed it there.
+
 **How it showed.** `make test-narrow` has real nodes return over links of 250 KB/s with a queue of 30 KB. Of 34 such nodes in a review's runs, 22 took in over twice their backlog and 9 missed F3's time. No trade is at risk, and the link is a twentieth of what a node needs at the peak.
 
 **Cause.** A short queue drops packets before it delays them. The answers that came in time went on opening the window, to 380 KB, and slow answers whose piece had come meanwhile were ignored. Losses then made the pool mate late, and columns were rebuilt at 22 times the bytes.

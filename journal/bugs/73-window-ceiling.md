@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of links and catch-up confirmed it there.
+
 **How it showed.** `TestCatchingUpOverAnyLink` left out one scenario: a node with no pool mate, at the peak, whose messages take up to 200 ms longer. A review put it back, and it missed F3's time on the fastest link.
 
 **Cause.** The window's ceiling of 16 MiB a round trip was barely more than such a node needs to keep up.

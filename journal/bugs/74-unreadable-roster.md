@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A review put a new roster in place that the gateway could not read, as a copy by root is, and then mended its mode. The gateway had logged the failure once, and kept to the old roster until it restarted. A removed member's stolen key went on reading through it.
 
 **Cause.** The gateway skipped a file whose inode, size and time it had seen, whether or not it had read that file. A change of owner or mode alters none of those.

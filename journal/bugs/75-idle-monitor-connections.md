@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** With its limit on open files lowered to 2,048, a real node that was given that many idle connections to its monitor exited with `too many open files`.
 
 **Cause.** The monitor took any number of connections, from the same files that the node needs for its secrets and history.

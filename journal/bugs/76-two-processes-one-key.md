@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A review started a second node by hand, with the same key file and another folder and port. It took the seat within a second, locked the first node out, and kept a vault share in its own folder.
 
 **Cause.** Only the history in the data folder was locked.

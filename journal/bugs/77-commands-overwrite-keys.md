@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** `sealed committee --out PROFILE/key` replaced that member's key, although the guide says that no command does. By reading, a node also shredded whatever file its config named as `founding_key`.
 
 **Cause.** Neither looked at the file before it replaced or destroyed it.

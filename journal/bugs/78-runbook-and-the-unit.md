@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** A review found three by reading. The runbook said to set `dir` to a larger disk, where the unit forbids writing. A `key.reset` that root moved into place was unreadable, and the log said to make another. And the example layout kept the key on the data's disk, so a lost disk locked the node out.
 
 **Cause.** The runbook was only ever run without the unit.

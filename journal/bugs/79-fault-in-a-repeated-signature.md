@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of secrecy confirmed it by reading.
+
 **How it showed.** By reading, and then in a test. A lying gateway can have a dealer sign one ack as often as it likes, and a restarted dealer signs its last votes again. If one of those computations goes wrong, the right signature and the wrong one give the key.
 
 **Cause.** Ed25519 derives its nonce from the message, so the two share a nonce, or have nonces a known step apart.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of keys and the handover confirmed it by reading.
+
 **How it showed.** A review found it by reading, and the threat model admitted it. A copy of a reset that its node never took up could take that node over at any later time, until another reset was used.
 
 **Cause.** The ledger asked only that a reset's generation be higher than the node's.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of a member's own machine, at 1724c7b.
+
 **How it showed.** The commands for adding a gateway took `127.0.0.256:7000`. With that roster Go members went on trading, but `openProfile` threw, although the other gateways were fine.
 
 **Cause.** `pinned` read each address with `new URL`, which refuses some that Go takes, among them a valid IPv6 address with a zone.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of a member's own machine, at 1724c7b.
+
 **How it showed.** A review gave every call the one `AbortSignal` that ends the program. Calls that had ended kept their drafts and splits for as long as the signal lived.
 
 **Cause.** `Failover.run` left the removal of its listener to the option `signal`, which Node 20 forgets when calls overlap during a full collection.

@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what clients and gateways believe, and an independent review of a member's own machine, both at 1724c7b.
+
 **How it showed.** Two processes shared a profile. One that was shown a true old committee, or that had been idle and looked up an old trade, overwrote the other's newer checkpoint. A review saw it in both SDKs.
 
 **Cause.** A process compared a committee only with what it had itself read or written.

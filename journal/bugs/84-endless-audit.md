@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what clients and gateways believe, at 1724c7b.
+
 **How it showed.** On a live ledger a node claimed a far tip, or said that it was still catching up, and went on serving true blocks. The proven tip was block 4, and the audit was still running at block 305.
 
 **Cause.** `follow.WalkPast` took the end of its walk from the node alone.

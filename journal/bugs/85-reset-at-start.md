@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of races and hangs, at 1724c7b.
+
 **How it showed.** A review held open the moment in which a gateway seats its first committee, and posted a reset with no token and no valid signature. The handler panicked. The server recovered, so the caller got `internal` and the log a stack trace.
 
 **Cause.** The first committee sits a moment before its block is kept, and `postReset` took the one as proof of the other.

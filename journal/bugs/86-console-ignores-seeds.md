@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of what an operator runs, at 1724c7b.
+
 **How it showed.** With every node of genesis replaced and stopped, `sealed status --seed` found the ledger, and the console with the same seed showed nothing.
 
 **Cause.** The command took the flag and did not pass it on.

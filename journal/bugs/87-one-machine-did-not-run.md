@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** The check of the promises on real processes, at 1724c7b.
+
 **How it showed.** A review tried the commands in [verification.md](../../docs/verification.md). They ended with a traceback before any load. Past that point the script raised false alarms, and `watch.py` searched the disks for no key at all.
 
 **Cause.** Nothing ran the script, and the system had moved on in five ways. A member's card needs genesis. Admitting a member is a decree, which needs a running ledger. The lab's check reads the key files, and was given the layout's, which no node had used or erased. It also wants `--unmetered` where no meter ran. And the files of secrets are in version 2, while `watch.py` knew version 1.

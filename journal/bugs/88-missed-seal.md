@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of reading, settlement and the commands, and an independent review of storage, both at 1724c7b.
+
 **How it showed.** Two reviews found it in simulation, with no liar. Some dealers see a block sealed, the gateway issues the receipt, and they go down before their precommits reach the others. The threshold that is left holds the shares, and every read ends with `0 dealers answered` until a quorum is back. Settlement gives nothing either. If the block closed an epoch, no earlier trade can be read.
 
 **Cause.** A dealer serves only trades of blocks that it has, fewer than a quorum cannot seal the block again, and nodes took blocks only from nodes. The gateway had the block and the reader had its seal, and neither offered it.

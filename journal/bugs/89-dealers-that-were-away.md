@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** The check of the promises on real processes, and an independent review of storage, both at 1724c7b.
+
 **How it showed.** With no liar, 21 dealers were down for ten blocks, and came back just after 22 of the others went down. Although 42 honest dealers were in reach, no trade of those blocks could be read, and settlement stopped at the first. It showed on real processes at 7, 16 and 64 dealers. Nothing was lost, and reading resumed when more holders returned.
 
 **Cause.** A receipt needs 43 holders, each keeps one column of the ciphertext, and a rebuild needs 22 columns. Any 22 honest dealers may include only one holder. The others repair their columns within seconds, but only while 22 holders are in reach.

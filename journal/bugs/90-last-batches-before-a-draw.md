@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** An independent study of reading from any 22 honest dealers, at 1724c7b, as it attacked its own design for [bug 89](89-dealers-that-were-away.md).
+
 **How it showed.** A pool missed a batch, and its requests for columns went unanswered. Its standby was then drawn, got a vault share and voted. With only it and one other dealer of four in reach, which is a threshold, the trade could not be read. Nothing is lost: the other new dealers, or the last committee's, hold the columns.
 
 **Cause.** A winner's offer vouches for every batch but those of the last 64 blocks. The new committee's first block shows that 43 of its dealers hold those, and up to 21 may still lack them. This is [bug 89](89-dealers-that-were-away.md) again.

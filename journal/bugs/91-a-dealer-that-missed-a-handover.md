@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** An independent review of keys and the handover, at 1724c7b. A part of it was known before.
+
 **How it showed.** In a review, one dealer of four was down during a handover, and returned when two others had gone down. Two honest dealers were in reach, which is a threshold, and each held its column. No trade could be read until more returned. Nobody lied, and nothing was lost.
 
 **Cause.** A winner that offers no keys is dealt no share. It gets one by a refresh, which takes 43 dealers.

@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** The threat model of 1724c7b admitted it, but understated it. An independent review of secrecy showed its full reach there.
+
 **How it showed.** A review held messages back for 40 s, beside 8 gateways. Both parties of 40 trades of 40 called every gateway, each with its own token. So an attacker with one gateway, who can delay messages, learns the author of any trade that it likes, and the counterparty once that reads it. That is inside the fault model, and breaks the promise that nodes do not learn counterparties. The threat model had said that a bad gateway sees only its share of the members, and now says what is so.
 
 **Cause.** A call shows its member's key to the gateway, which keeps out strangers and throttles cheaters by it, and shows its network address too. A call that one gateway does not answer has to go to the others.

@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of reading, settlement and the commands confirmed it by reading.
+
 **How it showed.** A review found it by reading. A dealer that is cut off before a revocation is proposed goes on giving its shares to the grant's holder, for the trades that it has. With 21 liars and a gateway that makes 22. Each further dealer that is cut off makes up for one liar.
 
 **Cause.** The dealer judges by the last registry that it has.

@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of keys and the handover, and an independent review of secrecy, confirmed it by reading.
+
 **How it showed.** A review found it by reading, and the specification admits it. A dealer that is cut off before its epoch closes keeps that epoch's secrets until it hears again. Whoever copies it meanwhile has one more share of that epoch, and it counts among that committee's 21.
 
 **Cause.** A dealer erases when the closing block is durable on its disk.

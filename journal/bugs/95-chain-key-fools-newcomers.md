@@ -2,6 +2,8 @@
 
 **Status: fixed in part.**
 
+**Found by.** It is what remains of [bug 12](12-old-chain-shares.md), which was already known at 1724c7b. The record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
+
 **How it showed.** It is what remains of bug 12. A thief with 22 shares of the chain key from any one epoch, which is beyond the fault model, proved a committee of its own to whoever was not yet anchored. That was a member with only a roster's pin or with a checkpoint over 30 days old, a gateway that is starting, an operator's command, the authority's check of a new pin, and `sealed verify`. It can then read that member's trades, and give receipts for trades that are not saved.
 
 **Cause.** A proof of a committee has the same size at any age because the chain key, which never changes, vouches for it. A roster's pin had no date, so its holder could not tell how far it would have to go by seals alone.

@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of storage, and an independent review of ordering, confirmed it by reading.
+
 **How it showed.** Reviews found the three cases by reading. Each takes more than the fault model allows. The ledger stops, and gives no wrong answer.
 
 **Cause.** What is needed has no copy left.

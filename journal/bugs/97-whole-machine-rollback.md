@@ -2,6 +2,8 @@
 
 **Status: open.**
 
+**Found by.** It is what remains of bugs 6 and 7, which an independent review of ordering and the check of the promises showed at 1724c7b. The threat model already counted such a dealer as faulty.
+
 **How it showed.** It is what remains of [bug 6](06-old-folder-signs-twice.md) and [bug 7](07-old-folder-serves-revoked-grant.md). A snapshot of the machine, or of a volume that holds both, takes the watermark back with the data folder. The dealer may then sign twice at a height that is still undecided for it, or serve a grant whose revocation it had seen if it hears only from dealers that lack it. A founder that loses both during the founding, and keeps its founding key, is in the same state.
 
 **Cause.** Every byte that the dealer holds is as it was when the snapshot was taken.

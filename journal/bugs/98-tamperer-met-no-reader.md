@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** A run of the lab's tests, while bug 17 was being tested. The record does not say whose run it was.
+
 **How it showed.** While bug 17 was being tested, the lab reported "g1: it told no lie". Without the race detector, on a busy machine, the test failed in 6 runs of 9, and in as many on a commit from before the fixes of this list.
 
 **Cause.** The fault was the lab's. All the controllers of a load share one client, which at a low rate keeps to one gateway that it draws at random. Trades are spread over the gateways by the lab, but reads were not. If the client drew the honest gateway, the tamperer had nothing to spoil.

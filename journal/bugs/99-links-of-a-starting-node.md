@@ -2,6 +2,8 @@
 
 **Status: fixed.**
 
+**Found by.** An independent review of the fix of [bug 22](22-stranger-as-gateway.md).
+
 **How it showed.** The review of [bug 22](22-stranger-as-gateway.md) found it by reading, and then showed it on real links. A stranger that stated a new ID on each link kept them all open at a node that was still starting. A start can take long, as when the index is rebuilt, and the node needs open files for it. No real node was brought down this way.
 
 **Cause.** Until a node has read its ledger, it sorts links by the ID that each states, and allowed eight for each ID. Nothing limited the number of IDs.
