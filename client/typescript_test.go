@@ -1,5 +1,8 @@
 //go:build typescript
 
+// The build tag typescript adds the tests of the second client. The gain was not measured. It is off because they
+// need Node, and `go test` should need only Go. `make test` turns it on. See journal/typescript.md.
+
 // These tests drive the client in clients/typescript, which must be built: run
 // `make test-typescript`. Here it meets the same liars as the Go client does.
 

@@ -40,7 +40,11 @@ type layoutCommand struct {
 	Members      int      `default:"40000" help:"Members: at least as many as any workload's controllers."`
 	Hosts        []string `required:"" placeholder:"HOST" help:"The machines that each pool of nodes is spread over."`
 	GatewayHosts []string `placeholder:"HOST" help:"The gateways' machines. The default is the nodes'."`
-	WholePools   bool     `help:"Keep each pool on one machine, so that a machine always has the same number of dealers. Standbys' traffic then never crosses the network."`
+
+	// WholePools makes a fault on a machine strike a known number of dealers in every round. The gain was not
+	// measured. It is off because it flatters the network: most bytes then never leave their machine. Turn it on
+	// for faults that strike whole machines. See journal/real-clients.md and journal/vm-check.md.
+	WholePools bool `help:"Keep each pool on one machine, so that a machine always has the same number of dealers. Standbys' traffic then never crosses the network."`
 }
 
 func (c *layoutCommand) Run() error {
@@ -58,8 +62,15 @@ type startCommand struct {
 	Host string `required:"" help:"This machine, as it was named to layout."`
 	Data string `placeholder:"DIR" help:"Keep the nodes' data here, not in the cluster's folder."`
 
+	// PowerLoss lets a fault drop unsynced writes, which a kill does not. It adds 1.8 to 7.6 µs to a sync, and its
+	// gain was not measured. It is off because its record grows without end, and holds erased secrets. Turn it on
+	// for a workload with power_loss. See journal/power-loss.md.
 	PowerLoss bool `help:"Track the nodes' unsynced writes, as a workload with power_loss needs."`
-	TapEvery  int  `placeholder:"N" help:"Capture disks, keys and one message in N, to check durability and secrecy."`
+
+	// TapEvery lets check judge durability and secrecy. The gain was not measured. It is off because taps may cost
+	// up to about a quarter of a dealer's CPU, and their files must be gathered from each machine. Set it in runs
+	// for correctness, to about a thousandth of the trades. See journal/checking.md and docs/lab.md.
+	TapEvery int `placeholder:"N" help:"Capture disks, keys and one message in N, to check durability and secrecy."`
 }
 
 func (c *startCommand) Run(ctx context.Context) error {
@@ -99,10 +110,14 @@ type loadCommand struct {
 	experimentFlags
 	profileFlag
 	clientsFlag
-	OnCue  bool  `hidden:"" help:"Take the start from the run that began this process."`
-	Start  int64 `placeholder:"UNIX" help:"When all parts begin, in seconds since 1970. One part alone needs none."`
-	Parts  int   `default:"1" help:"How many parts send trades."`
-	Part   int   `help:"Which part this is, from 0. The number of parts itself names one that sends nothing."`
+	OnCue bool  `hidden:"" help:"Take the start from the run that began this process."`
+	Start int64 `placeholder:"UNIX" help:"When all parts begin, in seconds since 1970. One part alone needs none."`
+	Parts int   `default:"1" help:"How many parts send trades."`
+	Part  int   `help:"Which part this is, from 0. The number of parts itself names one that sends nothing."`
+
+	// Settle moves settlement to a part of its own, so that it shares no CPU with the load. The gain was not
+	// measured. It is off for all but part 0, because only one part may follow it. Turn it on for a part that
+	// sends nothing, and give part 0 --no-settle. The journal has no entry on it; see docs/lab.md.
 	Settle *bool `negatable:"" help:"Follow settlement, as exactly one part must. The default is for part 0 to."`
 }
 
@@ -177,10 +192,18 @@ func printRecord(r *lab.Record, err error) error {
 type checkCommand struct {
 	experimentFlags
 	reportFlag
-	SettleOnce bool     `help:"Do not rebuild every trade a second time after the faults."`
-	Unmetered  bool     `help:"Pass a run although some machines have no meter's record. It then reports no costs of nodes or gateways."`
-	Outside    string   `placeholder:"FILE" help:"The IDs of trades that another tool saved beside the load, one a line. Each must be on the ledger."`
-	Records    []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
+
+	// SettleOnce saves a pass that at the grid's peak takes longer than the run. No figure was recorded. It is off
+	// because that pass shows that every trade outlived the faults. Turn it on in large runs for speed. The
+	// journal has no entry on it.
+	SettleOnce bool `help:"Do not rebuild every trade a second time after the faults."`
+
+	// Unmetered lets a run pass without meters. The gain was not measured. It is off because a lost record would
+	// otherwise hide costs. Turn it on in runs for correctness that start no meter. See journal/real-clients.md
+	// and journal/vm-check.md.
+	Unmetered bool     `help:"Pass a run although some machines have no meter's record. It then reports no costs of nodes or gateways."`
+	Outside   string   `placeholder:"FILE" help:"The IDs of trades that another tool saved beside the load, one a line. Each must be on the ledger."`
+	Records   []string `arg:"" name:"record" help:"What each load, meter and fault printed."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {

@@ -13,6 +13,8 @@ import (
 	"tidewater.example/sealed/internal/lab/meter"
 )
 
+// -workloads checks safety at the real size of committee. The gain was not measured. It is off because each
+// cluster takes 16 cores and 30 GiB. `make test` turns it on. The journal has no entry on it; see docs/testing.md.
 var fullSize = flag.Bool("workloads", false, "play the fault workloads against 64 dealers and 64 standbys, which takes minutes")
 
 // What each cluster of 128 nodes is given, so that it has slack.

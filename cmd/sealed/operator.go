@@ -49,6 +49,9 @@ type processFlags struct {
 	Name    string `required:"" placeholder:"NAME" help:"A name that nothing else on the ledger has."`
 	Address string `required:"" placeholder:"HOST:PORT" help:"Where others reach it."`
 	Listen  string `placeholder:"HOST:PORT" help:"Where it listens. The default is the port of its address."`
+
+	// Monitor turns on metrics and health checks. What they gain, why they are off and when to set it are at
+	// [config.Process]. The gain was not measured. See journal/bugs/75-idle-monitor-connections.md.
 	Monitor string `placeholder:"HOST:PORT" help:"Where it serves metrics and health checks."`
 }
 
@@ -71,8 +74,12 @@ func (c *addGateway) Run() error { return c.add(setup.Gateway) }
 type operatorReset struct {
 	folderFlag
 	Config string `required:"" placeholder:"FILE" help:"The node's config file, or a copy of it."`
-	Spare  string `placeholder:"FILE" help:"A copy of the file spare in the node's data folder, if that folder is on another machine."`
-	Out    string `placeholder:"FILE" help:"The file to make. The default is where the node looks: the name of its key file, and .reset."`
+
+	// Spare gives a node that lost its key file its vote back, even if the ledger has stopped. The gain was not
+	// measured. It is off because a reset on the node's own machine finds that file by itself. Give it on any
+	// other machine. See journal/bugs/42-a-lost-key-file-halts-the-ledger.md.
+	Spare string `placeholder:"FILE" help:"A copy of the file spare in the node's data folder, if that folder is on another machine."`
+	Out   string `placeholder:"FILE" help:"The file to make. The default is where the node looks: the name of its key file, and .reset."`
 }
 
 func (c *operatorReset) Run() error {

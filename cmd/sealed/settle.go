@@ -20,8 +20,12 @@ import (
 
 type streamFlags struct {
 	profileFlag
-	From   uint64 `default:"1" placeholder:"POSITION" help:"The first position to print."`
-	Follow bool   `help:"Keep printing trades as they are saved."`
+	From uint64 `default:"1" placeholder:"POSITION" help:"The first position to print."`
+
+	// Follow yields each trade as it is saved, with no new run, and waits through outages. The gain was not
+	// measured. It is off because the command then never ends by itself. Turn it on for a standing feed. The
+	// journal has no entry on it; see docs/clients.md.
+	Follow bool `help:"Keep printing trades as they are saved."`
 
 	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer. --follow waits for ever."`
 }
@@ -46,8 +50,16 @@ func (f streamFlags) ended(ctx context.Context, err error) error {
 type settleCommand struct {
 	streamFlags
 	Format settle.Format `default:"json" enum:"json,csv" help:"json or csv."`
-	Out    string        `placeholder:"FILE" help:"Add to this file, from after the last trade that it holds."`
 
+	// Out lets a run go on where the last one stopped, even after a crash: one that was killed after 17,926 of
+	// 261,645 trades still wrote each position once. It is off because it needs a file of its own. Set it for any
+	// settlement that is run again. See journal/setup.md, "Resuming settlement".
+	Out string `placeholder:"FILE" help:"Add to this file, from after the last trade that it holds."`
+
+	// CheckAll finds damage anywhere in the file in one run, where a plain run reads the last 64 MiB and the next
+	// 256 MiB of the rest. The gain was not measured. It is off because its cost grows with the file. Turn it on
+	// before billing from a larger file, and for one that grows by over 256 MiB between runs. See
+	// journal/rosters.md, "Checking settlement's file".
 	CheckAll bool `help:"Check every line of the --out file first. Otherwise each run checks the file's end and the next 256 MiB of the rest."`
 }
 

@@ -57,6 +57,10 @@ func (f tradeFlags) withBody(ctx context.Context, do func(ctx context.Context, m
 
 type submitCommand struct {
 	tradeFlags
+
+	// Ref makes a second run safe after a crash or a timeout. The gain was not measured. It is off because only
+	// the caller can tell a retry from a second, equal sale. Set it in any script that may retry. See
+	// journal/setup.md, "Saving once across a crash".
 	Ref string `placeholder:"TEXT" help:"Your own name for the trade, such as an order number. With one, running the command again is safe: after any crash or timeout, the trade is saved once."`
 }
 
@@ -101,6 +105,10 @@ func (f idFlags) withID(ctx context.Context, do func(context.Context, *client.Me
 
 type readCommand struct {
 	idFlags
+
+	// Receipt lets dealers that missed the trade's seal serve it, for 3.2 KB more in a question that is put again.
+	// The gain was not measured. It is off because it needs the receipt's file, which a read seldom depends on.
+	// Give it when a saved trade cannot be read during an outage. See journal/bugs/88-missed-seal.md.
 	Receipt string `placeholder:"FILE" help:"The trade's receipt, or - for standard input. Its seal is shown to dealers that have missed it."`
 }
 

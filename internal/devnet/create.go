@@ -37,6 +37,8 @@ type Options struct {
 	// WholePools leaves out the shift by which each pool is spread over the Hosts. If
 	// their number divides that of the dealers, each then has whole pools, and so the
 	// same number of dealers in every round.
+	//
+	// The flag --whole-pools in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	WholePools bool
 }
 

@@ -44,13 +44,19 @@ type Experiment struct {
 	Log      *slog.Logger
 
 	// RealClients gives each controller an SDK client, with its own caches and connections.
+	//
+	// The flag --real-clients in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	RealClients bool
 
 	// Unmetered lets Check pass a run in which some nodes or gateways were not measured.
+	//
+	// The flag --unmetered in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	Unmetered bool
 
 	// SettleOnce skips rebuilding every trade again after the faults, which at the
 	// grid's peak takes longer than the run. The report then counts none.
+	//
+	// The flag --settle-once in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	SettleOnce bool
 
 	Outside []history.ID // trades that another tool saved beside the load

@@ -44,6 +44,9 @@ type proofVector struct {
 
 func TestCommitteeProofVectors(t *testing.T) {
 	fresh := makeProofVectors(t)
+
+	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
+	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
 	if os.Getenv("UPDATE_VECTORS") == "1" {
 		data, _ := json.MarshalIndent(fresh, "", "\t")
 		os.WriteFile(proofVectorsPath, append(data, '\n'), 0o644)

@@ -48,6 +48,8 @@ type receiptVector struct {
 }
 
 func TestReceiptVectors(t *testing.T) {
+	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
+	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
 	if os.Getenv("UPDATE_VECTORS") == "1" {
 		data, _ := json.MarshalIndent(makeVectors(t), "", "\t")
 		os.WriteFile(vectorsPath, append(data, '\n'), 0o644)

@@ -19,6 +19,9 @@ import (
 	"tidewater.example/sealed/internal/wire"
 )
 
+// -full-block shows a stream passing 239 full batches, which took 3.3 s and without its fix never ended. It is off
+// because four dealers check 65,536 shares each, against real deadlines. Turn it on after changing how manifests
+// are fetched, or a block's limits. See journal/stalls.md, "A full block".
 var fullBlock = flag.Bool("full-block", false, "run TestAStreamPassesTheFullestBlockThroughADistantGateway")
 
 // A distant network adds a round trip to each call.

@@ -29,9 +29,21 @@ import (
 
 var (
 	wildSeeds = flag.Int("unscripted", 20, "seeds of unscripted liars")
-	wildLogs  = flag.Int("lost-logs", 0, "percent of crashes that also lose the log")
+
+	// -lost-logs adds a harsher crash. The gain was not measured. It is off because that goes beyond a loss of
+	// power. Set it after changing what a dealer keeps of its votes, as `make test-ordering` does. See
+	// journal/bugs/01-crash-after-a-double-vote.md.
+	wildLogs = flag.Int("lost-logs", 0, "percent of crashes that also lose the log")
+
+	// -watermarks tests the engine together with its watermark. The gain was not measured. It is off because the
+	// plain run tests the engine alone. Turn it on after changing what a dealer keeps of its votes, as `make
+	// test-ordering` does. See journal/bugs/101-locked-dealer-on-an-old-folder.md.
 	wildMarks = flag.Bool("watermarks", false, "give each dealer a watermark, on a disk that loses power with the other")
-	wildOld   = flag.Int("old-folders", 0, "percent of crashes after which the engine's folder is as at an earlier start")
+
+	// -old-folders at 30 halted 7 of 60 seeds before the fix of bug 101. It is off because it needs -watermarks,
+	// without which a dealer may sign twice. Set it after changing what a dealer keeps of its votes, as `make
+	// test-ordering` does. See journal/bugs/101-locked-dealer-on-an-old-folder.md.
+	wildOld = flag.Int("old-folders", 0, "percent of crashes after which the engine's folder is as at an earlier start")
 )
 
 // A wildRun is one process of a dealer.

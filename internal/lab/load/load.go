@@ -45,6 +45,8 @@ type Config struct {
 
 	// RealClients gives each controller an SDK client, with its own caches and
 	// connections. Otherwise all those of a part share one.
+	//
+	// The flag --real-clients in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	RealClients bool
 
 	// The part sends the trades of its share of the controllers if they are real, and

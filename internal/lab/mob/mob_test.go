@@ -26,6 +26,9 @@ import (
 )
 
 var (
+	// -sealed turns on the attacks on real processes, of which one took a dealer to 2,407 MiB before its fix. It
+	// is off because they take minutes and gigabytes. Set it after changing links or their limits, as `make
+	// test-mob` does. See journal/standbys.md and journal/bugs/24-unfinished-replies.md.
 	program = flag.String("sealed", "", "the program to measure, which takes minutes and gigabytes")
 	ceiling = flag.Int("ceiling", 10<<10, "the dealer's memory in MiB at which an attack is called off")
 )

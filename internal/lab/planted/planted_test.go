@@ -12,6 +12,9 @@ import (
 	"testing"
 )
 
+// -planted shows that the lab's checks can fail: at 491786b they caught all 18 bugs. It is off because that took
+// 244 s. `make test` turns it on for the lab, and docs/testing.md says when to for the rest. See
+// journal/checking.md.
 var long = flag.Bool("planted", false, "build and run the lab once for each bug, which takes minutes")
 
 const root = "../../.."

@@ -23,19 +23,48 @@ import (
 
 var (
 	seedsFlag = flag.String("seeds", "1-4", "the seeds to try: one, a range such as 1-100, or \"new\" for endless ones from a random start")
+
+	// -storms draws plans of the kind that found bugs 4, 9, 52 and 112, where the plain search had passed 30,000
+	// seeds. It is off because it replaces the plain plans, and its trials do not repeat exactly. `make test` runs
+	// both kinds, and `make storms` hunts on new seeds. See journal/search.md, "Storms".
 	storms    = flag.Bool("storms", false, "draw plans of storms, whose liars follow no rules")
 	seatsFlag = flag.String("seats", "", "the sizes of committee that a seed draws from; 4,7,10, or 4,4,7 for storms")
-	reseed    = flag.Bool("reseed", false, "try the plan of -plan under each of the seeds")
-	safety    = flag.Bool("safety-only", false, "fail only by the checks that no timing excuses, and print the others")
-	keep      = flag.String("keep", "", "a folder for the story of each trial that breaks a promise")
+
+	// -reseed tries one attack under other keys and choices. The gain was not measured. It is off because a replay
+	// needs the plan's own seed. Turn it on when a failure seldom comes back. The journal has no entry on it; see
+	// docs/search.md.
+	reseed = flag.Bool("reseed", false, "try the plan of -plan under each of the seeds")
+
+	// -safety-only keeps a busy machine from failing a trial. The gain was not measured. It is off because a halt
+	// or a secret that is not erased then passes. Turn it on in CI, as `make test-storms` does. See
+	// journal/search.md, "Storms", and docs/search.md.
+	safety = flag.Bool("safety-only", false, "fail only by the checks that no timing excuses, and print the others")
+
+	// -keep saves the evidence of a failure that may not come back. The gain was not measured. It is off because
+	// it needs a folder. Set it in long searches. The journal has no entry on it; see docs/search.md.
+	keep = flag.String("keep", "", "a folder for the story of each trial that breaks a promise")
+
+	// -burst reaches reserves and reads in lists, which single trades do not: one of 6,859 such trials found a
+	// halt. It is off because trials then carry many times the trades. `make test` sets it for 16 seeds; set it
+	// after changing batches or reads. See journal/search.md, "An hour on 32 cores".
 	burst     = flag.Int("burst", 0, "make each trade into so many at once; from 16 on, batches have a reserve")
 	timeLimit = flag.Duration("for", 0, "begin no trial after this long")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many trials run at once, each on one core")
-	stopAt    = flag.String("until", "", "stop at the first failure of one of these checks, separated by commas, or of \"any\"")
-	planFlag  = flag.String("plan", "", "try this plan, as a failure printed it, in place of seeds")
-	times     = flag.Int("times", 1, "how often to try each plan")
+
+	// -until saves the rest of a search. The gain was not measured. It is off because a search should report every
+	// failure. Set it when one failure is enough. The journal has no entry on it.
+	stopAt   = flag.String("until", "", "stop at the first failure of one of these checks, separated by commas, or of \"any\"")
+	planFlag = flag.String("plan", "", "try this plan, as a failure printed it, in place of seeds")
+	times    = flag.Int("times", 1, "how often to try each plan")
+
+	// -shrink cuts a failing plan down to what it needs. The gain was not measured. It is off because it runs the
+	// plan many times more. Turn it on to understand a failure. The journal has no entry on it; see
+	// docs/search.md.
 	shrinking = flag.Bool("shrink", false, "shrink each plan that fails")
-	story     = flag.String("story", "", "tell what happens: \"yes\", or also the logs of some processes, as in \"n3,g0\" or \"all\"")
+
+	// -story shows what led to a failure. The gain was not measured. It is off because it prints a lot. Set it
+	// when replaying one plan. The journal has no entry on it; see docs/search.md.
+	story = flag.String("story", "", "tell what happens: \"yes\", or also the logs of some processes, as in \"n3,g0\" or \"all\"")
 )
 
 // safetyChecks must hold in every schedule. The others have a limit of time, or judge a log.

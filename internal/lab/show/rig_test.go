@@ -1,5 +1,9 @@
 //go:build show
 
+// The build tag show adds the demonstrations on real processes, of which one showed saving collapse under
+// overload. It is off because they want a whole machine for minutes. Turn it on, with `make show`, to renew the
+// figures in docs/reports/shown.md. Its gain was not measured. See journal/admission.md.
+
 package show
 
 import (
@@ -34,7 +38,10 @@ import (
 
 var (
 	dealers = flag.Int("dealers", 64, "seats on the committee; there are twice as many nodes")
-	keep    = flag.String("keep", "", "a folder in which to leave each cluster, with its logs")
+
+	// -keep leaves logs to look at. The gain was not measured. It is off because clusters fill the disk. Set it to
+	// trace a failure. The journal has no entry on it.
+	keep = flag.String("keep", "", "a folder in which to leave each cluster, with its logs")
 
 	programs string // the folder that holds sealed and sealed-lab
 )

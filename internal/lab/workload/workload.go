@@ -150,6 +150,8 @@ type Expect struct {
 
 	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, SettlementLagMs,
 	// and that the liars who need luck find occasion to lie. All other liars still must.
+	//
+	// The flag --safety-only in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	SafetyOnly bool `json:"-"`
 }
 

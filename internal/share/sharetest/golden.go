@@ -14,6 +14,9 @@ func Golden[T any](t *testing.T, name string, vectors []T) (read []T) {
 	t.Helper()
 	path := filepath.Join("testdata", name)
 	want, err := json.MarshalIndent(vectors, "", "\t")
+
+	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
+	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
 	if want = append(want, '\n'); err == nil && os.Getenv("UPDATE_VECTORS") == "1" {
 		err = os.WriteFile(path, want, 0o644)
 	}
