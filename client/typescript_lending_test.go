@@ -4,9 +4,11 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/read/readtest"
 	"tidewater.example/sealed/internal/share"
 )
 
@@ -32,5 +34,20 @@ func TestTypeScriptGoesOnToColumnsWhenItLacksLentRuns(t *testing.T) {
 	ts.expect("", request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
 	if staller.Waits() > 9 {
 		t.Errorf("the read waited for %d queries of 3 s each", staller.Waits())
+	}
+}
+
+func TestTypeScriptOutlastsLiarsWhoFillEachResponse(t *testing.T) {
+	s, ts := scripted(t, 64)
+	for lacking, spoiled := range map[string]bool{"key share": false, "run": true} {
+		s.Break(readtest.Faults{})
+		draft := s.Draft(share.MaxBody)
+		staller := s.SaveAmongFillers(draft, spoiled)
+		staller.Pause = 2100 * time.Millisecond
+		s.good.set(vice{dealers: staller})
+		ts.expect("", request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
+		if staller.Waits() > 3 {
+			t.Errorf("for one %s, the read waited for %d queries of 3 s each", lacking, staller.Waits())
+		}
 	}
 }

@@ -120,6 +120,25 @@ func TestLiarsCannotOutlastAReadThatLacksLentRuns(t *testing.T) {
 	}
 }
 
+// The liars know that a reader leaves a rung after a short response, so they fill each one at the last moment.
+func TestLiarsCannotOutlastAReadByFillingEachResponse(t *testing.T) {
+	for lacking, spoiled := range map[string]bool{"key share": false, "run": true} {
+		w := readtest.New(t, 64)
+		draft := w.Draft(share.MaxBody)
+		source, began := w.SaveAmongFillers(draft, spoiled), time.Now()
+		now := func() time.Time { return began.Add(time.Duration(source.Waits()) * 3 * time.Second) }
+		job, key := jobFor(t, w, draft.ID(), readtest.Counterparty)
+		results, err := read.NewReader(w.Verifier, now).Read(t.Context(), source, job, key, read.AnyRoad)
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantTrades(t, []*share.Draft{draft}, results...)
+		if source.Waits() > 3 {
+			t.Errorf("for one %s, the read waited for %d queries of 3 s each", lacking, source.Waits())
+		}
+	}
+}
+
 // With no liar, any t dealers serve a trade from bare pieces, whatever its size and whichever roots were forged.
 // Ex-dealers are asked for nothing else.
 func TestBarePiecesSufficeWhateverRootsWereForged(t *testing.T) {

@@ -3,6 +3,7 @@ package read_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
@@ -92,6 +93,43 @@ func TestLiarsCanPadNoRungBeyondASlowLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A budgeted is a meter that returns the answers so far once six runs have filled its budget.
+type budgeted struct{ meter }
+
+func (b *budgeted) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	if q.Text == read.ProvenPieces {
+		want = min(want, 6)
+	}
+	return b.meter.Ask(ctx, q, want, avoid)
+}
+
+// The liars answer first, and all lend the same run that the reader lacks, in order to be asked again.
+func TestLiarsCannotPadAReadByLendingOneRun(t *testing.T) {
+	w := readtest.New(t, 64)
+	draft, liars := w.Draft(2000), seats(43, 21)
+	b := w.SaveAmongTheLargest(draft, 0)
+	w.Break(readtest.Faults{Down: seats(22, 21), Liars: liars, Lie: func(q *read.Query, h *read.Holding, d *read.Disclosure) {
+		if q.Text != read.ProvenPieces {
+			readtest.WrongText(q, h, d)
+			return
+		}
+		lacking := slices.Collect((w.Size.All() &^ q.Held).Each())[0]
+		theirs, _ := read.Disclose(q, w.Holding(b, q.Epoch, lacking))
+		d.Pieces = theirs.Pieces
+	}})
+	source := &budgeted{meter{World: w, liars: liars}}
+	job, key := jobFor(t, w, draft.ID(), readtest.Counterparty)
+	results, err := newReader(w).Read(t.Context(), source, job, key, read.AnyRoad)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantTrades(t, []*share.Draft{draft}, results...)
+	if source.bytes > 2_500_000 {
+		t.Errorf("the liars had the reader sent %d bytes", source.bytes)
+	}
+	t.Logf("the read took %d calls and %d bytes", source.calls, source.bytes)
 }
 
 func TestColumnsAreLentOneAtATime(t *testing.T) {

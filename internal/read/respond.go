@@ -79,17 +79,17 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 			d.Pieces = h.ownPiece(q)
 		}
 	case q.Text == Columns:
-		d.Columns = []batch.Column{h.columnBeside(q.Held)}
+		d.Columns = []batch.Column{h.columnsBeside(q.Held)[0]}
 	}
 	return d, nil
 }
 
-// pieces yields the trade's piece of each column. Dealers whose roots were forged
-// begin at different ones, since an answer may not have room for all.
+// pieces yields the trade's piece of each column that the reader lacks.
 func (h *Holding) pieces(q *Query) iter.Seq[Piece] {
 	return func(yield func(Piece) bool) {
-		for i := range h.Columns {
-			column := &h.Columns[(h.Seat+i)%len(h.Columns)]
+		columns := h.columnsBeside(q.Held)
+		for i := range columns {
+			column := &columns[i]
 			p := Piece{Seat: column.Seat}
 			if q.Text == Pieces {
 				p.Bare = h.Manifest.Piece(column, q.Trades[0])
@@ -119,17 +119,18 @@ func (h *Holding) ownPiece(q *Query) []Piece {
 	return []Piece{{Seat: h.Seat, Bare: all[h.Seat]}}
 }
 
-// columnBeside returns one of the dealer's columns that the reader lacks, or else its first. The
-// choice is random, so that dealers who keep the same columns and are asked together give different ones.
-func (h *Holding) columnBeside(held quorum.Seats) batch.Column {
+// columnsBeside returns the dealer's columns that the reader lacks, or else its first. The order is
+// random, so that dealers who keep the same columns and have room for few give different ones.
+func (h *Holding) columnsBeside(held quorum.Seats) []batch.Column {
 	if len(h.Columns) == 1 {
-		return h.Columns[0]
+		return h.Columns
 	}
 	lacking := slices.DeleteFunc(slices.Clone(h.Columns), func(c batch.Column) bool { return held.Has(c.Seat) })
 	if len(lacking) == 0 {
-		return h.Columns[0]
+		return h.Columns[:1]
 	}
-	return lacking[random.Shared.IntN(len(lacking))]
+	random.Shared.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
+	return lacking
 }
 
 // check sees that every trade of q counts at its entry. That is what makes it

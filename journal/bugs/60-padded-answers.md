@@ -18,6 +18,12 @@ That first fix left the bound high, because a dealer whose root was forged sent 
 
 **Attempts to break it.** An independent review looked, by reading only, for an honest answer above the bound, and for a reader that an emptied answer would stop, in Go or in TypeScript. It found neither.
 
-An independent review found that the second fix had caused a delay. Dealers with forged roots had room for one piece or run of a large trade, and some gave the same. So 22 honest dealers no longer completed a rung, and the reader heard out 21 liars one by one: up to 48 queries of 3 s each, in both SDKs. Three changes mend that. Such a dealer now works out the bare piece of its own seat. A reader goes on to columns once everybody has had time and only runs are lacking. And a dealer that never acknowledged a batch is no longer asked last for lacking its key shares. The attack that is kept as a test cost 24 such queries and now costs 4, or 8 if the liars fill each response with padding. They were counted, and not timed on real nodes. The tests are `TestLiarsCannotOutlastAReadThatLacksLentRuns`, `TestTypeScriptGoesOnToColumnsWhenItLacksLentRuns` and `TestBarePiecesSufficeWhateverRootsWereForged`. Without the mends they printed `the read waited for` and `a trade of 65536 bytes took 3 queries`. The mends have had no second reader.
+An independent review found that the second fix had caused a delay. Dealers with forged roots had room for one piece or run of a large trade, and some gave the same. So 22 honest dealers no longer completed a rung, and the reader heard out 21 liars one by one: up to 48 queries of 3 s each, in both SDKs. Three changes mend that. Such a dealer now works out the bare piece of its own seat. A reader goes on to columns once everybody has had time and only runs are lacking. And a dealer that never acknowledged a batch is no longer asked last for lacking its key shares. The attack that is kept as a test cost 24 such queries and now costs 4, or 8 if the liars fill each response with padding. They were counted, and not timed on real nodes. The tests are `TestLiarsCannotOutlastAReadThatLacksLentRuns`, `TestTypeScriptGoesOnToColumnsWhenItLacksLentRuns` and `TestBarePiecesSufficeWhateverRootsWereForged`. Without the mends they printed `the read waited for` and `a trade of 65536 bytes took 3 queries`.
 
 The review also read sound and malformed trades of four sizes from forged batches, at every size of committee from 4 to 64 in Go and at nine of them in TypeScript. No honest answer was above its bound. It found the new `TestAnHonestAnswerIsWithinItsQuerysBound` as strict as the old: its path is one hash shorter, and is still the longest that a batch can have. The gateway's tests of padding keep their limits.
+
+A second reader attacked those mends with a random search over what 21 liars send and when, at 64 seats with exactly 22 honest dealers, 1 to 21 forged roots, and sound and malformed trades of 64 KB. No read failed, and none gave a wrong verdict. But liars who knew the rule made a read wait for 14 queries, or 42 s, where `sealed read` gives up after 30 s. They needed only two or three forged roots. A reader left a rung only after a short response, so they filled each one at the last moment: with 2, 4 and 8 answers for one lacking key share, and with 128 KiB of padding for one lacking run.
+
+Two changes mend that, in both SDKs. A query for runs now says which the reader has, and a lender is asked again as it is for columns, so the honest dealers complete that rung. And once key shares have taken 2 s, a full response is followed by a query to all the rest. Without them, `TestLiarsCannotOutlastAReadByFillingEachResponse` and `TestTypeScriptOutlastsLiarsWhoFillEachResponse` printed `the read waited for 6 queries` for each rung. Asking lenders again at any time would let liars lend one run over and over, and have 4.2 MB sent (`TestLiarsCannotPadAReadByLendingOneRun`), so that waits until at most 8 runs are lacking. The cost is 8 bytes in a query for runs, up to 8 more responses of 128 KiB or so, and up to 42 answers with key shares where a slow read asked for a few.
+
+In about 8,000 reads after that, the same search found at most 8 waits and at most 2.9 MB, with no failure and no wrong verdict. That is no proof of a bound. The search ran against the Go reader and a model of the gateway, in which every dealer that is up answers each query that it is open to. Nothing was timed on real nodes or under load, and these two changes have had no second reader.

@@ -39,10 +39,12 @@ export const encodeQuery = (
   ephemeral: Bytes,
   secret: Secret,
   text: Text,
-  columns?: { size: number; held: number[] },
+  columnSize: number,
+  held: number[],
 ) => {
   const query = join(VERSION, u64(epoch), u64(header.height), u32(entryIndex), list([u32(index)]), reader, ephemeral, u8(secret), u8(text));
-  return columns ? join(query, u32(columns.size), encodeSeats(columns.held)) : query;
+  if (text === Text.Columns) return join(query, u32(columnSize), encodeSeats(held));
+  return text === Text.ProvenPieces ? join(query, encodeSeats(held)) : query;
 };
 
 function encodeSeats(seats: number[]): Bytes {

@@ -37,6 +37,12 @@ const KEY_SHARES_LAST_MS = 15_000;
 // The size past which a gateway returns the answers so far to a query for no columns.
 const PIECE_BUDGET = 128 << 10;
 
+// The most runs that may be lacking when lenders are asked again. Liars can fill a response with copies of one run, so each can cost that budget.
+const FEW_RUNS = 8;
+
+// How long liars may answer for key shares a few at a time, before all dealers are asked at once.
+const KEY_SHARES_PATIENCE_MS = 2_000;
+
 /**
  * The dealers that are asked last. Only reads under a grant may share one, since the grant's key links those anyway.
  * Dealers could otherwise lie to one member about a bait, and know its later reads by which of them it avoids.
@@ -174,6 +180,9 @@ export class Climb {
     if (rung.secret === Secret.KeyShares) doubted.push(...without(unasked, holders(this.proof.entry.certificate, this.proof.index)));
 
     const heard = new Set<number>();
+    // Dealers that last answered with another seat's run or column, and may have more.
+    const lenders: number[] = [];
+    const began = Date.now();
 
     // Asking for more and more spares keeps liars from costing a round trip each.
     for (let spare = 0; rung.denials.size < quorum(n); spare = Math.min(2 * spare + 1, n)) {
@@ -192,8 +201,8 @@ export class Climb {
       const trusted = without(unasked, doubted);
       const seats = trusted.length >= lacking ? trusted : unasked;
       const want = Math.min(lacking + spare, seats.length);
-      const columns = text === Text.Columns ? { size: span(this.#classes, n), held: [...rung.pieces.keys()] } : undefined;
-      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), times(this.#ephemeral, G), secret, text, columns);
+      const [columnSize, held] = [text === Text.Columns ? span(this.#classes, n) : 0, [...rung.pieces.keys()]];
+      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), times(this.#ephemeral, G), secret, text, columnSize, held);
       const answers = await this.source.ask(query, want, seats);
 
       const answered = seats.filter((seat) => answers.has(seat));
@@ -209,20 +218,27 @@ export class Climb {
           const d = plain && decode(plain, readDisclosure);
           const useful = d && this.#take(rung, secret, text, digest, seat, d);
           if (!useful) this.memory.suspect(dealers, seat, AFTER_USELESS_MS);
-          // A dealer whose root was forged lends one column at a time. It is asked again only if that one was lacking.
-          const lent = columns && d?.columns.some((c) => c.seat !== seat && !columns.held.includes(c.seat));
-          if (lent && rung.pieces.size < this.#t) unasked.push(seat);
+          // A dealer whose root was forged lends a few runs or one column at a time. It is asked again only if one was lacking.
+          const texts = text === Text.Columns ? d?.columns : text === Text.ProvenPieces ? d?.pieces : undefined;
+          if (texts?.some((lent) => lent.seat !== seat && !held.includes(lent.seat))) lenders.push(seat);
         } catch (err) {
           if (!(err instanceof SealedError)) throw err;
           this.memory.suspect(dealers, seat, AFTER_LIE_MS);
         }
+      }
+      const textsLacking = this.#t - rung.pieces.size;
+      if (textsLacking > 0 && (text === Text.Columns || textsLacking <= FEW_RUNS)) unasked.push(...lenders.splice(0));
+      // Liars can keep a response from coming back short, by giving just as many answers as are wanted.
+      if (rung.secret === Secret.KeyShares && this.#hasty && answered.length === want && Date.now() - began >= KEY_SHARES_PATIENCE_MS) {
+        doubted.push(...unasked);
+        spare = n;
       }
       // Liars could now answer one at a time, each at the last moment. The vault costs less than that.
       if (allHadTime && rung.secret === Secret.KeyShares && this.#hasty && heard.size >= this.#t) {
         this.#leftKeyShares = true;
         return;
       }
-      // So could they if dealers with forged roots had room for too few runs. Those are asked again only for columns.
+      // So could they if dealers with forged roots had room for too few runs.
       // A response that reached its budget is short for that reason, and liars must not gain the cost of columns by it.
       const size = answered.reduce((sum, seat) => sum + answers.get(seat)!.length, 0);
       const hasShares = !rung.secret || rung.shares.size >= this.#t;

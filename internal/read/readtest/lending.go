@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/quorum"
@@ -39,6 +40,8 @@ func (w *World) SaveJunkAmongLenders() (share.ID, *Block, []Faults) {
 // at the last moment, and with as much junk as a gateway passes on. One of them spoils the bare pieces at once.
 type Staller struct {
 	*World
+	Pause time.Duration // how long the first query that waits really lasts, for a reader whose clock cannot be set
+
 	liars  quorum.Seats
 	atOnce int
 	waits  atomic.Int64
@@ -50,15 +53,36 @@ func (w *World) SaveAmongStallers(d *share.Draft, atOnce int) *Staller {
 	f := w.Size.Faulty()
 	some := quorum.Size(f).All()
 	forged, liars := some<<(int(w.Size)-f), some<<w.Size.Threshold()
+	w.SaveAmongTheLargest(d, forged)
+	spoiler := quorum.Seats(1) << w.Size.Threshold()
+	w.Break(Faults{Down: w.Size.All() &^ forged &^ spoiler &^ 1, Liars: spoiler, Lie: WrongText})
+	return &Staller{World: w, liars: liars &^ spoiler, atOnce: atOnce}
+}
+
+// SaveAmongFillers is like SaveAmongStallers, but only one honest dealer's root is forged, so a reader lacks just one
+// key share or run. The liars give exactly as many answers as are wanted, so that no response comes back short.
+// If spoiled is set, one of them at once gives a true key share and a wrong piece.
+func (w *World) SaveAmongFillers(d *share.Draft, spoiled bool) *Staller {
+	some := quorum.Size(w.Size.Faulty()).All()
+	forged, liars := quorum.Seats(1)<<(w.Size-1), some<<w.Size.Threshold()
+	w.SaveAmongTheLargest(d, forged)
+	var spoiler quorum.Seats
+	if spoiled {
+		spoiler.Add(w.Size.Threshold())
+	}
+	w.Break(Faults{Down: w.Size.All() &^ forged &^ spoiler &^ some, Liars: spoiler, Lie: WrongText})
+	return &Staller{World: w, liars: liars &^ spoiler, atOnce: liars.Len()}
+}
+
+// SaveAmongTheLargest saves a trade whose neighbours are so large that an answer has room for one run.
+func (w *World) SaveAmongTheLargest(d *share.Draft, forged quorum.Seats) *Block {
 	splits := []*share.Split{w.Splitter().Split(d)}
 	for range batch.RunLength - 1 {
 		splits = append(splits, w.Splitter().Split(w.Draft(share.MaxBody)))
 	}
-	_, err := w.Save(forged, splits...)
+	b, err := w.Save(forged, splits...)
 	w.must(err)
-	spoiler := quorum.Seats(1) << w.Size.Threshold()
-	w.Break(Faults{Down: w.Size.All() &^ forged &^ spoiler &^ 1, Liars: spoiler, Lie: WrongText})
-	return &Staller{World: w, liars: liars &^ spoiler, atOnce: atOnce}
+	return b
 }
 
 // Waits returns how many queries would each have lasted for the gateway's 3 s.
@@ -70,7 +94,9 @@ func (s *Staller) Ask(ctx context.Context, q *read.Query, want int, avoid quorum
 	if err != nil || len(answers) == want {
 		return answers, err
 	}
-	s.waits.Add(1)
+	if s.waits.Add(1) == 1 {
+		time.Sleep(s.Pause)
+	}
 	size, most := 0, min(want, len(answers)+s.atOnce)
 	for _, answer := range answers {
 		size += len(answer)
