@@ -907,3 +907,62 @@ func TestOldChainSharesDoNotForgeAReceiptFromGenesis(t *testing.T) {
 		}
 	})
 }
+
+// newSiteAfterRefreshes returns a site and the options of a member whose checkpoint is four hours old.
+// Liars have since ended as many epochs as they can, which is 50 in each round of 15 minutes.
+func newSiteAfterRefreshes(t *testing.T) (*site, *thief, *readtest.Block, client.Options) {
+	w := readtest.New(t, 4)
+	_, early := w.Trade(1, 100)
+	w.Handover()
+	w.HandoverAgo(4 * time.Hour)
+	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint"), Patience: ample}
+	kept, _ := w.Committee(w.Epoch())
+	if err := os.WriteFile(o.Checkpoint, kept, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for range 4 * 4 * 50 {
+		w.Handover()
+	}
+	thief := newThief(t, w)
+	return &site{World: w, bad: thief.fake, good: newFake(t, w, "good")}, thief, early, o
+}
+
+// A fix must also pass TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares.
+func TestLiarsRefreshesDoNotLengthenAReturningMembersStart(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 114, `after four hours away, the member fetched \d+ committees`, func(t *testing.T) {
+		s, _, _, o := newSiteAfterRefreshes(t)
+		s.bad = s.good
+		if _, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*time.Minute), counterparty, body); err != nil {
+			t.Fatal(err)
+		}
+		if got := s.good.count(committees); got > member.AnchorEpochs+50 {
+			t.Errorf("after four hours away, the member fetched %d committees, and a newcomer fetches at most %d", got, member.AnchorEpochs+1)
+		}
+	})
+}
+
+// The thief serves every true committee but the latest, in the hope that the member tires of going seal by seal.
+func TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares(t *testing.T) {
+	t.Parallel()
+	s, thief, early, o := newSiteAfterRefreshes(t)
+	thief.usesOldChainShares(s, early, committee.Version)
+	latest, _ := s.Committee(s.Epoch())
+	forge := thief.get().committee
+	thief.set(vice{committee: func(r *api.CommitteeResponse) {
+		if bytes.Equal(r.Committee, latest) {
+			forge(r)
+		}
+	}})
+	s.good.set(vice{gate: func(context.Context, string) error {
+		if thief.count(committees) <= member.AnchorEpochs+50 {
+			return code.Unavailable.Errorf("the thief is heard first")
+		}
+		return nil
+	}})
+	r, err := s.connect(t, o).Member(readtest.Author).Via("bad").Submit(within(t, 5*time.Minute), counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustBeSaved(t, s, "Submit", r)
+}

@@ -23,7 +23,7 @@ To give `sealed verify` a checkpoint or a roster was considered, and not built. 
 
 **Attempts to break it.** Before the fix, an independent review found the argument sound for someone with only genesis, and pointed out that it did not cover a member with a roster. A second review found two harms that the fix did within the fault model. Their mends have had no second reader.
 
-- **The walk had no bound.** Liars can end 49 more epochs in each round, which makes a week 33,600 committees, and a clock that is behind makes any roster look recent. A gateway had fetched 1,200 after 30 s, and could not take the latest (`TestLiarsRefreshesDoNotLengthenAStart`). Both SDKs fetched every one (`TestANewcomerFetchesAtMostAWeekOfCommittees`, `TestTypeScriptNewcomerFetchesAtMostAWeekOfCommittees`). The roster's anchor now ends 672 seals after its pin. A member that is restarted on the way is anchored by its checkpoint, and still pays for every epoch, as [bug 12](12-old-chain-shares.md) has it.
+- **The walk had no bound.** Liars can end 49 more epochs in each round, which makes a week 33,600 committees, and a clock that is behind makes any roster look recent. A gateway had fetched 1,200 after 30 s, and could not take the latest (`TestLiarsRefreshesDoNotLengthenAStart`). Both SDKs fetched every one (`TestANewcomerFetchesAtMostAWeekOfCommittees`, `TestTypeScriptNewcomerFetchesAtMostAWeekOfCommittees`). The roster's anchor now ends 672 seals after its pin. A member that is restarted on the way is anchored by its checkpoint, and still pays for every epoch, which is [bug 114](114-refreshes-lengthen-a-return.md).
 - **A newcomer was not told why it was refused.** Gateways give past committees only to members, and the Go SDK took that refusal for an outage. With a key that is not on the roster, or a wrong clock, `Submit` ran to its deadline and gave `unavailable` (`TestANewcomerIsToldWhyItIsRefused`). The gateway now says what is wrong with the token, and the SDK passes that on.
 
 The review checked the changed tests. `TestOldChainSharesDoNotFoolANewcomer` has the same assertion, its former case is kept as the expected failure with an old roster, and the roster's vectors only gained cases. By arithmetic, a full walk outlasts a command's default of 30 s once a fetch takes 45 ms, so a newcomer's first command may have to be run again. It goes on from its checkpoint.
