@@ -17,6 +17,18 @@
 
 To give `sealed verify` a checkpoint or a roster was considered, and not built. Nothing in a pin commits to the past, so the thief would forge a receipt of an earlier epoch, and a later one cannot be reached without a network. A pin can thus vouch only for its own epoch and the next. `sealed lookup` has the sitting dealers confirm a receipt. The same 22 dealers held the vault key, so secrecy is lost by then in any case.
 
+**Why the rest stays.** Two claims must be kept apart.
+
+*No receipt that is checked offline from genesis alone resists a thief of a quorum's old secrets,* whatever its size. Take the secrets of 43 dealers of epoch e. With them the thief runs the honest program from e on, as a ledger on which the other 21 are silent, and saves a trade there. The ledger must make progress in such a run, so the trade gets a receipt, and the verifier must accept it. The verifier sees only genesis and that receipt, which are the same whether or not the true ledger went another way. Only erasure, or something recent from outside the receipt, tells the two apart.
+
+*That 22 shares suffice, and not 43 keys, comes from the design,* and is not proven to be necessary. A verifier that skips epochs needs a key that outlasts them, and any threshold of one epoch's shares gives that key for ever. These ways round it were considered, and none was built:
+
+- **A threshold of 43 for that key.** Every closing block needs a certificate, and up to 21 honest dealers can lack their shares after a handover ([bug 91](91-a-dealer-that-missed-a-handover.md)). Beside 21 silent liars only 22 could then vouch, and the refresh that gives the others their shares could never close. The key would be lost with them.
+- **Replacing the key from time to time.** A verifier with only genesis still starts from the first key, so its old shares forge the replacements. It would help only those with an old pin, and each replacement adds 2.3 KB to every later receipt, which has under 2 KB to spare.
+- **Checking the last few seals too.** The thief certifies a committee of its own that many epochs back.
+- **Going on from a roster of any age, for 672 epochs.** Once the ledger is further on than that, the thief serves the true 672 first, as it did in [bug 114](114-refreshes-lengthen-a-return.md). Every newcomer would pay 15 MB where 64 KB is promised. It would protect more only where rounds last over 15 minutes, or the ledger has stood still.
+- **A recursive proof of all the seals.** This alone would keep a receipt small and raise the price to 43 voting keys. It takes a proof system for Ed25519 in both SDKs, and a prover at every handover. It has not been tried.
+
 **Tests.** Without the anchor, `TestOldChainSharesDoNotFoolANewcomer` printed "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger", `TestTypeScriptNewcomerIsNotFooledByOldChainShares` "it took a receipt from the thief's committee", and `TestTheChainKeyDoesNotFoolAnObserverWithARoster` "the survey found a committee of epoch 8". In `TestTheChainKeyDoesNotFoolAStartingGateway` the gateway never became ready. The first one's roster now has a date, and two handovers follow it. No test sets a thief on the commands themselves. `TestANewcomerGoesSealBySealOnlyFromARecentRoster` and `TestAWeekOfCommitteesIsFetchedAboutOnce` bound the cost. `TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster` and `TestOldChainSharesDoNotForgeAReceiptFromGenesis` are expected to fail, with the first of those messages.
 
 **Cost.** A roster has one more field. A member's first run, each start of a gateway, and each `propose` and `apply` fetch 22 KB for each epoch since the roster was made. That is at most 672 committees or 15 MB, where a newcomer fetched 33 KB. In simulated time, with four seats and nodes 200 ms away, a gateway's 672 took 18 s, where its whole start is otherwise held to 5 s. Liars can slow that down, or leave it to the search for the tip, which downloads more. A member fetches them one by one, which by bug 12's figures takes TypeScript 48 s on loopback. Bug 12's loss of recovery now applies to these newcomers too.
