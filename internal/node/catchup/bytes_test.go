@@ -23,6 +23,7 @@ type contents struct {
 	batches, manifestBytes, columnBytes int
 	syncTime                            time.Duration
 	jitter                              time.Duration // each message takes up to this much longer, as on a busy machine
+	roundTrip                           time.Duration // of the link of the node that returns
 }
 
 func (c contents) attached(manifests, columns bool) (bytes int) {
@@ -218,13 +219,16 @@ func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alon
 	grow()
 	backlog := growth * missed
 	growth /= blockEvery.Seconds()
-	n.link, n.dealer = &link{rate: speed * growth}, false
+	n.link, n.dealer = &link{rate: speed * growth, roundTrip: c.roundTrip}, false
 	w.start(n)
 	began, limit := w.now, 10*time.Second+time.Duration(3*backlog/(n.link.rate-growth)*1e9)
 	// Level is within a step and a round trip of the tip. With long round trips one request at a
 	// time cannot keep up, so the node falls some seconds behind before it turns to ranges again.
 	// Each liar that stalls then costs a second, and not a quarter, so the start takes longer too.
 	level := uint64(8)
+	if c.roundTrip > 0 {
+		level = 25
+	}
 	if c.jitter > 0 {
 		level, limit = 25, limit+10*time.Second
 	}
@@ -237,16 +241,34 @@ func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alon
 // bystander is the life of a node that only serves.
 var bystander = new(life)
 
+// A ledger is what the blocks of a case list, and its name.
+type ledger struct {
+	name string
+	contents
+}
+
 func TestCatchingUpOverAnyLink(t *testing.T) {
-	ledgers := []struct {
-		name string
-		contents
-	}{
+	catchUpAtEverySpeed(t, []ledger{
 		{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond}},
 		{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}},
 		{"20,000 and a slow disk", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 250 * time.Millisecond}},
 		{"20,000 on a busy machine", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}},
-	}
+	})
+}
+
+// The round trip is that of a link through a geostationary satellite.
+func TestCatchingUpOverALongLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 115, `and the columns of`, func(t *testing.T) {
+		const roundTrip = 600 * time.Millisecond
+		catchUpAtEverySpeed(t, []ledger{
+			{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond, roundTrip: roundTrip}},
+			{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond, roundTrip: roundTrip}},
+		})
+	})
+}
+
+func catchUpAtEverySpeed(t *testing.T, ledgers []ledger) {
 	kinds := []func() liar{func() liar { return turncoat{answers: new(int)} }}
 	for _, l := range append([]liar{nil, staller{}, trickler{}}, liars...) {
 		kinds = append(kinds, func() liar { return l })

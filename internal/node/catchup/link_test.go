@@ -9,12 +9,13 @@ import (
 
 // A link is shared evenly by the replies on it, even those that nobody waits for now.
 type link struct {
-	rate     float64 // bytes a second
-	queue    float64 // if not zero, a reply that finds more bytes than this on the link is dropped, and sent again
-	received int
-	replies  []*transfer
-	since    time.Time // when the replies were last brought up to date
-	changes  int
+	rate      float64       // bytes a second
+	queue     float64       // if not zero, a reply that finds more bytes than this on the link is dropped, and sent again
+	roundTrip time.Duration // added to every call, half of it each way
+	received  int
+	replies   []*transfer
+	since     time.Time // when the replies were last brought up to date
+	changes   int
 }
 
 type transfer struct {
@@ -24,6 +25,14 @@ type transfer struct {
 
 // blocksPerSecond returns a link that carries so many of the blocks that behind makes.
 func blocksPerSecond(rate float64) *link { return &link{rate: rate * (64 << 10)} }
+
+// latency is how long a message takes to cross the link, apart from its bytes.
+func (l *link) latency() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return l.roundTrip / 2
+}
 
 func (l *link) carry(w *world, bytes int, arrive func()) {
 	if l == nil || bytes == 0 {

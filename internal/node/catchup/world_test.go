@@ -212,7 +212,7 @@ func (w *world) call(n, to *node, timeout time.Duration, ended func(tip uint64, 
 // send loses, delays and so reorders messages.
 func (w *world) send(from, to *node, arrive func()) {
 	if from.life != nil && !from.cut && !to.cut && !w.chance(w.loss) {
-		w.after(w.upTo(w.delay), func() {
+		w.after(w.upTo(w.delay)+from.link.latency()+to.link.latency(), func() {
 			if to.life != nil {
 				arrive()
 			}
