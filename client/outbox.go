@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,8 +70,10 @@ func (o *Outbox) Submit(ctx context.Context, reference string, to Address, body 
 	})
 }
 
-// SubmitTo is Submit to the member of a name. Body returns the trade between two addresses,
-// and may be called several times. A new reference takes the keys in force. One that the
+// SubmitTo is Submit to the member of a name. Body returns the trade between two addresses.
+// It is called several times, and must give the same bytes for the same addresses, in a later run too,
+// since a retry is known by them. So take the time of day or a random number outside it, and keep that.
+// A new reference takes the keys in force. One that the
 // outbox has seen keeps those of its first time, unless they were retired before the trade was saved.
 func (o *Outbox) SubmitTo(ctx context.Context, reference, name string, body func(from, to Address) ([]byte, error)) (*Receipt, error) {
 	return o.submit(ctx, reference, &order{
@@ -130,6 +134,14 @@ func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
 	if err != nil {
 		return nil, err
 	}
+	// No retry could be matched with a body that varies, so refuse it while nothing is kept.
+	body = bytes.Clone(body)
+	if again, err := ord.body(m.Address(), to); err != nil {
+		return nil, err
+	} else if !bytes.Equal(again, body) {
+		return nil, code.Malformed.Errorf("the body differs from one call to the next, so the trade was not sent; " +
+			"it must be the same for the same parties, or a retry would pass for another trade")
+	}
 	draft, err := m.Prepare(to, body)
 	if err != nil {
 		return nil, err
@@ -145,6 +157,7 @@ func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
 	}
 	s, err := o.load(path)
 	if err == nil && s.ID == draft.ID() {
+		s.Draft = draft.trade // another process may have saved it already, and dropped it from the file
 		s.earliest, s.fresh = draft.earliest, true
 	}
 	return s, err
@@ -166,32 +179,41 @@ func (o *Outbox) replace(path string, id ID, data []byte) error {
 
 // parties returns the addresses with which an order is the trade of a slip, or else ErrReplayed.
 func (o *Outbox) parties(ctx context.Context, reference string, s *slip, ord *order) (from, to Address, err error) {
-	from, to, ok := o.match(s, ord)
+	if s.fresh {
+		return o.member.Address(), s.Draft.To, nil
+	}
+	from, to, ok, failure := o.match(s, ord)
 	// The slip may have been written under a later roster than the one at hand.
 	if !ok && o.member.ledger.followsRoster() {
 		if _, _, err := o.member.rosterInForce(ctx); err != nil {
 			return from, to, err
 		}
-		from, to, ok = o.match(s, ord)
+		from, to, ok, failure = o.match(s, ord)
 	}
-	if !ok {
+	if !ok && failure != nil {
+		// The body that could not be made may be the slip's, so the caller must keep to this reference.
+		err = fmt.Errorf("comparing with trade %v, which has the reference %q: %w", s.ID, reference, failure)
+	} else if !ok {
 		err = code.Replayed.Errorf("the reference %q belongs to a different trade, %v; give each trade its own. "+
+			"If this is a retry whose body has changed, that trade stands, and a new reference would make a second. "+
 			"If this member has had other keys, first see that they are in the profile's folder former", reference, s.ID)
 	}
 	return from, to, err
 }
 
 // match tries an order with every pair of addresses that its parties have had.
-func (o *Outbox) match(s *slip, ord *order) (from, to Address, ok bool) {
+// If none fits, it returns the first error that the order's body gave.
+func (o *Outbox) match(s *slip, ord *order) (from, to Address, ok bool, failure error) {
 	for _, to := range ord.addresses(o.member.ledger.Roster()) {
 		for _, keys := range o.member.allKeys() {
 			body, err := ord.body(keys.Address(), to)
 			if err == nil && s.Trade == o.summary(keys, s.ID, to, body) {
-				return keys.Address(), to, true
+				return keys.Address(), to, true, nil
 			}
+			failure = cmp.Or(failure, err)
 		}
 	}
-	return Address{}, Address{}, false
+	return Address{}, Address{}, false, failure
 }
 
 // Flush saves every trade that an earlier run left in doubt, and returns their

@@ -221,3 +221,50 @@ func (s *site) outboxAt(t *testing.T, dir string, gateway *fake) *client.Outbox 
 	}
 	return o
 }
+
+// A caller who is told `replayed` makes the trade again under a new reference. So that code
+// must never be the answer about a draft that is the caller's own, which Flush would save too.
+func TestAnOutboxNeverDisownsItsCallersDraft(t *testing.T) {
+	g, ctx := newGrid(t), within(t, ample)
+	restart := func(dir string) *client.Outbox {
+		o, err := g.connect(t, client.Options{Roster: g.first}).Member(readtest.Author).Outbox(dir)
+		g.must(err)
+		return o
+	}
+	submit := func(dir string, bodyOfCall func(int) ([]byte, error)) (*client.Receipt, error) {
+		calls := 0
+		return restart(dir).SubmitTo(ctx, "order", "bob", func(_, _ client.Address) ([]byte, error) {
+			calls++
+			return bodyOfCall(calls)
+		})
+	}
+
+	t.Run("a body that always varies", func(t *testing.T) {
+		dir := t.TempDir()
+		if _, err := submit(dir, func(call int) ([]byte, error) { return []byte{byte(call)}, nil }); !errors.Is(err, client.ErrMalformed) {
+			t.Error(err)
+		}
+		if saved, err := restart(dir).Flush(ctx); len(saved) > 0 || err != nil {
+			t.Errorf("a trade that was refused left %d drafts to be saved (%v)", len(saved), err)
+		}
+	})
+	t.Run("a body that changes once the draft is kept", func(t *testing.T) {
+		dir := t.TempDir()
+		_, err := submit(dir, func(int) ([]byte, error) {
+			kept, _ := os.ReadDir(dir)
+			return []byte{byte(len(kept))}, nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("a body that fails at a retry", func(t *testing.T) {
+		dir, down := t.TempDir(), errors.New("the meter does not answer")
+		if _, err := submit(dir, func(int) ([]byte, error) { return body, nil }); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := submit(dir, func(int) ([]byte, error) { return nil, down }); !errors.Is(err, down) || errors.Is(err, client.ErrReplayed) {
+			t.Error(err)
+		}
+	})
+}
