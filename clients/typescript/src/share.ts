@@ -8,8 +8,8 @@ import { encodeRows } from "./erasure.js";
 import { Fn, G, Hs, parseKey, parsePoint, parseScalar, type Point, scalarBytes, scalarOfHash } from "./group.js";
 import { digits, integer, listOf, object, parseStrictly } from "./json.js";
 import { threshold, times, validSeats, valueAt, verify } from "./group.js";
-import { type Bytes, bytes, checking, decode, Decoder, ensure, equal, H, isZero, join, list, pathRoot, range } from "./wire.js";
-import { treeRoot, u32, u64, u8, unhex, VERSION } from "./wire.js";
+import { type Bytes, bytes, checking, copyOf, decode, Decoder, ensure, equal, H, isZero, join, list, pathRoot } from "./wire.js";
+import { range, treeRoot, u32, u64, u8, unhex, VERSION } from "./wire.js";
 
 const CAPACITIES = [256, 512, 1024, 2048, 3072, 4096, 6144, 8192, 12288, 16384, 24576, 32768, 49152, 65536];
 const OVERHEAD = 224;
@@ -80,8 +80,8 @@ export class Keys {
   readonly #seed: Bytes;
 
   constructor(seed: Bytes) {
+    this.#seed = copyOf(seed, "a member's seed", "bad_config");
     ensure(seed.length === 32, "bad_config", "a member's seed has 32 bytes");
-    this.#seed = Uint8Array.from(seed);
     this.address = { sign: ed25519.getPublicKey(H("member-signing", seed)), read: times(Hs("member-reading", seed), G) };
   }
 

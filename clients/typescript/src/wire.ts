@@ -23,6 +23,13 @@ export function ensure(holds: unknown, code: string, reason: string): asserts ho
   if (!holds) throw new SealedError(code, reason);
 }
 
+/** Copies a caller's bytes. Uint8Array.from alone would turn a string, or wider numbers, into other bytes in silence. */
+export function copyOf(given: Bytes, what: string, code = "malformed"): Bytes {
+  const isBytes = ArrayBuffer.isView(given) && given[Symbol.toStringTag] === "Uint8Array"; // instanceof fails across realms
+  ensure(isBytes, code, `${what} must be a Uint8Array`);
+  return Uint8Array.from(given);
+}
+
 /** Runs a check of outside input, and gives one code to every way in which it fails. Only too_old stays, as it finds no fault. */
 export function checking<T>(code: string, check: () => T): T {
   try {
