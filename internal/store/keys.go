@@ -39,6 +39,9 @@ const (
 	unscanned table = 'f' // where a stretch starts that was unreadable at a start → where it ends
 )
 
+// recent lists the records that were located since the checkpoint, so that a start can tell which of them the log has lost.
+const recent table = 'l' // place, the record's key → the run that last wrote or found it there
+
 // progress has one key, which holds the latest checkpoint.
 const progress table = 'k'
 
@@ -47,6 +50,8 @@ func (t table) end() []byte              { return (t + 1).start() }
 func (t table) at(n uint64) []byte       { return binary.BigEndian.AppendUint64(t.start(), n) }
 func (t table) of(id batch.ID) []byte    { return append(t.start(), id[:]...) }
 func gapKey(h uint64, b batch.ID) []byte { return append(gaps.at(h), b[:]...) }
+
+func recentKey(p segment.Place, key []byte) []byte { return append(recent.at(uint64(p)), key...) }
 
 func entryKey(h uint64, entry int) []byte {
 	return binary.BigEndian.AppendUint16(allotted.at(h), uint16(entry))

@@ -65,6 +65,10 @@ func (s *Store) locate(place segment.Place, kind segment.Kind, payload []byte) e
 		return err
 	}
 	s.checkpoints.bytes += len(payload)
+	// This comes first, since a crash can take the index back to any moment.
+	if err := s.index.set(recentKey(place, key), s.run[:]); err != nil {
+		return err
+	}
 	if err := s.index.set(key, number(uint64(place))); err != nil {
 		return err
 	}

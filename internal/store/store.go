@@ -79,6 +79,7 @@ type Store struct {
 	ids     *ids
 	cache   *cache
 	fault   *fault
+	run     [8]byte // drawn at each start
 
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64

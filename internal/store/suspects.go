@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 
@@ -54,6 +55,23 @@ func (s *Store) suspect(key []byte, place segment.Place, cause error) error {
 		return err
 	}
 	return cause
+}
+
+// suspectUnseen marks each record that the index has at or after a place, and that this
+// start's scan did not find. The log has lost it, and no read need ever show that.
+func (s *Store) suspectUnseen(from segment.Place) error {
+	var failure error
+	err := s.index.each(recent.at(uint64(from)), recent.end(), func(entry, run []byte) bool {
+		if bytes.Equal(run, s.run[:]) {
+			return true
+		}
+		place, key := placeIn(entry[1:]), entry[9:]
+		if value, err := s.entry(key); err == nil && placeIn(value) == place {
+			failure = s.setSuspect(key, true)
+		}
+		return failure == nil
+	})
+	return cmp.Or(err, failure, s.fault.Err())
 }
 
 // clearSuspicion clears a record that was read intact at a place. s.mu is not held.

@@ -35,6 +35,7 @@ type Log struct {
 	file    disk.File // nil until something is appended to a new segment
 	next    Place     // where the next byte goes
 	end     Place     // just past the last of the user's records
+	found   Place     // where the log ended before Open added to it
 	synced  Place
 	evicted Place // how far Evict has got
 	label   Label
@@ -235,6 +236,19 @@ func (l *Log) End() Place {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.end
+}
+
+// Spans reports whether the log that Open found still came as far as p, which an earlier
+// run had from End. It does not if p's file has been removed or cut short since.
+func (l *Log) Spans(p Place) (bool, error) {
+	if p == 0 || p > l.found {
+		return p == 0, nil
+	}
+	info, err := l.fs.Stat(l.path(p.Segment()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && info.Size() >= int64(p.Offset()), err
 }
 
 // Read returns the record at p. The error wraps disk.ErrCorrupt if the record is

@@ -35,6 +35,7 @@ func (l *Log) recover() error {
 		return err
 	}
 	l.end = At(last, uint32(size))
+	l.found = l.end
 	from, err := l.lastWitnessed()
 	if err != nil {
 		return err

@@ -1,0 +1,21 @@
+# 130. A node that lost the end of its log never fetched those columns again
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the core, on real processes at 555d518.
+
+**How it showed.** A stopped node's last log file was cut short, or its data folder was rolled back while its index lay on another volume. The node fetched the lost blocks, and said `ready` with no column missing, but had none of the lost columns. With four dealers, one such node in each of three rounds lost saved trades for good: settlement stopped at trade 2,392 of 4,575 in one run, and at 115 of 4,561 in another.
+
+**Cause.** Pebble also flushes between checkpoints, so the index named records past its checkpoint. A start entered the records that it found there, and never asked about those that it did not find. A lost block or manifest showed itself, since the start reads them. Nothing reads a column until a trade is wanted, or the scrub comes, up to a week later.
+
+The test for the fix found a second way in. A start compared the checkpoint with the log's end, but the end may be in a later file than the one that was cut short, such as the one to which that very start has copied the last records.
+
+**Fix.** The index lists each record since the checkpoint by its place, with a number that each start draws. The start's scan writes its own number for all that it finds, and every record that is left with another becomes a suspect, which the node fetches. A start also rebuilds the index if the checkpoint's own file is gone or ends before the checkpoint.
+
+Damage before that file's checkpoint, or to an older file, is still found only by a reader or the scrub.
+
+**Tests.** `TestALogThatLostItsEndClaimsNoRecordThatIsGone` cuts and removes files at three sizes of segment and interval. Without either half of the fix it printed `the store claims the column of step`. RERUN
+
+**Cost.** One more write to the index for each record, which the next checkpoint deletes. A rebuild of the index writes those entries for the whole history first. Neither was timed.
+
+**Attempts to break it.** None yet.
