@@ -17,9 +17,9 @@ import (
 	"tidewater.example/sealed/internal/lab/clone"
 )
 
-// A node overwrites only small files, and only appends to the rest. So a
-// snapshot copies the small ones, and for the others keeps a hard link and a
-// length. It stops the node for about a millisecond, however long its history.
+// A node only appends to its segments and its index's tables. So for the large ones
+// of those a snapshot keeps a hard link and a length, and it copies all other
+// files. It stops the node for about a millisecond, however long its history.
 const smallFile = 64 << 10
 
 const lengthsFile = "lengths.json"
@@ -58,7 +58,12 @@ func freeze(c *devnet.Cluster, p devnet.Process, to string, resume bool) (err er
 	if err := until(context.Background(), obeyPatience, "it to stop", func() bool { return !c.Running(p) || stopped(c.PID(p)) }); err != nil {
 		return err
 	}
-	from, lengths := c.DataDir(p), make(map[string]int64)
+	return keep(c.DataDir(p), to)
+}
+
+// keep makes a snapshot of a folder to which nobody is writing.
+func keep(from, to string) error {
+	lengths := make(map[string]int64)
 	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700)); err != nil {
 		return err
 	}
@@ -68,7 +73,7 @@ func freeze(c *devnet.Cluster, p devnet.Process, to string, resume bool) (err er
 			return err
 		case info.IsDir():
 			return os.Mkdir(to+name, 0o700)
-		case info.Size() <= smallFile:
+		case info.Size() <= smallFile || filepath.Ext(name) != ".seg" && filepath.Ext(name) != ".sst":
 			lengths[name] = info.Size()
 			return clone.File(path, to+name, info.Size())
 		default:
@@ -82,7 +87,7 @@ func freeze(c *devnet.Cluster, p devnet.Process, to string, resume bool) (err er
 	return errors.Join(err, os.WriteFile(filepath.Join(to, lengthsFile), data, 0o600))
 }
 
-// restore makes a new folder of what freeze kept.
+// restore makes a new folder of what keep kept.
 func restore(from, to string) error {
 	var lengths map[string]int64
 	data, err := os.ReadFile(filepath.Join(from, lengthsFile))
