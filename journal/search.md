@@ -129,10 +129,13 @@ A reader who did not write storms went over their three corrections.
 | A disk that is given room again goes on reporting a size | Right, as a real disk does. The node must still find the room by itself. |
 | `harness` passes over kinds of message that it does not forge | It would have passed over any new kind, even one that carries votes. It names the harmless kinds again, with `doubt` among them. |
 
-That reader found three more faults in the search. The mends have had no second reader.
+That reader found three more faults in the search.
 
 - Without `-keep` or `-story`, a standstill was reported as `died`, which `make test-storms` asserts. The first run of `make storms FOR=2m` showed that, in one of 66 trials.
 - A saved trade that was denied in the last reads failed `read`, `settlement` or `threshold`, which `make test-storms` does not assert. It now fails `denial`.
 - So does a settlement that passes over a saved trade, which used to fail only when its time ran out.
 
 The standstills were no hang of a real node: Pebble spun, at about 25,000 flushes a second, only until the store was closed. It now rests once the store has failed. `TestAFailedIndexRestsUntilItIsClosed` printed `Pebble tried 2550 flushes after the fault` without that.
+
+A second reader checked those mends. The two for `denial`, the one for `threshold` and the list of harmless kinds only make the search stricter.
+The first names a standstill rightly, but it made `make test-storms` weaker: a node that spins for ever had failed it as `died`, and would now have passed. Since Pebble no longer spins, nothing excuses that, and `-safety-only` now asserts `standstill`.

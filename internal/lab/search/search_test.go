@@ -68,7 +68,7 @@ var (
 )
 
 // safetyChecks must hold in every schedule. The others have a limit of time, or judge a log.
-var safetyChecks = []string{"fork", "signed twice", "wrong trade", "denial", "exit", "died", "harness"}
+var safetyChecks = []string{"fork", "signed twice", "wrong trade", "denial", "exit", "died", "standstill", "harness"}
 
 // TestSearch tries plans, and fails if any breaks a promise.
 func TestSearch(t *testing.T) {
