@@ -337,11 +337,12 @@ func TestSparesThatAreFoundAfterAKillSurviveALossOfPower(t *testing.T) {
 
 // Several liars send batches of any size at once, through new rounds, restarts and losses of power.
 func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
-	const maxBytes, honest = 512 << 10, 6 // which take under a ninth of the cap
+	// The honest batches take up to 96% of a ninth of the cap, with the records that a restart repeats.
+	const maxBytes, waves, honest = 512 << 10, 8, 7
 	for seed := range uint64(8) {
 		mem, liars := disktest.NewMem(), 1+seed
 		s := NewSpares(mem, sparesDir, maxBytes)
-		for i := range honest {
+		for i := range waves {
 			var lying sync.WaitGroup
 			for liar := range liars {
 				r := rand.New(rand.NewPCG(seed, liar<<8+uint64(i)))
@@ -353,7 +354,10 @@ func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
 				})
 			}
 			lying.Go(func() { _ = errors.Join(s.Load(t.Context()), s.Trim(0)) })
-			err := putSpares(s, uint64(i/2), i)
+			var err error
+			if i < honest {
+				err = putSpares(s, uint64(i/2), i)
+			}
 			lying.Wait()
 			must(t, err)
 			if _, size := spareFiles(mem); size > maxBytes {
