@@ -17,3 +17,5 @@ The first test used to take the dealer of seat 1 as the other one, whether or no
 **Cost.** None.
 
 **Attempts to break it.** There is no fix to break. An independent review ran the test 12 times on a busy machine. Each run failed with this symptom, and the control passed. A later review checked the argument by reading, and found that it holds as one from cost. To have winners vouch for every batch would stop ordering while they do, and would leave a slow winner with no share, which is bug 91.
+
+An independent checker found the changed test as strict. It has the same faults, waits and assertion. The old one met either of two cases by chance, and each now has a test, of which one must pass. The control no longer meets a dealer that stays, but that new test does, with slow repairs besides.
