@@ -209,3 +209,22 @@ In a third run, eight packages started at once under the race detector and starv
 `TestALockedOutExDealerStillServesItsColumns` posted a reset once, which the ledger never promises to order, and now repeats it. `TestReadersFinishInTheGrace` looked for the secrets of an epoch that a dealer did not hold.
 We first blamed a refresh, and an independent reader showed that the log had none. The likely cause is that the test took the epoch from `devnet.Cluster.Committee`, which gives the founders when no node answers in time.
 It now asks the dealer, and says so if that dealer lacks its secrets. No assertion was weakened, and four packages now run at once.
+
+## The promise check beside its first version
+
+An independent checker compared the [promise check](../promise-check/README.md) and its list with the frozen originals. No promise, rule, scene or forgery was taken out.
+The limits and the load are the same, and a seed gives the first 36 scenes the same order. But the eight scenes that were added after those had weakened the check in three ways.
+
+| What was weaker | Now |
+|---|---|
+| The logs were searched for double votes only at the end. So a node that was made to lie in a later scene was excused for a double vote in any earlier one. | The logs are also searched before each such lie. A liar stays excused after its lie, since a proof can come late. |
+| `wipes-in-a-row` wiped 15 pools of 16 before any disk was searched or any node's order was read. That took away what the first 36 scenes had left. | The step `look-back` takes that evidence first. |
+| A liar was excused for a bad share of any trade that began up to 10 s before its lie, even one that had its receipt by then. | The excuse ends with the trade's receipt. |
+
+The watchdog of [bug 113](bugs/113-the-check-timed-its-own-record.md) is as strict as it was. These three changes have had no second reader.
+
+The checker played all 44 scenes on 555d518, with seed 270114 and 16 dealers, before those changes. It saved 280,171 trades. Of the 62 promises 44 held, 17 were not checked, and P18 was broken by [bug 111](bugs/111-slow-to-resume-after-a-missed-draw.md), with 11.4 s.
+Every proof of a double vote came while its dealer lied, and the narrower excuse gives that record the same verdicts. The changed check has played only two short runs, at 7 and 16 dealers, and both held.
+
+B1 and B9 held only by the excuse for liars. Seven cheaters' trades got receipts in which 9 or 10 holders had valid shares, where a quorum is 11, because liars acknowledged the bad ones. Three of them had only 10 valid shares in all.
+The [threat model](../docs/threat-model.md) admits that, but the list's wording does not.

@@ -89,6 +89,7 @@ func (p *play) order(kind string) {
 func (p *play) lying(kind string, meanwhile func()) {
 	e := event{Op: "fault", Who: names(p.corrupted), Lie: kind}
 	if slices.Contains(signsTwice, kind) {
+		p.lookForDoubleVotes() // a lie excuses none that came before it
 		p.mayEquivocate = append(p.mayEquivocate, p.corrupted...)
 	}
 	for _, n := range p.corrupted {

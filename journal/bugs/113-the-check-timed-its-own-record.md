@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent checker compared the watchdog with the first version of the check, and found it as strict. It starts at the same moment, has the same limit, and runs for the whole call. Only the writing of the answer is no longer timed, and the record already took a call's end before that. In the checker's whole run on a busy machine, calls again overran by up to 5.7 s after a blackout. The check began almost no reads in four of those seconds, although it starts them on a timer, which suggests that its own process was held up.
