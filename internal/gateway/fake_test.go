@@ -194,6 +194,8 @@ func (f *fakeDealers) Handle(peer.Method, peer.Handler)         {}
 func (f *fakeDealers) Show(sign.PublicKey, ...*sign.PrivateKey) {}
 func (f *fakeDealers) Admit(func(peer.Party) peer.Standing)     {}
 
+func (f *fakeDealers) Unanswered(peer.Addr) time.Duration { return 0 }
+
 func (f *fakeDealers) Up(to peer.Addr) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -101,6 +101,9 @@ func (s *State) need(n *Note) timing {
 	case *Enough:
 		done = s.enough.Has(n.Seat) || s.enough.Len() == s.size().Threshold()
 		premature = s.offered.Len() < s.size().Quorum()
+	case *Unreachable:
+		done = s.unreachable.Has(n.Seat) || !s.refresh || s.founding()
+		premature = s.offered.Len() < s.size().Quorum()
 	case *Resharing:
 		done = !s.wantsDeal(n.Seat)
 	case *Complaint:
@@ -169,6 +172,8 @@ func (s *State) applySigned(n *Note) error {
 		s.values[n.Seat] = body.Value
 	case *Enough:
 		s.enough.Add(n.Seat)
+	case *Unreachable:
+		s.unreachable.Add(n.Seat)
 	case *Resharing:
 		return s.applyResharing(n, body)
 	case *Complaint:

@@ -41,7 +41,7 @@ type Note struct {
 	Signature      sign.Signature
 }
 
-// A Body is a pointer to a Tick, Partial, Rekey, Enough, Resharing, Complaint, Accept or Ask.
+// A Body is a pointer to a Tick, Partial, Rekey, Enough, Resharing, Complaint, Accept, Ask or Unreachable.
 type Body interface {
 	wire.Value
 	kind() uint8
@@ -73,6 +73,10 @@ type (
 
 	// An Ask is a seated dealer's request for a refresh.
 	Ask struct{}
+
+	// Unreachable says that a sitting dealer has long had no answer from any dealer whose
+	// offer a refresh still lacks.
+	Unreachable struct{}
 )
 
 const (
@@ -84,16 +88,18 @@ const (
 	kindComplaint
 	kindAccept
 	kindAsk
+	kindUnreachable
 )
 
-func (*Tick) kind() uint8      { return kindTick }
-func (*Partial) kind() uint8   { return kindPartial }
-func (*Rekey) kind() uint8     { return kindRekey }
-func (*Enough) kind() uint8    { return kindEnough }
-func (*Resharing) kind() uint8 { return kindResharing }
-func (*Complaint) kind() uint8 { return kindComplaint }
-func (*Accept) kind() uint8    { return kindAccept }
-func (*Ask) kind() uint8       { return kindAsk }
+func (*Tick) kind() uint8        { return kindTick }
+func (*Partial) kind() uint8     { return kindPartial }
+func (*Rekey) kind() uint8       { return kindRekey }
+func (*Enough) kind() uint8      { return kindEnough }
+func (*Resharing) kind() uint8   { return kindResharing }
+func (*Complaint) kind() uint8   { return kindComplaint }
+func (*Accept) kind() uint8      { return kindAccept }
+func (*Ask) kind() uint8         { return kindAsk }
+func (*Unreachable) kind() uint8 { return kindUnreachable }
 
 // kinds says, for each kind of note, when it may be posted and by whom.
 var kinds = map[uint8]struct {
@@ -102,14 +108,15 @@ var kinds = map[uint8]struct {
 	incoming bool // sent by a winner, and not by a sitting dealer
 	empty    func() Body
 }{
-	kindTick:      {name: "tick", empty: func() Body { return new(Tick) }},
-	kindPartial:   {"partial", Drawing, false, func() Body { return new(Partial) }},
-	kindRekey:     {name: "rekey", empty: func() Body { return new(Rekey) }},
-	kindEnough:    {"enough", Keying, false, func() Body { return new(Enough) }},
-	kindResharing: {"resharing", Dealing, false, func() Body { return new(Resharing) }},
-	kindComplaint: {"complaint", Dealing, true, func() Body { return new(Complaint) }},
-	kindAccept:    {"accept", Dealing, true, func() Body { return new(Accept) }},
-	kindAsk:       {"ask", Idle, false, func() Body { return new(Ask) }},
+	kindTick:        {name: "tick", empty: func() Body { return new(Tick) }},
+	kindPartial:     {"partial", Drawing, false, func() Body { return new(Partial) }},
+	kindRekey:       {name: "rekey", empty: func() Body { return new(Rekey) }},
+	kindEnough:      {"enough", Keying, false, func() Body { return new(Enough) }},
+	kindResharing:   {"resharing", Dealing, false, func() Body { return new(Resharing) }},
+	kindComplaint:   {"complaint", Dealing, true, func() Body { return new(Complaint) }},
+	kindAccept:      {"accept", Dealing, true, func() Body { return new(Accept) }},
+	kindAsk:         {"ask", Idle, false, func() Body { return new(Ask) }},
+	kindUnreachable: {"unreachable", Keying, false, func() Body { return new(Unreachable) }},
 }
 
 // Kind names the note's body, for logs and metrics.
@@ -207,10 +214,11 @@ func (n *Note) Code(c *wire.Codec) {
 	}
 }
 
-func (*Tick) Code(*wire.Codec)       {}
-func (*Enough) Code(*wire.Codec)     {}
-func (*Ask) Code(*wire.Codec)        {}
-func (a *Accept) Code(c *wire.Codec) { a.Dealers.Code(c) }
+func (*Tick) Code(*wire.Codec)        {}
+func (*Enough) Code(*wire.Codec)      {}
+func (*Ask) Code(*wire.Codec)         {}
+func (*Unreachable) Code(*wire.Codec) {}
+func (a *Accept) Code(c *wire.Codec)  { a.Dealers.Code(c) }
 
 func (o *Offer) Code(c *wire.Codec) {
 	c.U32(&o.Version)

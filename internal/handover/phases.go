@@ -139,6 +139,8 @@ func (s *State) settle(env Env) {
 		// Ticks show that the ledger was running, but liars can hurry them by
 		// claiming later times. A threshold of Enough includes an honest clock.
 		patient := !s.retry && s.waitedMs >= PatienceMs && s.enough.Len() >= n.Threshold()
+		// Dealers that a quorum cannot reach have had their time before the refresh began.
+		patient = patient || s.unreachable.Len() >= n.Quorum()
 		expired := s.waitedMs >= LapseMs
 		if s.offered == n.All() || s.offered.Len() >= n.Quorum() && (patient || expired) {
 			s.enter(Dealing, env)

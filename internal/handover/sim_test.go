@@ -80,6 +80,8 @@ type node struct {
 	disturbed          bool   // its key was lost, restored or used by a thief, so it may raise the alarm
 	cutUntilMs         uint64 // it sees no new block until then, and is not heard
 
+	unansweredMs [quorum.MaxSeats]uint64 // what its links say of each seat
+
 	p        *Participant // nil while down
 	height   int
 	upAtMs   uint64
@@ -276,7 +278,7 @@ func (m *sim) stepNode(nd *node) {
 			nd.height++
 		}
 		b, near := &m.blocks[nd.height], nd.height+4 >= len(m.blocks)
-		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready}))
+		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready, UnansweredMs: nd.unansweredMs}))
 		if cut || nd.height == len(m.blocks)-1 || near && m.chance(m.weather.lag) {
 			break
 		}

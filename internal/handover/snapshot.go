@@ -16,7 +16,7 @@ const (
 // Code makes a State a snapshot, at any point. Decoding rejects what would break
 // the package's invariants, but does not repeat the ledger's checks.
 func (s *State) Code(c *wire.Codec) {
-	c.Version(2)
+	c.Version(3)
 	s.rules.Ledger.Code(c)
 	c.U64(&s.rules.RoundMs)
 	c.U64(&s.progress)
@@ -82,6 +82,7 @@ func (s *State) codeAttempt(c *wire.Codec) {
 		s.accepted[seat].Code(c)
 	}
 	s.enough.Code(c)
+	s.unreachable.Code(c)
 	s.codeDeals(c, &s.deals)
 	s.struck.Code(c)
 	wire.Optional(c, &s.next)
@@ -115,7 +116,7 @@ func (s *State) codeDeals(c *wire.Codec, deals *[]*Deal) {
 // coherent reports whether everything that the package indexes without looking is there.
 func (s *State) coherent() bool {
 	n := s.size()
-	if (s.asked|s.partials|s.offered|s.enough)&^n.All() != 0 || int(slices.Max(s.served[:])) >= len(restMs) ||
+	if (s.asked|s.partials|s.offered|s.enough|s.unreachable)&^n.All() != 0 || int(slices.Max(s.served[:])) >= len(restMs) ||
 		dealersOf(s.deals).Len() != len(s.deals) || (s.next != nil) != (s.phase == Closed) {
 		return false
 	}

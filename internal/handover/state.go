@@ -83,6 +83,8 @@ type attempt struct {
 	offers  [quorum.MaxSeats]*Offer
 	enough  quorum.Seats
 
+	unreachable quorum.Seats // the dealers that have said so of all that have not offered
+
 	deals    []*Deal // in ledger order
 	struck   quorum.Seats
 	accepted [quorum.MaxSeats]quorum.Seats // dealers, by winner

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
@@ -74,6 +75,29 @@ func TestADrawEndsTheWaitForAPoolMate(t *testing.T) {
 			t.Errorf("the column was needed after 1s, and the wait went on for %v", time.Since(began))
 		}
 	})
+}
+
+// Such a dealer votes, but asks for its keys only once it has its columns.
+func TestAKeylessDealerWaitsForNoPoolMate(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
+	for range readyLag {
+		l.Add(ledger.Proposal{})
+	}
+	history := withoutColumns(t, l)
+	for _, keyless := range []bool{false, true} {
+		state := *l.State
+		state.Committee = new(*state.Committee)
+		state.Committee.Seats = slices.Clone(state.Committee.Seats)
+		if keyless {
+			state.Committee.Seats[0].Delivery = group.Encoded{}
+		}
+		n := bare(l, state.Committee.Seats[0].Key)
+		n.store = history
+		if needed := n.columnsNeeded(n.newView(&state, nil, nil)); needed != keyless {
+			t.Errorf("keyless: %v, and yet it hurries: %v", keyless, needed)
+		}
+	}
 }
 
 // A silent network answers no call, and notes who was called.

@@ -1,6 +1,6 @@
 # 111. Saving resumes late after a partition that kept a winner from its handover
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** The check of the promises on real processes, in its scene `winner-cut-off`.
 
@@ -8,7 +8,13 @@
 
 **Cause.** A winner that missed its handover votes at once, but has no delivery key, so it can acknowledge no share until a refresh. Beside f dead dealers every acknowledgement is needed. In that run the winners voted within a second or so, and the refresh opened 4.5 s later, while they were fetching their columns: a dealer asks for one only when it has them. The refresh then took 8.4 s, because it waits 7 s for the offers of the dead. It also opens no sooner than 3 s after a closing.
 
-**Fix.** Two changes were built and measured, and neither was kept. Both leave the wait of 7 s as it is, since that keeps liars from shutting honest dealers out of a refresh ([bug 23](23-liars-in-a-row-take-keys.md)). Each row is seven runs of four whole nodes in simulated time, with the cut healed 0 to 20 s after the draw.
+**Fix.** Two waits served no purpose.
+
+The winner fetched its columns as if nothing waited for them: it gave late deliveries 2 s, and asked its pool mates first. A keyless dealer now hurries, as a dealer does whose vote waits.
+
+The refresh gave 7 s to dealers that had been silent for longer than that already. While a seat is keyless, each dealer now probes its links to the others. Once a quorum has offered, it says "unreachable" in a new note if none of the missing has answered it for 7 s, and a quorum of those notes ends the wait. A returning winner has only begun to call, so it says so after 2 s. Liars gain nothing: of that quorum 22 are honest, and one of those has waited for the whole 7 s. The older wait stays for every other case, draws among them.
+
+**Failed attempts.** Two earlier changes left the 7 s where they were, and neither was kept. Each row is seven runs of four whole nodes in simulated time, with the cut healed 0 to 20 s after the draw.
 
 | Change | The refresh opened after | Saving resumed after |
 |---|---|---|
@@ -18,10 +24,10 @@
 
 No run met the promise, and from the quorum's last offer to the receipt each took about 9 s. Beside f dead dealers the returning winner makes that offer, and it must have its columns first ([bug 5](05-refreshes-lose-a-trade.md)), so an earlier request cannot hide a slow fetch. Both changes also carry a risk, by reasoning. The first lets a lying late winner start a refresh while honest winners are still taking their seats. With the second, a refresh can close without the dealer that asked, whose next request then rests for 30 s.
 
-What is left to try changes the wait itself: to count it from the refresh's opening, so that it runs while the columns are fetched, or to shorten it for seats that were silent in the last handover too. Neither has been built.
+**Tests.** Without the new note, `TestSavingResumesWithinTenSecondsOfAPartitionThatHidADraw` printed `saving resumed only 12.28s after the partition`, and `TestSavingResumesWithinTenSecondsBesideADealerThatFellSilent` printed 11.91 s. In both the dealer dies at the moment of the healing, which is the worst case. With the fix, 20 runs of the first took 7.3 to 8.4 s, and 12 of the second took 8.2 to 8.8 s. `TestARefreshDoesNotWaitForDealersThatAQuorumHasLongNotReached`, `TestADealerWhoseRekeyIsHeardIsNotUnreachable` and `TestNoDrawIsShortenedByUnreachableDealers` pin the rule, and `TestAKeylessDealerWaitsForNoPoolMate` the fetching. Liars in `make search` post the new note falsely.
 
-**Tests.** `TestSavingResumesWithinTenSecondsOfAPartitionThatHidADraw` is expected to fail, with `saving resumed only 12.44s after the partition`. In 25 runs it took 12.1 to 12.6 s. Its control, `TestSavingResumesWithinTenSecondsOfAPartitionBesideADeadDealer`, has no draw and took under a second. `make promise-check ARGS='-scenes winner'` plays the case on real processes.
+The scene `winner-cut-off` was run four times on real processes, on a busy machine, and P18 held in each. At 7 dealers saving resumed after 4.5 and 4.4 s (seeds 1 and 2). At 16 it took 6.6 s with one late winner (seed 1), and 4.5 s with three (seed 2). It was not run at 64.
 
-**Cost.** None so far.
+**Cost.** There is a ninth kind of note, of which a refresh can order 43, and the handover's state is format 3. While a seat is keyless, each dealer pings every quiet dealer about once a second. A dealer that has been out of reach for 7 s and returns during a refresh can now miss it, and then asks for another. A liar that answers pings and does not offer still gets the whole wait, and a winner with many columns to fetch takes as long as its link needs.
 
-**Attempts to break it.** There is no fix to break.
+**Attempts to break it.** None yet.

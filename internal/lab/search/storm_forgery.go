@@ -326,9 +326,9 @@ func (f stormFilter) plot() {
 		case choice == 5 && t.plan.has("mischief"):
 			method, message = remote.Vote, t.archive.pick("vote/"+oneOf(r, "prevote", "precommit", "proposal", "status", "content", "verdict", "doubt"))
 		case choice == 6 && t.plan.has("mischief"):
-			message = t.archive.pick("post/" + oneOf(r, "partial", "rekey", "enough", "resharing", "complaint", "accept", "ask", "decree"))
+			message = t.archive.pick("post/" + oneOf(r, "partial", "rekey", "enough", "unreachable", "resharing", "complaint", "accept", "ask", "decree"))
 		case choice == 7 && t.plan.has("false notes") && tip.Progress.Phase == handover.Keying:
-			message = f.signNote(scope, f.signer(tip.Epoch), new(handover.Enough))
+			message = f.signNote(scope, f.signer(tip.Epoch), oneOf[handover.Body](r, new(handover.Enough), new(handover.Unreachable)))
 		case choice == 7 && t.plan.has("false notes") && tip.Progress.Phase == handover.Dealing:
 			message = f.signNote(scope, f.signer(tip.Epoch+1), &handover.Accept{Dealers: tip.Progress.Reshared})
 		case choice == 8 && t.plan.has("asks") && tip.Progress.Phase == handover.Idle && f.self.Disk() != nil:

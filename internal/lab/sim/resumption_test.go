@@ -6,13 +6,11 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"tidewater.example/sealed/internal/knownbug"
 )
 
-// One dealer of four is cut off, perhaps through a draw, and another then crashes. Once the cut
+// One dealer of four is cut off, perhaps through a draw, and another then dies. Once the cut
 // has healed a quorum of honest dealers is connected, so saving must resume within 10 s.
-func healBesideADeadDealer(t *testing.T, throughADraw bool) {
+func healBesideADeadDealer(t *testing.T, throughADraw bool, die func(*Cluster, *Process)) {
 	o := Options{Seats: 4, Latency: func(_, _ netip.Addr) time.Duration { return 40 * time.Millisecond }}
 	Run(t, o, func(t *testing.T, c *Cluster) {
 		r, away, dead := newHandoverRig(t, c), c.Nodes()[0], c.Nodes()[1]
@@ -23,7 +21,7 @@ func healBesideADeadDealer(t *testing.T, throughADraw bool) {
 		} else {
 			time.Sleep(10 * time.Second)
 		}
-		dead.Crash()
+		die(c, dead)
 		heal()
 		began := time.Now()
 		must(t, r.save(time.Minute))
@@ -33,12 +31,22 @@ func healBesideADeadDealer(t *testing.T, throughADraw bool) {
 	})
 }
 
+func crashing(_ *Cluster, p *Process) { p.Crash() }
+
 func TestSavingResumesWithinTenSecondsOfAPartitionBesideADeadDealer(t *testing.T) {
 	t.Parallel()
-	healBesideADeadDealer(t, false)
+	healBesideADeadDealer(t, false, crashing)
 }
 
 func TestSavingResumesWithinTenSecondsOfAPartitionThatHidADraw(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 111, `saving resumed only .* after the partition`, func(t *testing.T) { healBesideADeadDealer(t, true) })
+	healBesideADeadDealer(t, true, crashing)
+}
+
+// No reset of a connection tells the others that the dealer is dead.
+func TestSavingResumesWithinTenSecondsBesideADealerThatFellSilent(t *testing.T) {
+	t.Parallel()
+	healBesideADeadDealer(t, true, func(c *Cluster, p *Process) {
+		c.Network.Cut(func(from, to netip.Addr) bool { return from == p.IP || to == p.IP })
+	})
 }
