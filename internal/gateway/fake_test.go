@@ -192,6 +192,7 @@ func (f *fakeDealers) order(offer []byte) {
 
 func (f *fakeDealers) Handle(peer.Method, peer.Handler)         {}
 func (f *fakeDealers) Show(sign.PublicKey, ...*sign.PrivateKey) {}
+func (f *fakeDealers) Expect(map[sign.PublicKey]string)         {}
 func (f *fakeDealers) Admit(func(peer.Party) peer.Standing)     {}
 
 func (f *fakeDealers) Unanswered(peer.Addr) time.Duration { return 0 }

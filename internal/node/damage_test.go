@@ -30,6 +30,8 @@ type stalling struct {
 	liars map[sign.PublicKey]bool
 }
 
+func (*stalling) Expect(map[sign.PublicKey]string) {}
+
 func (n *stalling) lies(key sign.PublicKey) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -12,10 +12,11 @@ import (
 
 // A directory says who is who. It changes only with a note or an epoch.
 type directory struct {
-	names    map[sign.PublicKey]string // of every node and gateway, by ID
-	gateways map[sign.PublicKey]bool
-	seat     int // of this node's pool, or -1 until the ledger lists it
-	dealer   bool
+	names     map[sign.PublicKey]string // of every node and gateway, by ID
+	addresses map[sign.PublicKey]string // likewise
+	gateways  map[sign.PublicKey]bool
+	seat      int // of this node's pool, or -1 until the ledger lists it
+	dealer    bool
 
 	dealers, nodes []committee.Node // by seat; and all that the registry lists
 
@@ -26,11 +27,13 @@ type directory struct {
 func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 	d := &directory{
 		names: make(map[sign.PublicKey]string), gateways: make(map[sign.PublicKey]bool), seat: -1,
-		insiders: make(map[sign.PublicKey]sign.PublicKey), outsiders: make(map[sign.PublicKey]sign.PublicKey),
+		addresses: make(map[sign.PublicKey]string),
+		insiders:  make(map[sign.PublicKey]sign.PublicKey), outsiders: make(map[sign.PublicKey]sign.PublicKey),
 	}
 	d.dealers, d.nodes = s.Committee.Nodes(), slices.Concat(s.Registry.Pools...)
 	for seat, pool := range s.Registry.Pools {
 		for _, member := range pool {
+			d.addresses[member.Key] = member.Address
 			d.names[member.Key], d.outsiders[member.Key] = member.Name, s.Handover.NodeKey(member.Key)
 			if member.Key == self {
 				d.seat = seat
@@ -39,10 +42,12 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 	}
 	// A node that was replaced after it was drawn still serves its round.
 	for seat, winner := range s.Handover.Incoming() {
+		d.addresses[winner.Key] = winner.Address
 		d.names[winner.Key], d.outsiders[winner.Key] = winner.Name, s.Handover.NodeKey(winner.Key)
 		d.insiders[winner.Key] = s.Handover.IncomingKey(seat)
 	}
 	for seat, dealer := range s.Committee.Seats {
+		d.addresses[dealer.Key] = dealer.Address
 		d.names[dealer.Key], d.outsiders[dealer.Key] = dealer.Name, s.Handover.NodeKey(dealer.Key)
 		d.insiders[dealer.Key] = dealer.Signing
 		if dealer.Key == self {
@@ -50,6 +55,7 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 		}
 	}
 	for _, g := range s.Registry.Gateways {
+		d.addresses[g.Key] = g.Address
 		d.names[g.Key], d.gateways[g.Key], d.insiders[g.Key] = g.Name, true, g.Key
 	}
 	return d

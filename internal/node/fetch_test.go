@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
 	"tidewater.example/sealed/internal/wire"
 )
@@ -25,6 +26,8 @@ type scripted struct {
 	ledger *ledgertest.Ledger
 	answer func(ctx context.Context, seat int, m peer.Method, request []byte) (wire.Value, error)
 }
+
+func (scripted) Expect(map[sign.PublicKey]string) {}
 
 func (n scripted) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	if !follow.Sleep(ctx, 10*time.Millisecond) {

@@ -91,6 +91,9 @@ type Network interface {
 	// Admit says how each party stands. It is asked at each request, and must be quick.
 	// Until it is set, everyone is a stranger.
 	Admit(func(Party) Standing)
+	// Expect replaces the list of the peers that may get standing, with the address of each by its ID.
+	// Callers from elsewhere cannot crowd out those from where such a peer listens or has called.
+	Expect(addresses map[sign.PublicKey]string)
 	// Show replaces the ID that this process states and the keys that it proves, on every
 	// link, ahead of whatever is sent next. It keeps copies of the keys until the next Show.
 	Show(id sign.PublicKey, keys ...*sign.PrivateKey)
@@ -172,6 +175,7 @@ type Links struct {
 	replied  atomic.Int64            // bytes, on all links
 	open     [standings]atomic.Int32 // calls, on all links
 	insiders insiderRequests
+	origins  knownOrigins
 
 	mu     sync.RWMutex
 	routes map[routeKey]*route
@@ -198,6 +202,7 @@ func New(key *sign.PrivateKey, o Options) (*Links, error) {
 		routes:      make(map[routeKey]*route),
 	}
 	l.guests.Store(new([]*guest))
+	l.Expect(nil)
 	l.Show(key.Public(), key)
 	var err error
 	if o.Listen != "" {

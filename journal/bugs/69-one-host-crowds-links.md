@@ -10,10 +10,18 @@
 
 **Fix.** It closes the oldest link of the origin that holds most. An origin is an IPv4 address or an IPv6 /56, as at a gateway. A first attempt counted exactly, and so let 32 idle links from 32 addresses shut out an auditor: one that called on two lanes held most, and evicted itself. Up to eight links now count as equally few.
 
-What remains is a flood from several origins that each stay within eight links. By arithmetic, four origins can keep evicting strangers, and 128 can keep evicting handshakes. Links that have standing are never touched. A caller that has proved nothing can be told from the flood only by its address, so a finer count would raise the number of addresses that it takes, and no more.
+That left floods from several origins that each stay within eight links: by arithmetic, four could keep evicting strangers, and 128 handshakes. So a node now knows up to two origins for each listed node and gateway: where its address leads, and where it last proved its key from. The oldest eight handshakes of a known origin are outside the count, so no number of other addresses can end them, not even those of lying nodes. Strangers from known origins have 32 links of their own. A flood from elsewhere thus cannot put out a node that is locked out, and honest nodes that a liar steers there cannot put out an auditor.
 
-**Tests.** Without the fix, `TestOneHostCannotKeepOutADealer` printed `the dealer's handshake was evicted`, and `TestOneHostCannotKeepOutAnotherStranger` printed `the auditor was put out`. `TestSquattersDoNotMakeAStrangerEvictItself` guards against the first attempt. The review's two timed attacks were run again, and passed. `TestManyHostsCannotKeepOutAStranger` shows what remains, and is expected to fail.
+**What remains.** Links that have standing are never touched, but a caller that has proved nothing can be told from a flood only by its address.
 
-**Cost.** Callers that share an address with a flood, as behind one NAT, give way with it. A full node counts its links by origin at each new one.
+- Four unknown origins can keep evicting strangers from other unknown ones, such as auditors and the authority's commands. Running those on a node's machine avoids that flood.
+- Four origins of lying nodes, or honest nodes that a liar steers, can keep evicting a node that is locked out.
+- 128 origins can keep evicting the handshakes of a peer whose origin is not known. That is one that calls from another address than its listed one, or is listed by a name that this node has not dialled, until its first link since this node started.
 
-**Attempts to break it.** An independent review took the fix out, and both tests failed again. It found two more ways to crowd a node's links, and mended them: honest nodes that shared a seed ([bug 3](03-forwarded-addresses.md)), and strangers at a starting node ([bug 99](99-links-of-a-starting-node.md)). By reading, a liar whose name resolves to an honest node has honest callers crowd it from their own addresses, so the flood that remains needs no addresses of the liar's own.
+Two more rules were thought through and not built. Evicting idle links first would pass the test below, but a flood need only keep a call open. Ranking origins by how often they dial would let a few idle squatters shut out an honest caller that dials often.
+
+**Tests.** Without the fix, `TestOneHostCannotKeepOutADealer` printed `the dealer's handshake was evicted`, and `TestOneHostCannotKeepOutAnotherStranger` printed `the auditor was put out`. `TestSquattersDoNotMakeAStrangerEvictItself` guards against the first attempt. The review's two timed attacks were run again, and passed. With no origin known, `TestManyHostsCannotKeepOutADealer` printed `the handshake from 127.1.3.233/32 was evicted`, and `TestManyHostsCannotKeepOutAStrangerAtAListedAddress` and `TestListedHostsCannotKeepOutAnAuditor` printed `the auditor was put out`. `TestAPeerThatMovesAddsNoRoom` bounds what a liar gains. `TestManyHostsCannotKeepOutAStranger` shows what remains, and is expected to fail.
+
+**Cost.** Callers that share an address with a flood, as behind one NAT, give way with it. A full node counts its links by origin at each new one. Each lying node can hold 16 more handshakes open, and strangers can have 64 links where they had 32.
+
+**Attempts to break it.** An independent review took the fix out, and both tests failed again. It found two more ways to crowd a node's links, and mended them: honest nodes that shared a seed ([bug 3](03-forwarded-addresses.md)), and strangers at a starting node ([bug 99](99-links-of-a-starting-node.md)). By reading, a liar whose name resolves to an honest node has honest callers crowd it from their own addresses, so a flood needs no addresses of the liar's own. Nobody has yet tried to break the rule for known origins.

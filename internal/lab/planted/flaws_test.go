@@ -139,7 +139,7 @@ var flaws = []flaw{
 		{"internal/node/directory.go", "d.outsiders[p.ID]; listed && p.Holds(key)", "d.outsiders[p.ID]; listed && (p.Holds(key) || p.Holds(p.ID))"},
 	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect"},
 	{"K7 strangers displace links that have standing", []edit{
-		{"internal/peer/guest.go", "return o.is(from) })", "return o.is(from) || from.Standing == Stranger && o.caller.Load() != nil })"},
+		{"internal/peer/guest.go", "return o.is(Caller{}) && known", "return o.caller.Load() != nil && known"},
 	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect lab/theft.TestHundredsOfStrangersKeepOutNoRekeyOrReset"},
 	{"K7 a height counts under any key", []edit{
 		{"internal/node/catchup.go", "case proven && !s.Behind:", "case !s.Behind:"},
