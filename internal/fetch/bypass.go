@@ -9,6 +9,9 @@ const (
 	trialAfter = 10 * time.Second
 	// trialLife is how long the result of a trial without them is believed, and how long a peer counts as slow.
 	trialLife = 30 * time.Second
+	// discount is what a rebuild's rate counts for. On a full link the trials are noisy, and a rebuild
+	// that wins one by chance costs many times the bytes.
+	discount = 0.75
 	// slowAnswer is the delay from which a peer can keep the window shut. Quicker answers open it.
 	slowAnswer = queueTarget / 2
 )
@@ -17,7 +20,7 @@ const (
 //
 // A preferred peer that answers just in time looks like an honest one behind a slow link, and can hold a
 // node to a few pieces a second. No delay tells the two apart. So while pieces wait, the scheduler tries
-// both ways and keeps to the one that gains more. A liar is then used only while it beats the sources.
+// both ways and keeps to the one that gains more. A liar is then used only while it about matches the sources.
 type bypass struct {
 	on      bool
 	since   time.Time // when the backlog began or on last changed; zero without a backlog
@@ -45,7 +48,7 @@ func (b *bypass) step(now time.Time, backlog bool) {
 	was, overdue := b.on, now.Sub(b.since) >= trialAfter
 	switch {
 	case was:
-		b.without, b.tried = rate, now
+		b.without, b.tried = discount*rate, now
 		b.on = b.without > b.with && !overdue
 	case now.Sub(b.tried) < trialLife:
 		b.with, b.on = rate, b.without > rate

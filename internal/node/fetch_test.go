@@ -144,3 +144,18 @@ func TestAPaddedReplyIsNotFull(t *testing.T) {
 		}
 	}
 }
+
+// A long link keeps many small ranges under way. Liars must not turn that into as many large ones in memory.
+func TestEarlyRepliesAreBoundedInNumberAndInBytes(t *testing.T) {
+	for padding, want := range map[int]int{0: 32, 1 << 20: 7, 4 << 20: 4} {
+		block := ledgertest.New(t, 4).Add(ledger.Proposal{})
+		junk := remote.Attachment{Columns: remote.ColumnList{{Pieces: make([]byte, padding)}}}
+		var q blockQueue
+		for first := uint64(50); first > 10; first-- {
+			q.hold(pulled{BlocksReply: &remote.BlocksReply{Blocks: []ledger.Block{*block}, Batches: []remote.Attachment{junk}}, first: first})
+		}
+		if len(q.early) != want || q.early[0].first != 11 {
+			t.Errorf("with %d bytes of padding, %d replies are held, from block %d on", padding, len(q.early), q.early[0].first)
+		}
+	}
+}

@@ -1,21 +1,21 @@
 # 115. A node with a long round trip catches up far more slowly than its link allows
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. Its write-up was lost, with two quick fixes that it had rejected.
 
 **How it showed.** A standby misses 20 s of a growing ledger and returns over a link with a round trip of 600 ms. Nobody lies. It counts as level within 5 s of the tip, as on the simulator's busy machine, and has no more time than F3 allows. The table gives the runs of 8 that missed that time, and the median time as a part of it. The fix of bug 72 made it worse than the scheduler of commit 1724c7b was.
 
-| Trades a second | Link, in times the growth | The scheduler of 1724c7b | After the fix of bug 72 |
-|---|---|---|---|
-| 500 | 1.25 | 8, over 1.2 | 8, over 1.2 |
-| 500 | 2 | 8, over 1.8 | 8, over 1.8 |
-| 500 | 5 | 6, 1.20 | 7, 1.50 |
-| 500 | 20 | 0, 0.85 | 6, 1.02 |
-| 20,000 | 1.25 | 8, over 1.2 | 8, over 1.2 |
-| 20,000 | 2 | 0, 0.80 | 5, 1.18 |
-| 20,000 | 5 | 0, 0.56 | 2, 0.80 |
-| 20,000 | 20 | 0, 0.90 | 7, 1.02 |
+| Trades a second | Link, in times the growth | The scheduler of 1724c7b | After the fix of bug 72 | After this fix, of 6 runs |
+|---|---|---|---|---|
+| 500 | 1.25 | 8, over 1.2 | 8, over 1.2 | 0, 0.44 |
+| 500 | 2 | 8, over 1.8 | 8, over 1.8 | 0, 0.40 |
+| 500 | 5 | 6, 1.20 | 7, 1.50 | 0, 0.45 |
+| 500 | 20 | 0, 0.85 | 6, 1.02 | 0, 0.61 |
+| 20,000 | 1.25 | 8, over 1.2 | 8, over 1.2 | 0, 0.76 |
+| 20,000 | 2 | 0, 0.80 | 5, 1.18 | 0, 0.51 |
+| 20,000 | 5 | 0, 0.56 | 2, 0.80 | 0, 0.48 |
+| 20,000 | 20 | 0, 0.90 | 7, 1.02 | 0, 0.85 |
 
 The first row also failed with a round trip of 300 ms. No trade is at risk, but a dealer that is behind counts among the faulty.
 
@@ -25,4 +25,39 @@ The first row also failed with a round trip of 300 ms. No trade is at risk, but 
 - The window aimed at answers of 900 ms, but each answer over 750 ms shrank it, and each over 1 s was asked for again. So it swung, and now and then fell to its floor.
 - The first answers are late, because the patience starts at 250 ms. Since the fix of bug 72 that was taken for a dropped packet, and halved the window before it had opened.
 
-**Tests.** The simulator's link now has a round trip. `TestCatchingUpOverALongLink` is expected to fail.
+**Fix.** The fetcher keeps the time of the quickest answer of any dealer as the link's round trip.
+
+- A node asks for as many ranges at once as the link has bytes in transit, from 4 to 32.
+- If the round trip is between 250 ms and 1 s, it is added to the limits of 750 ms and 1 s, and an answer that is late by that time alone does not cut the window. Once the queue has reached its target, the window moves in quarter steps, because it sees their effect so late.
+- A trial of rebuilding must beat copying by a third. On a full link the trials are noisy, and those won by chance wasted much of the spare rate.
+- Slow liars could now pass for a long link, so a search for blocks looks beyond a very slow source at more rates. That also ends a part of [bug 71](71-lying-standbys-hints.md).
+
+**What is left.** Beside liars, some runs still miss. At the peak on a link of 1.25 times the growth, beside liars that send false pieces, 7 seeds of 8 did. That link is full, and about a tenth of its bytes are wasted, over half of them on trials of rebuilding. Over the other seven rows, with eight kinds of liar or none and two seeds (`-link-seeds 2`), 6 runs of 126 missed, all at 500 trades a second. With a round trip of 800 ms and nearly the final rules, 5 of 12 runs at the peak missed without liars. A round trip of 1 s or more is not allowed for at all. The simulator has no handshakes, and no real node was run over a long link.
+
+These attempts failed.
+
+| The change | Why it was not kept |
+|---|---|
+| Keep the ceiling of 1 s, and aim at a shorter queue | The link was left idle or the window still swung. At the peak and 1.25 times the growth, the best form missed on 3 seeds of 6 without liars |
+| Larger ranges in place of more | Every run at 500 trades a second and up to twice the growth still missed |
+| Measure each peer's delay against the round trip, not its own quickest answer | Near liars kept a far node behind on 71 seeds of 200 |
+| Trials of rebuilding a third as often, or none that the window could not win | 5 seeds of 8 still missed beside the liars above |
+
+**Tests.** The simulator's link now has a round trip. `TestCatchingUpOverALongLink` failed without the fix, and `TestCatchingUpOverALongAndFullLinkBesideLiars` is expected to fail. That is the one case of the first that did not come to pass, with its seed and limit. `TestEarlyRepliesAreBoundedInNumberAndInBytes` checks the memory that the further ranges may take.
+
+No limit of another test changed. These are the runs that failed, before and after.
+
+| Case | Before | After |
+|---|---|---|
+| `TestCatchingUpOverAnyLink`, 8 seeds | 0 of 1,152; the slowest took 81% of its time | 0; 71% |
+| `TestStorms`, 2,000 seeds | 0 | 0 |
+| 250 KB/s, small batches, a queue that drops nothing and one that drops | 0 and 10 of 96 | 0 and 11 |
+| The same with large batches | 58 and 20 of 96 | 32 and 19 |
+| A rebuild on a slow link | 9 of 32 | 7 |
+| Liars that answer after 0.9 s | 6 of 384 | 0 |
+| Liars with short replies | 4 of 64 | 4 |
+| Near liars and a far node, and the same after a slow spell | 0 and 1 of 600 | 0 and 0 of 400 |
+
+**Cost.** On a long link a source that stalls costs a wait of 1 s and the round trip, where it cost 1 s. Liars can bring that about on any link until a prompt dealer is timed. A vote's wait is unchanged. A lying pool mate is kept while it gives three quarters of what a rebuild would. A far node beside near liars takes about a tenth longer after a slow spell. With nearly the final rules it missed there on 3 seeds of 1,600, against 1. Each range that comes early is encoded once more, to learn its size.
+
+**Attempts to break it.** None yet.

@@ -27,3 +27,5 @@ A second reader compared the rewritten test with the old one. It keeps every cas
 That part has since been narrowed. While the node takes in next to nothing, a search for blocks no longer favours a peer whose last answer was slow. `TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind` now passes, where 4 of its 64 seeds took over 10 s and the worst 51 s. With answers after 0.7 s, the worst seed fell from 20 s to 7 s. But 3 of the next 128 seeds still take 17 to 21 s, for a reason that was not found, so `TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind` is expected to fail. By reading, liars that deliver just over 64 KiB a second escape the rule too. Without that condition the first 64 seeds took 4.4 s at most, but the test of a narrow link failed again. The rule can cost a node on a very slow link more handshakes. No real process was run with it.
 
 An independent review tried liars that answer after 0.24, 0.4, 0.74 and 0.9 s, two of which are just inside the rule's limits, on 40 new seeds each. Without the rule 6 of the 160 runs took over 10 s, and the worst 58 s. With it none did. It did not try liars that deliver just over 64 KiB a second, or explain the 3 seeds.
+
+The work on [bug 115](115-long-round-trips.md) explained those seeds. The liars' answers raised the patience to 1 s, so they were in time and were favoured, and together they delivered just over 64 KiB a second. A search for blocks now looks beyond a peer that took over 750 ms at higher rates too. Between 64 and 512 KiB a second it does so only if that peer was never quicker and the dealers' median is as slow, because four simpler conditions each let 1 to 4 more seeds of 48 fail on a narrow link that drops packets. None of 384 seeds now takes over 6 s, where 6 took over 10 s, and `TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind` passes. Liars that vary their delay to escape that condition were not tried. The case of short replies is unchanged and stays open: 4 seeds of 64 take up to 16 s.

@@ -34,3 +34,5 @@ Waiting 4 s for any late copy on a narrow link changed almost nothing. Limiting 
 The cut now applies up to 512 KiB/s, where it applied up to 2 MiB/s. All 80 runs then passed, as did 32 at a half and a quarter of that load, though they still take about a third to a half longer than before the fix. Leaving the cut out, or basing it on the median or the jitter, made `TestANodeReturnsOverANarrowLinkThatDropsPackets` fail. `make test-narrow` was not run on the mend. A pool mate that is late with some of its answers did not make a node miss F3; what it costs a vote was not measured.
 
 A second reader found that the mend narrows the new bug, and does not end it. With batches an eighth of the size, on a link of twice the ledger's growth, the same rebuild missed F3's time on 2 seeds of 8, and on none before the fix. With a sixteenth it missed on 4 seeds of 4, as it did before the fix. Cutting only up to 320 KiB/s cured the first case. But over links that drop packets, 6 seeds of 16 then failed at 350 KB/s and 3 at 450 KB/s, against 2 and none, so it was not kept. The fix stays, because the old bug needed no liars and no rebuild. `TestLateAnswersDoNotStarveARebuildOnASlowLink` is expected to fail.
+
+The fix also slowed nodes with a long round trip, which is [bug 115](115-long-round-trips.md). The mend of that counts the limits on delay from the link's quickest answer, which helps with large batches too: over a queue that drops nothing 32 seeds of 96 fail, where 58 did. Over one that drops packets little changed. `TestLateAnswersDoNotStarveARebuildOnASlowLink` now passes, but only by the luck of its seed, since 7 of 32 still fail where 9 did. `TestLateAnswersNeverStarveARebuildOnASlowLink` runs the next seeds, and is expected to fail.

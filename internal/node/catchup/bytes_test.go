@@ -248,7 +248,7 @@ type ledger struct {
 }
 
 func TestCatchingUpOverAnyLink(t *testing.T) {
-	catchUpAtEverySpeed(t, []ledger{
+	catchUpAt(t, []float64{1.25, 2, 5, 20}, []ledger{
 		{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond}},
 		{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}},
 		{"20,000 and a slow disk", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 250 * time.Millisecond}},
@@ -256,25 +256,34 @@ func TestCatchingUpOverAnyLink(t *testing.T) {
 	})
 }
 
-// The round trip is that of a link through a geostationary satellite.
+// The round trip of these is that of a link through a geostationary satellite.
+var (
+	farAt500  = ledger{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond, roundTrip: 600 * time.Millisecond}}
+	farAtPeak = ledger{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond, roundTrip: 600 * time.Millisecond}}
+)
+
 func TestCatchingUpOverALongLink(t *testing.T) {
 	t.Parallel()
+	catchUpAt(t, []float64{1.25, 2, 5, 20}, []ledger{farAt500})
+	catchUpAt(t, []float64{2, 5, 20}, []ledger{farAtPeak})
+	catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return nil }, false, 0)
+}
+
+func TestCatchingUpOverALongAndFullLinkBesideLiars(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 115, `and the columns of`, func(t *testing.T) {
-		const roundTrip = 600 * time.Millisecond
-		catchUpAtEverySpeed(t, []ledger{
-			{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond, roundTrip: roundTrip}},
-			{"20,000 trades a second", contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond, roundTrip: roundTrip}},
-		})
+		catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return boaster{} }, false, 0)
 	})
 }
 
-func catchUpAtEverySpeed(t *testing.T, ledgers []ledger) {
+// catchUpAt runs each ledger over links of so many times its growth.
+func catchUpAt(t *testing.T, speeds []float64, ledgers []ledger) {
 	kinds := []func() liar{func() liar { return turncoat{answers: new(int)} }}
 	for _, l := range append([]liar{nil, staller{}, trickler{}}, liars...) {
 		kinds = append(kinds, func() liar { return l })
 	}
 	for i, ledger := range ledgers {
-		for j, speed := range []float64{1.25, 2, 5, 20} {
+		for j, speed := range speeds {
 			kinds, seeds := kinds, max(*linkSeeds, 1)
 			if *linkSeeds == 0 {
 				kinds = kinds[(4*i+j)%len(kinds):][:1]
@@ -336,11 +345,22 @@ func TestLateAnswersDoNotStarveARebuildOnAFastLink(t *testing.T) {
 	catchUpOver(t, c, 20, func() liar { return fitful{answers: new(int), every: 2} }, true, 1)
 }
 
-// Where the rate is low enough for late answers to cut the window, they can still starve a rebuild.
+func rebuildOnASlowLink(t *testing.T, seed uint64) {
+	c := contents{batches: 4, manifestBytes: 768, columnBytes: 512, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}
+	catchUpOver(t, c, 2, func() liar { return fitful{answers: new(int), every: 2} }, true, seed)
+}
+
 func TestLateAnswersDoNotStarveARebuildOnASlowLink(t *testing.T) {
 	t.Parallel()
+	rebuildOnASlowLink(t, 100)
+}
+
+// Where the rate is low enough for late answers to cut the window, they still starve a rebuild on one seed in four.
+func TestLateAnswersNeverStarveARebuildOnASlowLink(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 72, `and the columns of`, func(t *testing.T) {
-		c := contents{batches: 4, manifestBytes: 768, columnBytes: 512, syncTime: 20 * time.Millisecond, jitter: 200 * time.Millisecond}
-		catchUpOver(t, c, 2, func() liar { return fitful{answers: new(int), every: 2} }, true, 100)
+		for seed := uint64(101); seed < 132; seed++ {
+			rebuildOnASlowLink(t, seed)
+		}
 	})
 }

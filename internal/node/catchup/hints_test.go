@@ -133,11 +133,9 @@ func TestLiarsThatAnswerJustInTimeCannotKeepADealerBehind(t *testing.T) {
 	restart{slow, slow, 536, realReply}.within(t, f3Time, 64)
 }
 
-// The same liars still succeed on a few seeds in a hundred.
+// On a few of these seeds the liars deliver over 64 KiB a second, so that the link does not look idle.
 func TestLiarsThatAnswerJustInTimeNeverKeepADealerBehind(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 71, `the dealer is at block`, func(t *testing.T) {
-		slow := dawdlers(900 * time.Millisecond)
-		restart{slow, slow, 536, realReply}.withinFrom(t, f3Time, 64, 192)
-	})
+	slow := dawdlers(900 * time.Millisecond)
+	restart{slow, slow, 536, realReply}.withinFrom(t, f3Time, 64, 192)
 }

@@ -119,7 +119,7 @@ func (w *world) step(n *node) {
 		return
 	}
 	out := l.planner.Step(w.now, catchup.View{
-		Height: n.tip, Fetched: n.head(), Size: l.scheduler.Size(), Full: n.head()-n.tip > 4<<20/uint64(w.blockBytes), Eager: !w.steps,
+		Height: n.tip, Fetched: n.head(), Size: l.scheduler.Size(), Transit: l.scheduler.Transit(), Full: n.head()-n.tip > 4<<20/uint64(w.blockBytes), Eager: !w.steps,
 		Committee: &w.committee, Pools: w.pools, Seat: n.seat, Dealer: n.dealer, Voting: n.dealer && l.votes,
 	})
 	switch {
