@@ -36,3 +36,5 @@ The cut now applies up to 512 KiB/s, where it applied up to 2 MiB/s. All 80 runs
 A second reader found that the mend narrows the new bug, and does not end it. With batches an eighth of the size, on a link of twice the ledger's growth, the same rebuild missed F3's time on 2 seeds of 8, and on none before the fix. With a sixteenth it missed on 4 seeds of 4, as it did before the fix. Cutting only up to 320 KiB/s cured the first case. But over links that drop packets, 6 seeds of 16 then failed at 350 KB/s and 3 at 450 KB/s, against 2 and none, so it was not kept. The fix stays, because the old bug needed no liars and no rebuild. `TestLateAnswersDoNotStarveARebuildOnASlowLink` is expected to fail.
 
 The fix also slowed nodes with a long round trip, which is [bug 115](115-long-round-trips.md). The mend of that counts the limits on delay from the link's quickest answer, which helps with large batches too: over a queue that drops nothing 32 seeds of 96 fail, where 58 did. Over one that drops packets little changed. `TestLateAnswersDoNotStarveARebuildOnASlowLink` now passes, but only by the luck of its seed, since 7 of 32 still fail where 9 did. `TestLateAnswersNeverStarveARebuildOnASlowLink` runs the next seeds, and is expected to fail.
+
+`make test-narrow` was run once on that mend, on a heavily shared machine, and **failed**. The backlog was 3.3 MB in 54 blocks. All six nodes were in time and rebuilt no column: 20, 21 and 29 s of the 50 allowed at 250 KB/s, and 6 to 7 s of 20 at 1 MB/s. But the restarted dealer at 250 KB/s took in 7.3 MB, which is over twice its backlog. The others took in 3.8 to 5.1 MB. The cause of that excess was not examined.
