@@ -123,10 +123,17 @@ func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 }
 
 // SettledSurvey is Survey, but tries again for a moment if the tip is not recent,
-// since no committee confirms it in the middle of a handover.
+// since no committee confirms it in the middle of a handover. It also goes on for as long
+// as it is catching up with the committees, which from a roster's pin come one seal at a time.
 func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
 	for began := time.Now(); ; {
+		known := o.verifier.Pin().Epoch
 		s, err := o.Survey(ctx)
+		unsettled := errors.Is(err, code.Unavailable) || err == nil && !s.Recent
+		if unsettled && o.verifier.Anchored() && o.verifier.Pin().Epoch > known+1 && ctx.Err() == nil {
+			began = time.Now()
+			continue
+		}
 		if err != nil || s.Recent || time.Since(began) > handoverPause || !follow.Sleep(ctx, retryPause) {
 			return s, err
 		}

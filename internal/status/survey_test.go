@@ -163,3 +163,34 @@ func TestTheChainKeyDoesNotFoolAnObserverWithARoster(t *testing.T) {
 		}
 	})
 }
+
+// A distantNetwork takes 100 ms over each call, and serves committees too.
+type distantNetwork struct{ scriptedNetwork }
+
+func (n *distantNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if !follow.Sleep(ctx, 100*time.Millisecond) {
+		return nil, code.Unavailable
+	}
+	if m == remote.Committee {
+		return remotetest.Dealer{Blocks: n.chain.Blocks}.Committee(request)
+	}
+	return n.scriptedNetwork.Call(ctx, to, m, request)
+}
+
+// Short rounds, or liars' refreshes, put many epochs between a young roster and the present.
+func TestASurveyGoesOnWhileItLearnsCommittees(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Handover()
+	pin := l.State.Committee.Summary()
+	for range 150 {
+		l.Handover()
+	}
+	n := &distantNetwork{scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}}
+	synctest.Test(t, func(t *testing.T) {
+		o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
+		o.StartFrom(t.Context(), &member.Roster{Pin: &pin, PinTimeMs: uint64(time.Now().UnixMilli())})
+		if s, err := o.SettledSurvey(t.Context()); err != nil || !s.Recent {
+			t.Errorf("the survey gave up at epoch %d of %d (%v)", o.verifier.Pin().Epoch, l.State.Committee.Epoch, err)
+		}
+	})
+}

@@ -1,0 +1,17 @@
+# 131. The authority could not propose with a young roster that was many epochs behind
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the operators' tools, on real processes at 555d518.
+
+**How it showed.** With rounds of a second and nodes 40 to 100 ms away, `sealed authority propose --roster` failed six times in six, once the roster was 100 to 300 epochs behind. Each try began again at the roster's pin. Liars' refreshes could do the same to a ledger with long rounds.
+
+**Cause.** The fix of [bug 95](95-chain-key-fools-newcomers.md) has the command go seal by seal from the pin. It takes a pin that is under an hour old to be only a few epochs behind, and leaves those to the search for the tip, which gave up while it was still learning committees.
+
+**Fix.** A survey that is unsettled starts again for as long as each try brings it at least two more committees. Only sealed committees count, so liars cannot prolong it past the ledger's true epochs.
+
+**Tests.** Without the fix, `TestASurveyGoesOnWhileItLearnsCommittees` printed `the survey gave up at epoch 124 of 152`. RERUN
+
+**Cost.** Such a command takes about a round trip for each epoch, where it failed.
+
+**Attempts to break it.** None yet.
