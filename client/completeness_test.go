@@ -349,3 +349,26 @@ func TestResumeNoticesAGrantForWhatWasPassedOver(t *testing.T) {
 	resumes(regulator, false, nil, client.ErrGrantExtended)
 	resumes(s.through(t, s.bad).Member(readtest.Regulator).WithTimeout(brief), false, nil, client.ErrUnavailable)
 }
+
+// To go past positions that its grant leaves out, a stream needs a quorum. One that follows waits for it.
+func TestAHolderThatFollowsOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		last    uint64
+		skipped []client.Span
+		want    uint64
+	}{"a first run": {0, nil, 3}, "a later run": {4, []client.Span{{First: 1, Last: 2}}, 5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 4)
+			s.Trade(8, 300)
+			s.Break(readtest.Faults{Down: 0b11})
+			over := time.AfterFunc(2*brief, func() { s.Break(readtest.Faults{}) })
+			defer over.Stop()
+			stream := s.as(readtest.Regulator).Resume(within(t, ample), c.last, c.skipped, true)
+			if got, err := positionsOf(stream, func(uint64) bool { return false }); !slices.Equal(got, []uint64{c.want}) {
+				t.Errorf("positions %v, and then %v", got, err)
+			}
+		})
+	}
+}

@@ -27,7 +27,8 @@ import (
 // An error ends the sequence, and no covered trade before the last one yielded is
 // missing unless the error is ErrGrantExtended, whose message says where to start again.
 // ErrUnconfirmed means that too few dealers answer to prove the end, or that a
-// position is not covered. ErrNotAuthorized means that there were trades and the
+// position is not covered. With follow, a member that is known to hold a grant waits for them instead.
+// ErrNotAuthorized means that there were trades and the
 // grants cover none, or that they have been revoked.
 func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*Trade, error] {
 	return m.settle(ctx, settlement{follow: follow, from: max(from, 1), next: max(from, 1)})
@@ -36,7 +37,7 @@ func (m *Member) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2
 // Resume goes on where an earlier call of Settle stopped, as if it never had. The caller
 // has had the trade at position last, and skipped lists, in order, the earlier positions
 // that it was not given. If a grant covers one of those by now, the error is ErrGrantExtended.
-// To rule that out takes a quorum, so with any skipped it may be ErrUnconfirmed.
+// To rule that out takes a quorum, so with any skipped and no follow it may be ErrUnconfirmed.
 func (m *Member) Resume(ctx context.Context, last uint64, skipped []Span, follow bool) iter.Seq2[*Trade, error] {
 	return m.settle(ctx, settlement{follow: follow, from: max(last, 1), next: last + 1, yielded: last, passed: skipped})
 }
@@ -185,7 +186,8 @@ func (s *settlement) recheck(ctx context.Context) error {
 	}
 	m, key := s.member, s.grants.key
 	current, err := withQuorum(ctx, m, func(ctx context.Context, g *gateway) (*grants, error) {
-		return m.currentGrants(ctx, g, key)
+		current, err := m.currentGrants(ctx, g, key)
+		return current, s.outlasting(err)
 	})
 	if errors.Is(err, code.Unconfirmed) {
 		last := s.passed[len(s.passed)-1].Last
@@ -196,6 +198,14 @@ func (s *settlement) recheck(ctx context.Context) error {
 	}
 	s.grants, s.current = current, true
 	return s.goBack()
+}
+
+// outlasting makes the lack of a quorum an outage like any other, which a stream that follows waits out.
+func (s *settlement) outlasting(err error) error {
+	if s.follow && errors.Is(err, code.Unconfirmed) {
+		return code.Unavailable.After(s.member.ledger.options.Patience/4, "too few dealers answer to rule out a new grant")
+	}
+	return err
 }
 
 // passOver goes past a position that the grants do not cover, once they are known
@@ -221,13 +231,17 @@ func (s *settlement) passOver(ctx context.Context, position uint64) error {
 // confirm fetches the grants as of a proven tip. It needs no such proof if some
 // gateway shows a grant that covers the position after all.
 func (s *settlement) confirm(ctx context.Context, position uint64) error {
-	m, held := s.member, s.grants
+	m, held, yielded := s.member, s.grants, s.yielded > 0
 	later, err := withQuorum(ctx, m, func(ctx context.Context, g *gateway) (*grants, error) {
 		offered, err := m.grantsAt(ctx, g, held.key, held.header)
 		if err != nil || offered.covers(position) {
 			return offered, err
 		}
-		return m.currentGrants(ctx, g, held.key)
+		current, err := m.currentGrants(ctx, g, held.key)
+		if _, more := offered.firstFrom(position); more || yielded {
+			err = s.outlasting(err)
+		}
+		return current, err
 	})
 	if errors.Is(err, code.Unconfirmed) {
 		if resume, ok := held.firstFrom(position); ok {
