@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -85,5 +86,28 @@ func TestABatchOfBadTradesIsListedAndSavesNothing(t *testing.T) {
 		}
 		_, err = honest.Submit(t.Context(), honest.Address(), []byte("trade"))
 		must(t, err)
+	})
+}
+
+// A cheater spoils f+1 shares, so that no quorum can hold valid ones, and f of its victims lie.
+func TestATradeIsSavedOnlyWithAQuorumOfValidShares(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 133, `a trade with two valid shares of four was saved`, func(t *testing.T) {
+		Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+			g := startGrid(t, c, 1)
+			cheater, p := g.controller(0), c.Gateways[0]
+			c.Nodes()[0].Wear("hollow")
+			splitter, err := cheater.Splitter(t.Context())
+			must(t, err)
+			d, err := cheater.Prepare(cheater.Address(), []byte("trade"))
+			must(t, err)
+			split := splitter.Split(d)
+			split.Sealed[0][0]++
+			split.Sealed[1][0]++
+			gateway := api.NewClientOver(g.sockets(0).Dial, api.Audience{Ledger: g.Genesis.ID(), Gateway: p.Key}, p.Address)
+			if _, err := gateway.Submit(t.Context(), api.NewCredential(g.keys[0].Signer()), wire.Marshal(split)); err == nil {
+				t.Error("a trade with two valid shares of four was saved")
+			}
+		})
 	})
 }
