@@ -30,14 +30,28 @@ The median is 20 to 45 ms later, and a client spends about 0.7 ms more on a trad
 | 0.15 | 1724c7b | 66, 94, 504 | All, all, 94% | 1.8, 1.1, 31 | 24, 36, endless | 2.1, 2.2, 2.6 |
 | 0.15 | 6c887f0 | 397, 750, 923 | 74%, 36%, 37% | 69, endless, endless | Endless | 4.1, 7.4, 5.6 |
 
-**The slowest trades wait tens of seconds with the fixes and without,** against the workload's limit of 2 s, even at a scale that leaves the machine room. Who waits, and why, has not been found.
+Those runs were timed by a lab that counted its own lock as the ledger's wait, and whose clients could queue on that lock until they sent no more ([bug 110](bugs/110-the-lab-timed-its-own-lock.md)). That explains the trades that went unanswered while CPU was stolen. The other cause of the tail is that the machine is full during the handover. Probes showed the busiest and the quietest members waiting alike, so nobody is starved.
 
-An earlier trial of these fixes seemed to double or treble that wait. In these runs 1724c7b ranges from 15 to 36 s, and the fixes from 30 to 32 s, so they neither confirm that nor rule it out. That trial's clients took a write lock after every receipt, which the present fix of bug 12 does not.
+The fixes do lengthen the tail on one machine, because a trade costs more CPU and so the machine fills at a lower rate. These runs are of 555d518, which has the fix of bug 110 and [the cover](bugs/89-dealers-that-were-away.md). The lab of 1724c7b still has that bug. Each is one run, and saved every trade.
 
-**With much CPU stolen, saving collapsed,** and further with the fixes. Those runs lost more CPU than their partners, and came before the fix of [bug 100](bugs/100-unpaced-doubt.md), so they do not show how much of that the fixes caused. A reading of the gateway gives three suspects, none of them tested:
+| Scale | Code | Stolen, s | Median, s | Slowest 1% of the worst window, s | CPU a trade in ms: dealers | Gateways | Clients |
+|---|---|---|---|---|---|---|---|
+| 0.11 | 1724c7b | 2 | 0.5 | 4.0 | 7.4 | 0.66 | 1.9 |
+| 0.11 | 555d518 | 13 | 1.0 | 40 | 8.3 | 0.89 | 3.3 |
+| 0.15 | 1724c7b | 2 | 0.9 | 22 | 6.2 | 0.60 | 2.0 |
+| 0.15 | 555d518 | 1 | 1.7 | 26 | 6.6 | 0.76 | 2.7 |
 
-- The fix of bug 30 excuses every wait for a block, also one that the load itself causes.
-- The fix of bug 29 reports a trade in doubt to the window as if it were saved.
-- Since the fix of bug 65, a cheater who spoils at most 21 shares is no longer throttled.
+At a scale of 0.11 that is ten times the wait. 1724c7b waited 32 s there in the earlier run, so single runs this near the machine's limit say little about the size of the cost.
 
-The next step is to run both commits on a fixed, smaller number of cores.
+## With a client for each controller
+
+These runs have 64 dealers, 128 nodes, `--real-clients` for 40,000 controllers, `--no-taps` and a scale of 0.05. Each is one run. All saved every honest trade, failed no read and had no violation.
+
+| Workload | Trades | Median in ms: 1724c7b | 555d518 | Slowest 1% of the worst window in s: 1724c7b | 555d518 |
+|---|---|---|---|---|---|
+| `siege` | 115,317 | 585 | 708 | 6.7 | 6.1 |
+| `two_handovers` | 75,296 | 247 | 522 | 2.3 | 4.3 |
+| `lockers` | 65,300 | 388 | 519 | 1.2 | 2.1 |
+| `complaint_storm` | 65,634 | 225 | 368 | 0.5 | 0.8 |
+
+The lab reported a missed expectation for `siege` and `two_handovers` on both commits, and for `lockers` on 555d518. Each of those runs is over its workload's limit on waits. The run of `siege` on 1724c7b lost 260 s of CPU to its host, and no other lost over 4 s.

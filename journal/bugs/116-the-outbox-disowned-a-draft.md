@@ -12,7 +12,7 @@
 
 A body that changes only between a call and its retry is still `replayed`, since nothing tells it from another trade. TypeScript has no outbox.
 
-**Tests.** Without the fix, all three cases of `TestAnOutboxNeverDisownsItsCallersDraft` printed `replayed`, and the first also `a trade that was refused left 1 drafts to be saved`.
+**Tests.** Without the fix, all three cases of `TestAnOutboxNeverDisownsItsCallersDraft` printed `replayed`, and the first also `a trade that was refused left 1 drafts to be saved`. On real processes the first case now ends as `malformed`, with no trade on the ledger.
 
 **Cost.** None. The body is still called twice for a new trade.
 

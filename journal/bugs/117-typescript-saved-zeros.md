@@ -10,7 +10,7 @@
 
 **Fix.** `submit`, `prepare` and `save` refuse whatever is not a `Uint8Array` as `malformed`, and a seed that is none is `bad_config`.
 
-**Tests.** `test/member.test.ts` gives each call four kinds of mistake. All four failed without the fix.
+**Tests.** `test/member.test.ts` gives each call four kinds of mistake. All four failed without the fix. The first case was played again on real processes, and each mistake was refused.
 
 **Cost.** A plain array of small numbers, which worked by luck, is refused too.
 

@@ -14,7 +14,7 @@ The test for the fix found a second way in. A start compared the checkpoint with
 
 Damage before that file's checkpoint, or to an older file, is still found only by a reader or the scrub.
 
-**Tests.** `TestALogThatLostItsEndClaimsNoRecordThatIsGone` cuts and removes files at three sizes of segment and interval. Without either half of the fix it printed `the store claims the column of step`. RERUN
+**Tests.** `TestALogThatLostItsEndClaimsNoRecordThatIsGone` cuts and removes files at three sizes of segment and interval. Without either half of the fix it printed `the store claims the column of step`. The tester's two cases were played again on real processes, and settlement gave every trade.
 
 **Cost.** One more write to the index for each record, which the next checkpoint deletes. A rebuild of the index writes those entries for the whole history first. Neither was timed.
 
