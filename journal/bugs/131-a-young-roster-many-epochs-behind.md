@@ -10,7 +10,7 @@
 
 **Fix.** A survey that is unsettled starts again for as long as each try brings it at least two more committees. Only sealed committees count, so liars cannot prolong it past the ledger's true epochs.
 
-**Tests.** Without the fix, `TestASurveyGoesOnWhileItLearnsCommittees` printed `the survey gave up at epoch 124 of 152`. RERUN
+**Tests.** Without the fix, `TestASurveyGoesOnWhileItLearnsCommittees` printed `the survey gave up at epoch 124 of 152`. On real processes the tester's script now proposes in 7 s at 40 ms and in 14 to 18 s at 100 ms.
 
 **Cost.** Such a command takes about a round trip for each epoch, where it failed.
 
