@@ -55,8 +55,10 @@ type Want struct {
 	Preferred []committee.Node
 	// Sources are asked tier by tier, but those in bad standing after all tiers.
 	Sources [][]committee.Node
-	// Fallback peers are asked last, since any number of them may lie.
+	// Fallback peers are asked after those, since any number of them may lie.
 	Fallback []committee.Node
+	// LastResort peers are asked only when no other is left, since most of them are gone for good.
+	LastResort []committee.Node
 
 	// Parts is how many answers from sources make up the piece, if that is more than one.
 	Parts int

@@ -61,6 +61,16 @@ func (s *State) Replace(old sign.PublicKey, node committee.Node) error {
 	return err
 }
 
+// Replaced returns the ID and the address of each node that has been replaced.
+func (s *State) Replaced() (nodes []committee.Node) {
+	for _, e := range s.keys.Entries() {
+		if e.Replaced {
+			nodes = append(nodes, committee.Node{Name: e.Address, Address: e.Address, Key: e.ID})
+		}
+	}
+	return nodes
+}
+
 // Overdue returns the IDs of the nodes that have not rekeyed since the draw before last.
 // An old copy of such a node may still be of use, and if it was a dealer, nothing shows
 // that it has erased its keys.

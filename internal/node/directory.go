@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tidewater.example/sealed/internal/committee"
@@ -19,6 +20,7 @@ type directory struct {
 	dealer    bool
 
 	dealers, nodes []committee.Node // by seat; and all that the registry lists
+	unlisted       []committee.Node // see unlistedPeers
 
 	// By ID, the key that gives a link each standing.
 	insiders, outsiders map[sign.PublicKey]sign.PublicKey
@@ -59,6 +61,27 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 		d.names[g.Key], d.gateways[g.Key], d.insiders[g.Key] = g.Name, true, g.Key
 	}
 	return d
+}
+
+// unlistedPeers returns those that may hold history although the ledger does not list them: the nodes
+// that were replaced, and the seeds, by which an operator names such a node at a new address. They may be
+// a thief's. So they have no standing, and are asked only as a last resort, for what proves itself.
+func unlistedPeers(s *ledger.State, seeds []string) []committee.Node {
+	peers := s.Handover.Replaced()
+	for i, address := range seeds {
+		seed := committee.Node{Name: address, Address: address}
+		binary.BigEndian.PutUint64(seed.Key[:], uint64(i)+1) // the fetcher tells peers apart by their IDs
+		peers = append(peers, seed)
+	}
+	asked := make(map[string]bool)
+	for _, listed := range slices.Concat(s.Committee.Nodes(), slices.Concat(s.Registry.Pools...)) {
+		asked[listed.Address] = true
+	}
+	return slices.DeleteFunc(peers, func(p committee.Node) bool {
+		again := asked[p.Address]
+		asked[p.Address] = true
+		return again
+	})
 }
 
 func (n *node) is(other committee.Node) bool { return other.Key == n.self }

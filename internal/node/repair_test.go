@@ -3,21 +3,27 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/wire"
 )
 
 func emptyHistory(t *testing.T) *store.Store {
@@ -139,4 +145,118 @@ func TestARepairForWhichAVoteWaitsAsksEveryNode(t *testing.T) {
 			t.Errorf("the search ended after %v, with %d nodes not asked", took, missed)
 		}
 	})
+}
+
+// A remnant is a network in which only some addresses hold a ledger's history. It notes who was called.
+type remnant struct {
+	peer.Network
+	ledger  *ledgertest.Ledger
+	columns map[string]int // by address, the seat whose columns are there
+	thief   string         // the address at which every answer is false
+
+	mu     sync.Mutex
+	called []string
+}
+
+func (n *remnant) Call(_ context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.called = append(n.called, to.Address)
+	seat, holds := n.columns[to.Address]
+	var height remote.Height
+	var id batch.ID
+	var reply []byte
+	switch {
+	case !holds:
+		return nil, code.Unavailable
+	case m == remote.Block && wire.Unmarshal(request, &height) == nil:
+		reply = wire.Marshal(n.ledger.Blocks[height-1])
+	case m == remote.Manifest && wire.Unmarshal(request, &id) == nil:
+		reply = wire.Marshal(n.ledger.Manifests[id])
+	case m == remote.Columns && wire.Unmarshal(request, &id) == nil:
+		reply = wire.Marshal(&remote.ColumnList{n.ledger.Column(id, seat)})
+	default:
+		return nil, code.Unavailable
+	}
+	if to.Address == n.thief {
+		reply[len(reply)-1] ^= 1
+	}
+	return reply, nil
+}
+
+// The last copies of a batch may be on nodes that were replaced, of which one may be a thief's.
+func TestHistoryIsFetchedFromReplacedNodesAsALastResort(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	offer := l.Offer(nil, l.Draft())
+	before := l.State
+	ordering := l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	gap := store.Gap{Height: ordering.Header.Height, Batch: offer.Certificate.Batch}
+	var gone []committee.Node
+	for seat := 1; seat < 4; seat++ {
+		old := l.State.Registry.Pools[seat][0]
+		heir := old
+		heir.Key, heir.Address = sign.NewKey().Public(), fmt.Sprint("heir:", seat)
+		l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.ReplaceNode, Old: old.Key, Node: heir})}})
+		gone = append(gone, old)
+	}
+	restarted := new(ledger.State) // the addresses must outlast a snapshot
+	if err := wire.Unmarshal(wire.Marshal(l.State), restarted); err != nil {
+		t.Fatal(err)
+	}
+	restarted.Committee = new(*restarted.Committee)
+	restarted.Committee.Seats = slices.Clone(restarted.Committee.Seats)
+	for seat, pool := range restarted.Registry.Pools { // as a draw would
+		restarted.Committee.Seats[seat].Node = pool[0]
+	}
+
+	const moved = "moved:1"
+	thief := gone[0].Address
+	for name, c := range map[string]struct {
+		columns map[string]int
+		whole   bool
+	}{
+		"at their addresses":     {map[string]int{thief: 1, gone[1].Address: 2, gone[2].Address: 3}, true},
+		"one named as a seed":    {map[string]int{thief: 1, gone[1].Address: 2, moved: 3}, true},
+		"one of two is a forger": {map[string]int{thief: 1, gone[1].Address: 2}, false},
+	} {
+		history := emptyHistory(t)
+		for _, b := range l.Blocks[:gap.Height-1] {
+			if err := history.Append(b); err != nil {
+				t.Fatal(err)
+			}
+		}
+		synctest.Test(t, func(t *testing.T) {
+			n, network := bare(l, l.State.Registry.Pools[0][0].Key), &remnant{ledger: l, columns: c.columns, thief: thief}
+			n.ctx, n.store, n.Network, n.Log, n.Seeds = t.Context(), history, network, slog.New(slog.DiscardHandler), []string{moved}
+			n.view.Store(n.newView(restarted, nil, nil))
+			n.metrics = newMetrics(n)
+			defer n.fetcher.Close()
+			b, _, err := n.fetchBlock(gap.Height, before.Check)
+			if err != nil || before.Check(b) != nil {
+				t.Fatalf("%s: the block: %v", name, err)
+			}
+			for _, listed := range n.now().nodes[1:] {
+				if at := slices.Index(network.called, listed.Address); at < 0 || at >= len(n.now().nodes)-1 {
+					t.Errorf("%s: a listed node was not asked first: %v", name, network.called)
+				}
+			}
+			m, err := n.manifest(n.ctx, fetch.Want{Priority: fetch.Manifests, Height: gap.Height}, b.Header.Epoch, offer.Certificate, 0)
+			if err != nil {
+				t.Fatalf("%s: the manifest: %v", name, err)
+			}
+			if err := history.Append(b); err != nil {
+				t.Fatal(err)
+			}
+			err = n.fetchColumn(gap, m, nil)
+			columns, _ := history.Columns(gap.Batch)
+			if got := len(columns) == 1 && m.CheckColumn(l.State.Ledger, &columns[0]) == nil; got != c.whole || (err == nil) != c.whole {
+				t.Errorf("%s: the node has %d columns: %v", name, len(columns), err)
+			}
+			for _, old := range gone {
+				if n.caller(old.Key).Standing != peer.Stranger {
+					t.Errorf("%s: a replaced node is no stranger", name)
+				}
+			}
+		})
+	}
 }

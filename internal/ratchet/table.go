@@ -23,7 +23,8 @@ const maxEntries = 1 << 20
 // An Entry is what the ledger knows of one node's key.
 type Entry struct {
 	ID, Operator sign.PublicKey
-	Replaced     bool // a decree has taken the node out of its pool
+	Replaced     bool   // a decree has taken the node out of its pool
+	Address      string // as it was listed, which the registry forgets when the node is replaced
 
 	Position
 	Key   sign.PublicKey
@@ -61,7 +62,7 @@ func (t Table) List(nodes ...committee.Node) (Table, error) {
 			return t, code.BadNote.Errorf("the ID %v has been listed before, and never is again; make a new node", node.Key)
 		}
 		next.index[node.Key] = len(next.entries)
-		next.entries = append(next.entries, &Entry{ID: node.Key, Operator: node.OperatorKey, Key: node.Key})
+		next.entries = append(next.entries, &Entry{ID: node.Key, Operator: node.OperatorKey, Address: node.Address, Key: node.Key})
 	}
 	return next, nil
 }
@@ -154,6 +155,7 @@ func (e *Entry) code(c *wire.Codec) {
 	e.ID.Code(c)
 	e.Operator.Code(c)
 	c.Bool(&e.Replaced)
+	c.String(&e.Address, committee.MaxText)
 	e.Position.Code(c)
 	e.Key.Code(c)
 	e.Note.Code(c)

@@ -1,0 +1,17 @@
+# 118. A replaced node that was brought back was never asked for its columns
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the operators' tools, on real processes.
+
+**How it showed.** With 4 seats and 8 nodes, two standbys were replaced and stopped, and a batch then rotted on all the others. The runbook says to bring such nodes back. They caught up and said `standby, ready`, but after 150 s every node still said `0 good columns found`, and the trade could not be read. The runbook's next step is the write-off, which cannot be undone.
+
+**Cause.** A search asked the dealers and the registry's present pools. A replaced node is in neither, and its address was kept nowhere.
+
+**Fix.** The table of node keys, which has an entry for every node that was ever listed, now keeps the address too. A search for a column, a damaged block or a sealed block's manifest has a last tier, of the replaced nodes and the seeds. The seeds serve for a replaced node that cannot have its old address. That tier is asked only after every listed node, and never for a proposed block. Its answers prove themselves or are refused. A replaced node stays a stranger, and does not become a source for catching up by sending a block.
+
+**Tests.** Without the last tier, `TestHistoryIsFetchedFromReplacedNodesAsALastResort` fails at the block. It has a replaced node that forges every answer, one at a new address, and a state that has been through a snapshot. The tester's case now ends with the trade read.
+
+**Cost.** A snapshot grows by one address for each node. A search that fails anyway dials each old address, and one that stalls makes it last up to 10 s, as a stalling standby does.
+
+**Attempts to break it.** None yet.
