@@ -37,6 +37,19 @@ func (s Spans) With(more ...Span) Spans {
 	return union
 }
 
+// Joined returns s in at most limit spans, with as few positions added between them as that takes.
+func (s Spans) Joined(limit int) Spans {
+	if len(s) <= limit {
+		return s
+	}
+	between := make([]Span, len(s)-1)
+	for i := range between {
+		between[i] = Span{s[i].Last + 1, s[i+1].First - 1}
+	}
+	slices.SortStableFunc(between, func(a, b Span) int { return cmp.Compare(a.Last-a.First, b.Last-b.First) })
+	return s.With(between[:len(s)-limit]...)
+}
+
 // Covers reports whether s holds every position of the given spans.
 func (s Spans) Covers(spans ...Span) bool {
 	for _, span := range spans {

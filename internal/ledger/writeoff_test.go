@@ -70,3 +70,12 @@ func TestAWriteOffCoversOnlySavedTradesAndChangesNoOrder(t *testing.T) {
 		t.Errorf("after a restart %v is written off (%v)", restored.WrittenOff, err)
 	}
 }
+
+func TestSpansAreJoinedWhereTheyAreClosest(t *testing.T) {
+	spans := ledger.Spans{{First: 1, Last: 2}, {First: 10, Last: 10}, {First: 12, Last: 13}, {First: 17, Last: 17}}
+	for limit, want := range map[int]string{4: "1-2 10 12-13 17", 3: "1-2 10-13 17", 2: "1-2 10-17", 1: "1-17"} {
+		if got := spans.Joined(limit).String(); got != want {
+			t.Errorf("in %d spans: got %s, want %s", limit, got, want)
+		}
+	}
+}

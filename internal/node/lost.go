@@ -2,8 +2,10 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/scrub"
@@ -26,19 +28,39 @@ func (n *node) newScrub() *scrub.Scrub {
 	return s
 }
 
-// writtenOff returns the positions that the node need not hold. A new committee that waits
-// for a lost batch could never order the decree that writes it off. So until that committee
-// has sealed a block, its dealers also heed a decree that is valid for the next one.
-func (n *node) writtenOff(v *view) ledger.Spans {
-	if t := n.term(v.Committee.Epoch); t != nil && !v.committeeHasSigned() {
-		if proposed := t.proposedWriteOff.Load(); proposed != nil {
-			return v.WrittenOff.With(*proposed...)
-		}
+// heed notes a write-off that is valid for the next block. A new committee that waits for a lost batch
+// could never order the decree that writes it off, so its dealers do not wait for what such a decree names.
+// They give nothing up for it, because it may never be ordered.
+func (t *term) heed(d *ledger.Decree) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// Anyone can post a decree again with other endorsements, but only the authority can make another.
+	known := func(other *ledger.Decree) bool {
+		return other.ExpiresMs == d.ExpiresMs && slices.Equal(other.Lost, d.Lost)
 	}
-	return v.WrittenOff
+	if !slices.ContainsFunc(t.writeOffs, known) {
+		t.writeOffs = append(t.writeOffs, d)
+	}
 }
 
-// waive stops waiting for a batch if all its positions are written off, and reports
+// heeded returns the positions that the write-offs name which this dealer has heeded, and which have not expired.
+// It takes all of them, or anyone could undo a whole write-off by posting a partial one again.
+func (n *node) heeded(v *view) (positions ledger.Spans) {
+	t := n.term(v.Committee.Epoch)
+	if t == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, d := range t.writeOffs {
+		if d.CheckExpiry(nowMs()) == nil {
+			positions = positions.With(d.Lost...)
+		}
+	}
+	return positions
+}
+
+// waive stops waiting for a batch if the ledger has written off all its positions, and reports
 // whether it did. That includes a batch whose trades had all been saved before.
 func (n *node) waive(gap store.Gap, writtenOff ledger.Spans) bool {
 	waived, err := n.store.Waive(gap, writtenOff)
@@ -72,6 +94,7 @@ func (n *node) watchHoles() {
 	for n.ctx.Err() == nil {
 		changed := n.changed.next()
 		n.takeStock()
+		follow.Sleep(n.ctx, time.Duration(n.holes.Load().stuck.Count/fillPage)*fillPause/5) // many lost batches must not keep a core busy
 		select {
 		case <-changed:
 		case <-seconds.C:
@@ -84,24 +107,30 @@ func (n *node) takeStock() {
 	v, gaps := n.now(), n.store.Missing(fillPage)
 	damaged := len(n.store.SuspectBlocks(fillPage))
 	for _, gap := range gaps {
-		if n.store.Damaged(gap.Batch) && !n.isWrittenOff(v, gap) {
+		if n.store.Damaged(gap.Batch) && !n.isWithin(v.WrittenOff, gap) {
 			damaged++
 		}
 	}
 	var stuck remote.Stuck
+	var all []ledger.Span
 	for _, s := range n.backlog.Stuck() {
 		stuck.Count++
+		positions, _ := n.store.Positions(s.Gap) // an error stops the store
+		all = append(all, positions...)
 		if len(stuck.Oldest) < remote.MaxStuck {
-			positions, _ := n.store.Positions(s.Gap) // an error stops the store
 			stuck.Oldest = append(stuck.Oldest, remote.StuckBatch{Batch: s.Batch, Height: s.Height, Positions: positions, Found: s.Found})
 		}
 	}
+	exact := ledger.Spans{}.With(all...)
+	stuck.Positions = exact.Joined(ledger.MaxSpans)
+	stuck.Between = stuck.Positions.Len() - exact.Len()
 	n.holes.Store(&holes{missing: len(gaps), damaged: damaged, stuck: stuck})
 }
 
-func (n *node) isWrittenOff(v *view, gap store.Gap) bool {
+// isWithin reports whether spans hold every position of a gap's batch.
+func (n *node) isWithin(spans ledger.Spans, gap store.Gap) bool {
 	positions, err := n.store.Positions(gap)
-	return err == nil && v.WrittenOff.Covers(positions...)
+	return err == nil && spans.Covers(positions...)
 }
 
 // holes is what a node knows itself to lack. The first two counts stop at a cap.

@@ -12,6 +12,8 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/node/agenda"
+	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
 	"tidewater.example/sealed/internal/store"
@@ -104,6 +106,102 @@ func TestAPageOfLostBatchesDoesNotHideTheNextGap(t *testing.T) {
 			case <-ctx.Done():
 				t.Fatal("the gap after the lost ones was never tried")
 			}
+		}
+	})
+}
+
+// waitingForLostBatches runs a test on a dealer of a new committee that can get no column, and that has searched
+// for long enough, in simulated time, to report it. Each batch has one trade. It holds those at odd positions, and lacks the others.
+func waitingForLostBatches(t *testing.T, batches int, test func(*testing.T, *ledgertest.Ledger, *node)) {
+	l := ledgertest.New(t, 4)
+	var held []batch.ID
+	for range batches {
+		kept := l.Offer(nil, l.Draft())
+		l.Add(ledger.Proposal{Offers: []ledger.Offer{kept}})
+		l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
+		held = append(held, kept.Certificate.Batch)
+	}
+	l.Handover()
+	history := withoutColumns(t, l)
+	for _, id := range held {
+		if err := history.PutColumns(id, []batch.Column{l.Column(id, 0)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		n := bare(l, l.State.Committee.Seats[0].Key)
+		n.ctx, n.store, n.Network, n.Log = ctx, history, &remnant{ledger: l}, slog.New(slog.DiscardHandler)
+		n.metrics = newMetrics(n)
+		n.terms.add(&term{node: n, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)})
+		n.running.Go(n.fillColumns)
+		n.running.Go(n.watchHoles)
+		defer n.fetcher.Close()
+		defer n.running.Close()
+		defer cancel()
+		time.Sleep(2 * backlog.StuckAfter)
+		test(t, l, n)
+	})
+}
+
+// postWriteOff posts a write-off that lasts an hour, as the authority does.
+func postWriteOff(t *testing.T, l *ledgertest.Ledger, n *node, lost ledger.Spans) ledger.Note {
+	t.Helper()
+	note := l.Decree(ledger.Decree{Act: ledger.WriteOff, Lost: lost, ExpiresMs: max(nowMs(), l.State.Tip.TimeMs) + 3_600_000})
+	if _, err := n.post(t.Context(), peer.Caller{Standing: peer.Insider}, &note); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(3 * time.Second)
+	return note
+}
+
+func TestAWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T) {
+	waitingForLostBatches(t, 2, func(t *testing.T, l *ledgertest.Ledger, n *node) {
+		postWriteOff(t, l, n, ledger.Spans{{First: 2, Last: 2}})
+		if !n.awaitsColumns(n.now()) {
+			t.Error("the dealer votes, although no decree names position 4")
+		}
+		second := postWriteOff(t, l, n, ledger.Spans{{First: 4, Last: 4}})
+		if n.awaitsColumns(n.now()) {
+			t.Error("the dealer waits for batches that the authority has named")
+		}
+		// A restart keeps what the store lists.
+		if gaps := n.store.Missing(3); len(gaps) != 2 {
+			t.Errorf("before any write-off is ordered, the store lists %d of 2 gaps", len(gaps))
+		}
+		l.Add(ledger.Proposal{Notes: []ledger.Note{second}})
+		n.view.Store(n.newView(l.State, nil, nil))
+		time.Sleep(time.Minute)
+		if stuck := n.holes.Load().stuck; stuck.Count != 1 || stuck.Oldest[0].Positions.String() != "2" {
+			t.Errorf("the ledger has written off only position 4, and the dealer reports %+v", stuck)
+		}
+	})
+}
+
+func TestAnExpiredWriteOffIsNotHeeded(t *testing.T) {
+	waitingForLostBatches(t, 1, func(t *testing.T, l *ledgertest.Ledger, n *node) {
+		note := postWriteOff(t, l, n, ledger.Spans{{First: 2, Last: 2}})
+		if n.awaitsColumns(n.now()) {
+			t.Error("the dealer does not heed the write-off")
+		}
+		note.Decree.ExpiresMs = nowMs() - 1 // an hour of searches would take long, even in simulated time
+		if !n.awaitsColumns(n.now()) {
+			t.Error("the dealer votes without the batch")
+		}
+	})
+}
+
+func TestOneWriteOffCanNameMoreBatchesThanAStatusLists(t *testing.T) {
+	const lost = remote.MaxStuck + 2
+	waitingForLostBatches(t, lost, func(t *testing.T, l *ledgertest.Ledger, n *node) {
+		var status remote.StatusReply
+		reply, err := n.status(t.Context(), peer.Caller{}, new(remote.StatusRequest))
+		if err := errors.Join(err, wire.Unmarshal(reply, &status)); err != nil {
+			t.Fatal(err)
+		}
+		postWriteOff(t, l, n, status.Stuck.Positions)
+		if status.Stuck.Positions.Len() != lost || n.awaitsColumns(n.now()) {
+			t.Errorf("of %d lost trades, the status names %v, and the dealer waits: %v", lost, status.Stuck.Positions, n.awaitsColumns(n.now()))
 		}
 	})
 }

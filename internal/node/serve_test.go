@@ -104,6 +104,7 @@ func TestABriefStatusFitsALookoutHoweverManyBatchesAreStuck(t *testing.T) {
 			stuck.Oldest[i].Positions = append(stuck.Oldest[i].Positions, ledger.Span{First: first, Last: first})
 		}
 	}
+	stuck.Positions = make(ledger.Spans, ledger.MaxSpans)
 	n.holes.Store(&holes{stuck: stuck})
 	reply, err := n.status(t.Context(), peer.Caller{}, &remote.StatusRequest{Brief: true})
 	if err != nil || len(reply) > catchup.MaxStatus {

@@ -15,6 +15,11 @@ const MaxStuck = 32
 type Stuck struct {
 	Count  int          `json:"count"`
 	Oldest []StuckBatch `json:"oldest"`
+
+	// Positions holds those of all the batches, in few enough spans for one write-off. If that
+	// takes joining some spans, Between counts the positions that it adds, which are not stuck.
+	Positions ledger.Spans `json:"positions"`
+	Between   uint64       `json:"between,omitzero"`
 }
 
 // A StuckBatch is one of those.
@@ -28,6 +33,8 @@ type StuckBatch struct {
 func (s *Stuck) Code(c *wire.Codec) {
 	c.Int(&s.Count, 1<<20)
 	wire.List(c, &s.Oldest, MaxStuck)
+	s.Positions.Code(c)
+	c.U64(&s.Between)
 }
 
 func (b *StuckBatch) Code(c *wire.Codec) {

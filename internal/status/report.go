@@ -55,6 +55,12 @@ func (r NodeReport) print(w io.Writer) {
 	for _, b := range r.Stuck.Oldest {
 		fmt.Fprintf(w, "stuck\tpositions %v, batch %v of block %d, %d good columns found\n", b.Positions, b.Batch, b.Height, b.Found)
 	}
+	if r.Stuck.Count > len(r.Stuck.Oldest) {
+		fmt.Fprintf(w, "all stuck\t%d batches, at positions %v\n", r.Stuck.Count, r.Stuck.Positions)
+	}
+	if r.Stuck.Between > 0 {
+		fmt.Fprintf(w, "joined\tthose spans also hold %d positions that are not stuck, because a write-off can name only %d spans\n", r.Stuck.Between, ledger.MaxSpans)
+	}
 }
 
 // condition says what a node does, and the gravest thing that ails it.
