@@ -80,6 +80,11 @@ type operatorReset struct {
 	// other machine. See journal/bugs/42-a-lost-key-file-halts-the-ledger.md.
 	Spare string `placeholder:"FILE" help:"A copy of the file spare in the node's data folder, if that folder is on another machine."`
 	Out   string `placeholder:"FILE" help:"The file to make. The default is where the node looks: the name of its key file, and .reset."`
+
+	// LedgerTime lets a node be reset while the ledger is dated far ahead. The gain was not measured. It is off
+	// because too late a time prolongs the worth of a copy of the reset. Give it only when the node's log names
+	// one, and sealed status agrees. See journal/bugs/121-no-reset-on-a-ledger-dated-ahead.md.
+	LedgerTime time.Time `placeholder:"TIME" help:"Count the expiry from this time, if sealed status shows that the ledger is dated far ahead."`
 }
 
 func (c *operatorReset) Run() error {
@@ -96,11 +101,15 @@ func (c *operatorReset) Run() error {
 			return code.BadConfig.Errorf("--spare: %v; copy the file again", err)
 		}
 	}
-	if err := c.Dir.Reset(node, spare, out, time.Now()); err != nil {
+	if err := c.Dir.Reset(node, spare, out, time.Now(), c.LedgerTime); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s. It holds the node's new key, so keep no copy. The node takes it up while it is locked out, "+
 		"from %s on its own machine, and needs no restart. It expires in a day.\n", out, filepath.Base(wanted))
+	if c.LedgerTime.After(time.Now()) {
+		fmt.Fprintf(os.Stderr, "That holds only if the ledger's time is %s. If sealed status shows an earlier one, "+
+			"a copy stays good for longer, so shred this reset and make another.\n", c.LedgerTime.UTC().Format(time.RFC3339))
+	}
 	if spare == nil {
 		fmt.Fprintf(os.Stderr, "No %s could be read in %s, so this reset brings back no vote that the node has lost. "+
 			"If the node has that file, shred this reset and make another with --spare.\n", keyring.SpareName, node.Dir)

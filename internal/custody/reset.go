@@ -20,18 +20,26 @@ const (
 	alarmEvery = time.Minute
 	// resetTimeout is how long one gateway can hold up a reset, before another is tried.
 	resetTimeout = 2 * time.Second
+	// farAhead is how far the ledger's time must be ahead of the node's clock for the operator to be told it.
+	farAhead = time.Hour
 )
 
 // An alarm remembers what the operator was last told.
 type alarm struct {
 	told    time.Time
 	refusal string // why the reset file was not taken up
+	posting bool   // the node held a reset that the ledger had yet to take
 }
 
 // raiseAlarm keeps the log and LockedOut in step with the participant.
 func (k *Keeper) raiseAlarm(s *ledger.State) {
 	locked := k.participant.LockedOut()
 	was := k.lockedOut.Swap(locked)
+	if k.alarm.posting && k.participant.WantsReset() {
+		k.alarm = alarm{}
+		k.Log.Error("the ledger has not taken this node's reset, which has expired or been outranked; make a new one", "run", k.resetCommand(s))
+	}
+	k.alarm.posting = locked && !k.participant.WantsReset()
 	switch {
 	case !locked && was:
 		k.alarm = alarm{}
@@ -40,8 +48,17 @@ func (k *Keeper) raiseAlarm(s *ledger.State) {
 		k.alarm.told = time.Now()
 		k.Log.Error("locked out: this node does not have the key that the ledger lists for it. If its key file was not lost "+
 			"or restored, somebody else has used a copy, so secure the machine first. Then reset it with the operator's key",
-			"run", k.ResetCommand, "height", s.Tip.Height)
+			"run", k.resetCommand(s), "height", s.Tip.Height)
 	}
+}
+
+// resetCommand returns what the operator should run. A reset expires by the ledger's time, which the tool cannot see.
+func (k *Keeper) resetCommand(s *ledger.State) string {
+	dated := time.UnixMilli(int64(s.Tip.TimeMs))
+	if time.Until(dated) < farAhead {
+		return k.ResetCommand
+	}
+	return k.ResetCommand + " --ledger-time " + dated.UTC().Format(time.RFC3339)
 }
 
 // takeReset offers the participant the operator's reset file, if the node is locked out
@@ -56,7 +73,7 @@ func (k *Keeper) takeReset(s *ledger.State) bool {
 		return false
 	}
 	if err == nil {
-		err = k.participant.TakeReset(s.Handover, file, uint64(time.Now().UnixMilli()))
+		err = k.participant.TakeReset(s.Handover, file, max(uint64(time.Now().UnixMilli()), s.Tip.TimeMs))
 	}
 	if err == nil {
 		k.Log.Info("took up the operator's reset", "file", path)
@@ -64,11 +81,11 @@ func (k *Keeper) takeReset(s *ledger.State) bool {
 	}
 	if refusal := err.Error(); refusal != k.alarm.refusal {
 		k.alarm.refusal = refusal
-		advice := "cannot use the reset; remove the file and make a new one"
 		if errors.Is(err, fs.ErrPermission) {
-			advice = "cannot read the reset; chown it to the user that runs the node"
+			k.Log.Error("cannot read the reset; chown it to the user that runs the node", "file", path, "error", err)
+		} else {
+			k.Log.Error("cannot use the reset; remove the file and make a new one", "file", path, "error", err, "run", k.resetCommand(s))
 		}
-		k.Log.Error(advice, "file", path, "error", err)
 	}
 	return false
 }

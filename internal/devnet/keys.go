@@ -56,5 +56,5 @@ func (c *Cluster) Reset(p Process) error {
 	if err != nil {
 		return err
 	}
-	return c.OperatorFolder(p).Reset(node, setup.Spare(node), node.Key+keyring.ResetSuffix, time.Now())
+	return c.OperatorFolder(p).Reset(node, setup.Spare(node), node.Key+keyring.ResetSuffix, time.Now(), time.Time{})
 }

@@ -40,6 +40,8 @@ func (p *Participant) WantsReset() bool { return p.verdict == ratchet.LockedOut 
 // TakeReset replaces the node's key file by one from its operator, or erases that one and
 // says why not. It does so only while the node is locked out, since the key that it would
 // otherwise destroy may be a seat's voting key. The next Step has the file saved.
+//
+// nowMs is the later of the node's clock and the ledger's time, since a reset expires by either.
 func (p *Participant) TakeReset(s *State, reset *ratchet.File, nowMs uint64) error {
 	if err := p.checkReset(s, reset, nowMs); err != nil {
 		reset.Erase()
@@ -68,7 +70,7 @@ func (p *Participant) checkReset(s *State, reset *ratchet.File, nowMs uint64) er
 	case note.Generation <= e.Generation && note.Hash(s.rules.Ledger) != e.Note:
 		return code.Replayed.Errorf("its generation is %d, but the ledger has %d", note.Generation, e.Generation)
 	case note.Expired(nowMs) && note.Hash(s.rules.Ledger) != e.Note:
-		return code.Replayed.Errorf("it has expired: it is over a day old, or the clock of the machine that made it is slow")
+		return code.Replayed.Errorf("it has expired: it is over a day old, the clock of the machine that made it is slow, or the ledger is dated ahead of that clock")
 	}
 	return nil
 }

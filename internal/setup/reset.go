@@ -22,7 +22,10 @@ const resetLife = 24 * time.Hour
 // Reset writes a new file that holds a new key for a node, and the operator's signature
 // on it. The node takes the file up if it is locked out, and posts the reset itself. It expires after a day.
 // The file also brings back the keys in the node's spare, unless that is nil.
-func (f Folder) Reset(node *config.Node, spare []byte, out string, now time.Time) error {
+//
+// The ledger judges the expiry by its own time, so ledgerTime must give that if it is far ahead, and may
+// otherwise be zero. Such a ledger's time advances at half speed, and half a day of it lasts a true day.
+func (f Folder) Reset(node *config.Node, spare []byte, out string, now, ledgerTime time.Time) error {
 	g, err := genesis.Load(node.Genesis)
 	if err != nil {
 		return err
@@ -39,7 +42,7 @@ func (f Folder) Reset(node *config.Node, spare []byte, out string, now time.Time
 	if err != nil {
 		return err
 	}
-	expiresMs := uint64(max(now.Add(resetLife).UnixMilli(), 0))
+	expiresMs := uint64(max(now.Add(resetLife).UnixMilli(), ledgerTime.Add(resetLife/2).UnixMilli(), 0))
 	reset := ratchet.Reset(g.ID(), node.ID, generation, expiresMs, operator, rand.Reader)
 	defer reset.Erase()
 	if spare != nil {

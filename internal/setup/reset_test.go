@@ -26,6 +26,8 @@ type resetter struct {
 	genesis *genesis.Genesis
 	node    *config.Node
 	table   ratchet.Table
+
+	ledgerTime time.Time // what the tool is told
 }
 
 func newResetter(t *testing.T) *resetter {
@@ -46,7 +48,7 @@ func newResetter(t *testing.T) *resetter {
 func (r *resetter) reset(now time.Time) *ratchet.Note {
 	r.Helper()
 	out := filepath.Join(r.TempDir(), "key.reset")
-	check(r, r.folders[0].Reset(r.node, nil, out, now))
+	check(r, r.folders[0].Reset(r.node, nil, out, now, r.ledgerTime))
 	file, whole, err := keyring.ReadKeyFile(disk.OS, out)
 	check(r, err)
 	if info, err := os.Stat(out); err != nil || !whole || info.Mode().Perm() != 0o600 || file.ID != r.node.ID {
@@ -80,6 +82,16 @@ func TestAResetLastsADay(t *testing.T) {
 	}
 }
 
+func TestAResetLastsADayOnALedgerThatIsDatedAhead(t *testing.T) {
+	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
+	for lead, life := range map[time.Duration]time.Duration{time.Hour: 24 * time.Hour, 48 * time.Hour: 60 * time.Hour} {
+		r.ledgerTime = now.Add(lead)
+		if note, end := r.reset(now), uint64(now.Add(life).UnixMilli()); note.ExpiresMs != end {
+			t.Errorf("with a lead of %v, the reset expires at %d, want %d", lead, note.ExpiresMs, end)
+		}
+	}
+}
+
 func TestEachResetOutranksTheLast(t *testing.T) {
 	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
 	for _, clock := range []time.Time{time.Unix(-5, 0), now, now, now.Add(-time.Hour)} {
@@ -99,8 +111,8 @@ func TestAResetCarriesTheKeysInTheSpare(t *testing.T) {
 	spare := wire.Marshal(&sealed)
 	check(t, disk.MakeDir(disk.OS, r.node.Dir))
 	check(t, disk.Replace(disk.OS, filepath.Join(r.node.Dir, keyring.SpareName), spare))
-	refused(t, r.folders[0].Reset(r.node, spare[1:], out, time.Now()), "cannot open the spare")
-	check(t, r.folders[0].Reset(r.node, Spare(r.node), out, time.Now()))
+	refused(t, r.folders[0].Reset(r.node, spare[1:], out, time.Now(), time.Time{}), "cannot open the spare")
+	check(t, r.folders[0].Reset(r.node, Spare(r.node), out, time.Now(), time.Time{}))
 	reset, _, err := keyring.ReadKeyFile(disk.OS, out)
 	check(t, err)
 	if len(reset.Recovered) != 1 || *reset.Recovered[0] != *lost.Key {
@@ -111,11 +123,11 @@ func TestAResetCarriesTheKeysInTheSpare(t *testing.T) {
 func TestResetNeverOverwrites(t *testing.T) {
 	r := newResetter(t)
 	waiting := r.node.Key + keyring.ResetSuffix
-	check(t, r.folders[0].Reset(r.node, nil, waiting, time.Now()))
+	check(t, r.folders[0].Reset(r.node, nil, waiting, time.Now(), time.Time{}))
 	for _, path := range []string{r.node.Key, waiting, r.folders[0].KeyPath()} {
 		before, err := os.ReadFile(path)
 		check(t, err)
-		refused(t, r.folders[0].Reset(r.node, nil, path, time.Now()), "never overwritten")
+		refused(t, r.folders[0].Reset(r.node, nil, path, time.Now(), time.Time{}), "never overwritten")
 		if after, _ := os.ReadFile(path); !bytes.Equal(before, after) {
 			t.Errorf("%s has changed", path)
 		}
@@ -125,12 +137,12 @@ func TestResetNeverOverwrites(t *testing.T) {
 func TestResetRefusesAndWritesNothing(t *testing.T) {
 	r := newResetter(t)
 	out := filepath.Join(t.TempDir(), "key.reset")
-	if err := r.folders[1].Reset(r.node, nil, out, time.Now()); !errors.Is(err, code.Unauthenticated) {
+	if err := r.folders[1].Reset(r.node, nil, out, time.Now(), time.Time{}); !errors.Is(err, code.Unauthenticated) {
 		t.Errorf("another operator's folder: %v", err)
 	}
 	r.reset(time.Now())
 	check(t, disktest.Flip(disk.OS, r.folders[0].path("generation"), 3))
-	refused(t, r.folders[0].Reset(r.node, nil, out, time.Now()), "is damaged")
+	refused(t, r.folders[0].Reset(r.node, nil, out, time.Now(), time.Time{}), "is damaged")
 	if _, err := os.Stat(out); err == nil {
 		t.Error("a refused reset left a file")
 	}
