@@ -10,7 +10,7 @@
 
 **Fix.** Only a write-off on the ledger closes a gap. One that is merely posted is kept in memory, and only excuses its batches when the dealer decides whether it may begin to vote. So the dealer goes on searching for them and reporting them, and a restart has nothing to undo. All unexpired ones count together: if only the last did, anyone could keep the committee waiting by posting a partial one again. A status now also gives the positions of all stuck batches, which `sealed status --node` prints as `all stuck` if there are over 32. Beyond the 1,024 spans that a write-off can name it joins the closest, and says how many positions that adds.
 
-**Tests.** With the gaps closed as before, `TestAWriteOffThatIsNeverOrderedGivesNoBatchUp` prints `the store lists 0 of 2 gaps`. There are also `TestAnExpiredWriteOffIsNotHeeded`, `TestOneWriteOffCanNameMoreBatchesThanAStatusLists` and `TestSpansAreJoinedWhereTheyAreClosest`. The tester's case now ends with the trade read.
+**Tests.** With the gaps closed as before, `TestAWriteOffThatIsNeverOrderedGivesNoBatchUp` prints `the store lists 0 of 2 gaps`. There are also `TestAnExpiredWriteOffIsNotHeeded`, `TestOneWriteOffCanNameMoreBatchesThanAStatusLists` and `TestSpansAreJoinedWhereTheyAreClosest`. The tester's case now ends with the trade read. On real processes, a new committee that waited for 36 lost batches was sent a write-off of 32, and all nodes were restarted. The dealers then reported all 36, and one write-off of the `all stuck` positions let saving go on.
 
 **Cost.** A status may be 16 KiB longer. A dealer that restarts before its committee's first block waits until the write-off is posted again, which `sealed authority apply` does while it runs. A node's account of its holes is renewed 50 ms later for every 256 stuck batches. It still tracks at most 65,536 of them.
 
