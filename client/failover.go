@@ -37,6 +37,9 @@ var errAgain = code.StaleEpoch.Errorf("the committee has changed")
 // errStoodBack ends a call that leaves the trying to another: see line.
 var errStoodBack = errors.New("another call is waiting for room")
 
+// errRelisted ends a race whose gateways are no longer those of the Ledger.
+var errRelisted = errors.New("the gateways have changed")
+
 // A policy says when a call gives up before its deadline.
 type policy struct {
 	duty duty
@@ -89,10 +92,11 @@ type race struct {
 	ledger   *Ledger
 	patience time.Duration
 	pace     *pace
-	overdue  time.Duration // by the pace when the call began
-	lanes    []lane        // in the order of preference
-	refused  time.Time     // when the first refusal came
-	own      *gateway      // the one that the Ledger keeps to, or nil if the call goes by no affinity
+	overdue  time.Duration   // by the pace when the call began
+	lanes    []lane          // in the order of preference
+	relisted <-chan struct{} // closed when the Ledger's gateways are no longer those of the lanes
+	refused  time.Time       // when the first refusal came
+	own      *gateway        // the one that the Ledger keeps to, or nil if the call goes by no affinity
 
 	// These are set for a trade of a Ledger that keeps to one gateway.
 	affinity   *affinity
@@ -117,15 +121,28 @@ type lane struct {
 
 // anyGateway runs attempt at one gateway after another until one succeeds. A
 // failure moves on at once, and silence starts a second attempt beside the first.
-// An attempt must verify what it returns.
+// An attempt must verify what it returns. If the Ledger's gateways change, the call begins again with the new ones.
 func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(context.Context, *gateway) (T, error)) (T, error) {
+	ctx, stop := m.timed(ctx)
+	defer stop()
+	if p.duty != saving {
+		m.checkRoster()
+	}
+	for {
+		value, err := runRace(ctx, m, p, attempt)
+		if err != errRelisted {
+			return value, err
+		}
+	}
+}
+
+// runRace is anyGateway for as long as the Ledger's gateways stay the same.
+func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(context.Context, *gateway) (T, error)) (T, error) {
 	type outcome struct {
 		lane  *lane
 		value T
 		err   error
 	}
-	ctx, stop := m.timed(ctx)
-	defer stop()
 	var none T
 	r := m.newRace(p, time.Now())
 	defer r.releaseOthers()
@@ -134,6 +151,12 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 	defer cancel()
 	timer := time.NewTimer(r.patience)
 	defer timer.Stop()
+	var delayed <-chan time.Time
+	if m.delay > 0 {
+		ticks := time.NewTicker(m.delay)
+		defer ticks.Stop()
+		delayed = ticks.C
+	}
 
 	for ctx.Err() == nil {
 		now := time.Now()
@@ -181,6 +204,10 @@ func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(co
 					return none, errStoodBack
 				}
 			}
+		case <-r.relisted:
+			return none, errRelisted
+		case <-delayed:
+			m.delayed(r.excuse())
 		case <-timer.C:
 		case <-ctx.Done():
 		}
@@ -207,9 +234,13 @@ func faulty(err error) bool {
 // A busy one takes them at random. Of the first two, the one with fewer calls in flight leads: calls
 // pile up at a gateway that stalls, so new ones turn away from it long before any is overdue.
 func (m *Member) newRace(p policy, now time.Time) *race {
-	all := m.ledger.gateways
+	all, relisted := m.ledger.listed()
+	first := m.first
+	if !slices.Contains(all, first) {
+		first = nil
+	}
 	pace := m.ledger.paces[p.duty]
-	r := &race{policy: p, ledger: m.ledger, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all))}
+	r := &race{policy: p, ledger: m.ledger, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all)), relisted: relisted}
 	calls := 0
 	for i, g := range all {
 		r.lanes[i].gateway = g
@@ -220,7 +251,7 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 		random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
 	} else {
 		r.orderBy(&m.ledger.affinity, now)
-		if m.first == nil {
+		if first == nil {
 			r.own = r.lanes[0].gateway
 		}
 	}
@@ -228,7 +259,7 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	for i := range r.lanes {
 		h := &r.lanes[i].health[p.duty]
 		good := h.fit() || !busy && i > 0 && h.forgotten(now)
-		probe := !good && i == 0 && m.first == nil && h.probe(now)
+		probe := !good && i == 0 && first == nil && h.probe(now)
 		if good || probe {
 			r.lanes[i].probe = probe && !busy
 			r.lanes[fit], r.lanes[i] = r.lanes[i], r.lanes[fit]
@@ -238,10 +269,10 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	if busy && fit > 1 && r.lanes[1].health[p.duty].inFlight() < r.lanes[0].health[p.duty].inFlight() {
 		r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
 	}
-	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == m.first }); i > 0 {
+	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == first }); i > 0 {
 		r.lanes[0], r.lanes[i] = r.lanes[i], r.lanes[0]
 	}
-	if p.duty == saving && !busy && m.first == nil {
+	if p.duty == saving && !busy && first == nil {
 		r.affinity, r.began, r.slowAfter = &m.ledger.affinity, now, r.patience/2
 		r.hedgeDelay = r.affinity.hedgeDelay(r.patience, now)
 		if r.lanes[0].probe {

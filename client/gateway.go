@@ -45,7 +45,7 @@ func (l *Ledger) release(g *gateway) {
 		for d := range g.health {
 			idle = min(idle, g.health[d].idle(time.Now()))
 		}
-		own := slices.MinFunc(l.gateways, l.affinity.order()) == g
+		own := slices.MinFunc(l.inUse(), l.affinity.order()) == g
 		if idle < orderMemory && !own {
 			time.AfterFunc(orderMemory-idle, check)
 			return

@@ -65,8 +65,11 @@ func (m *Member) fetchRoster(ctx context.Context, named RosterRef) *Roster {
 	if r := l.Roster(); r.Covers(named) {
 		return r
 	}
-	r := m.awaitRoster(ctx, named)
-	if r == nil {
+	r, err := m.awaitRoster(ctx, named)
+	for err == errRelisted {
+		r, err = m.awaitRoster(ctx, named)
+	}
+	if err != nil {
 		return nil
 	}
 	storeUnlessCovered(&l.roster, r, r.Ref())
@@ -80,12 +83,13 @@ func (m *Member) fetchRoster(ctx context.Context, named RosterRef) *Roster {
 
 // awaitRoster asks the member's own gateway for a roster. Once that has failed or had
 // its time, it asks all the others too, so that none can delay the rest.
-func (m *Member) awaitRoster(ctx context.Context, named RosterRef) *Roster {
+func (m *Member) awaitRoster(ctx context.Context, named RosterRef) (*Roster, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	alone, widen := context.WithTimeout(ctx, favouritism*m.ledger.options.Patience)
 	defer widen()
-	lanes := m.newRace(policy{duty: listing}, time.Now()).lanes
+	race := m.newRace(policy{duty: listing}, time.Now())
+	lanes := race.lanes
 	found := make(chan *Roster, len(lanes))
 	for i := range lanes {
 		go func() {
@@ -93,6 +97,10 @@ func (m *Member) awaitRoster(ctx context.Context, named RosterRef) *Roster {
 				<-alone.Done()
 			}
 			for ctx.Err() == nil {
+				if r := m.ledger.Roster(); r.Covers(named) { // it was put in the profile meanwhile
+					found <- r
+					return
+				}
 				r, err := m.downloadRoster(ctx, lanes[i].gateway, named.Number)
 				if err == nil && r.Covers(named) {
 					found <- r
@@ -109,9 +117,11 @@ func (m *Member) awaitRoster(ctx context.Context, named RosterRef) *Roster {
 	select {
 	case r := <-found:
 		cancel() // before the others are let in
-		return r
+		return r, nil
+	case <-race.relisted:
+		return nil, errRelisted
 	case <-ctx.Done():
-		return nil
+		return nil, ctx.Err()
 	}
 }
 
@@ -121,8 +131,9 @@ type namedRoster struct {
 	roster *Roster
 }
 
-// noteNamed remembers the newest roster that a block has named.
+// noteNamed remembers the newest roster that a block has named, and takes up its gateways.
 func (l *Ledger) noteNamed(r *Roster, ref RosterRef) {
+	l.useNamed(r, ref)
 	for {
 		held := l.named.Load()
 		if held != nil && held.ref.Number >= ref.Number || l.named.CompareAndSwap(held, &namedRoster{ref, r}) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,7 +43,8 @@ func (m *Member) rebuild(ctx context.Context, g *gateway, job *rebuildJob, key *
 		job.lost, job.provenAt = lost, time.Now()
 	}
 	waited := time.Since(job.provenAt) > confirmation*m.ledger.options.Patience
-	if job.lost != nil && (len(job.failed) == len(m.ledger.gateways) || waited) {
+	untried := slices.ContainsFunc(m.ledger.inUse(), func(g *gateway) bool { return !job.failed[g] })
+	if job.lost != nil && (!untried || waited) {
 		return job.lost, nil
 	}
 	return nil, err

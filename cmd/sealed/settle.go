@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -27,16 +28,31 @@ type streamFlags struct {
 	// journal has no entry on it; see docs/clients.md.
 	Follow bool `help:"Keep printing trades as they are saved."`
 
-	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer. --follow waits for ever."`
+	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer. --follow says so instead, and keeps trying."`
 }
 
 func (f streamFlags) with(do func(*client.Member) error) error {
 	return f.profileFlag.with(func(member *client.Member) error {
-		if !f.Follow {
-			member = member.WithTimeout(f.Timeout)
+		if f.Follow {
+			return do(member.OnDelay(f.Timeout, f.warner()))
 		}
-		return do(member)
+		return do(member.WithTimeout(f.Timeout))
 	})
+}
+
+// warner returns a function that reports an outage. A stream has many requests
+// under way, and each is delayed, so it leaves out those that follow closely on another.
+func (f streamFlags) warner() func(error) {
+	var mu sync.Mutex
+	var warned time.Time
+	return func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(warned) > f.Timeout/2 {
+			warned = time.Now()
+			fmt.Fprintf(os.Stderr, "Still waiting after %v or more: %v. If the gateways have changed, put the new roster in the profile.\n", f.Timeout, err)
+		}
+	}
 }
 
 // ended drops the error of an interrupt, which is how following ends.

@@ -205,7 +205,7 @@ func (p *process) gatewayReady(ctx context.Context) error {
 		return err
 	}
 	if !status.Ready {
-		return errors.New("not in touch with a committee that takes trades")
+		return errors.New("not in touch with a committee that takes its trades")
 	}
 	return nil
 }

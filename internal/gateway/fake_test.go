@@ -62,6 +62,7 @@ type fakeDealers struct {
 	receipts   map[share.ID][]byte
 	delivered  []map[batch.ID]bool   // by seat
 	registry   ledger.RegistryRecord // as of the next block
+	inForce    ledger.RosterRef      // likewise
 	posts      int
 	shed       int
 	committees int    // requests for one
@@ -151,7 +152,7 @@ func (f *fakeDealers) seal(body ledger.Body) *ledger.Block {
 	tip, c := &f.chain.Tip, f.chain.Committee
 	h := ledger.Header{
 		Epoch: c.Epoch, Height: tip.Height + 1, Previous: tip.Hash(), First: tip.End(),
-		Entries: len(body.Entries), Body: digest.Of(digest.BlockBody, &body), Registry: f.registry.Digest(),
+		Entries: len(body.Entries), Body: digest.Of(digest.BlockBody, &body), Registry: f.registry.Digest(), Roster: f.inForce,
 	}
 	for _, e := range body.Entries { // one at most
 		h.Trades = e.Counted.Len()

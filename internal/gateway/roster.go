@@ -2,14 +2,27 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
 )
 
 // rosterPage is how much of the roster one answer holds. That is about 3,000 cards,
 // which a link of 140 kbit/s delivers before a call times out.
 const rosterPage = 256 << 10
+
+// removed reports whether the gateway has the roster in force, and that does not list it. Nodes
+// refuse its trades and reads then, although they keep its links and serve it blocks, as they do for anyone.
+func (g *gateway) removed() bool {
+	tip, roster := g.recent.tip(), g.members.roster.Load()
+	if tip == nil || tip.Header.Roster.Number == 0 || !roster.Covers(tip.Header.Roster) {
+		return false
+	}
+	self := g.members.audience.Gateway
+	return !slices.ContainsFunc(roster.GatewaysOf(g.Genesis), func(listed genesis.Gateway) bool { return listed.Key == self })
+}
 
 // Roster implements api.GatewayServiceHandler.
 func (g *gateway) Roster(_ context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {

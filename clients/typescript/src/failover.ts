@@ -18,7 +18,7 @@ const REVIEW_MS = 50;
 
 /** The gateways, as seen by one kind of call: serving reads well does not excuse swallowing trades. */
 export class Failover {
-  readonly #standings: Standing[];
+  #standings: Standing[];
   readonly #pace: Pace;
   /** How to wake each call that is under way, the oldest first. */
   readonly #calls = new Map<Race, () => void>();
@@ -29,11 +29,18 @@ export class Failover {
     this.#pace = new Pace(patienceMs);
   }
 
+  /** Changes the gateways, for the calls that are under way too. */
+  relist(gateways: Gateway[]) {
+    this.#standings = gateways.map((gateway) => this.#standings.find((known) => known.gateway === gateway) ?? new Standing(gateway));
+    this.#wakeAllSoon();
+  }
+
   /** Returns what the first attempt to succeed returns. An attempt must verify that. */
   async run<T>(policy: Policy & CallOptions, attempt: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
     const { signal, timeoutMs = 60_000 } = policy;
     const deadline = performance.now() + timeoutMs;
-    const race = new Race(policy, this.#pace, this.#standings, performance.now());
+    let standings = this.#standings;
+    const race = new Race(policy, this.#pace, standings, performance.now());
     const ended = new AbortController();
     // It is removed by hand. Node 20 forgets to when the option "signal" asks it, if calls that share a signal overlap.
     const wake = () => this.#calls.get(race)?.();
@@ -56,6 +63,7 @@ export class Failover {
     try {
       while (values.length === 0) {
         const now = performance.now();
+        if (standings !== this.#standings) race.relist((standings = this.#standings), now);
         const error = race.verdict() ?? (now >= deadline || signal?.aborted ? race.excuse(now) : undefined);
         if (error) throw error;
         const lane = race.start(now);

@@ -25,6 +25,7 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
     const cache = resolve(dir, "checkpoint");
     const founding = read(genesis);
     const fetched = resolve(dir, "fetched-roster.json");
+    const watched = [resolve(dir, roster as string), fetched].map(watch);
     return new Member({
       seed: loadSeed(resolve(dir, "key")),
       genesis: founding,
@@ -32,6 +33,7 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
       roster: read(roster),
       fetchedRoster: readIfAble(fetched),
       onRoster: (text) => replace(fetched, utf8(text)),
+      newRosters: () => watched.flatMap((changed) => changed() ?? []),
       route: pinned,
       checkpoint: existsSync(cache) ? readFileSync(cache) : undefined,
       onCheckpoint: (checkpoint) => void writeCheckpoint(cache, checkpoint, founding),
@@ -65,6 +67,25 @@ function readIfAble(path: string): string | undefined {
   } catch {
     return undefined; // it is only a cache
   }
+}
+
+/** Returns a function that gives a file's text if that has changed since, and can be read. */
+function watch(path: string): () => string | undefined {
+  const version = () => {
+    try {
+      const { ino, size, mtimeMs } = statSync(path);
+      return `${ino} ${size} ${mtimeMs}`;
+    } catch {
+      return undefined;
+    }
+  };
+  let read = version();
+  return () => {
+    const now = version();
+    const text = now === read ? undefined : readIfAble(path);
+    if (text !== undefined) read = now;
+    return text;
+  };
 }
 
 function replace(path: string, data: Bytes) {

@@ -36,19 +36,29 @@ const opensAt = (lane: Lane) => Math.max(lane.resumeAt, lane.standing.opensAt);
 const silent = (lane: Lane) => lane.standing.heardAt <= lane.began;
 
 export class Race {
-  readonly #lanes: Lane[];
+  #lanes: Lane[] = [];
 
-  /** Shunned gateways come last. Calls pile up at one that stalls, so of the rest the least busy leads. */
   constructor(
     private readonly policy: Policy,
     private readonly pace: Pace,
     standings: Standing[],
     now: number,
   ) {
-    this.#lanes = standings
+    this.relist(standings, now);
+  }
+
+  /**
+   * Sets the gateways. Those that stay keep their lanes, and new ones follow them.
+   * Shunned gateways come last. Calls pile up at one that stalls, so of the rest the least busy leads.
+   */
+  relist(standings: Standing[], now: number) {
+    const kept = this.#lanes.filter((lane) => standings.includes(lane.standing));
+    const added = standings
+      .filter((standing) => !kept.some((lane) => lane.standing === standing))
       .map((standing) => ({ standing, shunned: Number(standing.shunned(now)), load: standing.calls.size + Math.random() }))
       .sort((a, b) => a.shunned - b.shunned || a.load - b.load)
       .map(({ standing }) => ({ standing, running: false, began: 0, failures: 0, resumeAt: 0 }));
+    this.#lanes = [...kept, ...added];
   }
 
   get #running(): Lane[] {

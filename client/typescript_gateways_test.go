@@ -1,0 +1,73 @@
+//go:build typescript
+
+package client_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+)
+
+func TestTypeScriptMovesToTheGatewaysInForce(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile, heir := g.install(ann), newFake(t, g.World, "heir")
+	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
+	ts.saves(g.Genesis, submit)
+
+	// A roster that no block names takes no gateway away.
+	g.enact(g.withGateways(g.bad, g.good, heir))
+	g.endorse(g.withGateways(g.bad, heir))
+	ts.saves(g.Genesis, submit)
+	g.bad.set(refusing(client.ErrUnavailable))
+	heir.set(refusing(client.ErrUnavailable))
+	ts.saves(g.Genesis, submit)
+
+	heir.set(vice{})
+	g.enact(g.withGateways(heir))
+	ts.saves(g.Genesis, submit)
+
+	// The good gateway would serve, but it was removed, and an older roster does not bring it back.
+	must(t, g.first.Save(filepath.Join(profile, "roster")), heir.stop())
+	submit.TimeoutMs = 2500
+	ts.expect(code.Unavailable, submit)
+}
+
+func TestTypeScriptThatOnlyReadsMovesToTheGatewaysInForce(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	drafts, _ := g.Trade(1, 100)
+	read, heir := request{Profile: g.install(bob), Verb: "read", ID: drafts[0].ID(), PatienceMs: 100}, newFake(t, g.World, "heir")
+	g.enact(g.withGateways(heir))
+	repeatUntil(t, "the reader used the new gateway", func() bool {
+		ts.expect("", read)
+		return heir.count(api.GatewayServiceLookupProcedure) > 0
+	})
+}
+
+func TestTypeScriptTakesUpANewRosterInTheProfileDuringACall(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile, heir := g.install(ann), newFake(t, g.World, "heir")
+	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
+	ts.saves(g.Genesis, submit)
+
+	g.enact(g.withGateways(heir))
+	path := filepath.Join(profile, "roster")
+	must(t, os.WriteFile(path, []byte("half a copy"), 0o600))
+	handOut := sync.OnceValue(func() error { return g.inForce.Save(path) })
+	lost := vice{gate: func(context.Context, string) error {
+		handOut()
+		return client.ErrUnavailable
+	}}
+	g.bad.set(lost)
+	g.good.set(lost)
+	ts.saves(g.Genesis, submit)
+	must(t, handOut())
+}

@@ -1,0 +1,21 @@
+# 120. A running member kept the gateways that it started with
+
+**Status: fixed.**
+
+**Found by.** Two independent testers, of the clients and of the operators' tools, on real processes at 555d518.
+
+**How it showed.** `settle --follow` and `find --follow` ran while the authority admitted a gateway, and the old one was then lost or removed. After 90 s both were alive, lacked every later trade, and had printed nothing. That was so even when the profile had the new roster, and when the process had fetched it. They went on calling the removed gateway, which reported itself ready. Every long-lived Go `Ledger` and TypeScript `Member` had the same fault.
+
+**Cause.** The list of gateways was built once. A fetched roster served only for names and verdicts, a member that only read fetched none, and the profile was never read again. A gateway's readiness counted links to dealers, which a stranger can hold too.
+
+**Fix.** Both clients [follow the roster's gateways](../../docs/spec/members.md#which-gateways-a-member-uses), also in calls that are under way. They learn of a roster from the blocks that they follow, from a tip that a reader asks for each minute, and from the profile's files. The files are watched whether or not gateways answer, since a removed one still serves blocks. The number never goes back, and a roster that no block has named removes no gateway ([bug 14](14-stale-roster.md)). A gateway that stays keeps its rank, and the others are still shuffled for each call (bug 21). `--follow` says on standard error when a request has gone unserved for `--timeout`. A gateway is not ready if it holds the roster in force and that does not list it.
+
+A program that calls only Go's `Save`, on a `Ledger` with no profile, learns of no roster, since `Save` makes no other call. Its caller must use `Resolve` and `Binds` in any case, and those do. One that has no profile and has lost every gateway must connect again with the new roster. A gateway that serves a later roster, which the authority signed and never ordered, can keep a removed gateway on a member's list, beside the others, until the next change or until the profile has the roster in force.
+
+**Tests.** The transcript `follower-gateways.txt` is the testers' case, with the warning. With the list frozen again it printed "settled.json never had 2 lines", and these failed too: `TestAFollowerMovesToTheGatewaysInForce`, `TestAReaderOfOldTradesMovesToTheGatewaysInForce`, `TestACallUnderWayTakesUpANewRosterInTheProfile`, `TestNoOlderRosterBringsAGatewayBack`, `TestARosterThatWasNeverOrderedRemovesNoGateway`, and the three tests in `typescript_gateways_test.go`. `TestGatewaysThatTheCallerNamedStay` is the control. `TestARemovedGatewayIsNotReady` timed out without its fix. Both testers' scripts now end with every trade at both followers, whether the gateway is lost or removed.
+
+`newcomers.txt` demanded that `sealed submit` with an old roster fail after its gateway was removed. It failed only through this bug, since the command had fetched the roster that lists the new gateway, and now it succeeds. The step is there to show that nodes refuse a removed gateway. It now sends the trade through that gateway alone, for the same 2 s, and demands that it stay pending. The next trade's position still shows that nothing was saved.
+
+**Cost.** A member that reads or follows makes one `Tip` call a minute, and downloads each new roster, 3.6 MB at 40,000 members. Neither was measured under load. A profile's two files are looked at each second. In Go, each call that is under way when the gateways change is sent again. In TypeScript, a background check can keep a process from ending for up to 70 s.
+
+**Attempts to break it.** None yet.
