@@ -139,3 +139,4 @@ The standstills were no hang of a real node: Pebble spun, at about 25,000 flushe
 
 A second reader checked those mends. The two for `denial`, the one for `threshold` and the list of harmless kinds only make the search stricter.
 The first names a standstill rightly, but it made `make test-storms` weaker: a node that spins for ever had failed it as `died`, and would now have passed. Since Pebble no longer spins, nothing excuses that, and `-safety-only` now asserts `standstill`.
+An independent tester found that only stricter. A sound trial fails it only if 50 ms of simulated time take a real minute, and all 24 passed on an overloaded machine.

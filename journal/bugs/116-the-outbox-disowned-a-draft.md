@@ -16,4 +16,4 @@ A body that changes only between a call and its retry is still `replayed`, since
 
 **Cost.** None. The body is still called twice for a new trade.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran three processes at a time on one outbox, on real nodes, and killed each at a random moment, 120 in all. They made 7,322 calls with short deadlines, for the same references. The bodies were fixed, held the time in nanoseconds or in seconds, failed at random, or reused a buffer. After `Flush`, 641 references were saved, none twice, and every receipt stood. Nothing that was refused as `malformed` was saved. Only the bodies with the time in seconds were called `replayed`, as admitted above.

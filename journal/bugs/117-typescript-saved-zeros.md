@@ -14,4 +14,4 @@
 
 **Cost.** A plain array of small numbers, which worked by luck, is refused too.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester gave `submit` and `prepare` 21 kinds of body, on real nodes. A `Buffer`, a view into one, shared memory and an array of another realm were read back as they were given. All that were not bytes were refused, as were three wrong forms of a draft. Nothing wrong was saved. A detached array, and an address or an energy trade whose key is not bytes, are refused with an error that has no code.

@@ -18,4 +18,13 @@ Damage before that file's checkpoint, or to an older file, is still found only b
 
 **Cost.** One more write to the index for each record, which the next checkpoint deletes. A rebuild of the index writes those entries for the whole history first. Neither was timed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at 401bb93 with four dealers, made one node at a time lose something, 118 times under load. Log files were cut or removed from the end. The log, the index, the pending batches or all but the index were rolled back, and the node was often killed again as it recovered. Some turns were a restart alone. Each time its disk ended with every block, manifest and column that it had held, and the record of 19,191 trades was sound.
+
+The tester found two ways round the fix. In both the loss begins before the checkpoint, whose own file keeps its size:
+
+- The second half of the last file was zeros. The node logged the damage and mended the blocks, but said `ready` with 56 of its 157 columns gone. With one such node in each of three rounds, settlement gave 350 of 595 trades in one run, and 409 of 609 in another.
+- The file before the checkpoint's was removed. Settlement then gave no trade, in both runs.
+
+With the index deleted too, or the file cut in place of the zeros, nothing was lost.
+
+The tester also found that an index on a mount point of its own could not be discarded. After a rollback, a cut or damage to the index, every start failed with `device or resource busy`.

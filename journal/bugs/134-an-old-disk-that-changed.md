@@ -14,4 +14,4 @@
 
 **Cost.** The lab stops a node for as long as it takes to copy its ordering log.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found the change as strict as before, by reading. A node cuts short only its ordering log, and writes no byte of a segment or a table twice, so nothing that is still linked can change within its kept length. The new test passed 50 times.

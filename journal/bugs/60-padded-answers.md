@@ -26,4 +26,4 @@ A second reader attacked those mends with a random search over what 21 liars sen
 
 Two changes mend that, in both SDKs. A query for runs now says which the reader has, and a lender is asked again as it is for columns, so the honest dealers complete that rung. And once key shares have taken 2 s, a full response is followed by a query to all the rest. Without them, `TestLiarsCannotOutlastAReadByFillingEachResponse` and `TestTypeScriptOutlastsLiarsWhoFillEachResponse` printed `the read waited for 6 queries` for each rung. Asking lenders again at any time would let liars lend one run over and over, and have 4.2 MB sent (`TestLiarsCannotPadAReadByLendingOneRun`), so that waits until at most 8 runs are lacking. The cost is 8 bytes in a query for runs, up to 8 more responses of 128 KiB or so, and up to 42 answers with key shares where a slow read asked for a few.
 
-In about 8,000 reads after that, the same search found at most 8 waits and at most 2.9 MB, with no failure and no wrong verdict. That is no proof of a bound. The search ran against the Go reader and a model of the gateway, in which every dealer that is up answers each query that it is open to. Nothing was timed on real nodes or under load, and these two changes have had no second reader.
+In about 8,000 reads after that, the same search found at most 8 waits and at most 2.9 MB, with no failure and no wrong verdict. That is no proof of a bound. The search ran against the Go reader and a model of the gateway, in which every dealer that is up answers each query that it is open to. Nothing was timed on real nodes or under load. An independent tester read these two changes in both SDKs, for a rung that never ends or a lender that is asked again without having brought a run, and found neither. That reader made no new attack.

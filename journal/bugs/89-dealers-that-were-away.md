@@ -30,7 +30,7 @@ Three tests described the old format. `TestVectors` has a delivery with a cover,
 
 A second review could not break the mend. In `TestNoLiarsTakeAGatewaysShareOfTheSpares`, up to eight lying gateways at once send batches of any size up to the cap, through new rounds and losses of power, and an honest gateway below its share loses nothing. `TestSparesThatAreFoundAfterAKillSurviveALossOfPower` kills at each write. By reading, no gateway can have spares charged to another, since a dealer takes a batch only from the gateway that it names. The mend has a cost that was not measured: a new log takes about five syncs, under a lock that all gateways share, so after each draw that pause comes once for each gateway that sends spares.
 
-That test's honest batches were then cut from eight to six. An independent checker found eight wrong indeed: a restart repeats a log's last records, so they took up to 69,432 bytes, and a ninth of the cap is 58,254. But six was weaker. The liars lost two waves, which were the only ones after the second loss of power, and the honest gateway had at most 73% of its share while they sent. The test has all eight waves again, with seven honest batches, which take up to 56,160 bytes.
+That test's honest batches were then cut from eight to six. An independent checker found eight wrong indeed: a restart repeats a log's last records, so they took up to 69,432 bytes, and a ninth of the cap is 58,254. But six was weaker. The liars lost two waves, which were the only ones after the second loss of power, and the honest gateway had at most 73% of its share while they sent. The test has all eight waves again, with seven honest batches, which take up to 56,160 bytes. An independent tester found that stricter than six, and it passed 60 times in a row on a busy machine.
 
 These attacks failed:
 
