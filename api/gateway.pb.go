@@ -1184,11 +1184,13 @@ type StatusResponse struct {
 	// Trades in flight through this gateway, and how many it would take now.
 	Unsaved uint32 `protobuf:"varint,9,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	Window  uint32 `protobuf:"varint,10,opt,name=window,proto3" json:"window,omitempty"`
-	// The number of the roster in force.
+	// The number of the gateway's roster.
 	Roster uint64  `protobuf:"varint,11,opt,name=roster,proto3" json:"roster,omitempty"`
 	Seats  []*Seat `protobuf:"bytes,12,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The last minute, oldest first.
-	Seconds       []*Second `protobuf:"bytes,13,rep,name=seconds,proto3" json:"seconds,omitempty"`
+	Seconds []*Second `protobuf:"bytes,13,rep,name=seconds,proto3" json:"seconds,omitempty"`
+	// The gateway's roster is neither the one that the latest block names, nor made from that one.
+	StaleRoster   bool `protobuf:"varint,14,opt,name=stale_roster,json=staleRoster,proto3" json:"stale_roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *StatusResponse) GetSeconds() []*Second {
 		return x.Seconds
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetStaleRoster() bool {
+	if x != nil {
+		return x.StaleRoster
+	}
+	return false
 }
 
 // A Seat is one dealer, as this gateway has seen it in this epoch.
@@ -1598,7 +1607,7 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\vPostRequest\x12\x12\n" +
 	"\x04note\x18\x01 \x01(\fR\x04note\"\x0e\n" +
 	"\fPostResponse\"\x0f\n" +
-	"\rStatusRequest\"\x81\x03\n" +
+	"\rStatusRequest\"\xa4\x03\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\fR\x06ledger\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -1614,7 +1623,8 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	" \x01(\rR\x06window\x12\x16\n" +
 	"\x06roster\x18\v \x01(\x04R\x06roster\x12%\n" +
 	"\x05seats\x18\f \x03(\v2\x0f.sealed.v1.SeatR\x05seats\x12+\n" +
-	"\aseconds\x18\r \x03(\v2\x11.sealed.v1.SecondR\aseconds\"\xae\x02\n" +
+	"\aseconds\x18\r \x03(\v2\x11.sealed.v1.SecondR\aseconds\x12!\n" +
+	"\fstale_roster\x18\x0e \x01(\bR\vstaleRoster\"\xae\x02\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x0e\n" +

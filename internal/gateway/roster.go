@@ -33,3 +33,13 @@ func (g *gateway) Roster(_ context.Context, r *api.RosterRequest) (*api.RosterRe
 	rest := roster.encoded[min(r.Offset, uint64(len(roster.encoded))):]
 	return &api.RosterResponse{Part: rest[:min(len(rest), rosterPage)], More: len(rest) > rosterPage}, nil
 }
+
+// lackedRoster returns the number of the roster that the latest block names, if the gateway
+// cannot serve that one, and otherwise 0. Only a sealed header counts, so no claim can raise it.
+func (g *gateway) lackedRoster() uint64 {
+	tip := g.recent.tip()
+	if tip == nil || g.members.roster.Load().Covers(tip.Header.Roster) {
+		return 0
+	}
+	return tip.Header.Roster.Number
+}

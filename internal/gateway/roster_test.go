@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/stall"
 )
 
 func TestARemovedGatewayIsNotReady(t *testing.T) {
@@ -29,5 +33,44 @@ func TestARemovedGatewayIsNotReady(t *testing.T) {
 		enact(2, self, true)
 		enact(3, sign.NewKey().Public(), false)
 		enact(4, self, true)
+	})
+}
+
+func TestAGatewaySaysWhenItLacksTheRosterInForceAndServesOn(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		g := r.gateway.Load()
+		after := func(before *member.Roster) *member.Roster {
+			next := &member.Roster{
+				Ledger: before.Ledger, Number: before.Number + 1, Earlier: append(slices.Clone(before.Earlier), before.Digest()),
+				Cards: before.Cards, Gateways: []genesis.Gateway{{Name: "g", Address: "g:1", Key: g.Key.Public()}},
+			}
+			next.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, next.Digest())}
+			return next
+		}
+		hand := func(roster *member.Roster) {
+			r.must(roster.Save(r.roster))
+			r.until(r.client, "the gateway has taken the roster", func(s *api.StatusResponse) bool { return s.Roster == roster.Number })
+		}
+		first := after(g.members.roster.Load().Roster)
+		second := after(first)
+		hand(first)
+		check := func(when string, inForce ledger.RosterRef, stale bool) {
+			r.with(func() { r.inForce = inForce })
+			r.trade(0)
+			time.Sleep(time.Second) // for readiness to be judged again
+			r.until(r.client, "the gateway is ready", (*api.StatusResponse).GetReady)
+			status, err := r.client.Status(r.ctx)
+			r.must(err)
+			waits := slices.ContainsFunc(g.waits(), func(w stall.Wait) bool { return w.For == "roster" })
+			if status.StaleRoster != stale || waits != stale {
+				t.Errorf("%s: the status says stale = %v, and the log waiting = %v", when, status.StaleRoster, waits)
+			}
+		}
+		check("with the roster in force", first.Ref(), false)
+		check("with a rival of the same number", ledger.RosterRef{Number: first.Number, Digest: digest.Hash{1}}, true)
+		check("with the one before", second.Ref(), true)
+		hand(second)
+		check("once it has come", second.Ref(), false)
+		check("with a roster that is ahead of its blocks", first.Ref(), false)
 	})
 }

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"fmt"
+
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/stall"
 )
 
-// waits returns all that the gateway needs from the dealers at this moment, for its log.
+// waits returns all that the gateway needs from others at this moment, for its log.
 func (g *gateway) waits() (waits []stall.Wait) {
 	e := g.sitting.Load()
 	if e == nil || !g.caughtUp.Load() {
@@ -15,6 +17,10 @@ func (g *gateway) waits() (waits []stall.Wait) {
 	if !g.ready.Load() {
 		down := all &^ quorum.Seats(e.up.Load())
 		waits = append(waits, stall.Wait{For: "links", From: e.committee.Names(down), Detail: "too few dealers that have keys are within reach"})
+	}
+	if number := g.lackedRoster(); number > 0 {
+		detail := fmt.Sprintf("the ledger's roster %d is not in %s, so members that lack it cannot trade; copy it there", number, g.Config.Roster)
+		waits = append(waits, stall.Wait{For: "roster", Detail: detail})
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

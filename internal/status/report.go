@@ -141,11 +141,24 @@ func (r GatewayReport) print(w io.Writer) {
 			away = append(away, committee.Printable(seat.GetName()))
 		}
 	}
-	fmt.Fprintf(w, "state\t%s\nround\t%d, epoch %d\nheight\t%d\ntrades\t%d\nroster\t%d\nin flight\t%d, with room for %d\ndealers\t%d of %d within reach\n",
-		readiness(r.Ready), r.Round, r.Epoch, r.Height, r.Position, r.Roster, r.Unsaved, r.Window, len(r.Seats)-len(away), len(r.Seats))
+	fmt.Fprintf(w, "state\t%s\nround\t%d, epoch %d\nheight\t%d\ntrades\t%d\nroster\t%s\nin flight\t%d, with room for %d\ndealers\t%d of %d within reach\n",
+		readiness(r.Ready), r.Round, r.Epoch, r.Height, r.Position, describeRoster(r.Roster, r.StaleRoster), r.Unsaved, r.Window, len(r.Seats)-len(away), len(r.Seats))
 	if len(away) > 0 {
 		fmt.Fprintf(w, "out of reach\t%s\n", strings.Join(away, " "))
 	}
+}
+
+func describeRoster(number uint64, stale bool) string {
+	if stale {
+		return fmt.Sprintf("%d, which is stale", number)
+	}
+	return fmt.Sprint(number)
+}
+
+// LacksRoster reports whether a gateway, by its own account, cannot serve the roster with the number
+// that is in force. The gateway may not have seen the block that names it yet.
+func LacksRoster(r *api.StatusResponse, inForce uint64) bool {
+	return r.StaleRoster || r.Roster < inForce
 }
 
 func readiness(ready bool) string {
@@ -169,6 +182,7 @@ type LedgerReport struct {
 	Time       time.Time       `json:"time"`
 	Trades     uint64          `json:"trades"`
 	Decrees    uint64          `json:"decrees"`
+	Roster     uint64          `json:"roster"`   // the number of the one in force
 	Protocol   uint32          `json:"protocol"` // the version in force
 	Grants     []genesis.Grant `json:"grants"`
 	WrittenOff ledger.Spans    `json:"written_off,omitempty"`
@@ -223,13 +237,13 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 	r = &LedgerReport{
 		Recent: s.Recent, Round: s.Committee.Round, Epoch: s.Committee.Epoch, Height: s.Header.Height,
 		Time: time.UnixMilli(int64(s.Header.TimeMs)).UTC(), Trades: s.Header.End() - 1, Decrees: s.Registry.Decrees,
-		WrittenOff: s.Registry.WrittenOff, Protocol: s.Committee.Version,
+		WrittenOff: s.Registry.WrittenOff, Roster: s.Header.Roster.Number, Protocol: s.Committee.Version,
 	}
 	if s.Recent {
 		r.Grants = append([]genesis.Grant{}, s.Registry.Grants...)
 	}
 	dealers, overtaken := o.addNodes(ctx, r, s)
-	gateways := o.addGateways(ctx, r, s)
+	gateways, withRoster := o.addGateways(ctx, r, s)
 	switch needed := s.Committee.Size().Quorum(); {
 	case !s.Recent:
 		r.Problem = fmt.Sprintf("%d dealers confirm that block %d is the latest, and it takes %d", s.Attested, r.Height, needed)
@@ -241,6 +255,8 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 		r.Problem = fmt.Sprintf("%d dealers say that they reach a quorum of the others, and it takes %d", dealers.connected(needed), needed)
 	case gateways == 0:
 		r.Problem = "no gateway says that it takes trades"
+	case withRoster == 0:
+		r.Problem = fmt.Sprintf("no gateway that takes trades has roster %d, so only members that have it already can trade", r.Roster)
 	}
 	return r, overtaken, nil
 }
@@ -309,19 +325,24 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 	return dealing, overtaken
 }
 
-// addGateways adds a line for each gateway, and returns how many say that they are ready.
-func (o *Observer) addGateways(ctx context.Context, r *LedgerReport, s *Survey) (ready int) {
+// addGateways adds a line for each gateway, and returns how many say that they are ready,
+// and how many of those that they have the roster in force.
+func (o *Observer) addGateways(ctx context.Context, r *LedgerReport, s *Survey) (ready, withRoster int) {
 	for _, g := range s.Registry.Gateways {
 		line := Line{Name: g.Name, Address: g.Address, State: "gateway, silent"}
 		if response, err := o.AskGateway(ctx, g); err == nil {
-			line.Height, line.State = response.Height, fmt.Sprintf("gateway, %s, roster %d", readiness(response.Ready), response.Roster)
+			stale := LacksRoster(response, r.Roster)
+			line.Height, line.State = response.Height, fmt.Sprintf("gateway, %s, roster %s", readiness(response.Ready), describeRoster(response.Roster, stale))
 			if response.Ready {
 				ready++
+			}
+			if response.Ready && !stale {
+				withRoster++
 			}
 		}
 		r.Processes = append(r.Processes, line)
 	}
-	return ready
+	return ready, withRoster
 }
 
 // readinessForNextVersion counts the nodes that say they support the version after the one in force, if any do.
@@ -351,7 +372,7 @@ func (r *LedgerReport) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "saving\t%s\nround\t%s%d, epoch %d\n", saving, bound, r.Round, r.Epoch)
 	fmt.Fprintf(w, "height\t%s%d, at %s\n", bound, r.Height, r.Time.Format(time.RFC3339))
-	fmt.Fprintf(w, "trades\t%s%d\ndecrees\t%[1]s%[3]d\n", bound, r.Trades, r.Decrees)
+	fmt.Fprintf(w, "trades\t%s%d\ndecrees\t%[1]s%[3]d\nroster\t%[1]s%[4]d\n", bound, r.Trades, r.Decrees, r.Roster)
 	fmt.Fprintf(w, "protocol\t%sversion %d%s\n", bound, r.Protocol, r.readinessForNextVersion())
 	if !r.Recent {
 		fmt.Fprintln(w, "grants\tunknown")
