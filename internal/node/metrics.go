@@ -62,7 +62,7 @@ func newMetrics(n *node) *metrics {
 	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.evidence.Len()) })
 	gauge("disk_free_bytes", "The room that is left on the data folder's disk.", n.room.free.Load)
 	gauge("disk_shortfall", "1 if the node takes no trades for want of room, and 2 if it does not vote either.", func() uint64 { return uint64(n.room.shortfall()) })
-	flag("stocked", "Whether the node holds its columns of all but the latest blocks.", func() bool { return n.stocked(n.now()) })
+	flag("stocked", "Whether the node has caught up, and holds its columns of all but the latest blocks.", func() bool { return n.caughtUp.Load() && n.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)
 	gauge("overdue_nodes", "Nodes that have not rekeyed since the draw before last.", func() uint64 { return uint64(len(n.now().Handover.Overdue())) })
