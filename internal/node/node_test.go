@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/sign"
 )
 
 func TestAThresholdOfNewDealersRebuildsEveryRound(t *testing.T) {
@@ -186,6 +188,27 @@ func TestANodeRefusesAnothersDirectory(t *testing.T) {
 	}
 	c.start(c.Nodes()[0])
 	c.until(c.Nodes()[0], "sat again", func(s *remote.StatusReply) bool { return s.Voting && s.Vault })
+}
+
+func TestARefusedStartDoesNotClaimAnEmptyDirectory(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	first := c.Nodes()[0]
+	links, err := peer.New(sign.NewKey(), peer.Options{})
+	ok(t, err)
+	defer links.Close()
+	mistaken := c.nodeConfig(first)
+	mistaken.ID, mistaken.Network, mistaken.Log = c.Nodes()[1].Key, links, slog.New(slog.DiscardHandler)
+	if err := node.Run(c.ctx, mistaken); !errors.Is(err, code.BadConfig) {
+		t.Fatalf("with another node's ID: %v", err)
+	}
+	owner := filepath.Join(mistaken.Dir, node.OwnerFile)
+	if _, err := os.Stat(owner); err == nil {
+		t.Fatal("the refused start has claimed the directory")
+	}
+	c.start(first)
+	c.until(first, "answered", func(*remote.StatusReply) bool { return true })
+	_, err = os.Stat(owner)
+	ok(t, err)
 }
 
 // tally is a network that counts the columns which its node is sent from outside its pool.
