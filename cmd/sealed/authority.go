@@ -70,7 +70,10 @@ func (f rosterFlags) observeFromPin(ctx context.Context, do func(*status.Observe
 	})
 }
 
-func (f rosterFlags) plan(paths ...string) (*authority.Proposal, *authority.Plan, error) {
+// A planner works a proposal out.
+type planner func(*authority.Proposal, *genesis.Genesis, *member.Roster) (*authority.Plan, error)
+
+func (f rosterFlags) plan(workOut planner, paths ...string) (*authority.Proposal, *authority.Plan, error) {
 	g, err := genesis.Load(f.Genesis)
 	if err != nil {
 		return nil, nil, err
@@ -83,7 +86,7 @@ func (f rosterFlags) plan(paths ...string) (*authority.Proposal, *authority.Plan
 	if err != nil {
 		return nil, nil, err
 	}
-	plan, err := p.Plan(g, roster)
+	plan, err := workOut(p, g, roster)
 	return p, plan, err
 }
 
@@ -93,7 +96,7 @@ type authorityShow struct {
 }
 
 func (c *authorityShow) Run() error {
-	_, plan, err := c.plan(c.Proposal)
+	_, plan, err := c.plan((*authority.Proposal).Plan, c.Proposal)
 	if err == nil {
 		fmt.Print(plan)
 	}
@@ -112,7 +115,7 @@ type authoritySign struct {
 }
 
 func (c *authoritySign) Run() error {
-	p, plan, err := c.plan(c.Proposal)
+	p, plan, err := c.plan((*authority.Proposal).Plan, c.Proposal)
 	if err != nil {
 		return err
 	}
@@ -137,11 +140,8 @@ type authorityApply struct {
 }
 
 func (c *authorityApply) Run(ctx context.Context) error {
-	_, plan, err := c.plan(c.Proposals...)
+	_, plan, err := c.plan((*authority.Proposal).PlanToApply, c.Proposals...)
 	if err != nil {
-		return err
-	}
-	if err := plan.Verify(); err != nil {
 		return err
 	}
 	// The decree comes first, so that no roster names a gateway that nodes refuse.
@@ -166,6 +166,8 @@ func (c *authorityApply) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("%s is now roster %d. Copy it to every gateway and member, and to no node.\n", c.Roster, plan.Roster.Number)
+	} else if plan.Decree.Roster.Number > 0 {
+		fmt.Printf("%s has this change already. Copy it to every gateway and member, and to no node.\n", c.Roster)
 	}
 	return nil
 }

@@ -142,7 +142,39 @@ func (p *Proposal) Plan(g *genesis.Genesis, roster *member.Roster) (*Plan, error
 	return plan, nil
 }
 
-func (plan *Plan) workOut() (err error) {
+// PlanToApply returns the plan of a proposal that enough holders have signed. It also takes the
+// roster that the proposal made, or a later one, so that applying can be repeated. The plan then has no Roster.
+func (p *Proposal) PlanToApply(g *genesis.Genesis, roster *member.Roster) (*Plan, error) {
+	if again := (&Plan{proposal: p, genesis: g}); again.recall(roster) {
+		return again, nil
+	}
+	plan, err := p.Plan(g, roster)
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.Verify()
+}
+
+// recall takes the digests that the decree names from a roster that is, or descends from, the one that
+// the proposal made. It reports whether the holders have signed that decree, which shows that it is.
+func (plan *Plan) recall(r *member.Roster) bool {
+	p := plan.proposal
+	if r == nil || !p.Act.NeedsRoster() || plan.draftDecree() != nil {
+		return false
+	}
+	digests := append(slices.Clone(r.Earlier), r.Digest())
+	if p.Roster == 0 || p.Roster > uint64(len(digests)) {
+		return false
+	}
+	plan.Decree.Roster = ledger.RosterRef{Number: p.Roster, Digest: digests[p.Roster-1]}
+	if p.Roster > 1 {
+		plan.Decree.Amends = digests[p.Roster-2]
+	}
+	return plan.Verify() == nil
+}
+
+// draftDecree makes the decree, but for what it says of rosters.
+func (plan *Plan) draftDecree() error {
 	p := plan.proposal
 	switch {
 	case p.Version != version:
@@ -169,7 +201,12 @@ func (plan *Plan) workOut() (err error) {
 		Protocol:     p.Protocol,
 		Endorsements: p.DecreeEndorsements,
 	}
-	if p.Act.NeedsRoster() {
+	return nil
+}
+
+func (plan *Plan) workOut() error {
+	p, err := plan.proposal, plan.draftDecree()
+	if err == nil && p.Act.NeedsRoster() {
 		plan.Roster, err = p.amend(plan.genesis, plan.before)
 	}
 	if err == nil && len(p.Pin) > 0 {
