@@ -82,6 +82,7 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	for _, args := range [][]string{
 		{"verify", "--genesis", c.GenesisPath(), newerReceipt},
 		{"status", "--genesis", c.GenesisPath()},
+		{"authority", "apply", "--genesis", c.GenesisPath(), c.signed(newer, "call-round")},
 		{"log", "--genesis", c.GenesisPath(), "--node", c.named("n1")[0].Address},
 		{"audit", "--genesis", c.GenesisPath(), "--node", c.named("n1")[0].Address},
 		{"settle", "--profile", c.ProfileDir(devnet.Settlement)},
@@ -226,12 +227,18 @@ func (c *cluster) allow(program, version string) {
 // enact takes the authority through the commands of the operators' guide.
 func (c *cluster) enact(program, act string, args ...string) {
 	c.t.Helper()
+	c.run(program, "authority", "apply", "--genesis", c.GenesisPath(), c.signed(program, act, args...))
+}
+
+// signed returns the file of a proposal that the holders have signed.
+func (c *cluster) signed(program, act string, args ...string) string {
+	c.t.Helper()
 	proposal, genesis := filepath.Join(c.t.TempDir(), "proposal.json"), "--genesis="+c.GenesisPath()
 	c.run(program, append([]string{"authority", "propose", act, genesis, "--out", proposal}, args...)...)
 	for _, key := range []string{"key0", "key1"} {
 		c.run(program, "authority", "sign", genesis, "--key", filepath.Join(c.Dir, "authority", key), proposal)
 	}
-	c.run(program, "authority", "apply", genesis, proposal)
+	return proposal
 }
 
 // trade starts the load. The function that it returns ends it, and gives "position id" for each trade.
