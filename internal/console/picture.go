@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/status"
 )
 
 // Where ordinary delay ends.
@@ -32,7 +33,16 @@ const (
 	cutOff  condition = "cut-off" // a dealer from most gateways, or a gateway from a quorum
 	slow    condition = "slow"
 	ready   condition = "ready"
+
+	tooOld      condition = "too-old"
+	lockedOut   condition = "locked-out"
+	full        condition = "full"         // it takes no trades, for want of room on its disk
+	damaged     condition = "damaged"      // its history has holes
+	staleRoster condition = "stale-roster" // a gateway that lacks the roster in force
 )
+
+// ails reports whether a node in this condition is listed apart. Waiting for keys is part of a handover.
+func (c condition) ails() bool { return c != ready && c != unheard && c != keyless }
 
 // A picture is what the page draws.
 type picture struct {
@@ -53,7 +63,7 @@ type picture struct {
 
 	Seats    []seat    `json:"seats"`
 	Nodes    int       `json:"nodes"`
-	Ailing   []node    `json:"ailing"` // silent or lagging
+	Ailing   []node    `json:"ailing"` // see condition.ails
 	Gateways []gateway `json:"gateways"`
 	Handover progress  `json:"handover"`
 	Changes  []change  `json:"changes"` // newest first
@@ -68,6 +78,9 @@ type node struct {
 	Condition condition `json:"condition"`
 	Behind    uint64    `json:"behind"`  // blocks
 	Missing   int       `json:"missing"` // columns
+
+	// Working says that a dealer takes trades, as one that is locked out or damaged still may.
+	Working bool `json:"working"`
 }
 
 // A seat adds what the gateways have seen of its dealer in this epoch.
@@ -136,7 +149,8 @@ func (s *sight) picture(now time.Time) *picture {
 	}
 	for _, placed := range s.nodes() {
 		line := s.node(placed)
-		if p.Nodes++; line.Condition == silent || line.Condition == lagging {
+		p.Nodes++
+		if line.Condition.ails() {
 			p.Ailing = append(p.Ailing, line)
 		}
 		if placed.dealer {
@@ -153,6 +167,8 @@ func (s *sight) picture(now time.Time) *picture {
 			line.Condition = silent
 		case !r.Ready:
 			line.Condition = cutOff
+		case status.LacksRoster(r, s.roster):
+			line.Condition = staleRoster
 		}
 		p.Gateways = append(p.Gateways, line)
 	}
@@ -162,17 +178,29 @@ func (s *sight) picture(now time.Time) *picture {
 func (s *sight) node(n placedNode) node {
 	line := node{Name: committee.Printable(n.Name), Operator: committee.Printable(n.Operator), Seat: n.seat, Dealer: n.dealer, Condition: ready}
 	a, asked := s.accounts[n.Key]
-	if a.StatusReply != nil {
-		line.Behind, line.Missing = a.behind(), a.Missing
-	}
-	switch {
-	case !asked:
-		line.Condition = unheard
-	case a.StatusReply == nil:
+	if a.StatusReply == nil {
 		line.Condition = silent
-	case !a.CaughtUp || line.Behind > lagBlocks || a.Missing > lagColumns:
+		if !asked {
+			line.Condition = unheard
+		}
+		return line
+	}
+	line.Behind, line.Missing = a.behind(), a.Missing
+	late := !a.CaughtUp || line.Behind > lagBlocks || a.Missing > lagColumns
+	lacksKeys := n.dealer && a.Epoch == s.sitting.Epoch && !(a.Voting && a.Dealing && a.Vault)
+	line.Working = n.dealer && !late && !lacksKeys && !a.Full
+	switch {
+	case a.Protocol > a.Supports:
+		line.Condition = tooOld
+	case a.LockedOut:
+		line.Condition = lockedOut
+	case a.Full:
+		line.Condition = full
+	case late:
 		line.Condition = lagging
-	case n.dealer && a.Epoch == s.sitting.Epoch && !(a.Voting && a.Dealing && a.Vault):
+	case a.Stuck.Count > 0 || a.Damaged > 0:
+		line.Condition = damaged
+	case lacksKeys:
 		line.Condition = keyless
 	}
 	return line
@@ -196,10 +224,10 @@ func (s *sight) seat(dealer node) seat {
 		}
 	}
 	switch line.AckMs = median(acks); {
-	case line.Condition != ready:
+	case !line.Working:
 	case 2*away > len(acks):
-		line.Condition = cutOff
-	case line.AckMs > slowAckMs:
+		line.Condition, line.Working = cutOff, false
+	case line.Condition == ready && line.AckMs > slowAckMs:
 		line.Condition = slow
 	}
 	return line

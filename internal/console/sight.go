@@ -34,6 +34,7 @@ type sight struct {
 	sitting        *committee.Committee
 	registry       *genesis.Registry
 	decrees        uint64
+	roster         uint64 // the number of the one in force
 	height, trades uint64
 	confirmed      time.Time // when a quorum last said that there was no later block
 
@@ -113,6 +114,7 @@ func (s *sight) hearSurvey(survey *status.Survey, began time.Time) bool {
 		return false
 	}
 	s.height, s.trades = survey.Header.Height, survey.Header.End()-1
+	s.roster = survey.Header.Roster.Number
 	if survey.Recent {
 		s.confirmed = began
 	}

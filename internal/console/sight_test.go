@@ -151,6 +151,54 @@ func TestConditions(t *testing.T) {
 	}
 }
 
+func TestTheFaultsThatANodeOwnsUpToAreShown(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	s.prove(100, true)
+	cases := []struct {
+		ail     func(*remote.StatusReply)
+		want    condition
+		working bool
+	}{
+		{func(r *remote.StatusReply) { r.Full = true }, full, false},
+		{func(r *remote.StatusReply) { r.LockedOut = true }, lockedOut, true},
+		{func(r *remote.StatusReply) { r.LockedOut, r.Voting = true, false }, lockedOut, false},
+		{func(r *remote.StatusReply) { r.Stuck.Count = 1 }, damaged, true},
+		{func(r *remote.StatusReply) { r.Damaged = 1 }, damaged, true},
+		{func(r *remote.StatusReply) { r.Protocol, r.Supports, r.CaughtUp = 2, 1, false }, tooOld, false},
+		{func(*remote.StatusReply) {}, ready, true},
+	}
+	for seat, c := range cases {
+		r := healthy(100, remote.Progress{})
+		c.ail(r)
+		s.hearSeats(r, seat)
+	}
+	p := s.picture(noon)
+	for seat, c := range cases {
+		if got := p.Seats[seat]; got.Condition != c.want || got.Working != c.working {
+			t.Errorf("seat %d is %+v, want %s and working = %v", seat, got, c.want, c.working)
+		}
+	}
+	if len(p.Ailing) != len(cases)-1 {
+		t.Errorf("these ail: %+v", p.Ailing)
+	}
+}
+
+func TestAGatewayWithoutTheRosterInForceIsShown(t *testing.T) {
+	s := newSight(layOut(t).Genesis)
+	survey := &status.Survey{Registry: &ledger.RegistryRecord{Registry: s.genesis.Registry}}
+	survey.Header.Roster.Number = 2
+	s.hearSurvey(survey, noon)
+	for i, r := range []*api.StatusResponse{{Roster: 1}, {Roster: 2, StaleRoster: true}, {Roster: 2}} {
+		r.Ready = true
+		s.hearGateway(s.registry.Gateways[i].Key, r, noon)
+	}
+	for i, want := range []condition{staleRoster, staleRoster, ready} {
+		if got := s.picture(noon).Gateways[i]; got.Condition != want {
+			t.Errorf("gateway %d is %+v, want %s", i, got, want)
+		}
+	}
+}
+
 func TestSecondsJoinAndStayBounded(t *testing.T) {
 	s := newSight(layOut(t).Genesis)
 	now := noon

@@ -7,6 +7,11 @@ const conditions = {
   "slow": { tone: "warn", words: "slow" },
   "lagging": { tone: "warn", words: "catching up" },
   "keyless": { tone: "warn", words: "waiting for keys" },
+  "damaged": { tone: "warn", words: "holes in its history" },
+  "stale-roster": { tone: "warn", words: "lacks the roster in force" },
+  "full": { tone: "bad", words: "disk nearly full" },
+  "locked-out": { tone: "bad", words: "locked out" },
+  "too-old": { tone: "bad", words: "too old" },
   "cut-off": { tone: "bad", words: "cut off" },
   "silent": { tone: "bad", words: "no answer" },
   "unheard": { tone: "plain", words: "being asked" },
@@ -33,7 +38,7 @@ function say(id, tone, text) {
   fill($(id), text);
 }
 
-const working = () => picture.seats.filter(s => s.condition === "ready" || s.condition === "slow").length;
+const working = () => picture.seats.filter(s => s.working).length;
 
 function verdict() {
   const { seats, quorum, gateways } = picture;
@@ -41,7 +46,9 @@ function verdict() {
   if ([...seats, ...gateways].some(p => p.condition === "unheard")) return ["plain", "Asking the ledger…"];
   if (!picture.recent) return ["bad", `State unknown: no quorum confirms the latest block (${working()} dealers at work, ${quorum} needed)`];
   if (working() < quorum) return ["bad", `No quorum: ${working()} dealers at work, ${quorum} needed`];
-  if (shut === gateways.length) return ["bad", "No gateway takes trades"];
+  if (shut === gateways.length) {
+    return ["bad", gateways.some(g => g.condition === "stale-roster") ? "No working gateway has the roster in force" : "No gateway takes trades"];
+  }
   if (absent > 0) return ["warn", `Taking trades, with ${count(absent, "dealer")} out`];
   if (shut > 0) return ["warn", `Taking trades, with ${count(shut, "gateway")} out`];
   return ["good", "Taking trades"];
