@@ -96,7 +96,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} cannot keep all the columns of the dealers that are away.", runbook: Spare columns}
       - alert: SealedDiskFilling
         # This one needs node_exporter, and the data's own mount point.
-        expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/sealed"}[1d], 14 * 86400) < 0
+        expr: predict_linear(node_filesystem_avail_bytes{mountpoint=~"/var/lib/sealed(/.+)?"}[1d], 14 * 86400) < 0
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} will be full within two weeks.", runbook: Full disk}

@@ -220,8 +220,8 @@ tests:
   # At these rates one disk lasts ten days, and the other a hundred.
   - interval: 5m
     input_series:
-      - {series: 'node_filesystem_avail_bytes{instance="small", mountpoint="/var/lib/sealed"}', values: 2880-1x60}
-      - {series: 'node_filesystem_avail_bytes{instance="large", mountpoint="/var/lib/sealed"}', values: 28800-1x60}
+      - {series: 'node_filesystem_avail_bytes{instance="small", mountpoint="/var/lib/sealed/node/data"}', values: 2880-1x60}
+      - {series: 'node_filesystem_avail_bytes{instance="large", mountpoint="/var/lib/sealed/node/data"}', values: 28800-1x60}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="SealedDiskFilling", alertstate="firing"})
         eval_time: 3h

@@ -91,6 +91,15 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 	}
 }
 
+func TestTheDiskAlertWatchesTheDataVolume(t *testing.T) {
+	node, err := config.LoadNode("../../deploy/node.toml")
+	check(t, err)
+	selector := regexp.MustCompile(`mountpoint=~?"([^"]+)"`).FindStringSubmatch(readFile(t, "../../deploy/alerts.yml"))
+	if selector == nil || !regexp.MustCompile("^(?:"+selector[1]+")$").MatchString(node.Dir) {
+		t.Errorf("SealedDiskFilling selects %q, and the data volume is at %s", selector, node.Dir)
+	}
+}
+
 // Under the unit a node can write only to its state folder, so the runbook must not lead an operator out of that.
 func TestTheRunbookFitsTheUnit(t *testing.T) {
 	node, err := config.LoadNode("../../deploy/node.toml")
