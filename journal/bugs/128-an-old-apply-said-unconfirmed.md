@@ -10,7 +10,7 @@
 
 **Fix.** `apply` ends with `too_old` as soon as it has verified a committee of a later version. A claim alone does not stop it.
 
-**Tests.** `TestARollingUpgradeLosesNoTrade` now runs the older `apply` among its other commands. The tester's script showed the fault before the fix, and `too_old` after it.
+**Tests.** `TestARollingUpgradeLosesNoTrade` now runs the older `apply` among its other commands. Without the fix it printed `unconfirmed: whether decree 8 is or will be ordered is unknown`.
 
 **Cost.** None.
 
