@@ -80,10 +80,10 @@ func TestTheCheckerFindsDamageToEveryRecord(t *testing.T) {
 func TestTheCheckerFindsAFileThatIsGone(t *testing.T) {
 	h := newHistory(2, 80)
 	mem := filled(t, h)
-	must(t, mem.Remove("/store/log/00000002.seg"))
 	s := openTiny(t, mem)
 	defer s.Close()
-	known := s.Suspects() // a recent block may list an old batch again
+	must(t, mem.Remove("/store/log/00000002.seg")) // only now, since a start would notice
+	known := s.Suspects()
 	if len(s.SuspectBlocks(1)) > 0 {
 		t.Fatal("the file is not cold")
 	}
@@ -91,10 +91,15 @@ func TestTheCheckerFindsAFileThatIsGone(t *testing.T) {
 		t.Fatalf("%d records fail, and %d are suspects", found, s.Suspects())
 	}
 	must(t, s.NewChecker(unpaced).Sync())
-	restarted := openTiny(t, mem.Crash())
-	defer restarted.Close()
-	if restarted.Suspects() != s.Suspects() {
-		t.Errorf("after a crash, %d of %d suspects are known", restarted.Suspects(), s.Suspects())
+	// The index is read as the crash left it, before a start has found the same damage again.
+	restarted, crashed := newStore(tiny), mem.Crash()
+	must(t, restarted.openLog(crashed, "/store"))
+	var err error
+	restarted.index, err = openIndex(crashed, "/store/index", tiny.tableBytes, restarted.log, restarted.fault)
+	must(t, err)
+	defer restarted.index.close()
+	if _, err := restarted.loadIndex(); err != nil || restarted.Suspects() != s.Suspects() {
+		t.Errorf("after a crash, %d of %d suspects are known (%v)", restarted.Suspects(), s.Suspects(), err)
 	}
 }
 

@@ -50,8 +50,7 @@ func (s *Store) checkpointIfDue() {
 	c.running.Go(func() {
 		defer c.busy.Store(false)
 		// Errors reach the callers through the fault.
-		if s.ids.retire(cold) == nil && s.index.set(progress.start(), wire.Marshal(&k)) == nil &&
-			s.index.deleteRange(recent.start(), recent.at(uint64(k.located))) == nil {
+		if s.ids.retire(cold) == nil && s.index.set(progress.start(), wire.Marshal(&k)) == nil {
 			s.index.flush()
 		}
 	})

@@ -37,10 +37,11 @@ const (
 const (
 	suspected table = 'd' // the key of a record whose last read failed → nothing
 	unscanned table = 'f' // where a stretch starts that was unreadable at a start → where it ends
+	unchecked table = 'h' // a segment with a damaged record, whose other records are yet to be read → nothing
 )
 
-// recent lists the records that were located since the checkpoint, so that a start can tell which of them the log has lost.
-const recent table = 'l' // place, the record's key → the run that last wrote or found it there
+// placed lists the records in the order of the log, so that the store can tell what a lost stretch held.
+const placed table = 'l' // place, the record's key → the run that last wrote or found it there
 
 // progress has one key, which holds the latest checkpoint.
 const progress table = 'k'
@@ -51,7 +52,7 @@ func (t table) at(n uint64) []byte       { return binary.BigEndian.AppendUint64(
 func (t table) of(id batch.ID) []byte    { return append(t.start(), id[:]...) }
 func gapKey(h uint64, b batch.ID) []byte { return append(gaps.at(h), b[:]...) }
 
-func recentKey(p segment.Place, key []byte) []byte { return append(recent.at(uint64(p)), key...) }
+func placedKey(p segment.Place, key []byte) []byte { return append(placed.at(uint64(p)), key...) }
 
 func entryKey(h uint64, entry int) []byte {
 	return binary.BigEndian.AppendUint16(allotted.at(h), uint16(entry))

@@ -66,7 +66,7 @@ func (s *Store) locate(place segment.Place, kind segment.Kind, payload []byte) e
 	}
 	s.checkpoints.bytes += len(payload)
 	// This comes first, since a crash can take the index back to any moment.
-	if err := s.index.set(recentKey(place, key), s.run[:]); err != nil {
+	if err := s.index.set(placedKey(place, key), s.run[:]); err != nil {
 		return err
 	}
 	if err := s.index.set(key, number(uint64(place))); err != nil {

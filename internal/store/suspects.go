@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math"
 
@@ -50,28 +49,14 @@ func (s *Store) suspect(key []byte, place segment.Place, cause error) error {
 	}
 	if errors.Is(cause, ErrCorrupt) {
 		s.damaged.Add(1)
+		if err := s.index.set(unchecked.at(uint64(place.Segment())), nil); err != nil {
+			return err
+		}
 	}
 	if err := s.setSuspect(key, true); err != nil {
 		return err
 	}
 	return cause
-}
-
-// suspectUnseen marks each record that the index has at or after a place, and that this
-// start's scan did not find. The log has lost it, and no read need ever show that.
-func (s *Store) suspectUnseen(from segment.Place) error {
-	var failure error
-	err := s.index.each(recent.at(uint64(from)), recent.end(), func(entry, run []byte) bool {
-		if bytes.Equal(run, s.run[:]) {
-			return true
-		}
-		place, key := placeIn(entry[1:]), entry[9:]
-		if value, err := s.entry(key); err == nil && placeIn(value) == place {
-			failure = s.setSuspect(key, true)
-		}
-		return failure == nil
-	})
-	return cmp.Or(err, failure, s.fault.Err())
 }
 
 // clearSuspicion clears a record that was read intact at a place. s.mu is not held.
@@ -137,7 +122,8 @@ func (s *Store) suspectHeights(t table, limit int) (heights []uint64) {
 }
 
 // Retry reads again each suspect, and each stretch of the log that the disk would
-// not read at a start. It returns how many of both still fail.
+// not read at a start. It returns how many of both still fail. It first looks for
+// more damage beside any that has come to light.
 func (s *Store) Retry() (failing int, err error) {
 	if err := s.enter(); err != nil {
 		return 0, err
@@ -145,6 +131,9 @@ func (s *Store) Retry() (failing int, err error) {
 	defer s.leave()
 	failing, err = s.retryStretches()
 	if err != nil {
+		return 0, err
+	}
+	if err := s.checkDamagedSegments(); err != nil {
 		return 0, err
 	}
 	waiting, err := s.retryPending()
