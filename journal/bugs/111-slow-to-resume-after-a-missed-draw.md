@@ -30,4 +30,9 @@ The scene `winner-cut-off` was run four times on real processes, on a busy machi
 
 **Cost.** There is a ninth kind of note, of which a refresh can order 43, and the handover's state is format 3. While a seat is keyless, each dealer pings every quiet dealer about once a second. A dealer that has been out of reach for 7 s and returns during a refresh can now miss it, and then asks for another. A liar that answers pings and does not offer still gets the whole wait, and a winner with many columns to fetch takes as long as its link needs.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester of a41527e found no way to misuse the new note, but broke P18 in two other ways, on real processes and with no liar. The machine was busy. At 4 and 7 dealers, f were cut off for about 18 s through a draw, and f others failed.
+
+- With those others killed, saving resumed after 2.5 to 6.5 s on a fresh cluster, but after 9.7 to 13.3 s in nine later cycles. The handover sends an introduction on each idle link to the winner, where it waits in TCP's backoff. Those links outlive the cut, and the winner's first pull on each hangs for 4 s. Pulls of ranges then found no room in the shrunken window, which ended the chase until the next audit. With the stuck connections reset at the healing, three cycles took 1.2 to 1.4 s. The delay shows on 35c09f2 too.
+- A dealer whose disk hangs answers pings and cannot offer, so the refresh waits for the whole 7 s. Saving resumed after 10.1 and 10.4 s, and after 17.9 and 19.2 s together with the first delay.
+
+The rule itself held. At 7 dealers, one that four others could not reach got the whole wait, and one that five or six could not reach did not. Up to six nodes were killed during four such refreshes, and all had the same order afterwards, which passed the audit. No trade was lost in any run, and 61 storms on new seeds broke no promise. By reading, the note is bound to its attempt, counts once for a seat, and leaves the first quorum of offers as it was, on which [bug 5](05-refreshes-lose-a-trade.md) rests. Also by reading, an outage of about 5 s can count as 7 s of silence, since the count begins before the ping and runs until the next dial. No liar was written for the new rule, and nothing was run above 7 dealers.

@@ -24,4 +24,8 @@ Two more rules were thought through and not built. Evicting idle links first wou
 
 **Cost.** Callers that share an address with a flood, as behind one NAT, give way with it. A full node counts its links by origin at each new one. Each lying node can hold 16 more handshakes open, and strangers can have 64 links where they had 32.
 
-**Attempts to break it.** An independent review took the fix out, and both tests failed again. It found two more ways to crowd a node's links, and mended them: honest nodes that shared a seed ([bug 3](03-forwarded-addresses.md)), and strangers at a starting node ([bug 99](99-links-of-a-starting-node.md)). By reading, a liar whose name resolves to an honest node has honest callers crowd it from their own addresses, so a flood needs no addresses of the liar's own. Nobody has yet tried to break the rule for known origins.
+**Attempts to break it.** An independent review took the fix out, and both tests failed again. It found two more ways to crowd a node's links, and mended them: honest nodes that shared a seed ([bug 3](03-forwarded-addresses.md)), and strangers at a starting node ([bug 99](99-links-of-a-starting-node.md)). By reading, a liar whose name resolves to an honest node has honest callers crowd it from their own addresses, so a flood needs no addresses of the liar's own.
+
+An independent tester of a41527e flooded one of three dealers that were all needed, on real processes, and restarted it and a peer meanwhile. Against up to 3,200 idle connections, unfinished handshakes or strangers' links, from 1 to 2,000 origins, saving resumed within 2 s of each restart. Under every flood the node stayed below 1,100 descriptors and 180 MB, and the descriptors were freed afterwards.
+
+Floods of 16,000 to 18,000 idle connections did keep out a known origin, because they fill the kernel's queue, where no room is kept for it. From four or 2,000 origins, the peer's restart stopped saving for 2.4 to 22.5 s in 14 tries, and for over 30 s in four more. From one origin it took under 3 s, but `sealed status` failed in 9 tries of 20. With the flood aimed at another node, restarts took at most 3.5 s. The machine was very busy: the node accepted only 800 to 1,800 connections a second, and had a quarter of a core in the one run that measured it. No idle machine was tried, and no liar that chooses its origins.
