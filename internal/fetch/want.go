@@ -65,6 +65,9 @@ type Want struct {
 	// Brief has one timely request at a time, and ends the search once nobody is left to ask
 	// and every open request is late. It suits a caller that will ask again.
 	Brief bool
+	// Patient keeps a Brief search open for a source that has yet to be asked only because its share is
+	// full, as long as none of that source's requests is late. It suits a caller that takes failure for an answer.
+	Patient bool
 	// Persistent asks the sources that gave no answer again, for as long as a late request keeps the
 	// search open. Otherwise one peer that stalls would keep the caller from them for a whole Timeout.
 	Persistent bool

@@ -187,6 +187,69 @@ func TestAPausedPeerIsGivenUp(t *testing.T) {
 	eventually(t, "calls work again", func() bool { return errOf(client.Call(t.Context(), via, echo, nil)) == nil })
 }
 
+// A partition stalls the connections that it finds, and they stay stalled after it, as in TCP's backoff.
+type partitioned struct {
+	TCP
+	cuts atomic.Int32
+}
+
+type stalling struct {
+	net.Conn
+	stalled func() bool
+}
+
+func (p *partitioned) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := p.TCP.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	cuts := p.cuts.Load()
+	return stalling{conn, func() bool { return p.cuts.Load() > cuts }}, nil
+}
+
+func (s stalling) Read(p []byte) (int, error) {
+	for {
+		if n, err := s.Conn.Read(p); err != nil || !s.stalled() {
+			return n, err
+		}
+	}
+}
+
+func TestAnIdleLinkDoesNotOutliveAPartition(t *testing.T) {
+	t.Parallel()
+	sockets := new(partitioned)
+	client, err := New(sign.NewKey(), Options{Sockets: sockets})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	_, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	eventually(t, "a call works", func() bool { return errOf(client.Call(t.Context(), to, public, nil)) == nil })
+	idle := client.route(to, Fetch)
+	eventually(t, "it is up, and the other lane idle", func() bool { return client.Up(to) && idle.unused.Load() > deadTicks })
+	idle.mu.Lock()
+	stalled := idle.link
+	idle.mu.Unlock()
+	sockets.cuts.Add(1)
+	eventually(t, "the idle link is closed", func() bool { client.Up(to); return stalled.ctx.Err() != nil })
+	eventually(t, "calls work again", func() bool { return errOf(client.Call(t.Context(), to, public, nil)) == nil })
+}
+
+func TestALinkInUseOutlivesTheSilenceOfAnotherLane(t *testing.T) {
+	for name, use := range map[string]func(*route){
+		"an open call":     func(r *route) { r.begin(new(call)) },
+		"a queued message": func(r *route) { r.link.push(frame{kind: kindMessage}, maxQueued) },
+		"a recent use":     func(r *route) { r.unused.Store(deadTicks) },
+	} {
+		r := &route{link: newLink(t.Context()), connected: true, calls: make(map[uint32]*call)}
+		r.unused.Store(deadTicks + 1)
+		use(r)
+		if r.closeIfIdle(); r.link.ctx.Err() != nil {
+			t.Errorf("a link was closed in spite of %s", name)
+		}
+	}
+}
+
 func TestASlowHandlerIsNotADeadPeer(t *testing.T) {
 	t.Parallel()
 	client, server, to := pair(t)

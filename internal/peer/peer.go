@@ -251,7 +251,14 @@ func (l *Links) watch() {
 		}
 		l.mu.RLock()
 		for _, r := range l.routes {
-			r.tick()
+			if silent := r.tick(); !silent || r.lane != Prompt {
+				continue
+			}
+			for lane := Prompt + 1; lane < lanes; lane++ {
+				if other := l.routes[routeKey{r.id, r.address, lane}]; other != nil {
+					other.closeIfIdle()
+				}
+			}
 		}
 		l.mu.RUnlock()
 		for _, g := range l.hosted() {

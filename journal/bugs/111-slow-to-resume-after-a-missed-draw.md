@@ -1,6 +1,6 @@
 # 111. Saving resumes late after a partition that kept a winner from its handover
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** The check of the promises on real processes, in its scene `winner-cut-off`.
 
@@ -28,6 +28,22 @@ No run met the promise, and from the quorum's last offer to the receipt each too
 
 The scene `winner-cut-off` was run four times on real processes, on a busy machine, and P18 held in each. At 7 dealers saving resumed after 4.5 and 4.4 s (seeds 1 and 2). At 16 it took 6.6 s with one late winner (seed 1), and 4.5 s with three (seed 2). It was not run at 64.
 
+**A second cause, and its fix.** An independent tester, on real processes, found that saving took 10.0 to 13.3 s if the winner had fetched blocks before the cut. A handover writes an introduction to every link, so the winner's idle links were in TCP's backoff when the cut healed. Nothing probes an idle link, so each first pull hung for 4 s. The simulator has no backoff. The hung pulls then shrank the fetcher's shares. A range that found them full ended without asking, which the node took to mean that its goal was false, and it waited for the next audit.
+
+A peer that is given up in the lane of votes now loses its idle links in the other lanes. A link with an open call or a queued message is left alone. A range now waits for a dealer whose share is full, but not for one with a late request, so a liar that stalls holds it only until its requests are late. The cost is a handshake for each such link after a partition. Without these changes `TestAnIdleLinkDoesNotOutliveAPartition` printed `never came true: the idle link is closed`, and `TestAGoalOutlastsTheFullShareOfItsOnlySource` printed `2 of 4 ranges were fetched`. `TestALinkInUseOutlivesTheSilenceOfAnotherLane` pins the limits.
+
+The tester's script repeats the scene on one cluster. These are the seconds until saving resumed in each cycle, on a busy machine.
+
+| Dealers, and how f of them fail | Before | After |
+|---|---|---|
+| 4, killed | 7.6, 10.9, 11.5 | 2.6, 1.4, 3.9, 1.5 |
+| 7, killed | not rerun | 2.5, 2.0, 2.1, 2.2 |
+| 4, with a hung disk | not rerun | 11.8, 9.6, 9.4 |
+
+**What is open.** A dealer whose disk hangs, or a liar, answers pings and neither acknowledges nor offers. Nobody can then say "unreachable", and the refresh waits its 7 s after the quorum's last offer. `TestSavingResumesWithinTenSecondsBesideADealerThatOnlyAnswersPings` is expected to fail, and took 12.2 to 12.7 s in 20 runs. Nothing is lost.
+
+No fix was built, for these reasons. To the others such a dealer looks like an honest one whose disk is slow, or which is fetching its columns, and the 7 s are what lets that one keep its keys. Counting its missing votes or acknowledgements as silence would therefore take keys from honest dealers. A dealer could stop answering pings when its own disk hangs, but that would also cut it off from reads that it can still serve, and no liar would do it. What remains is a way to give one winner a key without a refresh, which is a new protocol and a greater risk than this delay.
+
 **Cost.** There is a ninth kind of note, of which a refresh can order 43, and the handover's state is format 3. While a seat is keyless, each dealer pings every quiet dealer about once a second. A dealer that has been out of reach for 7 s and returns during a refresh can now miss it, and then asks for another. A liar that answers pings and does not offer still gets the whole wait, and a winner with many columns to fetch takes as long as its link needs.
 
 **Attempts to break it.** An independent tester of a41527e found no way to misuse the new note, but broke P18 in two other ways, on real processes and with no liar. The machine was busy. At 4 and 7 dealers, f were cut off for about 18 s through a draw, and f others failed.
@@ -36,3 +52,5 @@ The scene `winner-cut-off` was run four times on real processes, on a busy machi
 - A dealer whose disk hangs answers pings and cannot offer, so the refresh waits for the whole 7 s. Saving resumed after 10.1 and 10.4 s, and after 17.9 and 19.2 s together with the first delay.
 
 The rule itself held. At 7 dealers, one that four others could not reach got the whole wait, and one that five or six could not reach did not. Up to six nodes were killed during four such refreshes, and all had the same order afterwards, which passed the audit. No trade was lost in any run, and 61 storms on new seeds broke no promise. By reading, the note is bound to its attempt, counts once for a seat, and leaves the first quorum of offers as it was, on which [bug 5](05-refreshes-lose-a-trade.md) rests. Also by reading, an outage of about 5 s can count as 7 s of silence, since the count begins before the ping and runs until the next dial. No liar was written for the new rule, and nothing was run above 7 dealers.
+
+Nobody has yet tried to break the fix of the second cause.

@@ -3,9 +3,14 @@
 package sim
 
 import (
+	"context"
 	"net/netip"
 	"testing"
 	"time"
+
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/sign"
 )
 
 // One dealer of four is cut off, perhaps through a draw, and another then dies. Once the cut
@@ -48,5 +53,18 @@ func TestSavingResumesWithinTenSecondsBesideADealerThatFellSilent(t *testing.T) 
 	t.Parallel()
 	healBesideADeadDealer(t, true, func(c *Cluster, p *Process) {
 		c.Network.Cut(func(from, to netip.Addr) bool { return from == p.IP || to == p.IP })
+	})
+}
+
+// The failed dealer answers pings and nothing else, as one does whose disk hangs.
+func TestSavingResumesWithinTenSecondsBesideADealerThatOnlyAnswersPings(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 111, `saving resumed only \S+ after`, func(t *testing.T) {
+		healBesideADeadDealer(t, true, func(c *Cluster, p *Process) {
+			p.Crash()
+			links, err := peer.New(sign.NewKey(), peer.Options{Listen: p.Address, Sockets: c.Network.Sockets(p.IP)})
+			must(t, err)
+			context.AfterFunc(c.Context(), func() { links.Close() })
+		})
 	})
 }

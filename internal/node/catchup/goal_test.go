@@ -1,9 +1,11 @@
 package catchup_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/node/catchup"
 )
 
@@ -28,5 +30,38 @@ func TestAFalseHeightDoesNotKeepAStandbyPolling(t *testing.T) {
 	}
 	if steps > 30 || standby.tip+6 < w.sealed {
 		w.failf("100 blocks came in %d steps, and the standby is at %d of %d", steps, standby.tip, w.sealed)
+	}
+}
+
+// The one dealer that can serve has room for two ranges at first. The others must wait their turn,
+// since a range that nobody supplies is taken to show that the goal was false.
+func TestAGoalOutlastsTheFullShareOfItsOnlySource(t *testing.T) {
+	w := newWorld(t, 4, 0, 0)
+	self, source := w.nodes[0], w.nodes[1]
+	planner, scheduler := catchup.New(self.Key, w.random, w.now), fetch.NewScheduler(self.Key, w.random)
+	planner.Replied(w.now, catchup.Pull{}, source.Node, catchup.Reply{Blocks: 1, Bytes: 1 << 10, Full: true, Tip: 5, ClaimsAhead: true})
+	pulls := planner.Step(w.now, catchup.View{Height: 1, Fetched: 1, Size: 1 << 10, Committee: &w.committee}).Pulls
+	for _, pull := range pulls {
+		scheduler.Add(pull.Want)
+	}
+	var open []*fetch.Request
+	met := 0
+	for {
+		if open = append(open, scheduler.Step(w.now).Requests...); len(open) == 0 {
+			break
+		}
+		// The other dealers are dead, and refuse before the source answers.
+		i, outcome := slices.IndexFunc(open, func(r *fetch.Request) bool { return r.From.Key != source.Key }), fetch.Failed
+		if i < 0 {
+			i, outcome = 0, fetch.Whole
+			scheduler.Arrived(w.now, open[i])
+		}
+		if scheduler.Done(w.now, open[i], outcome) {
+			met++
+		}
+		open = slices.Delete(open, i, i+1)
+	}
+	if met != 4 {
+		t.Errorf("%d of %d ranges were fetched", met, len(pulls))
 	}
 }
