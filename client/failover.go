@@ -34,6 +34,9 @@ const (
 // errAgain ends an attempt that learned enough to be worth repeating at once.
 var errAgain = code.StaleEpoch.Errorf("the committee has changed")
 
+// errNoAnswer ends an attempt whose call has timed out.
+var errNoAnswer = code.Unavailable.Errorf("no answer in time")
+
 // errStoodBack ends a call that leaves the trying to another: see line.
 var errStoodBack = errors.New("another call is waiting for room")
 
@@ -98,6 +101,8 @@ type race struct {
 	refused  time.Time       // when the first refusal came
 	own      *gateway        // the one that the Ledger keeps to, or nil if the call goes by no affinity
 
+	try *try // set if the call fetches a page or an entry of a stream
+
 	// These are set for a trade of a Ledger that keeps to one gateway.
 	affinity   *affinity
 	began      time.Time
@@ -145,6 +150,7 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 	}
 	var none T
 	r := m.newRace(p, time.Now())
+	r.try = tryOf(ctx)
 	defer r.releaseOthers()
 	outcomes := make(chan outcome, len(r.lanes))
 	ctx, cancel := context.WithCancel(ctx)
@@ -174,7 +180,7 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 			go func() {
 				value, err := attempt(ctx, l.gateway)
 				if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-					err = code.Unavailable.Errorf("no answer in time")
+					err = errNoAnswer
 				}
 				if faulty(err) {
 					h.abandoned()
@@ -190,6 +196,7 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 			if o.err == nil {
 				r.judge(time.Now())
 				r.won(o.lane, time.Now())
+				r.try.won(o.lane, r.lanes)
 				return o.value, nil
 			}
 			if code.Of(o.err) == code.TooOld {
@@ -355,11 +362,20 @@ func (r *race) noHedgeBefore() time.Time {
 func (r *race) pick(now time.Time, worth func(*lane, time.Time) bool) (next *lane) {
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		if !l.running && !now.Before(l.resumeAt) && worth(l, now) && (next == nil || l.resumeAt.Before(next.resumeAt)) {
+		if !l.running && !now.Before(l.resumeAt) && worth(l, now) && !r.heldBack(l, now) && (next == nil || l.resumeAt.Before(next.resumeAt)) {
 			next = l
 		}
 	}
 	return next
+}
+
+// heldBack reports whether a stream's slow link has no room for another attempt. A lane
+// whose gateway has refused or failed is not held, since its attempts may cost the link nothing.
+func (r *race) heldBack(other *lane, now time.Time) bool {
+	if other.err != nil && other.err != errNoAnswer {
+		return false
+	}
+	return slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && r.try.holdsBack(l.gateway, now.Sub(l.began)) })
 }
 
 // worthHedging reports whether every running attempt is out of time. When the other

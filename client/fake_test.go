@@ -41,6 +41,8 @@ type fake struct {
 	world *readtest.World
 	stop  func() error
 
+	fullPages bool // it fills a page up to the request's limit, as a real gateway does
+
 	mu    sync.Mutex
 	calls map[string]int
 	vice  vice
@@ -71,6 +73,10 @@ func newFake(t testing.TB, w *readtest.World, name string) *fake {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return newFakeOn(t, w, name, listener)
+}
+
+func newFakeOn(t testing.TB, w *readtest.World, name string, listener net.Listener) *fake {
 	key := sign.NewKey()
 	f := &fake{Gateway: client.Gateway{Name: name, Address: listener.Addr().String(), Key: key.Public()}, world: w, calls: map[string]int{}}
 	server := api.NewServer(key, f, f.gate, slog.New(slog.DiscardHandler))
@@ -274,14 +280,17 @@ var forgesCommittees = vice{committee: func(r *api.CommitteeResponse) {
 	}
 }}
 
-// Blocks gives three at a time, and never waits.
+// Blocks gives three at a time unless it has fullPages, and never waits.
 func (f *fake) Blocks(_ context.Context, r *api.BlocksRequest) (*api.BlocksResponse, error) {
 	if see := f.get().claimed; see != nil {
 		see(r.GrantClaim)
 	}
-	response := new(api.BlocksResponse)
+	response, limit := new(api.BlocksResponse), 3
+	if f.fullPages {
+		limit = int(cmp.Or(r.Limit, 256))
+	}
 	for _, b := range f.world.Blocks() {
-		if b.Header.Height >= r.GetHeight() && b.Header.End() > r.GetPosition() && len(response.Blocks) < 3 {
+		if b.Header.Height >= r.GetHeight() && b.Header.End() > r.GetPosition() && len(response.Blocks) < limit {
 			sent := &api.Block{Block: wire.Marshal(b.Block)}
 			if b.Manifest != nil {
 				sent.Manifests = [][]byte{wire.Marshal(b.Manifest)}

@@ -7,6 +7,8 @@ import (
 	"iter"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/ledger"
@@ -98,8 +100,8 @@ type verdict struct {
 // run streams from s.next on, for as long as the member's grants stay the same.
 func (s *settlement) run(ctx context.Context, yield func(*Trade) bool) error {
 	held, first := s.grants, s.next
-	work := func(ctx context.Context, b *block, entry int) ([]verdict, error) {
-		return s.member.settleEntry(ctx, b, entry, first, &s.key, held)
+	work := func(ctx context.Context, f *flow, b *block, entry int) ([]verdict, error) {
+		return s.member.settleEntry(ctx, f, b, entry, first, &s.key, held)
 	}
 	claim := wire.Marshal(read.NewGrantClaim(s.member.ledger.verifier.Ledger(), s.member.Address().Sign, &s.key))
 	// Starting one position back shows the blocks without trades that may follow it, and so their decrees.
@@ -262,18 +264,74 @@ func (s *settlement) notAuthorized(from uint64) error {
 
 // settleEntry returns a verdict for each trade of an entry from a position on. The
 // dealers are asked only for what the grants cover, and their refusal decides nothing.
-func (m *Member) settleEntry(ctx context.Context, b *block, entry int, from uint64, key *group.Scalar, held *grants) ([]verdict, error) {
+func (m *Member) settleEntry(ctx context.Context, f *flow, b *block, entry int, from uint64, key *group.Scalar, held *grants) ([]verdict, error) {
 	var verdicts []verdict
 	for _, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
 		if position >= from {
 			verdicts = append(verdicts, verdict{position: position})
 		}
 	}
-	job := &rebuildJob{Job: read.ForEntry(b.Block, entry, &b.manifests[entry], from)}
+	job := read.ForEntry(b.Block, entry, &b.manifests[entry], from)
 	if job.Keep(held.covers) == 0 {
 		return verdicts, nil
 	}
-	return settleJob(ctx, m, func(ctx context.Context, g *gateway) ([]verdict, error) {
+	rebuilt, err := m.settleTrades(ctx, f.entry(job.First()), b, job, key, held)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range rebuilt {
+		if v.changed != nil {
+			return []verdict{v}, nil
+		}
+		verdicts[v.position-verdicts[0].position] = v
+	}
+	return verdicts, nil
+}
+
+// settleTrades returns a verdict for each trade of a job, or some that say that the grants have changed.
+func (m *Member) settleTrades(ctx context.Context, t *transfer, b *block, job *read.Job, key *group.Scalar, held *grants) (verdicts []verdict, _ error) {
+	t.bytes = int64(job.Bytes())
+	if job.Len() > 1 {
+		t.inParts = func(ctx context.Context) (err error) {
+			verdicts, err = m.settleSingly(ctx, t, b, job, key, held)
+			return err
+		}
+	}
+	attempt := m.settleAttempt(b, &rebuildJob{Job: job}, key, held)
+	for {
+		err := t.run(ctx, m, func(ctx context.Context, m *Member) (err error) {
+			verdicts, err = settleJob(ctx, m, attempt)
+			return err
+		})
+		if err != errStalled {
+			return verdicts, err
+		}
+	}
+}
+
+// maxSingles bounds the trades of a divided entry that are being read, or wait for room.
+const maxSingles = 64
+
+// settleSingly is settleTrades for an entry whose columns are too large for the link.
+func (m *Member) settleSingly(ctx context.Context, entry *transfer, b *block, job *read.Job, key *group.Scalar, held *grants) ([]verdict, error) {
+	verdicts := make([]verdict, job.Len())
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxSingles)
+	for i := range verdicts {
+		reads.Go(func() error {
+			one, err := m.settleTrades(ctx, entry.part(), b, job.Single(i), key, held)
+			if err == nil {
+				verdicts[i] = one[0]
+			}
+			return err
+		})
+	}
+	return verdicts, reads.Wait()
+}
+
+// settleAttempt returns an attempt to reach the verdicts of settleTrades through one gateway.
+func (m *Member) settleAttempt(b *block, job *rebuildJob, key *group.Scalar, held *grants) func(context.Context, *gateway) ([]verdict, error) {
+	return func(ctx context.Context, g *gateway) ([]verdict, error) {
 		results, err := m.rebuild(ctx, g, job, key)
 		if err != nil {
 			return nil, err
@@ -289,12 +347,12 @@ func (m *Member) settleEntry(ctx context.Context, b *block, entry int, from uint
 		if err := m.confirmBlocks(ctx, g, m.ledger.verifier.Pin().Epoch, b); err != nil {
 			return nil, err
 		}
-		rebuilt := slices.Clone(verdicts) // another gateway's attempt may be running
+		rebuilt := make([]verdict, len(results))
 		for i := range results {
-			rebuilt[results[i].Position-rebuilt[0].position].trade = newTrade(&results[i], &b.Header)
+			rebuilt[i] = verdict{position: results[i].Position, trade: newTrade(&results[i], &b.Header)}
 		}
 		return rebuilt, nil
-	})
+	}
 }
 
 func withheld(r read.Result) bool { return unconfirmed(r) || errors.Is(r.Err, code.NotAuthorized) }

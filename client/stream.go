@@ -16,7 +16,7 @@ import (
 // in order, from a position on. It ends as Settle does. It tries every commitment
 // itself, so nobody learns which were found.
 func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
-	work := func(_ context.Context, b *block, entry int) (found []Entry, _ error) {
+	work := func(_ context.Context, _ *flow, b *block, entry int) (found []Entry, _ error) {
 		for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
 			commitment := b.manifests[entry].At(index)
 			if _, ours := m.readerKey(&commitment); ours && position >= from {
@@ -42,7 +42,7 @@ func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[E
 
 // How much a stream works on at once. It has to cover the round trips to the
 // dealers, of which an entry with a cheater's trade in it takes several, and
-// bounds the stream's memory.
+// bounds the stream's memory. Of that, the stream's flow fetches at once only what the link can carry.
 const (
 	windowEntries = 256
 	windowBytes   = 192 << 20 // of ciphertext
@@ -59,7 +59,7 @@ type step[T any] struct {
 // stream works on many entries at once, and yields their results in order. Unless it
 // yields an error or is stopped, it has reached the proven end of the ledger. The claim may be nil.
 func stream[T any](ctx context.Context, m *Member, from uint64, follow bool, grantClaim []byte,
-	work func(ctx context.Context, b *block, entry int) ([]T, error)) iter.Seq[step[T]] {
+	work func(ctx context.Context, f *flow, b *block, entry int) ([]T, error)) iter.Seq[step[T]] {
 	return func(yield func(step[T]) bool) {
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -79,7 +79,7 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool, gra
 				return false
 			}
 		}
-		w := &walk{member: m, from: max(from, 1), follow: follow, grantClaim: grantClaim, sought: make(chan struct{})}
+		w := &walk{member: m, from: max(from, 1), follow: follow, flow: newFlow(), grantClaim: grantClaim, sought: make(chan struct{})}
 		if !follow {
 			running.Go(func() { w.seekEnd(ctx) })
 		}
@@ -105,7 +105,7 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool, gra
 							start(func() step[T] { return step[T]{err: err} })
 							return
 						}
-						if !start(func() step[T] { s.items, s.err = work(ctx, b, entry); return s }) {
+						if !start(func() step[T] { s.items, s.err = work(ctx, w.flow, b, entry); return s }) {
 							return
 						}
 					}

@@ -80,6 +80,30 @@ func ForEntry(b *ledger.Block, entry int, m *batch.Manifest, from uint64) *Job {
 // Epoch returns that in which the job's trades were saved.
 func (j *Job) Epoch() uint64 { return j.header.Epoch }
 
+// First returns the position of the job's first trade. It must have one.
+func (j *Job) First() uint64 { return j.trades[0].Position }
+
+// Len returns the number of the job's trades.
+func (j *Job) Len() int { return len(j.trades) }
+
+// Single returns the job of reading the i-th trade alone, which in the usual case takes no columns.
+func (j *Job) Single(i int) *Job {
+	single := *j
+	single.manifest, single.trades = nil, []Result{j.trades[i]}
+	return &single
+}
+
+// Bytes is about how much honest dealers send for the job.
+func (j *Job) Bytes() int {
+	const perShare, perAnswer = 40, 256
+	size := j.header.Size()
+	text := j.trades[0].Commitment.Class.PieceSize(size)
+	if j.manifest != nil {
+		text = j.manifest.ColumnSize()
+	}
+	return (text + len(j.trades)*perShare + perAnswer) * size.Threshold()
+}
+
 // Keep narrows the job to the wanted positions, and returns how many are left.
 func (j *Job) Keep(wanted func(position uint64) bool) int {
 	j.trades = slices.DeleteFunc(j.trades, func(r Result) bool { return !wanted(r.Position) })

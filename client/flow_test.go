@@ -1,0 +1,332 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/share"
+)
+
+// A narrowSite is a World whose gateways all reach the member over one link, in simulated time.
+type narrowSite struct {
+	*readtest.World
+	gateways []*fake
+	drafts   []*share.Draft
+	pipes    map[string]*pipeListener
+
+	rate    atomic.Int64 // in bytes a second, or zero for no limit
+	carried atomic.Int64
+	mu      sync.Mutex
+	free    time.Time // when the link will have sent what it has been given
+}
+
+// onALink is simulate for a parallel test.
+func onALink(t *testing.T, gateways int, test func(*testing.T, *narrowSite)) {
+	t.Parallel()
+	simulate(t, gateways, test)
+}
+
+// simulate runs a test in simulated time.
+func simulate(t *testing.T, gateways int, test func(*testing.T, *narrowSite)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // for connections and their timers to end
+		s := &narrowSite{World: readtest.New(t, 4), pipes: make(map[string]*pipeListener)}
+		for i := range gateways {
+			l := &pipeListener{name: fmt.Sprint("g", i), conns: make(chan net.Conn), closed: make(chan struct{})}
+			f := newFakeOn(t, s.World, l.name, l)
+			f.fullPages = true
+			s.gateways, s.pipes[l.name] = append(s.gateways, f), l
+		}
+		test(t, s)
+	})
+}
+
+func (s *narrowSite) trade(blocks, count, size int) {
+	for range blocks {
+		drafts, _ := s.Trade(count, size)
+		s.drafts = append(s.drafts, drafts...)
+	}
+}
+
+// member has the timeout of the commands, and keeps to the first gateway.
+func (s *narrowSite) member(t *testing.T, keys *client.Keys) *client.Member {
+	options := client.Options{Dial: s.dial}
+	for _, f := range s.gateways {
+		options.Gateways = append(options.Gateways, f.Gateway)
+	}
+	for {
+		l, err := client.Connect(s.Genesis, options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(l.Close)
+		if m := l.Member(keys); m.Gateway() == s.gateways[0].Name {
+			return m.WithTimeout(time.Minute)
+		}
+	}
+}
+
+// settle checks that every trade comes, in order, and returns how long that took. It calls each after every trade.
+func (s *narrowSite) settle(t *testing.T, each func(settled int)) time.Duration {
+	t.Helper()
+	began, i := time.Now(), 0
+	for trade, err := range s.member(t, readtest.Settlement).Settle(within(t, time.Hour), 1, false) {
+		if err != nil {
+			t.Fatalf("after %d trades of %d: %v", i, len(s.drafts), err)
+		}
+		if trade.Position != uint64(i+1) || trade.ID != s.drafts[i].ID() || string(trade.Body) != string(s.drafts[i].Body) {
+			t.Fatalf("trade %d came as position %d, or with another body", i+1, trade.Position)
+		}
+		i++
+		each(i)
+	}
+	if i != len(s.drafts) {
+		t.Fatalf("the stream ended after %d trades of %d", i, len(s.drafts))
+	}
+	t.Logf("%v, %d KB", time.Since(began), s.carried.Load()/1000)
+	return time.Since(began)
+}
+
+func (s *narrowSite) dial(ctx context.Context, address string) (net.Conn, error) {
+	near, down := net.Pipe()
+	up, far := net.Pipe()
+	select {
+	case s.pipes[address].conns <- far:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	go carry(up, down, func(int) time.Duration { return 0 })
+	go carry(down, up, s.book)
+	return near, nil
+}
+
+// carry moves one way of a connection through a queue, as sockets do. Simulated
+// time would stand still if a writer waited for the link while it held a lock.
+func carry(to, from net.Conn, delay func(bytes int) time.Duration) {
+	queue := make(chan []byte, 1<<12)
+	go func() {
+		defer close(queue)
+		for {
+			packet := make([]byte, 4<<10)
+			n, err := from.Read(packet)
+			if err != nil {
+				return
+			}
+			queue <- packet[:n]
+		}
+	}()
+	defer to.Close()
+	var err error
+	for packet := range queue {
+		if err == nil {
+			time.Sleep(delay(len(packet)))
+			_, err = to.Write(packet)
+		}
+	}
+}
+
+// book returns how long a packet takes, behind those of all connections.
+func (s *narrowSite) book(bytes int) time.Duration {
+	s.carried.Add(int64(bytes))
+	rate := s.rate.Load()
+	if rate == 0 {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait := max(time.Until(s.free), 0) + time.Duration(bytes)*time.Second/time.Duration(rate)
+	s.free = time.Now().Add(wait)
+	return wait
+}
+
+// A pipeListener is its own address.
+type pipeListener struct {
+	name   string
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *pipeListener) Addr() net.Addr  { return l }
+func (l *pipeListener) Network() string { return "pipe" }
+func (l *pipeListener) String() string  { return l.name }
+
+func TestFindOverASlowLink(t *testing.T) {
+	onALink(t, 6, func(t *testing.T, s *narrowSite) {
+		s.trade(60, 10, 100)
+		s.rate.Store(4 << 10)
+		began, found := time.Now(), 0
+		for e, err := range s.member(t, readtest.Counterparty).Find(within(t, time.Hour), 1, false) {
+			found++
+			if err != nil || e.Position != uint64(found) {
+				t.Fatalf("after %d trades of %d: position %d, %v", found-1, len(s.drafts), e.Position, err)
+			}
+		}
+		if found != len(s.drafts) {
+			t.Errorf("found %d trades of %d", found, len(s.drafts))
+		}
+		t.Logf("%v, %d KB", time.Since(began), s.carried.Load()/1000)
+	})
+}
+
+func TestSettleOverASlowLink(t *testing.T) {
+	for name, c := range map[string]struct {
+		gateways, blocks, trades, size int
+		rate                           int64
+	}{
+		"many entries":                 {2, 60, 1, 60_000, 32 << 10},
+		"six gateways":                 {6, 60, 1, 60_000, 32 << 10},
+		"an entry takes three minutes": {6, 2, 24, 60_000, 8 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onALink(t, c.gateways, func(t *testing.T, s *narrowSite) {
+				s.trade(c.blocks, c.trades, c.size)
+				s.rate.Store(c.rate)
+				least := time.Duration(c.blocks*c.trades*c.size) * time.Second / time.Duration(c.rate)
+				if took := s.settle(t, func(int) {}); took > 3*least {
+					t.Errorf("settlement took %v, where the link needs %v", took, least)
+				}
+			})
+		})
+	}
+}
+
+func TestSettleOverASlowLinkBesideGatewaysThatHang(t *testing.T) {
+	onALink(t, 3, func(t *testing.T, s *narrowSite) {
+		s.trade(30, 2, 60_000)
+		s.rate.Store(16 << 10)
+		s.gateways[0].set(hung)
+		s.gateways[1].set(hung)
+		s.settle(t, func(int) {})
+	})
+}
+
+func TestSettleOverALinkThatTurnsSlowAndRecovers(t *testing.T) {
+	onALink(t, 2, func(t *testing.T, s *narrowSite) {
+		s.trade(120, 1, 60_000)
+		s.rate.Store(1 << 20)
+		var recovered time.Time
+		s.settle(t, func(settled int) {
+			switch settled {
+			case 10:
+				s.rate.Store(16 << 10)
+			case 60:
+				s.rate.Store(0)
+				recovered = time.Now()
+			}
+		})
+		if took := time.Since(recovered); took > 5*time.Second {
+			t.Errorf("settlement took %v more after the link had recovered", took)
+		}
+	})
+}
+
+// delaying holds each page and read for so long.
+func delaying(d time.Duration) vice {
+	return vice{gate: func(ctx context.Context, procedure string) error {
+		if procedure == api.GatewayServiceReadProcedure || procedure == api.GatewayServiceBlocksProcedure {
+			select {
+			case <-time.After(d):
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	}}
+}
+
+// The link is fast, and all gateways but one make it look slow. One entry at a time would take them minutes.
+func TestGatewaysCannotPassForASlowLink(t *testing.T) {
+	for _, delay := range []time.Duration{900 * time.Millisecond, 1900 * time.Millisecond, 6 * time.Second, time.Hour} {
+		t.Run(delay.String(), func(t *testing.T) {
+			onALink(t, 3, func(t *testing.T, s *narrowSite) {
+				s.trade(120, 1, 60_000)
+				s.gateways[0].set(delaying(delay))
+				s.gateways[1].set(delaying(delay))
+				if took := s.settle(t, func(int) {}); took > 10*time.Second {
+					t.Errorf("settlement took %v", took)
+				}
+			})
+		})
+	}
+}
+
+func TestAStreamStillTimesOutWhenNoGatewayAnswers(t *testing.T) {
+	onALink(t, 2, func(t *testing.T, s *narrowSite) {
+		s.trade(12, 3, 60_000)
+		for _, procedure := range []string{api.GatewayServiceBlocksProcedure, api.GatewayServiceReadProcedure} {
+			for _, f := range s.gateways {
+				f.set(vice{gate: func(ctx context.Context, called string) error {
+					if called == procedure {
+						<-ctx.Done()
+					}
+					return ctx.Err()
+				}})
+			}
+			began := time.Now()
+			var end error
+			for _, end = range s.member(t, readtest.Settlement).Settle(within(t, time.Hour), 1, false) {
+			}
+			if took := time.Since(began); client.CodeOf(end) != code.Unavailable || took.Round(time.Second) != time.Minute {
+				t.Errorf("without %s, the stream ended after %v with %v", procedure, took, end)
+			}
+		}
+	})
+}
+
+func TestAFollowerStillReportsThatNoGatewayAnswers(t *testing.T) {
+	onALink(t, 1, func(t *testing.T, s *narrowSite) {
+		s.gateways[0].set(hung)
+		var reported atomic.Bool
+		m := s.member(t, readtest.Counterparty).WithTimeout(0).OnDelay(time.Minute, func(error) { reported.Store(true) })
+		for range m.Find(within(t, time.Minute+time.Second), 1, true) {
+		}
+		if !reported.Load() {
+			t.Error("a minute without an answer was not reported")
+		}
+	})
+}
+
+// A block comes whole with its manifests, so it must cross the link within the member's timeout.
+func TestFindPassesABlockThatTakesTheLinkAMinute(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 122, "a read succeeds, and find does not", func(t *testing.T) {
+		simulate(t, 1, func(t *testing.T, s *narrowSite) {
+			s.trade(1, 1024, 10)
+			s.rate.Store(2000)
+			m := s.member(t, readtest.Counterparty)
+			if _, err := m.Read(within(t, time.Hour), s.drafts[0].ID()); err != nil {
+				t.Fatal(err)
+			}
+			for _, err := range m.Find(within(t, time.Hour), 1, false) {
+				if err != nil {
+					t.Fatalf("a read succeeds, and find does not: %v", err)
+				}
+			}
+		})
+	})
+}

@@ -1,0 +1,29 @@
+# 122. `find` and `settle` failed over a healthy slow link
+
+**Status: fixed in part.**
+
+**Found by.** An independent tester of the clients, on real processes.
+
+**How it showed.** Four dealers and two gateways stood behind a proxy that limited the bytes towards the member. `find` over 25,000 small trades printed nothing at 1 Mbit/s, nor at 2 Mbit/s with six gateways. `settle` ended with `unavailable` at 5 Mbit/s for trades of 2 KB, and at 20 Mbit/s for trades of 64 KB. Bytes flowed at the link's full rate all along.
+
+**Cause.** A page had 2 MiB, and up to 256 entries or 192 MiB were fetched at once, whatever the link. Each call had 15 s, and what had arrived by then was thrown away. Hedges sent the same question to every gateway, which divided the link further. The member's timeout ran for each entry from when it was queued.
+
+**Fix.** A stream has congestion control, in `client/flow.go`, whose [rules](../../docs/spec/reading.md#gateways) size pages and what is in flight, hold back hedges and lengthen calls. An entry that is too large for the link is read trade by trade. The member's timeout counts from when the stream was last served. Only verified answers measure the link, and a prompt one counts for far more than a slow one. The TypeScript client has no streams.
+
+The tester's cases now give this, on real processes. Each ran twice, but for the last.
+
+| Case | Link | Before | Now |
+|---|---|---|---|
+| `find`, 25,000 trades, 3.2 MB | 1 Mbit/s | no line | all, in 28 s |
+| The same with six gateways | 2 Mbit/s | no line | all, in 18 and 20 s |
+| `settle`, 25,000 trades of 2 KB, 63 MB | 5 Mbit/s | 31 to 7,699 lines | all, in 102 and 105 s |
+| `settle`, 3,000 trades of 64 KB, 208 MB | 20 Mbit/s | 2 to 289 lines | all, in 90 and 92 s |
+| The same | 4 Mbit/s | no line | 1,276 lines at the link's rate, when the script stopped it after 200 s |
+
+**What is left.** A block comes whole with its manifests, at about 125 bytes a trade. A link that needs more than about 20 s for one can still stop a stream, though a single read succeeds. A longer `--timeout` helps up to the 90 s that a gateway allows for an answer. A cure needs a call for a part of a block. `TestFindPassesABlockThatTakesTheLinkAMinute` is expected to fail.
+
+**Tests.** They run in simulated time, over one link that all gateways share. Without the fix, `TestFindOverASlowLink`, `TestSettleOverASlowLink`, `TestSettleOverALinkThatTurnsSlowAndRecovers` and `TestSettleOverASlowLinkBesideGatewaysThatHang` printed `no gateway served the call in time`. `TestGatewaysCannotPassForASlowLink`, `TestAStreamStillTimesOutWhenNoGatewayAnswers` and `TestAFollowerStillReportsThatNoGatewayAnswers` guard against what the fix could break.
+
+**Cost.** On loopback none showed: the medians of five runs of those two settlements were 1.0 and 2.0 s, against 1.1 and 2.2 s before. A stream starts with a page of 4 blocks and a window of 256 KiB, and takes a few round trips to reach its full speed. If its first entry has over 512 KiB, that one may be read trade by trade. In simulation, beside two gateways of three that drip or hang, a short settlement took 1.4 to 4.5 s where it took 1.4 to 2.5 s. While answers take over a second, a gateway that hangs can hold a page or an entry for up to 20 s, where it could for 2 to 5 s, and then holds nothing until it has won a race again. On a slow link a stream connects to every gateway.
+
+**Attempts to break it.** None yet by another person. The first version failed beside a gateway that hung on a slow link, because its timeout ended the hedge that was on its way. It also failed over HTTP/2 when the link turned slow, because cancelled answers kept the link full. Over HTTP/2 a frame that took 15 s also ended the connection, and that was not counted as a timeout. Each has a test above.
