@@ -60,4 +60,19 @@ No limit of another test changed. These are the runs that failed, before and aft
 
 **Cost.** On a long link a source that stalls costs a wait of 1 s and the round trip, where it cost 1 s. Liars can bring that about on any link until a prompt dealer is timed. A vote's wait is unchanged. A lying pool mate is kept while it gives three quarters of what a rebuild would. A far node beside near liars takes about a tenth longer after a slow spell. With nearly the final rules it missed there on 3 seeds of 1,600, against 1. Each range that comes early is encoded once more, to learn its size.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found that **real nodes still miss F3's time at 600 ms, with no liars**. Killed nodes returned over a link of 2 MB/s that delayed every packet, handshakes included. They ran 7f986f4, with and without this fix, side by side on shared cores. The times are those until a node had its blocks and columns.
+
+| Seats | Backlog | Allowed | Without the fix | With it | With it and no delay |
+|---|---|---|---|---|---|
+| 31, two runs | 3.8 and 4.4 MB | 16 and 17 s | 34 to 38 s, 6 nodes | 28 to 43 s, 6 nodes | 4 s |
+| 64, larger batches | 3.9 MB | 16 s | over 70 s, 3 nodes | 49 to 54 s, 3 nodes | 7 and 9 s |
+
+In a further run of 31 seats the ledger kept growing. The backlog's blocks alone then took 22 to 38 s with the fix and 28 to 34 s without, where 14 s were allowed. At 300 ms they took 24 and 23 s.
+
+The window falls to its floor within seconds, and stays near it for about 10 s. By reading, the cause is what the simulator lacks. A peer's first answer takes at least three round trips, so it gives no measure of the link and shrinks the window, and the late request goes to another peer with no connection. Also, 2 of the 7 far standbys with the fix at 31 seats rebuilt 79 and 113 columns beside an honest pool mate, while none of 7 without it rebuilt over 17. That was not explained.
+
+Liars did not slow a near node more than before, in the simulator. With 11 patterns of delay from 0.2 to 1.9 s, some of them varying or ending in a stall, 4 runs of 1,100 took over 10 s, where 9 had. On 500 more seeds each, liars that answer once in 0.2 or 0.7 s and then in 0.98 s made 3 runs miss, where 34 had. The worst took 21 s, so [bug 71](71-lying-standbys-hints.md) does not need short replies. By reading, early replies take at most four replies or 8 MiB as encoded. No liar was run on real processes.
+
+The tester also checked the changed tests. No limit changed, and the tests of long links, slow rebuilds, short replies and large batches printed the same in three runs, so they do not flip by luck. But the split of `TestCatchingUpOverALongLink` changed three cases at the peak, because a case's liar follows from its place in the list. They had laggards, drippers and withholders, and now have turncoats, no liars and stallers. The old three still pass, but no test runs them. The two cases at the peak and 1.25 times the growth do not check how many bytes were new.
+
+P34 is worded as before, but F2, on which it rests, is weaker: a liar may now cost just under 2 s in place of 1 s, and on any link. No test bounds that, since the liars of `TestLiarsCannotRaiseThePatienceFarOrForLong` answer too late to make a link seem long.

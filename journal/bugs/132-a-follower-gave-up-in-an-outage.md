@@ -14,4 +14,4 @@
 
 **Cost.** Such a stream ends as `unavailable` at its deadline, if it has one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester paused two of four real dealers for 35 s, beside a gateway that had been cut off since before the grant. Four new followers and one that resumed all kept running, and wrote exactly the positions that the grant covers. A stranger was told `unconfirmed`. In a second run the grant was revoked before the pause. New followers were told `unconfirmed`, and the one that resumed waited, ended as `not_authorized`, and wrote nothing more. No lying gateway was tried.

@@ -38,3 +38,7 @@ A second reader found that the mend narrows the new bug, and does not end it. Wi
 The fix also slowed nodes with a long round trip, which is [bug 115](115-long-round-trips.md). The mend of that counts the limits on delay from the link's quickest answer, which helps with large batches too: over a queue that drops nothing 32 seeds of 96 fail, where 58 did. Over one that drops packets little changed. `TestLateAnswersDoNotStarveARebuildOnASlowLink` now passes, but only by the luck of its seed, since 7 of 32 still fail where 9 did. `TestLateAnswersNeverStarveARebuildOnASlowLink` runs the next seeds, and is expected to fail.
 
 `make test-narrow` was run once on that mend, on a heavily shared machine, and **failed**. The backlog was 3.3 MB in 54 blocks. All six nodes were in time and rebuilt no column: 20, 21 and 29 s of the 50 allowed at 250 KB/s, and 6 to 7 s of 20 at 1 MB/s. But the restarted dealer at 250 KB/s took in 7.3 MB, which is over twice its backlog. The others took in 3.8 to 5.1 MB. The cause of that excess was not examined.
+
+An independent tester then repeated that case with restarted dealers of both builds side by side, at 64 seats on busy cores. The mend made no difference. In two runs with backlogs of 3.9 and 3.2 MB, seven dealers with it took in 5.4 to 8.8 MB and seven without it 5.8 to 9.8 MB. Each mean was 7.0 MB, and two of each took in over twice their backlog. With 31 seats and small batches, all six stayed under 1.5 times.
+
+The dealer that took in 8.8 MB for 3.2 MB rebuilt nothing. Its counters show 5.0 MB of manifests and columns, of which about 1.9 MB came twice, 0.6 MB of blocks, and 1.6 MB of ordering messages. The other 1.5 MB were headers, handshakes and packets that were sent again. So a dealer takes in more than a standby because of the ordering messages, which are outside the window: 0.5 to 1.7 MB each. They came because the committee of 64 made over 50 more blocks after the load had ended, for a reason that was not found. The committee of 31 made none.
