@@ -28,7 +28,8 @@ import (
 const (
 	askTimeout    = 3 * time.Second
 	retryPause    = 200 * time.Millisecond
-	handoverPause = 3 * time.Second // longer than a handover stops ordering
+	handoverPause = 3 * time.Second  // longer than a handover stops ordering
+	longestWalk   = 15 * time.Minute // enough for member.AnchorEpochs at a second each
 )
 
 type network interface {
@@ -126,11 +127,14 @@ func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 // since no committee confirms it in the middle of a handover. It also goes on for as long
 // as it is catching up with the committees, which from a roster's pin come one seal at a time.
 func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
-	for began := time.Now(); ; {
+	start := time.Now()
+	for began, first := start, true; ; first = false {
 		known := o.verifier.Pin().Epoch
 		s, err := o.Survey(ctx)
-		unsettled := errors.Is(err, code.Unavailable) || err == nil && !s.Recent
-		if unsettled && o.verifier.Anchored() && o.verifier.Pin().Epoch > known+1 && ctx.Err() == nil {
+		behind := errors.Is(err, code.Unavailable) || err == nil && !s.Recent && s.Header.Closes()
+		// The first try may spend all its time on handshakes.
+		learning := first || o.verifier.Pin().Epoch > known
+		if behind && learning && o.verifier.Anchored() && time.Since(start) < longestWalk && ctx.Err() == nil {
 			began = time.Now()
 			continue
 		}

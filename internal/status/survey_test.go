@@ -164,11 +164,19 @@ func TestTheChainKeyDoesNotFoolAnObserverWithARoster(t *testing.T) {
 	})
 }
 
-// A distantNetwork takes 100 ms over each call, and serves committees too.
-type distantNetwork struct{ scriptedNetwork }
+// A distantNetwork takes a round trip over each call, and three more to connect. It serves committees too.
+type distantNetwork struct {
+	scriptedNetwork
+	roundTrip time.Duration
+	linked    sync.Map
+}
 
 func (n *distantNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	if !follow.Sleep(ctx, 100*time.Millisecond) {
+	wait := n.roundTrip
+	if _, linked := n.linked.LoadOrStore(to, true); !linked {
+		wait *= 4
+	}
+	if !follow.Sleep(ctx, wait) {
 		return nil, code.Unavailable
 	}
 	if m == remote.Committee {
@@ -177,20 +185,22 @@ func (n *distantNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 	return n.scriptedNetwork.Call(ctx, to, m, request)
 }
 
-// Short rounds, or liars' refreshes, put many epochs between a young roster and the present.
+// Short rounds, or liars' refreshes, put many epochs between a young roster and the present. On a long link a few are enough.
 func TestASurveyGoesOnWhileItLearnsCommittees(t *testing.T) {
-	l := ledgertest.New(t, 4)
-	l.Handover()
-	pin := l.State.Committee.Summary()
-	for range 150 {
+	for roundTrip, behind := range map[time.Duration]int{100 * time.Millisecond: 150, 650 * time.Millisecond: 6} {
+		l := ledgertest.New(t, 4)
 		l.Handover()
-	}
-	n := &distantNetwork{scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}}
-	synctest.Test(t, func(t *testing.T) {
-		o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
-		o.StartFrom(t.Context(), &member.Roster{Pin: &pin, PinTimeMs: uint64(time.Now().UnixMilli())})
-		if s, err := o.SettledSurvey(t.Context()); err != nil || !s.Recent {
-			t.Errorf("the survey gave up at epoch %d of %d (%v)", o.verifier.Pin().Epoch, l.State.Committee.Epoch, err)
+		pin := l.State.Committee.Summary()
+		for range behind {
+			l.Handover()
 		}
-	})
+		n := &distantNetwork{scriptedNetwork: scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}, roundTrip: roundTrip}
+		synctest.Test(t, func(t *testing.T) {
+			o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
+			o.StartFrom(t.Context(), &member.Roster{Pin: &pin, PinTimeMs: uint64(time.Now().UnixMilli())})
+			if s, err := o.SettledSurvey(t.Context()); err != nil || !s.Recent {
+				t.Errorf("at %v the survey gave up at epoch %d of %d (%v)", roundTrip, o.verifier.Pin().Epoch, l.State.Committee.Epoch, err)
+			}
+		})
+	}
 }
