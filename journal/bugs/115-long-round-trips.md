@@ -32,7 +32,7 @@ The first row also failed with a round trip of 300 ms. No trade is at risk, but 
 - A trial of rebuilding must beat copying by a third. On a full link the trials are noisy, and those won by chance wasted much of the spare rate.
 - Slow liars could now pass for a long link, so a search for blocks looks beyond a very slow source at more rates. That also ends a part of [bug 71](71-lying-standbys-hints.md).
 
-**What is left.** Beside liars, some runs still miss. At the peak on a link of 1.25 times the growth, beside liars that send false pieces, 7 seeds of 8 did. That link is full, and about a tenth of its bytes are wasted, over half of them on trials of rebuilding. Over the other seven rows, with eight kinds of liar or none and two seeds (`-link-seeds 2`), 6 runs of 126 missed, all at 500 trades a second. With a round trip of 800 ms and nearly the final rules, 5 of 12 runs at the peak missed without liars. A round trip of 1 s or more is not allowed for at all. The simulator has no handshakes, and no real node was run over a long link.
+**What is left.** Beside liars, some runs still miss. At the peak on a link of 1.25 times the growth, beside liars that send false pieces, 7 seeds of 8 did. That link is full, and about a tenth of its bytes are wasted, over half of them on trials of rebuilding. Over the other seven rows, with eight kinds of liar or none and two seeds (`-link-seeds 2`), 6 runs of 126 missed, all at 500 trades a second. With a round trip of 800 ms and nearly the final rules, 5 of 12 runs at the peak missed without liars. A round trip of 1 s or more is not allowed for at all. The simulator has no handshakes, and real nodes miss with no liars (see below).
 
 These attempts failed.
 
@@ -73,6 +73,6 @@ The window falls to its floor within seconds, and stays near it for about 10 s. 
 
 Liars did not slow a near node more than before, in the simulator. With 11 patterns of delay from 0.2 to 1.9 s, some of them varying or ending in a stall, 4 runs of 1,100 took over 10 s, where 9 had. On 500 more seeds each, liars that answer once in 0.2 or 0.7 s and then in 0.98 s made 3 runs miss, where 34 had. The worst took 21 s, so [bug 71](71-lying-standbys-hints.md) does not need short replies. By reading, early replies take at most four replies or 8 MiB as encoded. No liar was run on real processes.
 
-The tester also checked the changed tests. No limit changed, and the tests of long links, slow rebuilds, short replies and large batches printed the same in three runs, so they do not flip by luck. But the split of `TestCatchingUpOverALongLink` changed three cases at the peak, because a case's liar follows from its place in the list. They had laggards, drippers and withholders, and now have turncoats, no liars and stallers. The old three still pass, but no test runs them. The two cases at the peak and 1.25 times the growth do not check how many bytes were new.
+The tester also checked the changed tests. No limit changed, and the tests of long links, slow rebuilds, short replies and large batches printed the same in three runs, so they do not flip by luck. But the split of `TestCatchingUpOverALongLink` changed three cases at the peak, because a case's liar follows from its place in the list. They had laggards, drippers and withholders, and now have turncoats, no liars and stallers. The old three still passed, and the test now runs them again. The two cases at the peak and 1.25 times the growth do not check how many bytes were new.
 
 P34 is worded as before, but F2, on which it rests, is weaker: a liar may now cost just under 2 s in place of 1 s, and on any link. No test bounds that, since the liars of `TestLiarsCannotRaiseThePatienceFarOrForLong` answer too late to make a link seem long.

@@ -264,8 +264,7 @@ var (
 
 func TestCatchingUpOverALongLink(t *testing.T) {
 	t.Parallel()
-	catchUpAt(t, []float64{1.25, 2, 5, 20}, []ledger{farAt500})
-	catchUpAt(t, []float64{2, 5, 20}, []ledger{farAtPeak})
+	catchUpAt(t, []float64{1.25, 2, 5, 20}, []ledger{farAt500, farAtPeak}, func(l ledger, speed float64) bool { return l.name == farAtPeak.name && speed == 1.25 })
 	catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return nil }, false, 0)
 }
 
@@ -277,13 +276,17 @@ func TestCatchingUpOverALongAndFullLinkBesideLiars(t *testing.T) {
 }
 
 // catchUpAt runs each ledger over links of so many times its growth.
-func catchUpAt(t *testing.T, speeds []float64, ledgers []ledger) {
+// The cases for which an apart is true have a test of their own.
+func catchUpAt(t *testing.T, speeds []float64, ledgers []ledger, apart ...func(ledger, float64) bool) {
 	kinds := []func() liar{func() liar { return turncoat{answers: new(int)} }}
 	for _, l := range append([]liar{nil, staller{}, trickler{}}, liars...) {
 		kinds = append(kinds, func() liar { return l })
 	}
 	for i, ledger := range ledgers {
 		for j, speed := range speeds {
+			if len(apart) > 0 && apart[0](ledger, speed) {
+				continue
+			}
 			kinds, seeds := kinds, max(*linkSeeds, 1)
 			if *linkSeeds == 0 {
 				kinds = kinds[(4*i+j)%len(kinds):][:1]
