@@ -14,4 +14,7 @@
 
 **Cost.** A snapshot grows by one address for each node. A search that fails anyway dials each old address, and one that stalls makes it last up to 10 s, as a stalling standby does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found no break on real processes with 4 seats. In each of 8 runs, a batch that had rotted on every listed node could not be read until two replaced nodes came back, and was then read within 5 s.
+Among the runs were a dealer that was dead before it was replaced, and nodes whose heirs had their addresses and which were named as seeds. Others had an address that two replaced nodes had used, nodes without key files, rotten manifests, and a return after the write-off.
+With three old addresses stalling and one sending noise, 46 kills, wipes, pauses and rounds under load lost none of 680 trades, and saving resumed within 2 s each time.
+The search for a damaged block was not shown on its own, because the nodes mended their blocks before the replaced ones came back. No replaced node that speaks the protocol and lies was tried.

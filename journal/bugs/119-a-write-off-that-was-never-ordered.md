@@ -14,4 +14,7 @@
 
 **Cost.** A status may be 16 KiB longer. A dealer that restarts before its committee's first block waits until the write-off is posted again, which `sealed authority apply` does while it runs. A node's account of its holes is renewed 50 ms later for every 256 stuck batches. It still tracks at most 65,536 of them.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found no break on real processes with 4 seats. In 7 runs, a new committee that waited for six lost batches was sent partial write-offs, while dealers and the gateway were killed.
+Each time it reported exactly the batches that no block had written off, and their trades were read once the columns were back. A write-off also ended the wait after every process was restarted, in a refresh, and on a ledger dated two days ahead.
+With 1,040 lost batches, no two adjacent, the status named 1,024 spans and 16 added positions. One write-off of those cleared the alarm, and `settle` still read the 16 trades.
+A partial write-off that ended `unconfirmed` can still be ordered later, even after its columns are back or in place of another with its number. `apply` then says `replayed` of the other.

@@ -16,4 +16,6 @@ The ledger's and the voters' checks are unchanged. Leaving the expiry to the vot
 
 **Cost.** The operator takes the ledger's time from a node's log, and too late a time prolongs the worth of an unused copy. The tool and the runbook say to compare it with `sealed status`. While such a ledger is stopped its time stands still, and so an unused copy does not age.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found no break on real processes with 4 seats. Resets were taken on ledgers dated just under a day, two days and ten years ahead, also after the data folder was lost.
+When the ledger jumped past a reset that was on its way, the node said so and took the next, and it kept the vote that the first had brought back. A reset with the flag also restarted a ledger that had stopped for lack of that node's vote.
+While the node's own clock is still as wrong as the ledger's time, the command in its log has no `--ledger-time`, and the node refuses the reset that this command makes. Giving the time from `sealed status` works then.
