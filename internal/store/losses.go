@@ -34,13 +34,22 @@ func (s *Store) isAt(key []byte, place segment.Place) bool {
 	return err == nil && placeIn(value) == place
 }
 
+// checkLater notes that a segment has shown damage, for checkDamagedSegments.
+func (s *Store) checkLater(n uint32) error { return s.index.set(unchecked.at(uint64(n)), nil) }
+
 // suspectUnseen marks each record at or after a place that this start's scan did not find.
-func (s *Store) suspectUnseen(from segment.Place) error {
+// Any loss there may have begun before that place.
+func (s *Store) suspectUnseen(from segment.Place, found segment.Findings) error {
+	if found.Damaged > 0 {
+		if err := s.checkLater(from.Segment()); err != nil {
+			return err
+		}
+	}
 	return s.eachPlaced(from, math.MaxUint64, func(place segment.Place, key, run []byte) error {
 		if bytes.Equal(run, s.run[:]) || !s.isAt(key, place) {
 			return nil
 		}
-		return s.setSuspect(key, true)
+		return errors.Join(s.checkLater(from.Segment()), s.setSuspect(key, true))
 	})
 }
 
@@ -57,7 +66,7 @@ func (s *Store) checkBefore(scanned segment.Place) error {
 			break
 		}
 		if n > previous+1 {
-			err = errors.Join(err, s.forgetSegments(previous+1, n))
+			err = errors.Join(err, s.suspectSegments(previous+1, n))
 		}
 		if n+endsChecked > scanned.Segment() {
 			err = errors.Join(err, s.checkLast(startOf(n), min(startOf(n+1), scanned)))
@@ -67,33 +76,44 @@ func (s *Store) checkBefore(scanned segment.Place) error {
 	return err
 }
 
-// forgetSegments marks the records from one segment up to another, and spares later starts that work.
-func (s *Store) forgetSegments(from, to uint32) error {
+// suspectSegments marks the records from one segment up to another. It forgets those that
+// have been put again, so that later starts have less to do.
+func (s *Store) suspectSegments(from, to uint32) error {
 	return s.eachPlaced(startOf(from), startOf(to), func(place segment.Place, key, _ []byte) error {
-		if s.isAt(key, place) {
+		if !s.isAt(key, place) {
+			return s.index.delete(placedKey(place, key))
+		}
+		if !s.isSuspect(key) {
 			s.damaged.Add(1)
-			if err := s.setSuspect(key, true); err != nil {
+			if err := s.checkLater(place.Segment()); err != nil {
 				return err
 			}
 		}
-		return s.index.delete(placedKey(place, key))
+		return s.setSuspect(key, true)
 	})
 }
 
-// checkLast reads the last record from one place up to another.
+// checkLast reads the last record from one place up to another. It passes over, and forgets,
+// those that have been put again, as a start does with the records that no witness covers.
 func (s *Store) checkLast(from, to segment.Place) error {
-	entry, err := s.index.last(placed.at(uint64(from)), placed.at(uint64(to)))
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if place, key := placeIn(entry[1:]), entry[9:]; s.isAt(key, place) {
-		if _, err := s.readDisk(key, place); !failedRead(err) {
+	for below := placed.at(uint64(to)); ; {
+		entry, err := s.index.last(placed.at(uint64(from)), below)
+		if errors.Is(err, ErrNotFound) {
+			return nil
+		} else if err != nil {
 			return err
 		}
+		if place, key := placeIn(entry[1:]), entry[9:]; s.isAt(key, place) {
+			if _, err := s.readDisk(key, place); !failedRead(err) {
+				return err
+			}
+			return nil
+		}
+		if err := s.index.delete(entry); err != nil {
+			return err
+		}
+		below = entry
 	}
-	return nil
 }
 
 // checkDamagedSegments reads all the records of each segment in which one was found damaged. Damage

@@ -49,11 +49,8 @@ func (s *Store) suspect(key []byte, place segment.Place, cause error) error {
 	}
 	if errors.Is(cause, ErrCorrupt) {
 		s.damaged.Add(1)
-		if err := s.index.set(unchecked.at(uint64(place.Segment())), nil); err != nil {
-			return err
-		}
 	}
-	if err := s.setSuspect(key, true); err != nil {
+	if err := errors.Join(s.checkLater(place.Segment()), s.setSuspect(key, true)); err != nil {
 		return err
 	}
 	return cause

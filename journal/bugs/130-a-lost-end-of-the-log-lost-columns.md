@@ -30,3 +30,5 @@ The tester found two ways round the fix. In both the loss begins before the chec
 With the index deleted too, or the file cut in place of the zeros, nothing was lost.
 
 The tester also found that an index on a mount point of its own could not be discarded. After a rollback, a cut or damage to the index, every start failed with `device or resource busy`. That is [bug 135](135-an-index-on-its-own-volume.md). Both ways round the fix were played again on its second version, and every trade was settled.
+
+A third version mends the three ways round the second that another tester found. Damage that a start finds, and a read that the disk refuses, now also have the whole file read. A start reads a file's last record that has not been put again. And the records of a file that is gone stay listed until they are replaced. `TestAStartFollowsUpEachSignOfALoss` failed in all three cases before, and the tester's three scripts now settle every trade.
