@@ -130,9 +130,6 @@ type lane struct {
 func anyGateway[T any](ctx context.Context, m *Member, p policy, attempt func(context.Context, *gateway) (T, error)) (T, error) {
 	ctx, stop := m.timed(ctx)
 	defer stop()
-	if p.duty != saving {
-		m.checkRoster()
-	}
 	for {
 		value, err := runRace(ctx, m, p, attempt)
 		if err != errRelisted {
@@ -149,7 +146,8 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 		err   error
 	}
 	var none T
-	r := m.newRace(p, time.Now())
+	began := time.Now()
+	r := m.newRace(p, began)
 	r.try = tryOf(ctx)
 	defer r.releaseOthers()
 	outcomes := make(chan outcome, len(r.lanes))
@@ -168,6 +166,9 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 		now := time.Now()
 		if err := r.verdict(now); err != nil {
 			return none, err
+		}
+		if every, wanted := r.rosterInterval(now.Sub(began)); wanted {
+			m.checkRoster(every)
 		}
 		if l := r.next(now); l != nil {
 			l.running, l.began = true, now

@@ -259,6 +259,9 @@ func (f *fake) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterRes
 	if roster == nil {
 		return nil, code.Unavailable.Errorf("no roster")
 	}
+	if r.Offset > 0 && roster.Number < r.AtLeast { // a first page is served regardless, as by a liar
+		return nil, code.Unavailable.Errorf("only roster %d", roster.Number)
+	}
 	return rosterGateway{encoded: wire.Marshal(roster)}.Roster(ctx, r)
 }
 

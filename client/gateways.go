@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/random"
 )
@@ -17,6 +19,8 @@ const (
 	// rosterCheck is how many times the Patience a Ledger goes on reading before it asks which roster is in force.
 	// The blocks that it reads may all be old, and its gateway may have no new ones to show.
 	rosterCheck = 60
+	// stuckAfter is how many times the Patience a call goes unserved before its gateways are suspected of having been removed.
+	stuckAfter = 5
 	// backgroundFetch bounds the download of a roster that no call is waiting for.
 	backgroundFetch = 10 * time.Minute
 )
@@ -128,6 +132,8 @@ type rosterWatch struct {
 	running sync.WaitGroup
 
 	fetching atomic.Bool
+	checking atomic.Bool
+	sought   atomic.Pointer[time.Time] // when seekInForce last asked the gateways, or nil
 	asked    atomic.Pointer[time.Time] // when the Ledger began, or last asked which roster is in force
 }
 
@@ -179,23 +185,77 @@ func (m *Member) learnRoster(named RosterRef) {
 	})
 }
 
-// checkRoster asks in the background which roster is in force, if that is due.
-func (m *Member) checkRoster() {
+// rosterInterval says whether a call that has waited so long wants to know which roster is in force, and how often.
+// A removed gateway still proves tips, but fails reads and trades as in an outage. Trades
+// ask seldom, as do calls that were shed, so as not to add to the load of a ledger that is behind.
+func (r *race) rosterInterval(waited time.Duration) (every time.Duration, wanted bool) {
+	stuck := waited >= stuckAfter*r.patience
+	if stuck && r.duty != saving && !slices.ContainsFunc(r.lanes, func(l lane) bool { return errors.Is(l.err, code.Overloaded) }) {
+		return stuckAfter * r.patience, true
+	}
+	return rosterCheck * r.patience, stuck || r.duty != saving
+}
+
+// checkRoster asks in the background which roster is in force, unless the Ledger is asking or has asked within the interval.
+func (m *Member) checkRoster(every time.Duration) {
 	l := m.ledger
 	if !l.followsGateways() {
 		return
 	}
-	asked := l.watch.asked.Load()
-	if time.Since(*asked) < rosterCheck*l.options.Patience || !l.watch.asked.CompareAndSwap(asked, new(time.Now())) {
+	if time.Since(*l.watch.asked.Load()) < every || l.watch.checking.Swap(true) {
 		return
 	}
+	l.watch.asked.Store(new(time.Now()))
 	l.watch.start(func(ctx context.Context) {
+		defer l.watch.checking.Store(false)
 		// It lasts long enough to be reported as delayed. Nothing else tells a gateway that is cut off from an idle ledger.
 		m := m.WithTimeout(m.delay + callTimeout)
 		if tip, err := anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip); err == nil {
 			m.learnRoster(tip.Roster)
+			m.seekInForce(tip.Roster)
 		}
 	})
+}
+
+// seekInForce asks every gateway in the background for the very roster that a proven tip names, if the
+// Ledger has only a later one. That may never be ordered, and it does not tell which gateways are in force.
+func (m *Member) seekInForce(named RosterRef) {
+	l := m.ledger
+	l.listMu.RLock()
+	lacks := numberOf(l.ordered) < named.Number && named.Number < numberOf(l.offered)
+	l.listMu.RUnlock()
+	if !lacks || !l.followsGateways() {
+		return
+	}
+	sought := l.watch.sought.Load()
+	if sought != nil && time.Since(*sought) < rosterCheck*l.options.Patience || !l.watch.sought.CompareAndSwap(sought, new(time.Now())) {
+		return
+	}
+	for _, g := range l.inUse() {
+		if g.seeking.Swap(true) {
+			continue
+		}
+		l.watch.start(func(ctx context.Context) {
+			defer g.seeking.Store(false)
+			defer l.release(g)
+			ctx, cancel := context.WithTimeout(ctx, backgroundFetch)
+			defer cancel()
+			if m.servesLater(ctx, g, named) {
+				return
+			}
+			if r, err := m.downloadRoster(ctx, g, named.Number); err == nil && r.Ref() == named {
+				l.useNamed(r, named)
+			}
+		})
+	}
+}
+
+// servesLater reports whether a gateway says that it has a later roster. It asks for a page past the end, which is empty.
+func (m *Member) servesLater(ctx context.Context, g *gateway, named RosterRef) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := g.api.Roster(ctx, m.credential, named.Number+1, uint64(member.MaxRosterBytes))
+	return err == nil
 }
 
 // A rosterFile is a roster in a member's profile, which may be replaced while the Ledger runs.

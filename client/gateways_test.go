@@ -10,6 +10,8 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/read/readtest"
 )
 
 // withGateways returns the unsigned roster that follows the one in force, and lists these gateways.
@@ -177,4 +179,78 @@ func TestGatewaysThatTheCallerNamedStay(t *testing.T) {
 	if _, err := m.Resolve(within(t, ample), "bob"); err != nil || !uses(m, g.good) {
 		t.Errorf("it uses %v: %v", m.Ledger().Gateways(), err)
 	}
+}
+
+// removed is a gateway that the nodes refuse. It still serves tips, blocks and its roster.
+var removed = vice{gate: func(_ context.Context, procedure string) error {
+	if procedure == api.GatewayServiceReadProcedure || procedure == api.GatewayServiceSubmitProcedure {
+		return client.ErrUnavailable
+	}
+	return nil
+}}
+
+// replaceGateways puts one new gateway in the place of the first two, which run on.
+func (g *grid) replaceGateways() {
+	g.enact(g.withGateways(newFake(g.t, g.World, "heir")))
+	g.bad.set(removed)
+	g.good.set(removed)
+}
+
+func TestACallThatIsStuckAtRemovedGatewaysLearnsTheRoster(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]func(context.Context, *client.Member, client.ID) error{
+		"read": func(ctx context.Context, m *client.Member, id client.ID) error {
+			_, err := m.Read(ctx, id)
+			return err
+		},
+		"submit": func(ctx context.Context, m *client.Member, _ client.ID) error {
+			_, err := m.Submit(ctx, readtest.Author.Address(), body)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGrid(t)
+			drafts, _ := g.Trade(1, 100)
+			g.replaceGateways()
+			g.must(call(within(t, ample), g.join(client.Options{}), drafts[0].ID()))
+		})
+	}
+}
+
+// hideGateway admits a gateway, and has the first two serve a roster that removes it and is never ordered.
+func (g *grid) hideGateway() *fake {
+	heir := newFake(g.t, g.World, "heir")
+	g.enact(g.withGateways(g.bad, g.good, heir))
+	g.endorse(g.withGateways(g.bad, g.good))
+	return heir
+}
+
+func TestAMemberWithARosterThatWasNeverOrderedSeeksTheOneInForce(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	m, heir := g.join(client.Options{}), g.hideGateway()
+	resolve := func() {
+		_, err := m.Resolve(within(t, ample), "bob")
+		g.must(err)
+	}
+	resolve()
+	g.good.roster.Store(g.inForce)
+	repeatUntil(t, "the member used the hidden gateway", func() bool {
+		resolve()
+		return uses(m, g.bad, g.good, heir)
+	})
+}
+
+func TestARosterThatWasNeverOrderedHidesNoGateway(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 120, "a gateway in force is hidden", func(t *testing.T) {
+		g := newGrid(t)
+		m, heir := g.join(client.Options{}), g.hideGateway()
+		_, err := m.Resolve(within(t, ample), "bob")
+		g.must(err)
+		if !uses(m, g.bad, g.good, heir) {
+			t.Errorf("a gateway in force is hidden: it uses %v", m.Ledger().Gateways())
+		}
+	})
 }

@@ -67,6 +67,7 @@ func (m *Member) rosterAt(ctx context.Context, tip *ledger.Header) (*Roster, err
 		return nil, code.StaleRoster.Errorf("the ledger's roster %d is in force, and no gateway has served it; "+
 			"copy it to the gateways or the profile, and run again", tip.Roster.Number)
 	}
+	m.seekInForce(tip.Roster)
 	return r, nil
 }
 

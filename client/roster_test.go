@@ -25,7 +25,7 @@ type rosterGateway struct {
 }
 
 func (g rosterGateway) Roster(_ context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {
-	rest := g.encoded[r.Offset:]
+	rest := g.encoded[min(r.Offset, uint64(len(g.encoded))):]
 	return &api.RosterResponse{Part: rest[:min(len(rest), 500)], More: len(rest) > 500}, nil
 }
 

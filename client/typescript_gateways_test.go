@@ -71,3 +71,24 @@ func TestTypeScriptTakesUpANewRosterInTheProfileDuringACall(t *testing.T) {
 	ts.saves(g.Genesis, submit)
 	must(t, handOut())
 }
+
+func TestTypeScriptThatIsStuckAtRemovedGatewaysLearnsTheRoster(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	drafts, _ := g.Trade(1, 100)
+	profile := g.install(bob)
+	g.replaceGateways()
+	ts.expect("", request{Profile: profile, Verb: "read", ID: drafts[0].ID(), PatienceMs: 500, TimeoutMs: ample.Milliseconds()})
+}
+
+func TestTypeScriptWithARosterThatWasNeverOrderedSeeksTheOneInForce(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile, _ := g.install(ann), g.hideGateway()
+	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()}
+	ts.saves(g.Genesis, submit)
+	g.good.roster.Store(g.inForce)
+	g.bad.set(removed) // so that only the hidden gateway takes trades
+	g.good.set(removed)
+	ts.saves(g.Genesis, submit)
+}

@@ -1,6 +1,6 @@
 # 120. A running member kept the gateways that it started with
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** Two independent testers, of the clients and of the operators' tools, on real processes at 555d518.
 
@@ -10,12 +10,21 @@
 
 **Fix.** Both clients [follow the roster's gateways](../../docs/spec/members.md#which-gateways-a-member-uses), also in calls that are under way. They learn of a roster from the blocks that they follow, from a tip that a reader asks for each minute, and from the profile's files. The files are watched whether or not gateways answer, since a removed one still serves blocks. The number never goes back, and a roster that no block has named removes no gateway ([bug 14](14-stale-roster.md)). A gateway that stays keeps its rank, and the others are still shuffled for each call (bug 21). `--follow` says on standard error when a request has gone unserved for `--timeout`. A gateway is not ready if it holds the roster in force and that does not list it.
 
-A program that calls only Go's `Save`, on a `Ledger` with no profile, learns of no roster, since `Save` makes no other call. Its caller must use `Resolve` and `Binds` in any case, and those do. One that has no profile and has lost every gateway must connect again with the new roster. A gateway that serves a later roster, which the authority signed and never ordered, can keep a removed gateway on a member's list, beside the others, until the next change or until the profile has the roster in force.
+A program that calls only Go's `Save`, on a `Ledger` with no profile, learns of no roster while its trades are saved, since `Save` then makes no other call. Its caller must use `Resolve` and `Binds` in any case, and those do. One that has no profile and has lost every gateway must connect again with the new roster. A gateway that serves a later roster, which the authority signed and never ordered, can keep a removed gateway on a member's list, beside the others, until the next change, or until a gateway or the profile has the roster in force.
 
 **Tests.** The transcript `follower-gateways.txt` is the testers' case, with the warning. With the list frozen again it printed "settled.json never had 2 lines", and these failed too: `TestAFollowerMovesToTheGatewaysInForce`, `TestAReaderOfOldTradesMovesToTheGatewaysInForce`, `TestACallUnderWayTakesUpANewRosterInTheProfile`, `TestNoOlderRosterBringsAGatewayBack`, `TestARosterThatWasNeverOrderedRemovesNoGateway`, and the three tests in `typescript_gateways_test.go`. `TestGatewaysThatTheCallerNamedStay` is the control. `TestARemovedGatewayIsNotReady` timed out without its fix. Both testers' scripts now end with every trade at both followers, whether the gateway is lost or removed.
 
 `newcomers.txt` demanded that `sealed submit` with an old roster fail after its gateway was removed. It failed only through this bug, since the command had fetched the roster that lists the new gateway, and now it succeeds. The step is there to show that nodes refuse a removed gateway. It now sends the trade through that gateway alone, for the same 2 s, and demands that it stay pending. The next trade's position still shows that nothing was saved.
 
+**Second fix.** An independent tester broke the first in two ways, on real processes at 21bd711.
+
+1. A call that was stuck at a removed gateway never learned the roster, since only the start of a call asked for it. After 140 s, `settle --follow` with a backlog had 1 of 602 trades, and `settle` and both clients' `read` had failed. Now a call that has gone unserved for 5 s asks too. In the tester's script those three succeed after 6 s, and every follower has all 602. `TestACallThatIsStuckAtRemovedGatewaysLearnsTheRoster` and its TypeScript twin timed out without this.
+2. A member that had fetched a roster which was never ordered did not look for the one in force, and so missed a gateway that only that one lists. Now it asks each of its gateways for it once a minute. `TestAMemberWithARosterThatWasNeverOrderedSeeksTheOneInForce` and its TypeScript twin timed out without this. On real processes, once the gateway had come back with the roster in force, both clients outlived its loss.
+
+The second fix costs up to one `Tip` call each 5 s from a member with a stuck read, and one a minute for a stuck trade or a call that was shed. A stuck trade can so tell a `Ledger` that calls only `Save` of a roster. A member that lacks the roster in force may download it from all its gateways at once. None of this was measured under load.
+
+**Still open.** If every gateway that a member knows serves only the roster that was never ordered, the hidden gateway stays hidden, and the member is cut off when those are lost. The tester's second script is that case, and still fails in both clients until the roster in force is put in the profile. No client can mend it with the present formats, since nothing that it is served has the gateway's address. Rosters would have to keep removed gateways, as they keep retired cards, which was not tried. `TestARosterThatWasNeverOrderedHidesNoGateway` is expected to fail. Also, a new process whose only call gives up within 5 s ends before it asks for the roster.
+
 **Cost.** A member that reads or follows makes one `Tip` call a minute, and downloads each new roster, 3.6 MB at 40,000 members. Neither was measured under load. A profile's two files are looked at each second. In Go, each call that is under way when the gateways change is sent again. In TypeScript, a background check can keep a process from ending for up to 70 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Two broke the first fix, as above. None has been made on the second.

@@ -42,6 +42,11 @@ export class GatewayList {
     return true;
   }
 
+  /** Reports whether the member has a later roster in place of the one that a block names. */
+  lacks(named: RosterRef): boolean {
+    return this.#number < named.number && named.number < (this.#offered?.number ?? 0);
+  }
+
   /** Takes up a roster from the member's own machine, and reports whether it is newer. */
   useGiven(roster: Roster): boolean {
     if (roster.number <= this.#number) return false;
