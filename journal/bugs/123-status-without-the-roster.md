@@ -14,4 +14,4 @@
 
 **Cost.** A gateway's status has one more flag.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at a62f84e with two gateways, withheld a new roster from both, through a restart and a new round. The tester then gave it to one, stopped that one, gave it to both, and removed a gateway. Status and the console were right in every state, in two runs. `newcomers.txt` is as strict as before, since status names the roster only once all its other checks have passed. It fails without the new check, and also if no gateway counts as ready.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at a62f84e with four dealers, filled one disk and then two, went past half the reserve, made room again, and took a dealer's key away, with and without another dealer down. The console's data named each fault, and counted a quorum at work exactly when a trade could be saved. Nodes that are too old or damaged were not tried, and the page was not opened in a browser.

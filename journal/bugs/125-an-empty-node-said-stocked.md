@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at a62f84e, polled a successor's metrics as it started before its decree, with every other node paused, and as it caught up on 215 blocks. It never said that it was stocked before it had reached the tip.

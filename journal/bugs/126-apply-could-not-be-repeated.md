@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at a62f84e, repeated `apply` for the first roster, a new member, a removed gateway and a replaced node. Each succeeded, and a roster that it had written was left alone. It refused a rival proposal, a decree with too few signatures, and a roster that lacked a card or its endorsements. With a later roster it said `replayed`.

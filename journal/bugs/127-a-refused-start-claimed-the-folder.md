@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at a62f84e, started a node with another's `id`, key or genesis, and with no key, on an empty folder and on one without its `owner` file. It ran with the corrected config in all eight cases, twice. It also started after each of 15 kills early in a start on an empty folder.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran `TestARollingUpgradeLosesNoTrade`, which uses real processes, at a62f84e. It passed, and failed with `unconfirmed` when the fix was taken out. The test is as strict as before: it gains one command, and loses no check or limit. No other attack was tried.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester compared the rule with the unit, the example config and the Dockerfile's example, and found that they agree. This was by reading alone, without `promtool`.

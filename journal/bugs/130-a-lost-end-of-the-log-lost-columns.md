@@ -31,4 +31,15 @@ With the index deleted too, or the file cut in place of the zeros, nothing was l
 
 The tester also found that an index on a mount point of its own could not be discarded. After a rollback, a cut or damage to the index, every start failed with `device or resource busy`. That is [bug 135](135-an-index-on-its-own-volume.md). Both ways round the fix were played again on its second version, and every trade was settled.
 
-A third version mends the three ways round the second that another tester found. Damage that a start finds, and a read that the disk refuses, now also have the whole file read. A start reads a file's last record that has not been put again. And the records of a file that is gone stay listed until they are replaced. `TestAStartFollowsUpEachSignOfALoss` failed in all three cases before, and the tester's three scripts now settle every trade.
+An independent tester then broke the second version, on real processes at a62f84e with four dealers. In each case below one node in each round lost something, and then said that it was ready and stocked, with nothing missing or damaged:
+
+- The last file had zeros before the checkpoint, and one flipped byte after it. The start logged the flipped byte, but damage that its scan finds does not have the whole file read. Settlement gave 45 of 256 trades in one run, and 59 of 257 in another. With the index deleted too, it gave all.
+- A recent file that had ended with a kill was cut in half. Its last record had been copied by the next start, and `checkLast` then reads nothing. Settlement gave 161 of 351 trades, and 169 of 372. In a third run only two nodes missed their loss, and it gave all. It also gave all if the file had ended with a clean stop.
+- A file was away for one start, was put back, and was lost later. That start had dropped the file's entries from the list by place. Settlement gave no trade, in both runs. Without the first absence it gave all.
+- An old file was removed, and the node noticed. But it did not fetch the manifests of batches that held only repeated trades, and kept them as suspects. By the code, it waives such a batch when the first search fails, as that does while the block is a suspect too. After four rounds no node had those manifests. In both runs settlement gave no trade, `audit` stopped, and a node on an empty folder could not catch up. With the index deleted too, nothing was lost.
+
+The tester found no endless rereading and no start that failed. In five turns under load, a node that had lost up to 4,909 records was ready within 89 s on a crowded machine. While it mended its blocks it wrongly logged that the others could not supply its batches.
+
+`TestTheCheckerFindsAFileThatIsGone` is as strict as before. It fails if the checker marks no suspect, if its `Sync` does nothing, or if a start does not count the suspects in the index.
+
+A third version mends the first three of those four ways. Damage that a start finds, and a read that the disk refuses, now also have the whole file read. A start reads a file's last record that has not been put again. And the records of a file that is gone stay listed until they are replaced. `TestAStartFollowsUpEachSignOfALoss` failed in all three cases before, and the tester's three scripts now settle every trade.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester, on real processes at a62f84e, made each of four nodes' index a mount point, and damaged one of them 17 times under load. In 12 of those turns the node was also killed as it started. It was ready within 6 s each time, with all its records. The index stayed on its volume, `lost+found` was kept, and the record of 750 trades was sound.
