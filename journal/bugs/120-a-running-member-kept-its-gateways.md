@@ -27,4 +27,10 @@ The second fix costs up to one `Tip` call each 5 s from a member with a stuck re
 
 **Cost.** A member that reads or follows makes one `Tip` call a minute, and downloads each new roster, 3.6 MB at 40,000 members. Neither was measured under load. A profile's two files are looked at each second. In Go, each call that is under way when the gateways change is sent again. In TypeScript, a background check can keep a process from ending for up to 70 s.
 
-**Attempts to break it.** Two broke the first fix, as above. None has been made on the second.
+**Attempts to break it.** An independent tester, on real processes at 21bd711 and 7d87282 with four dealers, replaced the only gateway 30 times under load. The old one was left running, killed or paused, and no profile was given a roster. Two Go programs built with the race detector and a TypeScript one saved and read back 21,471 trades. No call failed, no trade was lost or doubled, and two followers printed exactly what a new run did. The Go programs ended with no goroutine or connection to spare. TypeScript still held its connections to removed gateways after 80 idle seconds. With the only gateway paused, calls under way passed over a cut, an altered and a missing roster file, and took up the true one: Go in 1 s, and TypeScript in 7 s. A removed gateway's `/readyz` gave 503.
+
+The tester broke the first fix in the two ways above, with no wrong answer. The stuck `read` failed in all five runs. The followers hung in all three with 600 trades to read before the change, and recovered with 100. The hidden gateway cut off both clients in both runs. Each case passed with its trigger left out.
+
+The tester also checked the first fix's change to `newcomers.txt`, and found it as strict as before. With nodes patched to keep a removed gateway, the old and the new transcript each failed at the step that saves, and with that step left out, at the one that reads. That fix's new tests did not fail on one core with random pauses of up to 1.5 s: 25 runs of each in Go, 9 or 10 in TypeScript, 48 of the gateway's, 5 of `follower-gateways.txt` and 3 of `newcomers.txt`.
+
+On the second fix, at dc27813, the tester ran two cases once each. The stuck reads and `settle` succeeded within 7 s, and every follower had all 602 trades. Six more replacements under load lost or doubled none of 4,994 trades, and showed no data race. Its search for the roster in force, its cost in an outage and its new tests were not attacked.
