@@ -202,6 +202,29 @@ func TestAGapIsWaivedOnlyIfAllItsPositionsAreWrittenOff(t *testing.T) {
 	}
 }
 
+// Whoever reads a block needs all its manifests, even those of batches that gave out no position, or are written off.
+func TestALostManifestIsSoughtAgainAfterItsGapWasWaived(t *testing.T) {
+	h := newHistory(5, 120)
+	first := slices.IndexFunc(h.blocks, func(b *ledger.Block) bool { return len(b.Body.Entries) > 0 })
+	gap := Gap{h.blocks[first].Header.Height, h.blocks[first].Body.Entries[0].Certificate.Batch}
+	for _, part := range []table{manifests, columns} {
+		mem := filled(t, h)
+		s := openTiny(t, mem)
+		must(t, errors.Join(s.PutColumns(gap.Batch, []batch.Column{{}}), s.Close()))
+		rot(t, mem, part.of(gap.Batch))
+		s = openTiny(t, mem)
+		scrubLog(t, s)
+		if waived, err := s.Waive(gap, ledger.Spans{{First: 1, Last: 1 << 20}}); !waived || err != nil {
+			t.Fatal(waived, err)
+		}
+		_, err := s.Retry()
+		if sought := slices.Contains(s.Missing(1000), gap); err != nil || sought != (part == manifests) {
+			t.Errorf("with a record of kind %c lost, the batch is sought again: %v (%v)", part, sought, err)
+		}
+		must(t, s.Close())
+	}
+}
+
 // Linux turns every failure of a buffered read into EIO. A read with O_DIRECT, which is what the scrub
 // makes, gets the block layer's own error, and for a sector that the drive cannot read that is ENODATA.
 func TestTheScrubGoesOnPastABadSector(t *testing.T) {

@@ -142,8 +142,15 @@ func (s *Store) Retry() (failing int, err error) {
 		return 0, err
 	}
 	for _, key := range keys {
-		if s.check(key) != nil && table(key[0]) == snapshots {
+		if s.check(key) == nil {
+			continue
+		}
+		switch table(key[0]) {
+		case snapshots:
 			s.dropIfSuperseded(key)
+		case manifests:
+			// Its gap may have been waived, but nobody can get past its block without it. An error stops the store.
+			s.reopenGap(key)
 		}
 	}
 	return failing + waiting + s.Suspects(), s.fault.Err()

@@ -73,6 +73,7 @@ func (s *Store) allotmentsAt(height uint64) (allotments []ledger.Allotment, err 
 // Waive takes a gap off the list if every position of its batch is written off, and
 // reports whether it did. It deletes no record. The gap returns when a block gives the
 // batch more positions, and in each pass of a [Checker], so the search never ends for good.
+// While its manifest is a suspect, it returns at each [Store.Retry].
 func (s *Store) Waive(gap Gap, writtenOff ledger.Spans) (bool, error) {
 	if err := s.enter(); err != nil {
 		return false, err
