@@ -43,3 +43,5 @@ The tester found no endless rereading and no start that failed. In five turns un
 `TestTheCheckerFindsAFileThatIsGone` is as strict as before. It fails if the checker marks no suspect, if its `Sync` does nothing, or if a start does not count the suspects in the index.
 
 A third version mends the first three of those four ways. Damage that a start finds, and a read that the disk refuses, now also have the whole file read. A start reads a file's last record that has not been put again. And the records of a file that is gone stay listed until they are replaced. `TestAStartFollowsUpEachSignOfALoss` failed in all three cases before, and the tester's three scripts now settle every trade.
+
+An independent tester played those three cases once more on the third version, and every trade was settled. The fourth way is [bug 136](136-a-waived-manifest.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A manifest that no node has is searched for once a minute, and not once a week.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester played the first case twice more on real processes at b7d2950. Each node fetched every manifest again, every trade was settled, the audit passed, and a node on an empty folder caught up. A manifest that no node has was not tried.
