@@ -26,4 +26,11 @@ The tester's cases now give this, on real processes. Each ran twice, but for the
 
 **Cost.** On loopback none showed: the medians of five runs of those two settlements were 1.0 and 2.0 s, against 1.1 and 2.2 s before. A stream starts with a page of 4 blocks and a window of 256 KiB, and takes a few round trips to reach its full speed. If its first entry has over 512 KiB, that one may be read trade by trade. In simulation, beside two gateways of three that drip or hang, a short settlement took 1.4 to 4.5 s where it took 1.4 to 2.5 s. While answers take over a second, a gateway that hangs can hold a page or an entry for up to 20 s, where it could for 2 to 5 s, and then holds nothing until it has won a race again. On a slow link a stream connects to every gateway.
 
-**Attempts to break it.** None yet by another person. The first version failed beside a gateway that hung on a slow link, because its timeout ended the hedge that was on its way. It also failed over HTTP/2 when the link turned slow, because cancelled answers kept the link full. Over HTTP/2 a frame that took 15 s also ended the connection, and that was not counted as a timeout. Each has a test above.
+**Attempts to break it.** The first version failed beside a gateway that hung on a slow link, because its timeout ended the hedge that was on its way. It also failed over HTTP/2 when the link turned slow, because cancelled answers kept the link full. Over HTTP/2 a frame that took 15 s also ended the connection, and that was not counted as a timeout. Each has a test above.
+
+An independent tester then ran `find` and `settle` on real processes, mostly side by side with the build before the fix, and compared each output with that of an undisturbed run. No trade was skipped or repeated, and no run ended well too early. The fix has brought two faults, which were open when this was written.
+
+- **After an outage, `find` may never ask the gateway that works.** All gateways were paused during a run, and one went on after 20 s. `find` ended with `unavailable` 40 s later in 12 of 36 runs with three, four or six gateways, and in none of 36 before the fix. It failed in none of 12 with two gateways, nor when all six went on. The first timeout passes for a slow link, so each gateway that hangs holds back the next for 15 to 20 s, until the member's timeout comes.
+- **A long delay passes for a narrow link.** With no limit on the rate and a round trip of 3 s, `find` printed 7,089 of 12,000 trades in 100 s, where it had printed all in 14 s. At 5.5 s `settle` printed 360 in 100 s, where it had printed all in 49 s. A call's whole time counts as time on the link, so pages stop growing at 2.5 s, and the window shrinks above 5 s. At 0.6 and 1.2 s a run took at most 4 s longer than before.
+
+The rest held. Four followers gave all of 5,110 trades through three handovers, killed and paused nodes, and a link that turned slow or late. Followers 600 ms away had all of 18,000 trades, saved at 550 a second, when checked 10 s later. Streams finished beside five hung gateways of six, at 1 Mbit/s and on a fast link, where `settle` took 11 to 14 s against 5 to 9 s before. With half of the dealers paused they printed every trade and ended as `unconfirmed`, and without answers they ended within a second of their timeout. The new tests passed 300 times each on a busy machine.
