@@ -53,4 +53,11 @@ No fix was built, for these reasons. To the others such a dealer looks like an h
 
 The rule itself held. At 7 dealers, one that four others could not reach got the whole wait, and one that five or six could not reach did not. Up to six nodes were killed during four such refreshes, and all had the same order afterwards, which passed the audit. No trade was lost in any run, and 61 storms on new seeds broke no promise. By reading, the note is bound to its attempt, counts once for a seat, and leaves the first quorum of offers as it was, on which [bug 5](05-refreshes-lose-a-trade.md) rests. Also by reading, an outage of about 5 s can count as 7 s of silence, since the count begins before the ping and runs until the next dial. No liar was written for the new rule, and nothing was run above 7 dealers.
 
-Nobody has yet tried to break the fix of the second cause.
+An independent tester of 8ae5686 tried the fix of the second cause on real processes, on a busy machine, and broke no promise. In every cluster all nodes had one order afterwards, which passed the audit, and no trade was lost.
+
+- The scene ran 40 times with standbys, at 4 to 16 dealers, with cuts of 19 to about 40 s and f pools killed. Saving resumed after 1.1 to 6.9 s, and after 5.1 to 6.9 s at 16 dealers.
+- Some idle links still outlive a cut. A node probes only the peers that it wants, so it keeps its links to a former dealer, which may have a seat again when the cut heals. At 16 dealers a returning winner mostly gave up several links about 4 s after the healing. No run was seen to pay that wait twice in a row, which could miss P18. A control that was to reset those connections left them hanging, so this cause rests on the logs and on reading.
+- Through 65 cuts and pauses of 3.5 to 9 s, amid 41 handovers, saving resumed within 2.6 s, and no process was seen with over 111 files open. In 28 episodes of mixed faults it resumed within 1.1 s.
+- Beside two of seven dealers that boasted, dripped or forged blocks, a dealer that had been away for 9 s had them within 1.5 s in each of 12 returns.
+
+In simulation, about 200,000 waiting searches each ended exactly once, with the scheduler stepped only when its driver would step it. Twelve kinds of slow or boasting liar, in 21 of 64 seats and on 24 seeds each, delayed a dealer's return no more than before the change. Liars that answer after 500 ms and claim one more block kept it behind for 11.4 s at worst, both before and after, which is like [bug 71](71-lying-standbys-hints.md). Narrow links were not tried, and no real cluster had over 16 dealers.
