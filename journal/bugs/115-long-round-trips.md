@@ -76,3 +76,5 @@ Liars did not slow a near node more than before, in the simulator. With 11 patte
 The tester also checked the changed tests. No limit changed, and the tests of long links, slow rebuilds, short replies and large batches printed the same in three runs, so they do not flip by luck. But the split of `TestCatchingUpOverALongLink` changed three cases at the peak, because a case's liar follows from its place in the list. They had laggards, drippers and withholders, and now have turncoats, no liars and stallers. The old three still passed, and the test now runs them again. The two cases at the peak and 1.25 times the growth do not check how many bytes were new.
 
 P34 is worded as before, but F2, on which it rests, is weaker: a liar may now cost just under 2 s in place of 1 s, and on any link. No test bounds that, since the liars of `TestLiarsCannotRaiseThePatienceFarOrForLong` answer too late to make a link seem long.
+
+An independent tester ran the restored test at b7d2950. Its three cases at the peak again have laggards, drippers and withholders, no limit changed, and it passed.

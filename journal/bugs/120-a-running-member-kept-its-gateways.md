@@ -34,3 +34,5 @@ The tester broke the first fix in the two ways above, with no wrong answer. The 
 The tester also checked the first fix's change to `newcomers.txt`, and found it as strict as before. With nodes patched to keep a removed gateway, the old and the new transcript each failed at the step that saves, and with that step left out, at the one that reads. That fix's new tests did not fail on one core with random pauses of up to 1.5 s: 25 runs of each in Go, 9 or 10 in TypeScript, 48 of the gateway's, 5 of `follower-gateways.txt` and 3 of `newcomers.txt`.
 
 On the second fix, at dc27813, the tester ran two cases once each. The stuck reads and `settle` succeeded within 7 s, and every follower had all 602 trades. Six more replacements under load lost or doubled none of 4,994 trades, and showed no data race. Its search for the roster in force, its cost in an outage and its new tests were not attacked.
+
+An independent tester then measured the second fix in an outage, once, on real processes at b7d2950 with three of four dealers killed and two gateways. One stuck `read` made 59 `Tip` calls in 30 s, where the cost above allows 6. The question is retried at each gateway about once a second for 15 s, and is then due again at once. The read made 254 calls in all, where it had made 198. By reading, `seekInForce` adds nothing then, since it needs a proven tip, and it asks each gateway at most once a minute. The new tests did not fail on one core with random pauses of up to 1.5 s: 30 runs of each in Go, and 10 in TypeScript.

@@ -45,3 +45,9 @@ The tester found no endless rereading and no start that failed. In five turns un
 A third version mends the first three of those four ways. Damage that a start finds, and a read that the disk refuses, now also have the whole file read. A start reads a file's last record that has not been put again. And the records of a file that is gone stay listed until they are replaced. `TestAStartFollowsUpEachSignOfALoss` failed in all three cases before, and the tester's three scripts now settle every trade.
 
 An independent tester played those three cases once more on the third version, and every trade was settled. The fourth way is [bug 136](136-a-waived-manifest.md).
+
+An independent tester broke the third version, on real processes at b7d2950 with four dealers: **a restart made a node forget damage that a reader had found**. The middle half of an old file was zeros, which no start notices. A reader met them, and the node logged about 200 suspects. It was then stopped cleanly before it had mended them. After the start it said that it was ready and stocked, and lacked half of its manifests and columns. The marks reach the disk only when the index is flushed, which neither a retry nor a stop does. The tests flush it themselves.
+
+Of three nodes that were stopped right after the warning, two forgot. All six forgot that were cut off from the others for the 5 s before the stop. With one such node in each of three rounds, settlement gave 38 of 221 trades in one run, and in the other the third handover did not end within 90 s. Without the restart, six nodes of six mended everything.
+
+These attempts failed. Three nodes each lost the end of one file twice. Four each lost a file, started cut off, and were killed twice. With eight nodes under load, one at a time lost files, the end of its log or its index, 16 times, and was ready and whole within 49 s. The record of 1,516 trades was sound, and no idle node went on reading. By reading only, `checkLast` learns nothing from a record that is a suspect already, so a waived column at the end of a file could hide a second cut. Reads that the disk refuses were not tried.

@@ -16,4 +16,6 @@
 
 **Attempts to break it.** An independent tester found that **a part remains on long links**. With four real dealers, rounds of 15 minutes and a round trip of 600 ms, `propose` failed after 3 s as `unavailable`, six times in six, with a young roster that was 2, 6 or 12 epochs behind. It passed with a roster that was level, with no roster, and at 300 ms. By reading, the handshake, the question and the fetching of committees share one limit of 3 s, so the first try learns fewer than two committees and is not repeated. With rounds of a second and 100 ms, a roster 30 epochs behind took 20 s on busy cores. No survey went on without end.
 
-On the second version the same script passed every time at 600 ms, in 4 to 16 s. That version has had no other reader.
+On the second version the same script passed every time at 600 ms, in 4 to 16 s.
+
+An independent tester then read the second version, and ran nothing. It found no survey without end, and no way to a wrong answer. One lead is left. A try counts as behind only if it fails or its highest block closes an epoch. So a liar that serves a block from the middle of the epoch last learned might end the walk early, as `unconfirmed`.
