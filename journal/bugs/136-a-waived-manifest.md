@@ -10,7 +10,7 @@
 
 **Fix.** Each retry of the suspects opens the gap of a lost manifest again. It is still waived after each failed search, so one that is lost everywhere holds up a new committee no longer than that search.
 
-**Tests.** Without the fix, `TestALostManifestIsSoughtAgainAfterItsGapWasWaived` printed `with a record of kind m lost, the batch is sought again: false`. RERUN
+**Tests.** Without the fix, `TestALostManifestIsSoughtAgainAfterItsGapWasWaived` printed `with a record of kind m lost, the batch is sought again: false`. The tester's script was played again on real processes: no node lacked a manifest, and settlement gave every trade.
 
 **Cost.** A manifest that no node has is searched for once a minute, and not once a week.
 
