@@ -35,7 +35,18 @@ func (s *Store) isAt(key []byte, place segment.Place) bool {
 }
 
 // checkLater notes that a segment has shown damage, for checkDamagedSegments.
-func (s *Store) checkLater(n uint32) error { return s.index.set(unchecked.at(uint64(n)), nil) }
+func (s *Store) checkLater(n uint32) error {
+	defer s.newDamage.Store(true)
+	return s.index.set(unchecked.at(uint64(n)), nil)
+}
+
+// rememberDamage makes those notes durable, since the reader that met the damage may never come again.
+func (s *Store) rememberDamage() error {
+	if !s.newDamage.Swap(false) || s.fault.Err() != nil {
+		return nil
+	}
+	return s.index.flush()
+}
 
 // suspectUnseen marks each record at or after a place that this start's scan did not find.
 // Any loss there may have begun before that place.

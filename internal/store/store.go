@@ -84,6 +84,7 @@ type Store struct {
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64
 	mended        atomic.Int64
+	newDamage     atomic.Bool         // since the index was last flushed for that
 	suspects      atomic.Int64        // the number of keys in the table of that name
 	seat          atomic.Pointer[int] // nil until ClaimSeat
 
@@ -140,7 +141,7 @@ func (s *Store) Close() error {
 	}
 	s.closed = true
 	s.checkpoints.running.Wait()
-	err := errors.Join(s.index.close(), s.log.Close(), s.pending.log.Close(), s.lock.Close())
+	err := errors.Join(s.rememberDamage(), s.index.close(), s.log.Close(), s.pending.log.Close(), s.lock.Close())
 	if first := s.fault.Err(); first != nil {
 		return first
 	}
