@@ -101,7 +101,8 @@ type race struct {
 	refused  time.Time       // when the first refusal came
 	own      *gateway        // the one that the Ledger keeps to, or nil if the call goes by no affinity
 
-	try *try // set if the call fetches a page or an entry of a stream
+	try   *try          // set if the call fetches a page or an entry of a stream
+	share time.Duration // of the call's time, such that every gateway can be asked in turn, and the last has time to answer
 
 	// These are set for a trade of a Ledger that keeps to one gateway.
 	affinity   *affinity
@@ -148,7 +149,10 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 	var none T
 	began := time.Now()
 	r := m.newRace(p, began)
-	r.try = tryOf(ctx)
+	r.try, r.share = tryOf(ctx), maxHold
+	if deadline, ok := ctx.Deadline(); ok {
+		r.share = deadline.Sub(began) * 2 / time.Duration(3*max(len(r.lanes), 1))
+	}
 	defer r.releaseOthers()
 	outcomes := make(chan outcome, len(r.lanes))
 	ctx, cancel := context.WithCancel(ctx)
@@ -376,7 +380,7 @@ func (r *race) heldBack(other *lane, now time.Time) bool {
 	if other.err != nil && other.err != errNoAnswer {
 		return false
 	}
-	return slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && r.try.holdsBack(l.gateway, now.Sub(l.began)) })
+	return slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && r.try.holdsBack(l.gateway, now.Sub(l.began), r.share) })
 }
 
 // worthHedging reports whether every running attempt is out of time. When the other

@@ -294,15 +294,16 @@ func (f *flow) nextTurn(gateways []Gateway) (name string) {
 }
 
 // holdsBack reports whether a slow link is still busy with an attempt, whose rate a hedge would only
-// divide. A gateway that was beaten holds nothing back. The try may be nil.
-func (t *try) holdsBack(running *gateway, waited time.Duration) bool {
+// divide. A gateway that was beaten holds nothing back. After a stall the gateways
+// may all have hung, so none holds the others for longer than its share of the time that is left. The try may be nil.
+func (t *try) holdsBack(running *gateway, waited, share time.Duration) bool {
 	if t == nil {
 		return false
 	}
 	t.flow.mu.Lock()
 	defer t.flow.mu.Unlock()
 	_, beaten := t.flow.beaten[running.Name]
-	return !beaten && waited < min(t.expected()*3/2, maxHold)
+	return !beaten && (t.stalls == 0 || waited < share) && waited < min(t.expected()*3/2, maxHold)
 }
 
 // won notes whose answer was verified. A gateway is beaten if it has failed, or has had twice

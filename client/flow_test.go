@@ -298,6 +298,47 @@ func TestAStreamStillTimesOutWhenNoGatewayAnswers(t *testing.T) {
 	})
 }
 
+// All gateways hang for 20 s, which passes for a slow link. Then only one goes on.
+func TestAfterAnOutageAStreamAsksEveryGatewayInTime(t *testing.T) {
+	for survivor := range 6 {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			onALink(t, 6, func(t *testing.T, s *narrowSite) {
+				s.trade(3, 2, 100)
+				over := time.Now().Add(20 * time.Second)
+				for i, f := range s.gateways {
+					f.set(vice{gate: func(ctx context.Context, procedure string) error {
+						if procedure != api.GatewayServiceBlocksProcedure {
+							return nil
+						} else if i == survivor {
+							return delaying(time.Until(over)).gate(ctx, procedure)
+						}
+						return delaying(time.Hour).gate(ctx, procedure)
+					}})
+				}
+				for _, err := range s.member(t, readtest.Counterparty).Find(within(t, time.Hour), 1, false) {
+					if err != nil {
+						t.Fatal(err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A call's whole time counts as time on the link, so a long delay passes for a low rate.
+func TestALongDelayDoesNotPassForASlowLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 122, `on a link with no limit, settlement took`, func(t *testing.T) {
+		simulate(t, 1, func(t *testing.T, s *narrowSite) {
+			s.trade(60, 1, 60_000)
+			s.gateways[0].set(delaying(6 * time.Second))
+			if took := s.settle(t, func(int) {}); took > 2*time.Minute {
+				t.Errorf("on a link with no limit, settlement took %v", took)
+			}
+		})
+	})
+}
+
 func TestAFollowerStillReportsThatNoGatewayAnswers(t *testing.T) {
 	onALink(t, 1, func(t *testing.T, s *narrowSite) {
 		s.gateways[0].set(hung)

@@ -28,9 +28,13 @@ The tester's cases now give this, on real processes. Each ran twice, but for the
 
 **Attempts to break it.** The first version failed beside a gateway that hung on a slow link, because its timeout ended the hedge that was on its way. It also failed over HTTP/2 when the link turned slow, because cancelled answers kept the link full. Over HTTP/2 a frame that took 15 s also ended the connection, and that was not counted as a timeout. Each has a test above.
 
-An independent tester then ran `find` and `settle` on real processes, mostly side by side with the build before the fix, and compared each output with that of an undisturbed run. No trade was skipped or repeated, and no run ended well too early. The fix has brought two faults, which were open when this was written.
+An independent tester then ran `find` and `settle` on real processes, mostly side by side with the build before the fix, and compared each output with that of an undisturbed run. No trade was skipped or repeated, and no run ended well too early. The fix had brought two faults.
 
 - **After an outage, `find` may never ask the gateway that works.** All gateways were paused during a run, and one went on after 20 s. `find` ended with `unavailable` 40 s later in 12 of 36 runs with three, four or six gateways, and in none of 36 before the fix. It failed in none of 12 with two gateways, nor when all six went on. The first timeout passes for a slow link, so each gateway that hangs holds back the next for 15 to 20 s, until the member's timeout comes.
 - **A long delay passes for a narrow link.** With no limit on the rate and a round trip of 3 s, `find` printed 7,089 of 12,000 trades in 100 s, where it had printed all in 14 s. At 5.5 s `settle` printed 360 in 100 s, where it had printed all in 49 s. A call's whole time counts as time on the link, so pages stop growing at 2.5 s, and the window shrinks above 5 s. At 0.6 and 1.2 s a run took at most 4 s longer than before.
 
 The rest held. Four followers gave all of 5,110 trades through three handovers, killed and paused nodes, and a link that turned slow or late. Followers 600 ms away had all of 18,000 trades, saved at 550 a second, when checked 10 s later. Streams finished beside five hung gateways of six, at 1 Mbit/s and on a fast link, where `settle` took 11 to 14 s against 5 to 9 s before. With half of the dealers paused they printed every trade and ended as `unconfirmed`, and without answers they ended within a second of their timeout. The new tests passed 300 times each on a busy machine.
+
+The first of those faults is mended. After a timeout, no gateway holds the others back for longer than its share of the time that is left. `TestAfterAnOutageAStreamAsksEveryGatewayInTime` failed in 13 cases of 18 before. That mend has had no other reader.
+
+The second is open, and `TestALongDelayDoesNotPassForASlowLink` is expected to fail. Subtracting the least delay would not do: on a slow link the first answer's time is all transfer, and later ones would then seem to take none. The fix stays, since the old bug stopped streams on ordinary links, and this one slows them only where every gateway takes over 2 s.
