@@ -13,6 +13,15 @@ Each file in [bugs](bugs) gives the cost of its own fix. These runs compare all 
 
 The median is 20 to 45 ms later, and a client spends about 0.7 ms more on a trade. By their own benchmarks, opening each split ([bug 41](bugs/41-miscomputed-split.md)) takes 0.27 ms of that and the guarded signature ([bug 79](bugs/79-fault-in-a-repeated-signature.md)) 0.07 ms. The rest has not been profiled.
 
+Three more alternating runs compare b7d2950, which has [the cover](bugs/89-dealers-that-were-away.md) and the fixes up to bug 136. Each saved all 196,406 again.
+
+| | Median, ms | Slowest 1% of the worst window, ms | CPU a trade in ms: dealers | Gateways | Clients | Stolen, s |
+|---|---|---|---|---|---|---|
+| 1724c7b | 303, 260, 220 | 791, 549, 636 | 5.5, 5.5, 5.7 | 0.50, 0.48, 0.47 | 1.7, 1.6, 1.6 | 24, 5, 1 |
+| b7d2950 | 502, 374, 359 | 912, 1,005, 788 | 4.8, 5.2, 5.3 | 0.49, 0.51, 0.51 | 2.5, 2.5, 2.4 | 83, 19, 10 |
+
+The median is 115 to 200 ms later, and one run missed the workload's limit of a second by 5 ms. The cover's further round trip and sync are the likely cause. The host also took more CPU from each later run.
+
 ## The siege
 
 `sealed-lab run --workload workloads/siege.json --nodes 128 --scale X --no-taps` nearly fills the machine from a scale of 0.15, and the clients run on it too. "Stolen" is the time that the machine's cores waited for their host, of about 5,500 s in a run.

@@ -2,7 +2,7 @@
 
 **Status: fixed in part.**
 
-**Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. Its write-up was lost, with two quick fixes that it had rejected.
+**Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. It rejected two quick fixes, of which no record was kept.
 
 **How it showed.** A standby misses 20 s of a growing ledger and returns over a link with a round trip of 600 ms. Nobody lies. It counts as level within 5 s of the tip, as on the simulator's busy machine, and has no more time than F3 allows. The table gives the runs of 8 that missed that time, and the median time as a part of it. The fix of bug 72 made it worse than the scheduler of commit 1724c7b was.
 

@@ -21,7 +21,7 @@ A program that calls only Go's `Save`, on a `Ledger` with no profile, learns of 
 1. A call that was stuck at a removed gateway never learned the roster, since only the start of a call asked for it. After 140 s, `settle --follow` with a backlog had 1 of 602 trades, and `settle` and both clients' `read` had failed. Now a call that has gone unserved for 5 s asks too. In the tester's script those three succeed after 6 s, and every follower has all 602. `TestACallThatIsStuckAtRemovedGatewaysLearnsTheRoster` and its TypeScript twin timed out without this.
 2. A member that had fetched a roster which was never ordered did not look for the one in force, and so missed a gateway that only that one lists. Now it asks each of its gateways for it once a minute. `TestAMemberWithARosterThatWasNeverOrderedSeeksTheOneInForce` and its TypeScript twin timed out without this. On real processes, once the gateway had come back with the roster in force, both clients outlived its loss.
 
-The second fix costs up to one `Tip` call each 5 s from a member with a stuck read, and one a minute for a stuck trade or a call that was shed. A stuck trade can so tell a `Ledger` that calls only `Save` of a roster. A member that lacks the roster in force may download it from all its gateways at once. None of this was measured under load.
+The second fix costs one `Tip` call each 5 s from a member with a stuck read, or about one a second at each gateway while no quorum answers, and one a minute for a stuck trade or a call that was shed. A stuck trade can so tell a `Ledger` that calls only `Save` of a roster. A member that lacks the roster in force may download it from all its gateways at once. None of this was measured under load.
 
 **Still open.** If every gateway that a member knows serves only the roster that was never ordered, the hidden gateway stays hidden, and the member is cut off when those are lost. The tester's second script is that case, and still fails in both clients until the roster in force is put in the profile. No client can mend it with the present formats, since nothing that it is served has the gateway's address. Rosters would have to keep removed gateways, as they keep retired cards, which was not tried. `TestARosterThatWasNeverOrderedHidesNoGateway` is expected to fail. Also, a new process whose only call gives up within 5 s ends before it asks for the roster.
 
@@ -35,4 +35,4 @@ The tester also checked the first fix's change to `newcomers.txt`, and found it 
 
 On the second fix, at dc27813, the tester ran two cases once each. The stuck reads and `settle` succeeded within 7 s, and every follower had all 602 trades. Six more replacements under load lost or doubled none of 4,994 trades, and showed no data race. Its search for the roster in force, its cost in an outage and its new tests were not attacked.
 
-An independent tester then measured the second fix in an outage, once, on real processes at b7d2950 with three of four dealers killed and two gateways. One stuck `read` made 59 `Tip` calls in 30 s, where the cost above allows 6. The question is retried at each gateway about once a second for 15 s, and is then due again at once. The read made 254 calls in all, where it had made 198. By reading, `seekInForce` adds nothing then, since it needs a proven tip, and it asks each gateway at most once a minute. The new tests did not fail on one core with random pauses of up to 1.5 s: 30 runs of each in Go, and 10 in TypeScript.
+An independent tester then measured the second fix in an outage, once, on real processes at b7d2950 with three of four dealers killed and two gateways. One stuck `read` made 59 `Tip` calls in 30 s, where 6 had been expected. The question is retried at each gateway about once a second for 15 s, and is then due again at once. The read made 254 calls in all, where it had made 198. By reading, `seekInForce` adds nothing then, since it needs a proven tip, and it asks each gateway at most once a minute. The new tests did not fail on one core with random pauses of up to 1.5 s: 30 runs of each in Go, and 10 in TypeScript.
