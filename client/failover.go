@@ -376,7 +376,12 @@ func (r *race) pick(now time.Time, worth func(*lane, time.Time) bool) (next *lan
 
 // heldBack reports whether a stream's slow link has no room for another attempt. A lane
 // whose gateway has refused or failed is not held, since its attempts may cost the link nothing.
+// But after a stall one that was out of reach waits until all have been asked, or it would take their turns.
 func (r *race) heldBack(other *lane, now time.Time) bool {
+	unasked := func(l lane) bool { return l.began.IsZero() }
+	if r.try != nil && r.try.stalls > 0 && other.unavailable && slices.ContainsFunc(r.lanes, unasked) {
+		return true
+	}
 	if other.err != nil && other.err != errNoAnswer {
 		return false
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -299,9 +300,11 @@ func TestAStreamStillTimesOutWhenNoGatewayAnswers(t *testing.T) {
 }
 
 // All gateways hang for 20 s, which passes for a slow link. Then only one goes on.
+// After the first 15 s the others may also fail each call in a few seconds, as a new connection's handshake does.
 func TestAfterAnOutageAStreamAsksEveryGatewayInTime(t *testing.T) {
-	for survivor := range 6 {
-		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+	for i := range 18 {
+		survivor, failAfter := i%6, []time.Duration{time.Hour, 5 * time.Second, 10 * time.Second}[i/6]
+		t.Run(fmt.Sprint(survivor, " ", failAfter), func(t *testing.T) {
 			onALink(t, 6, func(t *testing.T, s *narrowSite) {
 				s.trade(3, 2, 100)
 				over := time.Now().Add(20 * time.Second)
@@ -309,10 +312,15 @@ func TestAfterAnOutageAStreamAsksEveryGatewayInTime(t *testing.T) {
 					f.set(vice{gate: func(ctx context.Context, procedure string) error {
 						if procedure != api.GatewayServiceBlocksProcedure {
 							return nil
-						} else if i == survivor {
+						}
+						wait := time.Hour
+						if time.Until(over) <= 5*time.Second {
+							wait = failAfter
+						}
+						if i == survivor && time.Until(over) < wait {
 							return delaying(time.Until(over)).gate(ctx, procedure)
 						}
-						return delaying(time.Hour).gate(ctx, procedure)
+						return cmp.Or(delaying(wait).gate(ctx, procedure), error(code.Unavailable))
 					}})
 				}
 				for _, err := range s.member(t, readtest.Counterparty).Find(within(t, time.Hour), 1, false) {

@@ -35,6 +35,6 @@ An independent tester then ran `find` and `settle` on real processes, mostly sid
 
 The rest held. Four followers gave all of 5,110 trades through three handovers, killed and paused nodes, and a link that turned slow or late. Followers 600 ms away had all of 18,000 trades, saved at 550 a second, when checked 10 s later. Streams finished beside five hung gateways of six, at 1 Mbit/s and on a fast link, where `settle` took 11 to 14 s against 5 to 9 s before. With half of the dealers paused they printed every trade and ended as `unconfirmed`, and without answers they ended within a second of their timeout. The new tests passed 300 times each on a busy machine.
 
-The first of those faults is mended. After a timeout, no gateway holds the others back for longer than its share of the time that is left. `TestAfterAnOutageAStreamAsksEveryGatewayInTime` failed in 13 cases of 18 before. That mend has had no other reader.
+The first of those faults is mended. After a timeout, no gateway holds the others back for longer than its share of the time that is left. `TestAfterAnOutageAStreamAsksEveryGatewayInTime` failed in 13 cases of 18 before. That alone was not enough: the tester's script still failed 4 times in 12, because gateways whose handshakes had timed out were asked again ahead of the rest. They now wait until all have been asked, and the test has that case too. The script then passed 12 times in 12 with six gateways, in 23 to 54 s, where the build before the first fix takes 23 to 26 s.
 
 The second is open, and `TestALongDelayDoesNotPassForASlowLink` is expected to fail. Subtracting the least delay would not do: on a slow link the first answer's time is all transfer, and later ones would then seem to take none. The fix stays, since the old bug stopped streams on ordinary links, and this one slows them only where every gateway takes over 2 s.
