@@ -38,3 +38,5 @@ The rest held. Four followers gave all of 5,110 trades through three handovers, 
 The first of those faults is mended. After a timeout, no gateway holds the others back for longer than its share of the time that is left. `TestAfterAnOutageAStreamAsksEveryGatewayInTime` failed in 13 cases of 18 before. That alone was not enough: the tester's script still failed 4 times in 12, because gateways whose handshakes had timed out were asked again ahead of the rest. They now wait until all have been asked, and the test has that case too. The script then passed 12 times in 12 with six gateways, in 23 to 54 s, where the build before the first fix takes 23 to 26 s.
 
 The second is open, and `TestALongDelayDoesNotPassForASlowLink` is expected to fail. Subtracting the least delay would not do: on a slow link the first answer's time is all transfer, and later ones would then seem to take none. The fix stays, since the old bug stopped streams on ordinary links, and this one slows them only where every gateway takes over 2 s.
+
+An independent tester then compared the client before and after the two changes for outages. In simulation, with three or six gateways of which one came back after 20 to 40 s, `find` finished in all 54 cases, where it had failed in 23, and made at most 35 calls for blocks. The changed test passed 48 times in 48, and fails in all 18 cases without the changes. By reading only, a gateway that has not been asked can always start once nothing runs, so the new wait cannot block a race. **But the changes have a cost on a healthy slow link: with many gateways, a smaller block now stops a stream.** By the code, after a timeout the hedges start sooner and divide the link. In simulation, `find` over one block of 256 trades at 24 kbit/s failed in 9 runs of 10 with six gateways and in 3 of 10 with four. Before, it failed in none of 12 and none of 13. With two gateways it failed in neither build. Real processes at 000aee0, with six gateways and 600 trades, gave one run for each build and rate. At 32 kbit/s `find` ended with `unavailable` and no line, while the earlier build had printed 295 when it was stopped after 90 s. At 40 kbit/s it was still printing after 90 s, and at 48 kbit/s both builds printed all. This is not mended, and has no test of its own.

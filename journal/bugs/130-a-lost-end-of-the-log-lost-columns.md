@@ -53,3 +53,5 @@ Of three nodes that were stopped right after the warning, two forgot. All six fo
 These attempts failed. Three nodes each lost the end of one file twice. Four each lost a file, started cut off, and were killed twice. With eight nodes under load, one at a time lost files, the end of its log or its index, 16 times, and was ready and whole within 49 s. The record of 1,516 trades was sound, and no idle node went on reading. By reading only, `checkLast` learns nothing from a record that is a suspect already, so a waived column at the end of a file could hide a second cut. Reads that the disk refuses were not tried.
 
 The index is now flushed before such work begins, and at a stop. The test's reader no longer flushes it, and the test failed without that. A kill within a second of the reader's find still forgets it, until the next reader or the scrub. The tester's script then settled every trade.
+
+An independent tester tried that change in the store's tests, not on real processes, and did not break it. After a reader had met damage, the disk was filled at each of 16 points of `Close`, and at 16 of `Retry` and the `Close` after it. No call hung, each failure was reported, and the store opened again. If the disk fills before the flush ends, the marks are forgotten, as after a kill. The changed test fails if either flush is taken out, and passed 11 times in 11. By reading only, the wait for the flush ends at any fault, but a disk that hangs without an error holds up both calls. Also by reading only, a record that stays unreadable costs one flush for each retry.
