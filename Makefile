@@ -58,7 +58,7 @@ test-narrow: build
 		bin,250,standby,killed bin,250,standby,paused bin,250,dealer,killed bin,1000,standby,killed bin,1000,standby,paused bin,1000,dealer,killed; \
 	status=$$?; rm -rf $$d; exit $$status
 
-# The smallest run of docs/verification.md. It needs root, Python 3, nftables, loop devices
+# The smallest run of journal/earlier-checks.md. It needs root, Python 3, nftables, loop devices
 # and eight cores, and takes about three minutes. The results are kept if it fails.
 test-one-machine:
 	d=$$(mktemp -d) && echo "The results go to $$d." && \

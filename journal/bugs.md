@@ -38,7 +38,7 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | A node panicked if the decree that replaced it came while it was repairing a column | reading | ed86bbc | `TestANodeThatLosesItsPoolGivesUpItsGaps` |
 | A secrets file with a wrong checksum was ignored but not erased, and a standby might keep it for ever | reading | 206b2c2 | `TestADamagedSecretsFileOfAPastEpochIsErased` |
 | In a data directory that the operator had made, any user could read the secrets file | reading | 1bde678 | `TestFilesArePrivateInAnOpenDirectory` |
-| A clock that went back lengthened the grace, so secrets were erased late | [the check of the promises](../docs/verification.md), by reading | 6b5ed77 | `TestNoClockOrRestartDelaysAnErasure` |
+| A clock that went back lengthened the grace, so secrets were erased late | [the check of the promises](earlier-checks.md), by reading | 6b5ed77 | `TestNoClockOrRestartDelaysAnErasure` |
 | A follower that knew an epoch had closed still took later blocks sealed with that epoch's keys | reading | b127803 | `TestARetiredCommitteeCannotExtendTheOrder` |
 | Lying standbys could fill a dealer's agenda with early notes. With 200 of them, each look through it held the term's lock for about 175 ms (a 32-core Xeon, shared with other work) | reading | 0b28cda | `TestOutsidersNotesStayOffTheAgenda`, `TestEarlyNotesAreNotDecodedAgainUntilTheHandoverMoves` |
 | A standby held up to 640 KB of early votes from each node, for an engine that it would never start | reading | 0b28cda | `TestEarlyBallotsAreHeldOnlyAmongDealers` |
@@ -82,7 +82,7 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | A lying gateway could answer with millions of empty items: one response of 30 MiB took the TypeScript client 2.7 GB, and Go took 80 times a response's size. One error of 8 MiB kept a Go call computing for the 10 minutes that it was given | reading, and a hostile server | "Bound the fields of a gateway's response" | `TestALyingGatewayCannotFillAMembersMemory`, `gateway.test.ts` |
 | A winner of a draw waited out a few unanswered gaps before it hurried for the rest, and so missed its keys | [`make test` on two cores](catch-up.md#a-winner-that-still-waited) | a71d42f | `TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers` |
 | A repair over a slow link asked every node. It may be why eight nodes stayed behind in a run, which is not proved | [`siege` with 600 nodes](catch-up.md#eight-nodes-that-stayed-behind) | a71d42f | `TestSilenceDoesNotOpenTheWindow` |
-| One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](../docs/verification.md) | 9db3830 | `TestOneGatewayCannotChooseACallsCode`, `failover.test.ts` |
+| One lying gateway's `throttled` became the code of a call that timed out (Go and TypeScript) | [the check on separate machines](earlier-checks.md) | 9db3830 | `TestOneGatewayCannotChooseACallsCode`, `failover.test.ts` |
 | While the others were out of reach, one gateway could still end a lookup or a following stream with `throttled`, `unknown_member` or `unauthenticated`. While they refused the member's token, it could deny a saved trade, or end a settlement early and without error | [reading that fix](refusals.md) | af9899d | the same |
 | A save that every gateway refused was not pending, though a liar among them could save it. A caller that set its clock and submitted again had traded twice (Go and TypeScript) | reading that fix | the same | `TestAGatewayMaySaveWhatItRefuses`, `TestTypeScriptRefusals` |
 | In an outage, one gateway could make an outbox say `unknown_id` of a trade that it had seen saved | reading that fix | the same | `TestOneGatewayCannotDenyAnOutboxItsSavedTrade` |

@@ -44,7 +44,7 @@ The probe was a variant of `TestTheGraceNeedsNoSyncToEnd` and is not kept. It ca
 
 With real processes on ext4 held to 40 operations a second, 16 dealers and 300 trades a second, the slowest erasure took 20.1 s at 00ff582 and 10.4 s at af33c99.
 With 64 dealers, 1,500 trades a second and a quarter of the disks slow through the whole handover, a sync took 3 to 5 s. There edab7e0's design (run at dd06471) took **25.3 s and failed**, and ebf0565's took 10.4 and 10.6 s in two trial runs.
-[verification.md](../docs/verification.md) has the command and the full check.
+[earlier-checks.md](earlier-checks.md) has the command and the full check.
 
 ## Wrong guesses
 

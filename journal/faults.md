@@ -11,7 +11,7 @@ Two needed more than editing messages:
 
 - `twins` runs a whole second node in the same process. One copy does not do: after a handover only one of the two holds the keys that
   reached the ledger. So the twin is copied afresh in each epoch.
-  At first it lied only in its turn to propose. The order of turns is drawn afresh for each epoch, and in [one check](../docs/verification.md#the-check-of-3a16aab) two epochs ended after 47 and 31 blocks of
+  At first it lied only in its turn to propose. The order of turns is drawn afresh for each epoch, and in [one check](earlier-checks.md#the-check-of-3a16aab) two epochs ended after 47 and 31 blocks of
   lying, out of 64 turns each. Now it also signs a second vote in every other round. Double proposals are counted apart, so that `TestLiars` and the cross-check still demand one.
 - `junk_roots` makes and certifies batches of its own, since changing a root changes the batch's ID under the honest gateway.
 

@@ -4,7 +4,7 @@
 
 A receipt proves itself, and so does a rebuilt trade. A refusal proves nothing, and any gateway may lie. Yet the caller acts on the error: it fixes its clock and tries again, or gives a trade up.
 
-The [check on separate machines](../docs/verification.md) found the mild form. While all nodes were frozen, a read timed out as `throttled`, which blames the member, on the word of one liar.
+The [check on separate machines](earlier-checks.md) found the mild form. While all nodes were frozen, a read timed out as `throttled`, which blames the member, on the word of one liar.
 We mended that line (9db3830). Reading the mend, we asked where else one gateway could choose the error, and found worse.
 
 - **A double trade.** If every gateway refused a save, say with `unauthenticated`, the SDK reported a plain failure. But each had seen the split, and a liar among them could save it all the same.

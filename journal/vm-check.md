@@ -1,7 +1,7 @@
 # Checking node keys and recovery on separate machines
 
 Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. Someone who wrote none of them ran them on VMs.
-[verification.md](../docs/verification.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the one after, by a third, took 35. Those of 06281e3, by a fourth, took 44, and those of 256fedf, by a fifth, 41.
+[earlier-checks.md](earlier-checks.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the one after, by a third, took 35. Those of 06281e3, by a fourth, took 44, and those of 256fedf, by a fifth, 41.
 
 ## Two ledgers under one timetable (803cff0)
 
