@@ -34,11 +34,12 @@ lint:
 
 # Under the race detector Pebble takes a stack trace for every table lookup, so
 # the store's long sweeps run without it, and only their short forms with it.
+# It also leaves a test in simulated time only one thread, so the busiest of those run without it too.
 # Building first lets the compiler have every core. The commands' tests keep a dozen
 # clusters busy, and would starve the others' of time.
 test-go:
 	go test -C tools -count 1 ./...
-	go test -count 1 ./internal/store
+	go test -count 1 -p 1 ./internal/store ./internal/follow ./internal/gateway ./internal/order
 	go build -race ./...
 	go test -count 1 -race -timeout 30m -short ./internal/store & store=$$!; \
 	go test -count 1 -race -timeout 30m -p $(call each,16) ./cmd/... && \

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/sign"
@@ -107,7 +108,7 @@ func TestAnAbortedCallEndsHoweverItsClientStalls(t *testing.T) {
 }
 
 func TestACallerThatGivesUpEndsItsCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var open atomic.Int32
 		b := newBench(t, echo, func(ctx context.Context, call Call, _ func(context.Context) error) error {
 			open.Add(1)
@@ -159,7 +160,7 @@ func TestRefusedStreamsCountAgainstTheirConnections(t *testing.T) {
 	for i := range uint32(streams) {
 		attack = append(attack, frame(1, 5, 2*i+1, headers)...)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var refused atomic.Int32
 		b := newBench(t, echo, func(context.Context, Call, func(context.Context) error) error {
 			refused.Add(1)

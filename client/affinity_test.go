@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 )
 
@@ -22,7 +22,7 @@ type behaviour func(gateway int, nth int64) (time.Duration, error)
 // it ranks from 0 up. It returns each trade's wait, and the attempts made at each gateway.
 func controller(t *testing.T, trades int, every time.Duration, behave behaviour) (waits []time.Duration, attempts [6]int) {
 	waits = make([]time.Duration, trades)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := &Ledger{options: Options{Patience: time.Second}}
 		l.paces[saving] = newPace(time.Second)
 		for i := range attempts {

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 )
 
@@ -17,7 +17,7 @@ const usual = 300 * time.Millisecond
 // whose delay is given. It returns how many took over a second, and the attempts
 // made beyond the first of each.
 func crowd(t *testing.T, delay func(gateway int, at time.Duration) time.Duration) (slow, extra int64) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := &Ledger{options: Options{Patience: time.Second}}
 		l.paces[saving] = newPace(time.Second)
 		index := make(map[*gateway]int)
@@ -89,7 +89,7 @@ func TestHedgesAddLittleToALedgerThatIsSlowForAll(t *testing.T) {
 
 // One liar denies a trade. Others use up the grace, and fail just as the honest gateway is asked.
 func TestLiarsCannotUseUpAnHonestGatewaysGrace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const gateways, grace = 8, 5 * time.Second
 		l := &Ledger{options: Options{Patience: time.Second}}
 		l.paces[listing] = newPace(time.Second)
@@ -141,7 +141,7 @@ func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 		{listing, []error{unknown, down, nil}, down}, // the silent one may be honest and slow
 	} {
 		var err error
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			l := &Ledger{options: Options{Patience: time.Second}}
 			l.paces[c.duty] = newPace(time.Second)
 			says := make(map[*gateway]error)

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -40,7 +40,7 @@ func onALink(t *testing.T, gateways int, test func(*testing.T, *narrowSite)) {
 
 // simulate runs a test in simulated time.
 func simulate(t *testing.T, gateways int, test func(*testing.T, *narrowSite)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for connections and their timers to end
 		s := &narrowSite{World: readtest.New(t, 4), pipes: make(map[string]*pipeListener)}
 		for i := range gateways {

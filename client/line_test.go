@@ -5,15 +5,16 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/bubble"
 )
 
 // Trades stand back, give up and end at random. One that was left waiting with
 // none under way would deadlock the bubble.
 func TestALineStrandsNobody(t *testing.T) {
 	for seed := range uint64(200) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var l line
 			var trades sync.WaitGroup
 			for i := range uint64(50) {
@@ -43,7 +44,7 @@ func TestALineStrandsNobody(t *testing.T) {
 }
 
 func TestALineDoublesOnceItsScoutIsThrough(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const rounds = 8
 		var l line
 		var trades sync.WaitGroup

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/random"
 )
@@ -21,7 +21,7 @@ func TestControllersKeepToOneGatewayAndComeBackToIt(t *testing.T) {
 		refuses bool
 		slow    int // how many of one controller's trades may take a second
 	}{"killed": {true, 0}, "silent": {false, 1}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			homes, start := make(map[string]int), time.Now()
 			controller := func() {

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/audit"
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
@@ -206,7 +206,7 @@ func TestALyingNodeCannotKeepAnAuditOrALogRunning(t *testing.T) {
 		"says it is catching up": func(r *remote.BlocksReply) { r.CaughtUp = false },
 	} {
 		for _, recent := range []bool{true, false} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				l := ledgertest.New(t, 4)
 				tip := follow.Tip{Header: l.Add(ledger.Proposal{}).Header, Recent: recent}
 				time.Sleep(time.Until(time.UnixMilli(int64(tip.Header.TimeMs))))

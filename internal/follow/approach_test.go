@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
@@ -54,7 +55,7 @@ func TestAWeekOfCommitteesIsFetchedAboutOnce(t *testing.T) {
 	t.Parallel()
 	const pinned, sitting = 3, 3 + 672
 	n := &distantNodes{Ledger: ledgertest.Old(t, 4, sitting)}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v, began := ledger.NewVerifier(n.Genesis), time.Now()
 		v.PinTo(new(n.Proven(pinned).Summary()))
 		v.Anchor(pinned)
@@ -73,7 +74,7 @@ func TestLiarsRefreshesDoNotLengthenAStart(t *testing.T) {
 	t.Parallel()
 	const pinned, sitting = 3, 3 + 50*672
 	n := &distantNodes{Ledger: ledgertest.Old(t, 4, sitting)}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v, began := ledger.NewVerifier(n.Genesis), time.Now()
 		roster := &member.Roster{Pin: new(n.Proven(pinned).Summary()), PinTimeMs: uint64(began.Add(time.Hour - member.AnchorAge).UnixMilli())}
 		roster.PinVerifier(v)

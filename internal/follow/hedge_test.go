@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -29,7 +29,7 @@ func search(s Search, delays ...time.Duration) (int32, time.Duration) {
 }
 
 func TestHasteSparesTheWaitForAMuteSource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := Search{Width: 2, Hedge: time.Second, Hasty: true}
 		if _, took := search(s, 0, time.Hour); took != 2*time.Second {
 			t.Errorf("with one answer in hand, waited %v for the other", took)

@@ -3,10 +3,10 @@ package follow_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
@@ -37,7 +37,7 @@ func TestTheManifestsOfAFullBlockTakeFewRoundTrips(t *testing.T) {
 		p.Offers = append(p.Offers, l.Offer(nil, l.Draft()))
 	}
 	b := l.Add(p)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		from := remote.Node{Network: farNode{manifests: l.Manifests}}

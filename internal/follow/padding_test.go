@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 	"weak"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -61,7 +61,7 @@ func followPadders(t *testing.T, pad func(ledger.Block) []ledger.Block) (kept []
 		n.Add(ledger.Proposal{})
 	}
 	var logged bytes.Buffer
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.NewTextHandler(&logged, nil)), follow.Follower{

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -109,7 +109,7 @@ func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
 	for range blocks {
 		n.Add(ledger.Proposal{})
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var following sync.WaitGroup
 		defer following.Wait()

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/share"
@@ -134,7 +134,7 @@ func TestATradeKeepsItsPlaceUntilItHasHadTimeForItsReceipt(t *testing.T) {
 func TestGreedyMembersCannotStarveSettlementOfPages(t *testing.T) {
 	const pageTime, pages = 100 * time.Millisecond, 10
 	for _, greedy := range []int{8, 12, 50} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			d := newDoor(nil)
 			attack, stop := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute)

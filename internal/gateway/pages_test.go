@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/remote"
@@ -101,7 +101,7 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 func TestHundredsOfMembersCannotStarveSettlementOfOldBlocks(t *testing.T) {
 	const pageTime, patience = 100 * time.Millisecond, time.Minute // for which `sealed settle` waits
 	starve := func(t *testing.T, greedy int) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			d := newDoor(nil)
 			attack, stop := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute)

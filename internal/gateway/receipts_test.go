@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/pin"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
@@ -36,7 +37,7 @@ func TestUntakenReceiptsKeepNoHonestTradeOut(t *testing.T) {
 	for name, takes := range map[string]bool{"control": true, "untaken": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := buildRig(t, 4)
 				r.simulated = true
 				r.writeRoster(1, r.members[:rigMembers], r.authority)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/handover"
@@ -21,7 +22,7 @@ import (
 // A stranger posts resets and hangs up, while no dealer serves the registry. If each call
 // waited its turn to fetch, they would pile up, and a true reset would come after them all.
 func TestStrangersQueueNoFetchesOfTheRegistry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var nodes listedNodes
 		var fetches, open atomic.Int32
 		var served atomic.Bool

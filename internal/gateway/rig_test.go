@@ -8,12 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/apitest"
 	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
@@ -70,7 +70,7 @@ func newRig(t *testing.T, n quorum.Size) *rig {
 // simulate runs a test in simulated time, where no timeout passes because the machine is slow.
 func simulate(t *testing.T, n quorum.Size, test func(*testing.T, *rig)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := buildRig(t, n)
 		r.simulated = true
 		r.writeRoster(1, r.members[:rigMembers], r.authority)

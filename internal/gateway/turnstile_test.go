@@ -3,8 +3,9 @@ package gateway
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/bubble"
 )
 
 type endlessCallers struct{ net.Listener }
@@ -13,7 +14,7 @@ func (endlessCallers) Accept() (net.Conn, error) { return new(net.TCPConn), nil 
 
 func TestATurnstileWaitsOnlyWhileSwampedAndNeverForLong(t *testing.T) {
 	for swamped, want := range map[time.Duration]time.Duration{0: 0, 5 * turnstileNap: 5 * turnstileNap, time.Hour: turnstileWait} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			c, _ := (&turnstile{Listener: endlessCallers{}, swamped: func() bool { return time.Since(began) < swamped }}).Accept()
 			if c == nil || time.Since(began) != want {
@@ -24,7 +25,7 @@ func TestATurnstileWaitsOnlyWhileSwampedAndNeverForLong(t *testing.T) {
 }
 
 func TestAGatewayThatStaysSwampedKeepsNoCrowdOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began, gate := time.Now(), &turnstile{Listener: endlessCallers{}, swamped: func() bool { return true }}
 		for range 40_000 {
 			gate.Accept()

@@ -19,9 +19,9 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"strings"
 	"testing"
-	"time"
+
+	"tidewater.example/sealed/internal/rerun"
 )
 
 const (
@@ -62,7 +62,7 @@ func run(t *testing.T, e expectation, body func(*testing.T)) {
 		body(t)
 		return
 	}
-	output, err := runAlone(t)
+	output, err := rerun.Alone(t, modeVariable+"=fail")
 	var exit *exec.ExitError
 	if err != nil && !errors.As(err, &exit) {
 		t.Fatalf("running the test of bug %d: %v", e.bug, err)
@@ -86,37 +86,13 @@ func (e expectation) judge(name string, output []byte, failed bool) (verdict str
 		return "failed, as expected", true
 	case failed:
 		return "FAILED FOR ANOTHER REASON", false
-	case !bytes.Contains(output, []byte("--- PASS: "+name+" ")):
+	case !rerun.Passed(name, output):
 		return "DID NOT RUN", false
 	case e.intermittent:
 		return "passed this time; it is expected to fail only in some runs", true
 	default:
 		return "PASSED, BUT IS EXPECTED TO FAIL", false
 	}
-}
-
-// runAlone runs t by itself in a new process, with this one's flags apart from those of package testing.
-func runAlone(t *testing.T) ([]byte, error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	levels := strings.Split(t.Name(), "/")
-	for i, level := range levels {
-		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
-	}
-	args := []string{"-test.v", "-test.run=" + strings.Join(levels, "/")}
-	if deadline, ok := t.Deadline(); ok {
-		args = append(args, "-test.timeout="+(time.Until(deadline)*9/10).String())
-	}
-	for _, arg := range os.Args[1:] {
-		if !strings.HasPrefix(arg, "-test.") {
-			args = append(args, arg)
-		}
-	}
-	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Env = append(os.Environ(), modeVariable+"=fail")
-	return cmd.CombinedOutput()
 }
 
 func report(line string) error {

@@ -3,8 +3,9 @@ package ledger
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/bubble"
 )
 
 func TestAMemoKeepsOnlyWhatIsRecent(t *testing.T) {
@@ -12,7 +13,7 @@ func TestAMemoKeepsOnlyWhatIsRecent(t *testing.T) {
 		every time.Duration
 		most  int
 	}{{0, 2 * memoEntries}, {100 * time.Millisecond, 20}, {2 * time.Second, 1}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var m memo[int]
 			computed := 0
 			for i := range 5 * memoEntries {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
@@ -84,7 +85,7 @@ func TestStandbysThatFloodHoldUpOnlyTheirLike(t *testing.T) {
 		{"a standby that keeps up", c.standbys[1:], c.standbys[0], old, tip},
 		{"a standby behind one liar", c.standbys[1:2], c.standbys[0], old, old},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n, handlers := c.dealer()
 			c.fs.gate = make(chan struct{})
 			c.fs.reads.Store(0)
@@ -112,7 +113,7 @@ func TestStandbysThatFloodHoldUpOnlyTheirLike(t *testing.T) {
 // A link bounds its calls, but a pool mate can drop it and dial again.
 func TestCallsForARepairDoNotOutliveTheirLinks(t *testing.T) {
 	c := newCrowd(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, handlers := c.dealer()
 		var stop context.CancelFunc
 		n.ctx, stop = context.WithCancel(t.Context())

@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/ledger"
@@ -65,7 +65,7 @@ func TestLiarsThatStallCannotKeepANodeBehind(t *testing.T) {
 	}
 	for _, method := range []peer.Method{remote.Block, remote.Manifest} {
 		history := emptyHistory(t)
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			// The time is simulated. It allows for a few searches past the liars, and not for one a block.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			n := bare(l, l.State.Committee.Seats[0].Key)

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/handover"
@@ -158,7 +158,7 @@ func TestForgedDecreesAreRationedAndStarveNoTrueOne(t *testing.T) {
 	signed, forged := l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: math.MaxInt64}), l.Decree(ledger.Decree{Act: ledger.CallRound, ExpiresMs: math.MaxInt64})
 	forged.Decree.Endorsements[0].Signature[0]++
 
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n.ctx, n.decreeing = t.Context(), newNode(n.self).decreeing // simulated time needs channels of its own
 		ctx, stop := context.WithCancel(t.Context())
 		var flood sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/group"
 	"tidewater.example/sealed/internal/handover"
@@ -44,7 +45,7 @@ func TestAGatewayCannotTakeAnothersPlacesForCertificates(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	honest, liar := l.Gateway.Public(), sign.PublicKey{1}
 	withheld, late := l.Offer(nil, l.Draft()), l.Offer(nil, l.Draft())
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		dealer := bareDealer(t, l)
 		dealer.ctx, dealer.signers, dealer.verified = t.Context(), l.State.Committee.SigningKeys(), make(map[digest.Hash]bool)
 		dealer.awaiting = make(map[sign.PublicKey]int)

@@ -4,10 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/follow"
@@ -67,7 +67,7 @@ func TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers(t *testing.T) {
 		ignored[offer.Certificate.Batch] = i < unanswered
 	}
 	history := withoutColumns(t, l)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := bare(l, l.State.Committee.Seats[0].Key)
 		runBare(t, n, history, scripted{ledger: l, answer: func(ctx context.Context, seat int, m peer.Method, request []byte) (wire.Value, error) {
 			id := batch.ID(request)
@@ -98,7 +98,7 @@ func TestForgedSealsInRangesOfBlocksAreNeverStored(t *testing.T) {
 		}
 	}
 	history, tip := emptyHistory(t), l.State.Tip.Height
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := bare(l, l.State.Committee.Seats[0].Key)
 		n.view.Store(n.newView(ledger.NewState(l.Genesis), nil, nil))
 		runBare(t, n, history, scripted{ledger: l, answer: func(ctx context.Context, seat int, m peer.Method, request []byte) (wire.Value, error) {

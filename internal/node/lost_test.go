@@ -5,10 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
@@ -88,7 +88,7 @@ func TestAPageOfLostBatchesDoesNotHideTheNextGap(t *testing.T) {
 		l.Add(ledger.Proposal{Offers: []ledger.Offer{last}})
 	}
 	history := withoutColumns(t, l)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		n, network := bare(l, l.State.Committee.Seats[0].Key), empty{asked: make(chan batch.ID)}
 		n.ctx, n.store, n.Network, n.Log = ctx, history, network, slog.New(slog.DiscardHandler)
@@ -128,7 +128,7 @@ func waitingForLostBatches(t *testing.T, batches int, test func(*testing.T, *led
 			t.Fatal(err)
 		}
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		n := bare(l, l.State.Committee.Seats[0].Key)
 		n.ctx, n.store, n.Network, n.Log = ctx, history, &remnant{ledger: l}, slog.New(slog.DiscardHandler)

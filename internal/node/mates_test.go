@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/ledger"
@@ -35,7 +35,7 @@ func orderBatch(l *ledgertest.Ledger, trades int) (batch.ID, *batch.Manifest) {
 // It returns how long that took, and how many columns were asked of other seats.
 func fillBesideALateMate(t *testing.T, l *ledgertest.Ledger, own int, id batch.ID) (took time.Duration, parts int32) {
 	history := withoutColumns(t, l)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var asked atomic.Int32
 		n, began := bare(l, l.State.Committee.Seats[own].Key), time.Now()
 		rebuilt := began.Add(3 * time.Second)
@@ -102,7 +102,7 @@ func TestARepairOverASlowLinkDoesNotAskEveryNode(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	id, manifest := orderBatch(l, 128)
 	history := withoutColumns(t, l)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, network := bare(l, l.State.Committee.Seats[0].Key), new(silent)
 		v := n.now()
 		v.nodes = slices.Clip(v.nodes)

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk"
@@ -69,7 +69,7 @@ func lackingAtAHandover(t *testing.T) (*ledgertest.Ledger, *store.Store, ledger.
 // A pool mate that is silent may be waited for, but not once the node's vote needs the column.
 func TestADrawEndsTheWaitForAPoolMate(t *testing.T) {
 	l, history, offer := lackingAtAHandover(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := bare(l, l.State.Committee.Seats[0].Key)
 		n.ctx, n.store, n.Network = t.Context(), history, new(silent)
 		seated := n.now()
@@ -122,7 +122,7 @@ func (n *silent) Call(ctx context.Context, to peer.Addr, _ peer.Method, _ []byte
 // A search that gave up and began again would never reach it.
 func TestARepairForWhichAVoteWaitsAsksEveryNode(t *testing.T) {
 	l, history, offer := lackingAtAHandover(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, network := bare(l, l.State.Committee.Seats[0].Key), new(silent)
 		n.ctx, n.store, n.Network = t.Context(), history, network
 		defer n.fetcher.Close()
@@ -225,7 +225,7 @@ func TestHistoryIsFetchedFromReplacedNodesAsALastResort(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n, network := bare(l, l.State.Registry.Pools[0][0].Key), &remnant{ledger: l, columns: c.columns, thief: thief}
 			n.ctx, n.store, n.Network, n.Log, n.Seeds = t.Context(), history, network, slog.New(slog.DiscardHandler), []string{moved}
 			n.view.Store(n.newView(restarted, nil, nil))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/custody"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
@@ -75,7 +76,7 @@ func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
 	for method, request := range map[peer.Method][]byte{
 		remote.Blocks: wire.Marshal(&remote.BlocksRequest{Height: 1}), remote.Manifest: id[:], remote.Columns: id[:],
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n, network := bare(l, l.State.Committee.Seats[0].Key), switchboard{handlers: make(map[peer.Method]peer.Handler)}
 			n.store, n.Network, fs.gate = history, network, make(chan struct{})
 			fs.reads.Store(0)

@@ -7,11 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/sign"
 )
 
 func TestAGatewaysBacklogDoesNotHoldUpAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const count = 3
 		s := newSlots(count)
 		var served atomic.Int32

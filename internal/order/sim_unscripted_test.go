@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
@@ -346,7 +347,7 @@ func inWild(t *testing.T, sc scenario, turns []int, test func(*wild)) {
 		dir = t.TempDir()
 	}
 	defer os.RemoveAll(dir)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &sim{scenario: sc, t: t, dir: dir, size: quorum.Size(sc.Seats), zero: time.Now(), turns: turns,
 			random: rand.New(rand.NewPCG(sc.Seed, 1)), chain: seal.Chain{Ledger: digest.Hash{1}, Epoch: 1},
 			inFlight: make(map[time.Duration][]packet), votes: newVoteLog()}

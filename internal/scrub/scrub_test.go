@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/disk/disktest"
 )
 
@@ -57,7 +57,7 @@ func (h *history) scrubFor(d time.Duration, fs *disktest.Mem) *Scrub {
 }
 
 func TestTheScrubKeepsToItsRateAndYieldsToABusyDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for delay, want := range map[time.Duration]int{0: 40, time.Second: 10} {
 			h := history{delay: delay}
 			h.scrubFor(40500*time.Millisecond, disktest.NewMem())
@@ -69,7 +69,7 @@ func TestTheScrubKeepsToItsRateAndYieldsToABusyDisk(t *testing.T) {
 }
 
 func TestTheScrubResumesAndSkipsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h, fs := history{failAt: 50, rotten: 20}, disktest.NewMem()
 		if s := h.scrubFor(25500*time.Millisecond, fs); s.place.progress() != 0.25 || h.synced < 20 {
 			t.Errorf("the progress is %v, and what %d checks found is durable", s.place.progress(), h.synced)

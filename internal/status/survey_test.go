@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
@@ -154,7 +154,7 @@ func TestTheChainKeyDoesNotFoolAnObserverWithARoster(t *testing.T) {
 	future.Blocks = slices.Clone(chain.Blocks)
 	future.Leap(3)
 	links := robbedNetwork{chain: chain, forged: future.Forge(8).Encode()}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := &Observer{Genesis: chain.Genesis, links: links, verifier: ledger.NewVerifier(chain.Genesis)}
 		o.StartFrom(t.Context(), &member.Roster{Pin: new(chain.Proven(2).Summary()), PinTimeMs: uint64(time.Now().UnixMilli())})
 		o.Survey(t.Context()) // which ends for want of a registry
@@ -195,7 +195,7 @@ func TestASurveyGoesOnWhileItLearnsCommittees(t *testing.T) {
 			l.Handover()
 		}
 		n := &distantNetwork{scriptedNetwork: scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}, roundTrip: roundTrip}
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
 			o.StartFrom(t.Context(), &member.Roster{Pin: &pin, PinTimeMs: uint64(time.Now().UnixMilli())})
 			if s, err := o.SettledSurvey(t.Context()); err != nil || !s.Recent {

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/ledger"
@@ -248,7 +248,7 @@ func TestTheScrubGoesOnPastABadSector(t *testing.T) {
 					return nil
 				}
 			}
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := openTiny(t, disktest.FailReads(mem, failing(syscall.EIO)))
 				defer s.Close()
 				var passes atomic.Int64

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 )
 
@@ -94,7 +95,7 @@ func TestCallsOfAllSizesShareAConnectionWithRefusals(t *testing.T) {
 }
 
 func TestCancellingACallEndsItsHandlerAndNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, open := dial(t)
 		c := clientOn(conn)
 		go ask(t.Context(), c, "wait", nil)
@@ -135,7 +136,7 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 		"reads nothing": {request(1, "large", 0), 0, writeTimeout},
 		"reads slowly":  {request(1, "large", 0), 8 << 10, 90 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			conn, open := dial(t)
 			conn.Write(c.sends)
 			for began := time.Now(); time.Since(began) <= c.limit; time.Sleep(time.Second) {
@@ -152,7 +153,7 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 }
 
 func TestAClientThatTakesNoRefusalsCanSendFewRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, _ := dial(t)
 		sent := 0
 		for ; sent < 1<<20; sent++ {
@@ -167,7 +168,7 @@ func TestAClientThatTakesNoRefusalsCanSendFewRequests(t *testing.T) {
 }
 
 func TestASmallAnswerOvertakesALargeOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, _ := dial(t)
 		conn.Write(request(1, "large", 0))
 		synctest.Wait()
@@ -200,7 +201,7 @@ func (c *countingConn) Write(p []byte) (int, error) {
 }
 
 func TestAnIdleConnectionIsSilentAndThenClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		raw, _ := dial(t)
 		conn := &countingConn{Conn: raw}
 		c := clientOn(conn)
@@ -219,7 +220,7 @@ func TestAnIdleConnectionIsSilentAndThenClosed(t *testing.T) {
 
 // Each call gives up sooner than the watchdog, as calls that go to another gateway do.
 func TestADeadServerIsGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, far)
 		c := clientOn(near)
@@ -246,7 +247,7 @@ func FuzzServer(f *testing.F) {
 	f.Add(slices.Concat(request(1, "wait", 0), request(1, "wait", 0)))
 	f.Add(slices.Concat(request(1, "refuse", 0), request(2, "large", 0), request(3, "echo", 1<<31-1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			conn, open := dial(t)
 			go io.Copy(io.Discard, conn)
 			conn.Write(data)
@@ -267,7 +268,7 @@ func FuzzClient(f *testing.F) {
 	f.Add(slices.Concat(frame(kindPart, []byte("a")), frame(kindPong, nil), frame(kindAnswer, []byte("b")), frame(kindAnswer, nil)))
 	f.Add(slices.Concat(frame(kindPart, []byte("a")), frame(kindRefusal, encodeRefusal(&code.Error{Code: "x", Message: "\x1b[2J"}))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			near, far := net.Pipe()
 			go func() {
 				defer far.Close()
@@ -283,7 +284,7 @@ func FuzzClient(f *testing.F) {
 }
 
 func TestAbortingACallInItsBodySparesTheConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, far := net.Pipe()
 		defer conn.Close()
 		server, requests := testServer(new(atomic.Int32)), make(chan *Request, 2)

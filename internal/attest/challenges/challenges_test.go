@@ -4,17 +4,17 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/attest"
 	"tidewater.example/sealed/internal/attest/challenges"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/sign"
 )
 
 func TestAFloodCostsOneSignatureAnIntervalAndShutsNobodyOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const interval, askers, flood = 20 * time.Millisecond, 2000, time.Second
 		ctx, cancel := context.WithCancel(t.Context())
 		b, key, signatures := challenges.NewBatcher[sign.Signature](), sign.NewKey(), 0

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/attest"
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/follow"
@@ -101,7 +102,7 @@ func measureCosts(t *testing.T, epochs uint64) costs {
 	c, dir := costs{epochs: epochs}, t.TempDir()
 	nodes := newScriptedNodes(t, epochs)
 	var receipt *client.Receipt
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for timers that outlive the gateway
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/bubble"
 )
 
 // pair returns both ends of a connection that was dialled through a panel.
@@ -19,7 +21,7 @@ func pair() (p *Panel, near, far net.Conn) {
 }
 
 func TestDelayKeepsOrderAndBoundsMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p, near, far := pair()
 		p.Set(Conditions{Delay: time.Second})
 		sent, began := make([]byte, 3*window), time.Now()
@@ -43,7 +45,7 @@ func TestDelayKeepsOrderAndBoundsMemory(t *testing.T) {
 }
 
 func TestCutIsSilentBothWays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p, near, far := pair()
 		p.Set(Conditions{Unreachable: []string{"far"}})
 		began := time.Now()

@@ -4,9 +4,9 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
@@ -47,7 +47,7 @@ func (r redialling) Call(_ context.Context, _ peer.Addr, m peer.Method, _ []byte
 
 func TestTheChecksWaitForLinksToARestartedNode(t *testing.T) {
 	for _, lane := range []peer.Lane{remote.Status.Lane, remote.Blocks.Lane} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			back := time.Now().Add(time.Second)
 			node := remote.Node{Network: redialling{until: map[peer.Lane]time.Time{lane: back}}}
 			if tip := highestTip(t.Context(), []remote.Node{node}); tip != 7 || time.Now().Before(back) {

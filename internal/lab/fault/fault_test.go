@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/workload"
@@ -82,7 +82,7 @@ func TestFaultsThatAreScheduledApartStayApart(t *testing.T) {
 		"the first overruns":     {7, 3000 * ms, 9000 * ms},
 		"they are meant to meet": {5, 3000 * ms, 5000 * ms},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := &workload.Workload{Faults: []workload.Fault{
 				{At: 4.5, For: 1, Kind: workload.PowerLoss, Who: workload.All},
 				{At: test.second, For: 1, Kind: workload.PowerLoss, Who: workload.All},

@@ -4,12 +4,13 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/bubble"
 )
 
 func TestACrewWaitsOnlyAtItsLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var done atomic.Int32
 		c := newCrew(t.Context(), 10, func(_ context.Context, d time.Duration) {
 			time.Sleep(d)

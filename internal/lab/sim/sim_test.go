@@ -10,14 +10,14 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/disk"
 )
 
 func TestAStreamIsDelayedHeldBackAndReset(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const latency = 10 * time.Millisecond
 		n := NewNetwork(func(_, _ netip.Addr) time.Duration { return latency })
 		client, server := n.Sockets(nodeHost(0)), n.Sockets(nodeHost(1))
