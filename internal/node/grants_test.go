@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
@@ -249,4 +250,26 @@ func TestACutOffDealerServesNoRevokedGrant(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The last committee has no vote on a revocation, and hears of it as late as any standby.
+// So it cannot know that a grant still stands, and must leave the holder to the sitting one.
+func TestExDealersServeNoGrant(t *testing.T) {
+	c := newCluster(t, 4, 4).up()
+	r := c.retiree(c.Nodes()[0])
+	c.whole(c.Nodes()...)
+	holder, key := c.holder(devnet.Settlement)
+	gateway := c.gatewayInLeague()
+	if !gateway.servedOnceItAnswers(r.Process, key) {
+		t.Fatal("a sitting dealer does not serve the grant")
+	}
+	r.retire()
+	trade, dealer := c.saved[0], remote.Node{Network: gateway.links, Addr: c.Remote(r.Process).Addr}
+	for _, secret := range []read.Secret{read.KeyShares, read.VaultShares, read.ProvenVaultShares} {
+		q := read.Query{Epoch: trade.Epoch, Height: trade.Height, Trades: []int{0}, Reader: key, Ephemeral: gateway.nobody, Secret: secret}
+		if _, err := dealer.Read(c.ctx, wire.Marshal(&q)); !errors.Is(err, code.StaleEpoch) {
+			t.Errorf("an ex-dealer answered a grant's query for secret %d with %v", secret, err)
+		}
+	}
+	c.rebuilds(holder)
 }

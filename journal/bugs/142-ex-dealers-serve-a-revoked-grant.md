@@ -1,0 +1,17 @@
+# 142. The last committee served a revoked grant
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the core, on real processes at 9bdd797.
+
+**How it showed.** With 4 dealers among 16 nodes and no fault, a grant was revoked about 4 s after a handover. `apply` said that all 4 dealers had the block, and `sealed read` then printed a trade under that grant, in 2 runs of 6. With the ex-dealers cut off from the other nodes it did so in 6 of 6, two seconds later. Once the grace was over, it never did. That breaks B8 and P8, and unlike [bug 93](93-cut-off-dealer-serves-revoked-grant.md) it needs no liar.
+
+**Cause.** For 10 s after its epoch closes a committee still serves readers, who ask it first. It judged a grant by its own registry. But an ex-dealer does not vote on the revocation, and as a standby it may be a second behind.
+
+**Fix.** A dealer that knows its epoch to have closed refuses any query under a key that has a grant. It says `stale_epoch`, as it does after the grace, so both SDKs go on to the sitting dealers as they already did. Parties are served as before, since their right cannot be revoked. A dealer that has yet to hear of the closing block is in the case of bug 93.
+
+**Tests.** Without the fix, `TestExDealersServeNoGrant` printed "an ex-dealer answered a grant's query" for each of the three secrets. With the fix, the tester's script was served in 0 of 6 runs with the cut, and 0 of 6 without.
+
+**Cost.** Settlement turns to the vault 10 s sooner for the trades of an epoch that has closed. If the new dealers cannot yet serve those, it waits for them, where the ex-dealers could have stood in for that long.
+
+**Attempts to break it.** None yet.
