@@ -9,11 +9,13 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
 	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/examples/internal/flags"
 )
 
 const interval = 15 * time.Minute
@@ -25,7 +27,9 @@ func main() {
 	flag.Uint64Var(&sale.AmountWh, "wh", 1000, "the amount")
 	flag.Int64Var(&sale.Price, "price", 70_000, "millionths of the currency for a kWh")
 	flag.TextVar(&sale.Start, "start", time.Now().Truncate(interval).Add(interval), "when delivery starts")
-	flag.Parse()
+	if err := flags.Parse(flag.CommandLine, os.Args[1:]); err != nil {
+		log.Fatal(err)
+	}
 	sale.End = sale.Start.Add(interval)
 	if err := sell(*profile, *buyer, sale); err != nil {
 		log.Fatal(err)
