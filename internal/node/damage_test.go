@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"testing"
@@ -83,4 +84,63 @@ func TestLiarsThatStallCannotKeepANodeBehind(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No other node has the last block. The copy beside the watermark is taken only if it is sealed and comes next.
+func TestADealerMendsItsLastBlockFromBesideItsWatermark(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Add(ledger.Proposal{})
+	l.Add(ledger.Proposal{})
+	last := *l.Blocks[len(l.Blocks)-1]
+	unsealed := last
+	unsealed.Seal.Round++
+	for name, c := range map[string]struct {
+		kept   *ledger.Block
+		mended bool
+	}{
+		"the last block":    {&last, true},
+		"with a false seal": {&unsealed, false},
+		"the block before":  {l.Blocks[len(l.Blocks)-2], false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := bare(l, l.State.Committee.Seats[0].Key)
+			n.view.Store(n.newView(ledger.NewState(l.Genesis), nil, nil))
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			n.ctx, n.store, n.Log, n.FS = ctx, emptyHistory(t), slog.New(slog.DiscardHandler), disktest.NewMem()
+			n.Network = &lacking{stalling{ledger: l}, last.Header.Height, cancel}
+			n.metrics = newMetrics(n)
+			defer n.fetcher.Close()
+			defer n.running.Close()
+			n.raiseFloor(last.Header.Height)
+			if err := errors.Join(n.mark.SetTip(c.kept.Header.Height, wire.Marshal(c.kept)), n.hold(l.State)); err != nil {
+				t.Fatal(err)
+			}
+			for n.fillHole() {
+			}
+			want := last.Header.Height
+			if !c.mended {
+				want--
+			}
+			if got := n.now().Tip.Height; got != want {
+				t.Errorf("the node has %d blocks, want %d", got, want)
+			}
+		})
+	}
+}
+
+// A lacking network serves every block but one, and reports a search for that one, which would never end.
+type lacking struct {
+	stalling
+	height   uint64
+	searched func()
+}
+
+func (n *lacking) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	var height remote.Height
+	if m == remote.Block && wire.Unmarshal(request, &height) == nil && uint64(height) == n.height {
+		n.searched()
+		return nil, code.Unavailable
+	}
+	return n.stalling.Call(ctx, to, m, request)
 }

@@ -58,11 +58,17 @@ func (n *node) keepTip(v *view, b *ledger.Block) error {
 	return n.mark.SetTip(b.Header.Height, wire.Marshal(b))
 }
 
+// keptTip returns the block that keepTip last put beside the watermark. The caller must check it.
+func (n *node) keptTip() (*ledger.Block, error) {
+	b := new(ledger.Block)
+	return b, wire.Unmarshal(n.mark.Tip(), b)
+}
+
 // restoreTip adds the block from beside the watermark, if the node comes to lack only that one.
 // It has gone on from there, and so may not vote for it again, and no other honest dealer need have its seal.
 func (n *node) restoreTip() {
-	var b ledger.Block
-	if !n.rolledBack(n.now()) || wire.Unmarshal(n.mark.Tip(), &b) != nil {
+	b, err := n.keptTip()
+	if err != nil {
 		return
 	}
 	for {
@@ -72,8 +78,8 @@ func (n *node) restoreTip() {
 			return
 		}
 		if v.Tip.Height+1 >= b.Header.Height {
-			if good, _ := v.Chain.CheckRun([]ledger.Block{b}); good == 1 {
-				n.addSealed(&b)
+			if good, _ := v.Chain.CheckRun([]ledger.Block{*b}); good == 1 {
+				n.addSealed(b)
 			}
 			return
 		}

@@ -1,6 +1,6 @@
 # 96. A block that rots on every node, or keys or signing records lost on 22 dealers, stop the ledger
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of storage, and an independent review of ordering, confirmed it by reading.
 
@@ -9,15 +9,26 @@
 **Cause.** What is needed has no copy left.
 
 - **A block.** Later blocks name it by its hash, and the state after it follows from its contents. To go on without it would drop trades that have receipts, or a revocation.
-- **Voting keys.** New keys take a block, and a block takes 43 of the old ones. Any rule that let fewer replace them would serve 21 liars and one side of a partition as well.
+- **Voting keys.** New keys take a block, and a block takes 43 of the old ones. Any rule that let fewer dealers replace them would serve 21 liars and one side of a partition as well.
 - **Signing records.** 22 dealers that do not know what they signed and 21 liars are a quorum. They may have sealed a block of which no honest disk has a trace.
 
-**Fix.** None for the general case. The argument is too wide in two places. A last block that every log has lost without a trace is decided again from its voters' locks (`TestALastBlockThatEveryLogHasLostIsDecidedAgain`). A last block that is visibly damaged everywhere could be too, which was not attempted.
+**Fix.** A last block that is damaged in every log stopped the ledger for good, although each dealer had a sealed copy beside its [watermark](../../docs/spec/storage.md#the-watermark). A node that mends its history now tries that copy,
+and checks it like a fetched block. A last block that every log has lost without a trace is decided again from its voters' locks (`TestALastBlockThatEveryLogHasLostIsDecidedAgain`).
 
-And a signing record now has a copy in the [watermark](../../docs/spec/storage.md#the-watermark), so 22 lost `engine` folders no longer mean that the bytes are gone. Ordering still waits for [the operators' consent](../../docs/runbook.md#lost-signing-record), because one copy alone cannot show that it is not old. But a dealer whose watermark was neither lost nor restored then goes on from that copy, and risks no double vote.
+A signing record has a copy in the watermark too, so 22 lost `engine` folders no longer mean that the bytes are gone. Ordering still waits for [the operators' consent](../../docs/runbook.md#lost-signing-record), because one copy alone cannot show that it is not old. But a dealer whose watermark was neither lost nor restored then goes on from that copy, and risks no double vote.
 
-**Tests.** `TestTheLedgerGoesOnAfterALossOfEveryCopy` is expected to fail in each of the three cases, on real processes, and prints `no quorum of dealers votes again`. The controls are `TestNobodyDeniesALastBlockThatEveryNodeHasDamaged`, `TestSecretsBeyondMendingAreKept` and `TestADealerWithoutItsEngineFolderAbstainsAndComesBack`.
+**What stays.** No fix exists where every copy has lost the same bytes, and more of them than can be guessed. Two other cases could be mended, and are not:
 
-**Cost.** None.
+- **An older block whose copies still hold all of it between them.** A prototype mended one copy in the files of eight stopped nodes, by taking stretches from the others or flipping single bits until its checksum held. The block had 1,002 bytes.
+  It succeeded with 32 bytes overwritten at another place on each node, and with the same bit flipped on each. The nodes then mended one another, every trade was read, and saving went on. It failed with the same 32 bytes overwritten on each. That was one run of each case.
+  The prototype is not kept. It was told where the records lay, did not try manifests, and trusted a checksum of 32 bits, which millions of trials on a large block could meet by chance. A tool would have to find the records, and check the seal before it writes. Until then the bytes stay in the logs, which are never rewritten.
+- **Lost voting keys.** The argument covers only what dealers can do among themselves. Each seat's operator could be allowed to name a new voting key with no block, but a stolen operator's key would then be a vote at once. That was not tried. Saved trades stay readable while 22 dealers have their shares.
 
-**Attempts to break it.** An independent review checked the three arguments, which hold with the two exceptions given, and saw each case fail with its symptom. A later review, by reading, found the first argument too wide in a third place. Copies of a block that are damaged at different bytes still hold all of it between them, and its hash would show a right splice. No node or tool tries that, and it was not attempted. The argument holds where every copy has lost the same bytes.
+**Tests.** Without the fix, `TestALastBlockThatEveryLogHasDamagedIsMended` printed `n0 is not fit` after two minutes on real processes, and `TestADealerMendsItsLastBlockFromBesideItsWatermark` printed `the node has 4 blocks, want 5`.
+`TestNobodyDeniesALastBlockThatEveryNodeHasDamaged` needs a block with no copy left, so it now removes those beside the watermarks too. Its assertions are the same.
+
+`TestTheLedgerGoesOnAfterALossOfEveryCopy` is expected to fail in each of the three cases, on real processes, and prints `no quorum of dealers votes again`. The controls are `TestNobodyDeniesALastBlockThatEveryNodeHasDamaged`, `TestSecretsBeyondMendingAreKept` and `TestADealerWithoutItsEngineFolderAbstainsAndComesBack`.
+
+**Cost.** One read of that copy for each block that a node's own log cannot supply.
+
+**Attempts to break it.** An independent review checked the three arguments, and saw each case fail with its symptom. It and a later review found the first too wide, for a last block and for copies that are damaged at different bytes. A third found the second too wide. The fix has had no second reader.

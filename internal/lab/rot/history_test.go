@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/order"
 	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/watermark"
 )
 
 // blackout kills every process once each node has every trade. The gateway is
@@ -129,6 +130,17 @@ func TestNodesWithDifferentHolesMendOneAnother(t *testing.T) {
 	c.recovers()
 }
 
+// No log can supply the last block, but each dealer has it beside its watermark.
+func TestALastBlockThatEveryLogHasDamagedIsMended(t *testing.T) {
+	c := newWarmCluster(t)
+	c.save(2, 2000)
+	last := c.blackoutAtATrade()
+	for _, p := range c.Nodes() {
+		c.rot(p, last)
+	}
+	c.recovers()
+}
+
 // No later block shows that the last one is missing, and no node can supply it.
 func TestNobodyDeniesALastBlockThatEveryNodeHasDamaged(t *testing.T) {
 	c := newWarmCluster(t)
@@ -140,6 +152,7 @@ func TestNobodyDeniesALastBlockThatEveryNodeHasDamaged(t *testing.T) {
 	whole := c.contents(kept.path)
 	for _, p := range c.Nodes() {
 		c.rot(p, last)
+		c.must(os.RemoveAll(c.KeyPath(p) + ".tip" + watermark.Suffix))
 	}
 	c.start(c.Processes...)
 	c.must(c.WaitListening(c.within(patience), c.Nodes()...))
