@@ -111,3 +111,50 @@ func TestATradeIsSavedOnlyWithAQuorumOfValidShares(t *testing.T) {
 		})
 	})
 }
+
+// No share is bad, so no check of the author's would refuse this trade. One dealer is down, and a liar keeps nothing.
+func TestAnHonestTradeIsSavedOnlyWithAQuorumOfHolders(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 133, `a trade with two holders of four was saved`, func(t *testing.T) {
+		Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+			author := startGrid(t, c, 1).controller(0)
+			c.Nodes()[0].Wear("hollow")
+			c.Nodes()[1].Crash()
+			if _, err := author.Submit(t.Context(), author.Address(), []byte("trade")); err == nil {
+				t.Error("a trade with two holders of four was saved")
+			}
+		})
+	})
+}
+
+// A cheater spoils 2f of seven shares, and f liars sign for theirs. The f honest victims
+// and one other dealer then serve the trade, since no author can spoil a vault share.
+func TestVictimsServeATradeThatLiarsSignedFor(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
+		g := startGrid(t, c, 1)
+		cheater, p, nodes := g.controller(0), c.Gateways[0], c.Nodes()
+		nodes[0].Wear("hollow")
+		nodes[1].Wear("hollow")
+		splitter, err := cheater.Splitter(t.Context())
+		must(t, err)
+		d, err := cheater.Prepare(cheater.Address(), []byte("trade"))
+		must(t, err)
+		split := splitter.Split(d)
+		for seat := range 4 {
+			split.Sealed[seat][0]++
+		}
+		gateway := api.NewClientOver(g.sockets(0).Dial, api.Audience{Ledger: g.Genesis.ID(), Gateway: p.Key}, p.Address)
+		_, err = gateway.Submit(t.Context(), api.NewCredential(g.keys[0].Signer()), wire.Marshal(split))
+		must(t, err)
+		time.Sleep(10 * time.Second)
+		for _, seat := range []int{0, 1, 4, 5} {
+			nodes[seat].Crash()
+		}
+		trade, err := cheater.Read(t.Context(), d.ID())
+		must(t, err)
+		if string(trade.Body) != "trade" {
+			t.Errorf("read %q", trade.Body)
+		}
+	})
+}
