@@ -21,13 +21,38 @@ To give `sealed verify` a checkpoint or a roster was considered, and not built. 
 
 *No receipt that is checked offline from genesis alone resists a thief of a quorum's old secrets,* whatever its size. Take the secrets of 43 dealers of epoch e. With them the thief runs the honest program from e on, as a ledger on which the other 21 are silent, and saves a trade there. The ledger must make progress in such a run, so the trade gets a receipt, and the verifier must accept it. The verifier sees only genesis and that receipt, which are the same whether or not the true ledger went another way. Only erasure, or something recent from outside the receipt, tells the two apart.
 
-*That 22 shares suffice, and not 43 keys, comes from the design,* and is not proven to be necessary. A verifier that skips epochs needs a key that outlasts them, and any threshold of one epoch's shares gives that key for ever. These ways round it were considered, and none was built:
+*That 22 shares suffice, and not 43 keys, comes from the design,* and is not proven to be necessary. A verifier that skips epochs needs a key that outlasts them, and any threshold of one epoch's shares gives that key for ever. A recursive proof does raise the price, as a prototype showed (below). These other ways were only considered, and their figures are arithmetic:
 
 - **A threshold of 43 for that key.** Every closing block needs a certificate, and up to 21 honest dealers can lack their shares after a handover ([bug 91](91-a-dealer-that-missed-a-handover.md)). Beside 21 silent liars only 22 could then vouch, and the refresh that gives the others their shares could never close. The key would be lost with them.
+  That objection falls if re-sharings can be verified by anyone, as in Groth's non-interactive key resharing, and are sealed to keys that the ledger lists before the draw. An absent winner then opens its share alone. It needs no trusted setup.
+  But in chunks of 16 bits it puts 1.4 MB and the proofs on the ledger at each handover, where a block holds 128 KiB of notes. Unless they are aggregated, 43 vouches take a full receipt 293 bytes past its 24 KB. And the loss of 22 shares would destroy the key, where it now takes 43.
+- **Links that skip epochs, each signed by a quorum.** A link takes 4.9 KB, and a year's 35,040 epochs need up to 15, so a receipt grows with age and is soon over its limit. Worse, a link over many epochs needs the old committee to keep its keys that long, while a thief collects them a few at a time.
+- **A new threshold key for each committee, which signs the next.** That is still 96 bytes an epoch, or 3.4 MB a year in each receipt.
 - **Replacing the key from time to time.** A verifier with only genesis still starts from the first key, so its old shares forge the replacements. It would help only those with an old pin, and each replacement adds 2.3 KB to every later receipt, which has under 2 KB to spare.
 - **Checking the last few seals too.** The thief certifies a committee of its own that many epochs back.
 - **Going on from a roster of any age, for 672 epochs.** Once the ledger is further on than that, the thief serves the true 672 first, as it did in [bug 114](114-refreshes-lengthen-a-return.md). Every newcomer would pay 15 MB where 64 KB is promised. It would protect more only where rounds last over 15 minutes, or the ledger has stood still.
-- **A recursive proof of all the seals.** This alone would keep a receipt small and raise the price to 43 voting keys. It takes a proof system for Ed25519 in both SDKs, and a prover at every handover. It has not been tried.
+
+**An attempt: a recursive proof of all the seals.** A prototype was built outside the system, with gnark 0.14 and Groth16 on BN254, and is not kept. One step checks 43 signatures by distinct seats of 64 on the next committee, and the proof of the step before, under its own verifying key.
+The signatures are EdDSA with MiMC on the curve that suits BN254, so each dealer would need a second key. A circuit for the present Ed25519 seals was not built.
+After a real setup it proved two handovers, the second on top of the first, and both proofs verified. The prover failed for a stranger's committee, and for a seal with one seat counted twice. Nobody has reviewed the circuit.
+
+| Measured on two cores of a busy, shared EPYC | |
+|---|---|
+| Constraints of a step | 1,983,330, of which the seal has 337,329 |
+| Proving a step, two runs | 37 and 36 s, or 69 and 68 s of CPU |
+| Peak memory, with the setup | 3.5 GiB |
+| The setup, once | 16 minutes of CPU, for a proving key of 944 MB |
+| A proof, and its check in Go | 196 bytes, and 2 ms |
+| Six pairings in JavaScript, as a stand-in for that check | 100 to 165 ms |
+
+So it fits a receipt and a newcomer's download, and one honest prover keeps up with rounds of 15 minutes. **The attempt did not fail, and this fix is unfinished.** These things stand between it and the system:
+
+- **The setup has a trapdoor,** whose holder forges any committee with no stolen key. It would take a ceremony among the operators, to keep promise P36. The prototype's setup had one party.
+- **Liars can outrun the prover.** By arithmetic, their 50 epochs in a round keep 3.8 cores busy, and a burst of 21 leaves a four-core prover up to six minutes behind. A receipt has room for only one step by seal.
+  So until the proof caught up, receipts would be too large, or could not be checked from genesis. If refreshes waited for it instead, liars could hold up one that saving needs.
+- **It changes the seal, the handover, the receipt and both SDKs,** and rests every receipt on a circuit and on a curve of about 100 bits of security. None of that was built.
+
+By the first argument, 43 old keys would still forge a receipt afterwards.
 
 **Tests.** Without the anchor, `TestOldChainSharesDoNotFoolANewcomer` printed "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger", `TestTypeScriptNewcomerIsNotFooledByOldChainShares` "it took a receipt from the thief's committee", and `TestTheChainKeyDoesNotFoolAnObserverWithARoster` "the survey found a committee of epoch 8". In `TestTheChainKeyDoesNotFoolAStartingGateway` the gateway never became ready. The first one's roster now has a date, and two handovers follow it. No test sets a thief on the commands themselves. `TestANewcomerGoesSealBySealOnlyFromARecentRoster` and `TestAWeekOfCommitteesIsFetchedAboutOnce` bound the cost. `TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster` and `TestOldChainSharesDoNotForgeAReceiptFromGenesis` are expected to fail, with the first of those messages.
 
