@@ -17,3 +17,6 @@ The argument covers only a dealer that has no sign of the revocation. One that h
 **Cost.** None.
 
 **Attempts to break it.** An independent review checked the argument, which holds, and saw the test fail with its symptom and the control pass. The argument does not cover a dealer that was never restarted and is back in touch: it goes on serving the grant until it has fetched the revocation. A later review checked the argument again, and that gap too. To withhold grants once f + 1 dealers say that they are ahead would shorten it, but not close it: the thief's query can come before their word, and until then the dealer sees only 21 who say that nothing is new. That was not built.
+
+A third review looked for a fix by cryptography, such as a new key at each revocation, and found that the argument covers it. In the run where the other 42 are down, what these 22 dealers hold must open the trade for the grant's holder. They hold the same in the other run, since liars erase nothing and the dealer hears nothing.
+A grant that expires by the clock is still served until then, and afterwards is refused to a rightful holder whenever its renewal cannot be ordered.
