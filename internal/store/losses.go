@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
 	"math"
+	"strconv"
+	"strings"
 
 	"tidewater.example/sealed/internal/store/segment"
 )
@@ -13,8 +17,15 @@ import (
 // the node would vouch for a lost one, and others would count on it. So the store follows up
 // each sign that its log has lost something, and makes suspects of all that is gone.
 
-// endsChecked is how many of the segments before the checkpoint have their last record read at a start.
-const endsChecked = 8
+const (
+	// endsChecked is how many of the segments before the checkpoint have their last record read at a start.
+	endsChecked = 8
+	// endsPerRetry is how many of the older ones have it read in each Retry, until all have.
+	endsPerRetry = 1024
+
+	// notePrefix and a segment's number name an empty file, which says that a reader has met damage there.
+	notePrefix = "unchecked-"
+)
 
 func startOf(n uint32) segment.Place { return segment.At(n, 0) }
 
@@ -40,12 +51,63 @@ func (s *Store) checkLater(n uint32) error {
 	return s.index.set(unchecked.at(uint64(n)), nil)
 }
 
-// rememberDamage makes those notes durable, since the reader that met the damage may never come again.
+func (s *Store) notePath(n uint32) string {
+	return s.index.fs.PathJoin(s.dir, fmt.Sprint(notePrefix, n))
+}
+
+// noteDamage makes a segment's check durable at once, since the reader that met the damage may never
+// come again. It uses an empty file, which a full disk still takes, and which waits for no flush.
+func (s *Store) noteDamage(n uint32) error {
+	if !s.index.has(unchecked.at(uint64(n))) {
+		return nil
+	}
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	if _, err := s.index.fs.Stat(s.notePath(n)); err == nil {
+		return nil
+	}
+	defer s.newDamage.Store(true)
+	return s.fault.set(s.index.mark(s.notePath(n)))
+}
+
+// notedSegments returns the segments that have such a file.
+func (s *Store) notedSegments() (segments []uint32, err error) {
+	names, err := s.index.fs.List(s.dir)
+	for _, name := range names {
+		digits, ok := strings.CutPrefix(name, notePrefix)
+		if n, err := strconv.ParseUint(digits, 10, 32); ok && err == nil {
+			segments = append(segments, uint32(n))
+		}
+	}
+	return segments, err
+}
+
+// recallDamage takes up the checks that an earlier run noted in files.
+func (s *Store) recallDamage() error {
+	noted, err := s.notedSegments()
+	for _, n := range noted {
+		err = errors.Join(err, s.checkLater(n))
+	}
+	return err
+}
+
+// rememberDamage makes the index's list of checks durable, and removes the files that stood in for it.
 func (s *Store) rememberDamage() error {
 	if !s.newDamage.Swap(false) || s.fault.Err() != nil {
 		return nil
 	}
-	return s.index.flush()
+	noted, err := s.notedSegments()
+	if err := errors.Join(err, s.index.flush()); err != nil {
+		return err
+	}
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	for _, n := range noted {
+		if err := s.index.fs.Remove(s.notePath(n)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return s.fault.set(err)
+		}
+	}
+	return nil
 }
 
 // suspectUnseen marks each record at or after a place that this start's scan did not find.
@@ -71,6 +133,7 @@ func (s *Store) checkBefore(scanned segment.Place) error {
 	if err != nil {
 		return err
 	}
+	s.oldEnds.Store(max(scanned.Segment(), endsChecked) - endsChecked)
 	var previous uint32
 	for _, n := range present {
 		if n > scanned.Segment() {
@@ -104,27 +167,58 @@ func (s *Store) suspectSegments(from, to uint32) error {
 	})
 }
 
-// checkLast reads the last record from one place up to another. It passes over, and forgets,
-// those that have been put again, as a start does with the records that no witness covers.
-func (s *Store) checkLast(from, to segment.Place) error {
+// lastClaimed returns the last record that the store counts on from one place up to another, or a nil key.
+// It passes over suspects, whose failure would be no news. It also forgets the records that have been
+// put again, as a start does with those that no witness covers.
+func (s *Store) lastClaimed(from, to segment.Place) (key []byte, place segment.Place, err error) {
 	for below := placed.at(uint64(to)); ; {
 		entry, err := s.index.last(placed.at(uint64(from)), below)
 		if errors.Is(err, ErrNotFound) {
-			return nil
+			return nil, 0, nil
 		} else if err != nil {
-			return err
+			return nil, 0, err
 		}
-		if place, key := placeIn(entry[1:]), entry[9:]; s.isAt(key, place) {
-			if _, err := s.readDisk(key, place); !failedRead(err) {
-				return err
+		key, place := entry[9:], placeIn(entry[1:])
+		if !s.isAt(key, place) {
+			if err := s.index.delete(entry); err != nil {
+				return nil, 0, err
 			}
-			return nil
-		}
-		if err := s.index.delete(entry); err != nil {
-			return err
+		} else if !s.isSuspect(key) {
+			return key, place, nil
 		}
 		below = entry
 	}
+}
+
+// checkLast reads that record.
+func (s *Store) checkLast(from, to segment.Place) error {
+	key, place, err := s.lastClaimed(from, to)
+	if key == nil {
+		return err
+	}
+	if _, err := s.readDisk(key, place); !failedRead(err) {
+		return err
+	}
+	return nil
+}
+
+// checkOldEnds goes on, from the newest down, with the segments whose ends the start left unread. It ignores
+// a read that the disk refuses, or a disk that is away for a moment would make suspects of the whole history.
+func (s *Store) checkOldEnds() error {
+	n := s.oldEnds.Load()
+	for stop := max(n, endsPerRetry) - endsPerRetry; n > stop; n-- {
+		key, place, err := s.lastClaimed(startOf(n), startOf(n+1))
+		if err != nil {
+			return err
+		} else if key == nil {
+			continue
+		}
+		if _, _, err := s.log.Read(place); errors.Is(err, ErrCorrupt) {
+			s.suspect(key, place, err) // any other error than this one stops the store
+		}
+	}
+	s.oldEnds.Store(n)
+	return s.fault.Err()
 }
 
 // checkDamagedSegments reads all the records of each segment in which one was found damaged. Damage
@@ -161,22 +255,27 @@ func (s *Store) checkDamagedSegments() error {
 }
 
 // checkSegment reads a segment's records, and reports whether the first and the last were free of damage.
-// For a segment that has none it says no, since damage may reach across it.
+// For a segment that has none it says no, since damage may reach across it. Reads that the disk refuses
+// count as damage only beside one that it answers, since otherwise the whole disk may be away.
 func (s *Store) checkSegment(n uint32) (firstSound, lastSound bool, err error) {
-	seen := false
+	var first, last error
+	seen, answered := false, false
 	err = s.eachPlaced(startOf(n), startOf(n+1), func(place segment.Place, key, _ []byte) error {
 		if !s.isAt(key, place) {
 			return nil
 		}
-		_, err := s.readDisk(key, place)
-		lastSound = !errors.Is(err, ErrCorrupt)
+		_, last = s.readDisk(key, place)
 		if !seen {
-			seen, firstSound = true, lastSound
+			seen, first = true, last
 		}
-		if failedRead(err) {
+		answered = answered || !errors.Is(last, ErrUnreadable)
+		if failedRead(last) {
 			return nil
 		}
-		return err
+		return last
 	})
-	return firstSound, lastSound, err
+	if seen && !answered {
+		return true, true, err
+	}
+	return seen && first == nil, seen && last == nil, err
 }

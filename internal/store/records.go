@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -103,7 +104,9 @@ func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
 	record := s.cache.get(place)
 	if record == nil || !isRecordOf(key, record.table, record.payload) {
 		payload, err := s.readDisk(key, place)
-		if err != nil {
+		if failedRead(err) {
+			return nil, cmp.Or(s.noteDamage(place.Segment()), err)
+		} else if err != nil {
 			return nil, err
 		}
 		record = &cached{table: table(key[0]), payload: payload}

@@ -72,6 +72,7 @@ func OpenSized(fsys disk.FS, dir string, segmentBytes uint32) (*Store, error) {
 // every call fails. Opening the directory again recovers all that was synced.
 type Store struct {
 	limits  limits
+	dir     string
 	lock    io.Closer
 	log     *segment.Log
 	pending *pending
@@ -85,11 +86,14 @@ type Store struct {
 	damaged, torn atomic.Int64
 	mended        atomic.Int64
 	newDamage     atomic.Bool         // since the index was last flushed for that
+	oldEnds       atomic.Uint32       // the segments up to this one have not had their last record read
 	suspects      atomic.Int64        // the number of keys in the table of that name
 	seat          atomic.Pointer[int] // nil until ClaimSeat
 
 	open   sync.RWMutex // read-held by each call, so that Close can wait for them
 	closed bool
+
+	noting sync.Mutex // held while a file that notes damage is created or removed
 
 	mu          sync.Mutex // keeps the log and the index in the same order
 	gapFloor    uint64     // no gap is at a lower height

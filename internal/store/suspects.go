@@ -130,6 +130,9 @@ func (s *Store) Retry() (failing int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := s.checkOldEnds(); err != nil {
+		return 0, err
+	}
 	if err := s.rememberDamage(); err != nil {
 		return 0, err
 	}

@@ -55,3 +55,18 @@ These attempts failed. Three nodes each lost the end of one file twice. Four eac
 The index is now flushed before such work begins, and at a stop. The test's reader no longer flushes it, and the test failed without that. A kill within a second of the reader's find still forgets it, until the next reader or the scrub. The tester's script then settled every trade.
 
 An independent tester tried that change in the store's tests, not on real processes, and did not break it. After a reader had met damage, the disk was filled at each of 16 points of `Close`, and at 16 of `Retry` and the `Close` after it. No call hung, each failure was reported, and the store opened again. If the disk fills before the flush ends, the marks are forgotten, as after a kill. The changed test fails if either flush is taken out, and passed 11 times in 11. By reading only, the wait for the flush ends at any fault, but a disk that hangs without an error holds up both calls. Also by reading only, a record that stays unreadable costs one flush for each retry.
+
+**The remaining leads.** Each lead that the testers had left was then given a test. Four showed, and printed `the store claims a column that it has lost`.
+
+| Lead | Test | Fix |
+|---|---|---|
+| A kill or a full disk just after a reader's find | `TestDamageThatAReaderMetOutlastsAnyStop` | The reader first creates an empty file that names the segment. A start takes that up. |
+| A cut file more than eight files back | `TestAnOldFileThatWasCutShortIsNoticedWithNoReader` | The retries after a start read the last record of all older files, 1,024 each time. |
+| A suspect at the end of a file | `TestASuspectAtTheEndOfAFileHidesNoLaterCut` | The last record that is no suspect is read. |
+| Reads that fail with `EIO` at the end of one file and the start of the next | `TestAStretchThatTheDiskRefusesIsFollowedIntoTheNextFile` | They are followed like other damage, unless the disk refuses the whole file. |
+
+`TestADiskThatRefusesEveryReadMakesSuspectsOfOneFileOnly` pins that limit. The last lead did not show: `TestARecordThatStaysUnreadableCostsOneReadForEachRetry` passed before these changes too, with no flush in five retries.
+
+The first two were also played on real processes with four dealers, with one such node in each of three rounds, and lost saved trades for good. With a kill within 0.3 s of a reader's start, settlement gave 61 of 267 trades. With the second of 12 files cut in half, it gave 128 of 240. After the fix every node had all its records again, and settlement gave every trade, in two runs of each. In the first version of the fix two readers could create the file at once, which stopped a node in one of those runs. `TestReadersThatMeetDamageAtOnceLeaveOneNote` failed on that version. The full disk and `EIO` were tried only in memory.
+
+These changes cost one read for each file after a start, and one sync of a folder for the first reader that meets damage in a file. Neither was timed. A history of 1 TiB has its ends read within about ten seconds, by arithmetic, and one of 93 TB in six hours. The node does not wait for that to call itself ready. A disk that refuses even an empty file stops the node, and the damage is then as if no reader had met it. No independent tester has tried these changes yet.

@@ -71,6 +71,7 @@ var fileKinds = []fileKind{
 	{name: "index lock", pattern: "history/index/LOCK", fate: empty},
 	{name: "index marker", pattern: "history/index/marker.*", fate: empty},
 	{name: "order to rebuild the index", pattern: "history/index.damaged", fate: empty},
+	{name: "order to check a history segment", pattern: "history/unchecked-*", fate: empty},
 	{name: "note of a read error", pattern: "history/index.unreadable", fate: alarming},
 	{name: "proof of a double vote", pattern: "evidence/*", fate: alarming},
 }
