@@ -13,14 +13,16 @@ import (
 type checkpoint struct {
 	// Every record before this place has been located.
 	located segment.Place
+	writer  segment.Writer // of that place's segment
 	// Every block up to this one has been applied, and its IDs are on disk. It is
 	// kept whole, so that a damaged record cannot leave the store without a tip.
 	applied *ledger.Block
 }
 
 func (k *checkpoint) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
 	c.U64((*uint64)(&k.located))
+	c.U64((*uint64)(&k.writer))
 	wire.Optional(c, &k.applied)
 }
 
@@ -44,7 +46,7 @@ func (s *Store) checkpointIfDue() {
 	c.running.Wait()
 	c.busy.Store(true)
 	// IDs stay in memory for one more interval, so the blocks lag by one too.
-	k := checkpoint{located: s.log.End(), applied: c.tip}
+	k := checkpoint{located: s.log.End(), writer: s.log.EndWriter(), applied: c.tip}
 	cold := s.ids.cold()
 	c.bytes, c.work, c.tip = 0, 0, s.tip.Load()
 	c.running.Go(func() {

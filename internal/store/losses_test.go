@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
@@ -142,6 +144,31 @@ func TestASuspectAtTheEndOfAFileHidesNoLaterCut(t *testing.T) {
 	runOn(t, mem, nil)
 	cutShort(t, mem, logFile(1), 4)
 	h.claimsNothingLost(t, startOn(t, mem), "the file was cut twice")
+}
+
+// After a rollback the log's files have their old names again, and may have the same records at some places.
+func TestAnIndexFromBeforeARollbackIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	h, before := columnsAlone(61), disktest.NewMem()
+	runOn(t, before, h.steps[:30])
+	after := before.Crash()
+	runOn(t, before, h.steps[30:60])
+	again := slices.Clone(h.steps[30:60])
+	again[1] = h.steps[60]
+	runOn(t, after, again)
+
+	must(t, errors.Join(after.RemoveAll("/store/index"), disk.MakeDir(after, "/store/index")))
+	names, err := before.List("/store/index")
+	must(t, err)
+	for _, name := range names {
+		path := "/store/index/" + name
+		must(t, vfs.CopyAcrossFS(before, path, after, path))
+	}
+	s := retried(t, startOn(t, after))
+	if _, has := s.Has(h.steps[60].batch); !has {
+		t.Error("the store denies a column that its log holds")
+	}
+	h.claimsNothingLost(t, s, "the index is from before the rollback")
 }
 
 func TestAStretchThatTheDiskRefusesIsFollowedIntoTheNextFile(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +29,7 @@ type Log struct {
 	dir    string
 	marker Marker
 	limit  uint32
+	writer Writer
 
 	mu      sync.Mutex
 	idle    sync.Cond // signalled when syncing ends
@@ -40,12 +42,14 @@ type Log struct {
 	evicted Place // how far Evict has got
 	label   Label
 	err     error
+
+	endWriter Writer // of the segment that end is in
 }
 
 // Open opens or creates the log in dir, and makes all that it holds durable. A
 // segment is closed once it reaches limit bytes.
 func Open(fsys disk.FS, dir string, marker Marker, limit uint32) (*Log, error) {
-	l := &Log{fs: fsys, dir: dir, marker: marker, limit: limit}
+	l := &Log{fs: fsys, dir: dir, marker: marker, limit: limit, writer: Writer(rand.Uint64() | 1)}
 	l.idle.L = &l.mu
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
@@ -117,7 +121,7 @@ func (l *Log) Append(kind Kind, record []byte) (Place, error) {
 	if l.write(kind, record); l.err != nil {
 		return 0, l.err
 	}
-	l.end = l.next
+	l.end, l.endWriter = l.next, l.writer
 	return p, nil
 }
 
@@ -182,7 +186,7 @@ func (l *Log) SaveLabel() error {
 	}
 	l.finish()
 	l.begin()
-	l.write(witnessKind, witness{label: &l.label}.record())
+	l.write(witnessKind, witness{writer: l.writer, label: &l.label}.record())
 	l.do("syncing", func() error { return l.file.SyncData() })
 	return l.err
 }
@@ -191,7 +195,7 @@ func (l *Log) SaveLabel() error {
 func (l *Log) attest(p Place, label Label) {
 	if l.err == nil && p > l.synced {
 		l.synced = p
-		l.write(witnessKind, witness{p.Offset(), &label}.record())
+		l.write(witnessKind, witness{p.Offset(), l.writer, &label}.record())
 	}
 }
 
@@ -238,9 +242,16 @@ func (l *Log) End() Place {
 	return l.end
 }
 
-// Spans reports whether the log that Open found still came as far as p, which an earlier
-// run had from End. It does not if p's file has been removed or cut short since.
-func (l *Log) Spans(p Place) (bool, error) {
+// EndWriter returns the writer of the segment that End is in.
+func (l *Log) EndWriter() Writer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.endWriter
+}
+
+// Spans reports whether the log that Open found still came as far as p, which an earlier run had from End,
+// and writer from EndWriter. It does not if p's file has since been removed, cut short or written by another.
+func (l *Log) Spans(p Place, writer Writer) (bool, error) {
 	if p == 0 || p > l.found {
 		return p == 0, nil
 	}
@@ -248,7 +259,11 @@ func (l *Log) Spans(p Place) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return err == nil && info.Size() >= int64(p.Offset()), err
+	if err != nil || info.Size() < int64(p.Offset()) {
+		return false, err
+	}
+	w, err := l.lastWitness(At(p.Segment(), uint32(min(info.Size(), math.MaxUint32))))
+	return w.writer == writer || w.writer == 0 || writer == 0, err
 }
 
 // Read returns the record at p. The error wraps disk.ErrCorrupt if the record is

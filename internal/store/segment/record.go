@@ -50,20 +50,27 @@ type Label struct {
 	Unsure  bool   // the user may have come further, in records that it could not read
 }
 
+// A Writer tells one opening of a log from every other, and is zero if unknown. Each segment has one.
+// After a rollback the segments get their old numbers again, but not their old writers.
+type Writer uint64
+
 // A witness says what a sync made durable.
 type witness struct {
 	offset uint32 // bytes below it that fail their check are damage, and not a torn write
+	writer Writer
 	label  *Label // nil after the copy that Open makes, when the user has yet to give one
 }
 
 const (
 	offsetSize = 4
+	bareSize   = offsetSize + 8 // of a witness without a label
 	labelSize  = 8 + 1
 )
 
 // record lays the witness out, with room for the header.
 func (w witness) record() []byte {
-	record := binary.BigEndian.AppendUint32(make([]byte, HeaderSize, HeaderSize+offsetSize+labelSize), w.offset)
+	record := binary.BigEndian.AppendUint32(make([]byte, HeaderSize, HeaderSize+bareSize+labelSize), w.offset)
+	record = binary.BigEndian.AppendUint64(record, uint64(w.writer))
 	if w.label == nil {
 		return record
 	}
@@ -75,12 +82,12 @@ func (w witness) record() []byte {
 }
 
 func parseWitness(payload []byte) (w witness, ok bool) {
-	if len(payload) == offsetSize+labelSize {
-		w.label = &Label{Reached: binary.BigEndian.Uint64(payload[offsetSize:]), Unsure: payload[len(payload)-1] != 0}
-	} else if len(payload) != offsetSize {
+	if len(payload) == bareSize+labelSize {
+		w.label = &Label{Reached: binary.BigEndian.Uint64(payload[bareSize:]), Unsure: payload[len(payload)-1] != 0}
+	} else if len(payload) != bareSize {
 		return w, false
 	}
-	w.offset = binary.BigEndian.Uint32(payload)
+	w.offset, w.writer = binary.BigEndian.Uint32(payload), Writer(binary.BigEndian.Uint64(payload[offsetSize:]))
 	return w, true
 }
 

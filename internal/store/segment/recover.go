@@ -36,26 +36,27 @@ func (l *Log) recover() error {
 	}
 	l.end = At(last, uint32(size))
 	l.found = l.end
-	from, err := l.lastWitnessed()
+	w, err := l.lastWitness(l.end)
 	if err != nil {
 		return err
 	}
-	if err := l.copyToNewSegment(Stretch{from, l.end}); err != nil {
+	l.endWriter = w.writer
+	if err := l.copyToNewSegment(Stretch{At(last, w.offset), l.end}); err != nil {
 		return err
 	}
 	l.next, l.synced = l.end, l.end
 	return disk.SyncDir(l.fs, l.dir)
 }
 
-// lastWitnessed returns the place up to which the last segment is known to be
-// durable. It looks at the segment's end first, since the last witness is near it.
-func (l *Log) lastWitnessed() (Place, error) {
+// lastWitness returns that of the segment which ends at a place, or a zero one if it has
+// none. It looks at the segment's end first, since the last witness is near it.
+func (l *Log) lastWitness(end Place) (witness, error) {
 	for window := Place(64 << 10); ; window *= 8 {
 		var found Findings
-		from := l.end - min(window, Place(l.end.Offset()))
-		err := l.scan(Stretch{from, l.end}, &found, func(Place, Kind, []byte) error { return nil })
-		if err != nil || found.witnessed > 0 || from.Offset() == 0 {
-			return At(l.end.Segment(), found.witnessed), err
+		from := end - min(window, Place(end.Offset()))
+		err := l.scan(Stretch{from, end}, &found, func(Place, Kind, []byte) error { return nil })
+		if err != nil || found.last.offset > 0 || from.Offset() == 0 {
+			return found.last, err
 		}
 	}
 }
@@ -87,7 +88,7 @@ func (l *Log) copyToNewSegment(s Stretch) error {
 		return err
 	}
 	if err == nil {
-		err = write(witnessKind, witness{offset: next.Offset()}.record())
+		err = write(witnessKind, witness{offset: next.Offset(), writer: l.writer}.record())
 	}
 	if err == nil {
 		err = draft.Sync()
@@ -95,7 +96,7 @@ func (l *Log) copyToNewSegment(s Stretch) error {
 	if err := errors.Join(err, draft.Close()); err != nil {
 		return fmt.Errorf("writing %s: %w", path+disk.DraftSuffix, err)
 	}
-	l.end = next
+	l.end, l.endWriter = next, l.writer
 	return l.fs.Rename(path+disk.DraftSuffix, path)
 }
 

@@ -30,7 +30,7 @@ type Findings struct {
 	// label was, or if an unreadable stretch follows that label.
 	Label Label
 
-	witnessed uint32 // the offset in the last witness
+	last witness
 }
 
 // A Visitor is given each record in turn. The payload is valid until it returns.
@@ -113,7 +113,7 @@ func (m Marker) scan(f io.ReaderAt, size int64, p Place, found *Findings, visit 
 			synced, _ := slices.BinarySearch(holes, int64(w.offset))
 			holes = holes[synced:]
 			found.Damaged += synced
-			found.witnessed = w.offset
+			found.last = w
 			if w.label != nil {
 				found.Label = Label{max(found.Label.Reached, w.label.Reached), w.label.Unsure}
 			}
