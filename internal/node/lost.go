@@ -77,6 +77,10 @@ func (s shortage) Unwrap() error { return s.error }
 
 // noteFailure records a failed attempt at a gap, and tells the operator once it is stuck.
 func (n *node) noteFailure(gap store.Gap, cause error) {
+	if n.awaitsBlocks(gap) {
+		n.backlog.Deferred(time.Now(), gap)
+		return
+	}
 	short, _ := errors.AsType[shortage](cause)
 	if !n.backlog.Failed(time.Now(), gap, short.found) || !n.metrics.blames.Allow() {
 		return
@@ -85,6 +89,13 @@ func (n *node) noteFailure(gap store.Gap, cause error) {
 	n.Log.Warn("the other nodes cannot supply a batch; see the runbook's section \"Lost batch\"",
 		"batch", gap.Batch, "height", gap.Height, "positions", positions.String(),
 		"columns_found", short.found, "columns_needed", n.now().Committee.Size().Threshold(), "error", cause)
+}
+
+// awaitsBlocks reports whether a gap's manifest may only be waiting for blocks that are being mended.
+// It cannot be checked without them, so its failure says nothing about the other nodes.
+func (n *node) awaitsBlocks(gap store.Gap) bool {
+	manifest, _ := n.store.Has(gap.Batch)
+	return !manifest && !n.blockLost.Load() && len(n.store.SuspectBlocks(1)) > 0
 }
 
 // watchHoles keeps n.holes up to date. It does not wait on a search, which can take seconds.
@@ -105,9 +116,10 @@ func (n *node) watchHoles() {
 
 func (n *node) takeStock() {
 	v, gaps := n.now(), n.store.Missing(fillPage)
-	damaged := len(n.store.SuspectBlocks(fillPage))
+	manifests := n.store.SuspectManifests(fillPage) // no write-off makes up for one of these
+	damaged := len(n.store.SuspectBlocks(fillPage)) + len(manifests)
 	for _, gap := range gaps {
-		if n.store.Damaged(gap.Batch) && !n.isWithin(v.WrittenOff, gap) {
+		if n.store.Damaged(gap.Batch) && !slices.Contains(manifests, gap.Batch) && !n.isWithin(v.WrittenOff, gap) {
 			damaged++
 		}
 	}
@@ -136,6 +148,6 @@ func (n *node) isWithin(spans ledger.Spans, gap store.Gap) bool {
 // holes is what a node knows itself to lack. The first two counts stop at a cap.
 type holes struct {
 	missing int // ordered batches without a column or a manifest
-	damaged int // blocks and batches that failed a read, and are neither mended nor written off
+	damaged int // blocks and batches that failed a read and are not mended, but for columns that are written off
 	stuck   remote.Stuck
 }

@@ -1,15 +1,19 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/node/agenda"
@@ -204,4 +208,87 @@ func TestOneWriteOffCanNameMoreBatchesThanAStatusLists(t *testing.T) {
 			t.Errorf("of %d lost trades, the status names %v, and the dealer waits: %v", lost, status.Stuck.Positions, n.awaitsColumns(n.now()))
 		}
 	})
+}
+
+// rottedHistory returns a store with all that seat 0 keeps of a ledger. The records
+// that hold the given values are damaged on its disk, and it has found that out.
+func rottedHistory(t *testing.T, l *ledgertest.Ledger, lost ...wire.Value) *store.Store {
+	dir := t.TempDir()
+	history, err := store.Open(disk.OS, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { history.Close() })
+	for id, m := range l.Manifests {
+		err = errors.Join(err, history.PutManifest(id, m), history.PutColumns(id, []batch.Column{l.Column(id, 0)}))
+	}
+	for _, b := range l.Blocks {
+		err = errors.Join(err, history.Append(b))
+	}
+	path := filepath.Join(dir, "log", "00000001.seg")
+	data, unread := os.ReadFile(path)
+	if err := errors.Join(err, unread); err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range lost {
+		data[bytes.Index(data, wire.Marshal(v))]++
+	}
+	err = os.WriteFile(path, data, 0o600)
+	checker := history.NewChecker(func(int) error { return nil })
+	for height := range checker.Height() {
+		_, failure := checker.CheckHeight(height + 1)
+		err = errors.Join(err, failure)
+	}
+	if err != nil || history.Suspects() != len(lost) {
+		t.Fatalf("%d records are suspects (%v)", history.Suspects(), err)
+	}
+	return history
+}
+
+// Nobody can get past its block, whatever is written off.
+func TestALostManifestCountsAsDamageEvenIfItsBatchIsWaived(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	offer := l.Offer(nil, l.Draft())
+	b := l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	n := bare(l, l.State.Committee.Seats[0].Key)
+	n.store = rottedHistory(t, l, offer.Manifest)
+	expect := func(when string) {
+		t.Helper()
+		n.takeStock()
+		if damaged := n.holes.Load().damaged; damaged != 1 {
+			t.Errorf("%s, the node counts %d damaged records", when, damaged)
+		}
+	}
+	expect("while the batch is sought")
+	if !n.waive(store.Gap{Height: b.Header.Height, Batch: offer.Certificate.Batch}, ledger.Spans{{First: 1, Last: 1}}) {
+		t.Fatal("the gap was not waived")
+	}
+	expect("once it is waived")
+}
+
+// A manifest cannot be sought without its block. If no node has that either, the operator needs the batch's positions.
+func TestABatchIsNotStuckWhileItsBlockIsBeingMended(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	offer := l.Offer(nil, l.Draft())
+	b := l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	l.Add(ledger.Proposal{})
+	n := bare(l, l.State.Committee.Seats[0].Key)
+	n.ctx, n.store, n.Network, n.Log = t.Context(), rottedHistory(t, l, offer.Manifest, b), &remnant{ledger: l}, slog.New(slog.DiscardHandler)
+	n.FS, n.Genesis, n.metrics = disk.OS, l.Genesis, newMetrics(n)
+	defer n.fetcher.Close()
+	stuckAfterFailing := func() bool {
+		gap := store.Gap{Height: b.Header.Height, Batch: offer.Certificate.Batch}
+		n.backlog.Failed(time.Now().Add(-backlog.StuckAfter), gap, 0)
+		n.fillOrWaive(gap)
+		return len(n.backlog.Stuck()) > 0
+	}
+	if stuckAfterFailing() {
+		t.Error("before it has asked any node, the node reports that they cannot supply the batch")
+	}
+	if err := n.mendHistory(); err != nil {
+		t.Fatal(err)
+	}
+	if !stuckAfterFailing() {
+		t.Error("with the block on no node, the batch is not reported")
+	}
 }

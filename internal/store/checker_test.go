@@ -225,6 +225,29 @@ func TestALostManifestIsSoughtAgainAfterItsGapWasWaived(t *testing.T) {
 	}
 }
 
+// No trade needs such a column, so the operator has nothing to do about it.
+func TestALostColumnThatIsWaivedDoesNotCountAsFailing(t *testing.T) {
+	h := newHistory(5, 20)
+	first := slices.IndexFunc(h.blocks, func(b *ledger.Block) bool { return len(b.Body.Entries) > 0 })
+	gap := Gap{h.blocks[first].Header.Height, h.blocks[first].Body.Entries[0].Certificate.Batch}
+	mem := filled(t, h)
+	s := openTiny(t, mem)
+	must(t, errors.Join(s.PutColumns(gap.Batch, []batch.Column{{}}), s.Close()))
+	rot(t, mem, columns.of(gap.Batch))
+	s = openTiny(t, mem)
+	defer s.Close()
+	scrubLog(t, s)
+	if failing, err := s.Retry(); failing != 1 || err != nil {
+		t.Fatalf("before the waiver, %d records fail (%v)", failing, err)
+	}
+	if waived, err := s.Waive(gap, ledger.Spans{{First: 1, Last: 1 << 20}}); !waived || err != nil {
+		t.Fatal(waived, err)
+	}
+	if failing, err := s.Retry(); failing != 0 || err != nil {
+		t.Errorf("after the waiver, %d records fail (%v)", failing, err)
+	}
+}
+
 // Linux turns every failure of a buffered read into EIO. A read with O_DIRECT, which is what the scrub
 // makes, gets the block layer's own error, and for a sector that the drive cannot read that is ENODATA.
 func TestTheScrubGoesOnPastABadSector(t *testing.T) {

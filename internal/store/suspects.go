@@ -103,6 +103,23 @@ func (s *Store) Mended() int { return int(s.mended.Load()) }
 // most limit of them. Suspect manifests and columns are listed by Missing.
 func (s *Store) SuspectBlocks(limit int) []uint64 { return s.suspectHeights(blocks, limit) }
 
+// SuspectManifests returns the batches up to the tip whose manifests are suspects, at most
+// limit of them. Unlike Missing, it lists them even if their gaps are waived.
+func (s *Store) SuspectManifests(limit int) (ids []batch.ID) {
+	if s.enter() != nil {
+		return nil
+	}
+	defer s.leave()
+	keys, _ := s.suspectKeys(manifests.start(), manifests.end(), limit) // an error stops the store
+	for _, key := range keys {
+		id := batch.ID(key[1:])
+		if value, err := s.index.get(ordered.of(id)); err == nil && numberIn(value) <= s.height() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // SuspectSnapshot reports whether a snapshot up to the tip is a suspect.
 func (s *Store) SuspectSnapshot() bool { return len(s.suspectHeights(snapshots, 1)) > 0 }
 
@@ -119,8 +136,8 @@ func (s *Store) suspectHeights(t table, limit int) (heights []uint64) {
 }
 
 // Retry reads again each suspect, and each stretch of the log that the disk would
-// not read at a start. It returns how many of both still fail. It first looks for
-// more damage beside any that has come to light.
+// not read at a start. It returns how many of both still fail, but for columns that
+// are waived. It first looks for more damage beside any that has come to light.
 func (s *Store) Retry() (failing int, err error) {
 	if err := s.enter(); err != nil {
 		return 0, err
@@ -147,6 +164,7 @@ func (s *Store) Retry() (failing int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	waived := 0
 	for _, key := range keys {
 		if s.check(key) == nil {
 			continue
@@ -154,12 +172,16 @@ func (s *Store) Retry() (failing int, err error) {
 		switch table(key[0]) {
 		case snapshots:
 			s.dropIfSuperseded(key)
+		case columns:
+			if s.isWaived(batch.ID(key[1:])) && s.isSuspect(key) {
+				waived++
+			}
 		case manifests:
 			// Its gap may have been waived, but nobody can get past its block without it. An error stops the store.
 			s.reopenGap(key)
 		}
 	}
-	return failing + waiting + s.Suspects(), s.fault.Err()
+	return failing + waiting + s.Suspects() - waived, s.fault.Err()
 }
 
 // dropIfSuperseded forgets a snapshot if there is a sound one after it. Nothing

@@ -88,6 +88,12 @@ func (s *Store) Waive(gap Gap, writtenOff ledger.Spans) (bool, error) {
 	return true, s.index.delete(gapKey(gap.Height, gap.Batch))
 }
 
+// isWaived reports whether an ordered batch, of which a part is lacking, has no gap. An error stops the store.
+func (s *Store) isWaived(id batch.ID) bool {
+	value, err := s.index.get(ordered.of(id))
+	return err == nil && !s.index.has(gapKey(numberIn(value), id))
+}
+
 // Damaged reports whether a batch's manifest or columns are suspect, as opposed to
 // not having arrived.
 func (s *Store) Damaged(id batch.ID) bool {

@@ -34,12 +34,15 @@ type Backlog struct {
 
 type attempts struct {
 	first, last time.Time // of those that failed
+	searching   time.Time // the first of those since the last that was deferred, or zero
 	found       int       // the most good columns that one of them gathered
 	woken       bool      // the next one is due whatever the pause
 	seen        bool      // the gap was still open in this sweep
 }
 
-func (a *attempts) stuck() bool { return a.last.Sub(a.first) >= StuckAfter }
+func (a *attempts) stuck() bool {
+	return !a.searching.IsZero() && a.last.Sub(a.searching) >= StuckAfter
+}
 
 // Due notes that a gap is still open, and reports whether to try it now.
 func (b *Backlog) Due(now time.Time, gap store.Gap, voteWaits bool) bool {
@@ -62,20 +65,39 @@ func (b *Backlog) Due(now time.Time, gap store.Gap, voteWaits bool) bool {
 func (b *Backlog) Failed(now time.Time, gap store.Gap, found int) (nowStuck bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	a := b.failing[gap]
+	a := b.attemptsAt(now, gap)
 	if a == nil {
-		if len(b.failing) == capacity {
-			return false
-		}
+		return false
+	}
+	wasStuck := a.stuck()
+	if a.searching.IsZero() {
+		a.searching = now
+	}
+	a.last, a.found, a.woken, a.seen = now, max(a.found, found), false, true
+	return a.stuck() && !wasStuck
+}
+
+// Deferred notes an attempt that could not ask the other nodes. The pause grows as after
+// a failure, but the time after which the gap is stuck begins again.
+func (b *Backlog) Deferred(now time.Time, gap store.Gap) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a := b.attemptsAt(now, gap); a != nil {
+		a.last, a.searching, a.woken, a.seen = now, time.Time{}, false, true
+	}
+}
+
+// attemptsAt returns the record of a gap, which it begins if there is room, or else nil. b.mu is held.
+func (b *Backlog) attemptsAt(now time.Time, gap store.Gap) *attempts {
+	a := b.failing[gap]
+	if a == nil && len(b.failing) < capacity {
 		if b.failing == nil {
 			b.failing = make(map[store.Gap]*attempts)
 		}
 		a = &attempts{first: now, last: now}
 		b.failing[gap] = a
 	}
-	wasStuck := a.stuck()
-	a.last, a.found, a.woken, a.seen = now, max(a.found, found), false, true
-	return a.stuck() && !wasStuck
+	return a
 }
 
 // Closed forgets a gap.

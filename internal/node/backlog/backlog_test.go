@@ -39,3 +39,19 @@ func TestALostColumnIsSoughtEverLessOftenUnlessAVoteWaits(t *testing.T) {
 		t.Error("a gap that a whole sweep did not meet is still reported")
 	}
 }
+
+func TestAttemptsThatAskedNobodyMakeNoGapStuck(t *testing.T) {
+	var b Backlog
+	gap, now := store.Gap{Height: 7}, time.Now()
+	b.Deferred(now.Add(-time.Hour), gap)
+	b.Deferred(now, gap)
+	if b.Due(now.Add(time.Second), gap, false) {
+		t.Error("the pause has not grown")
+	}
+	if b.Failed(now.Add(time.Minute), gap, 0) || len(b.Stuck()) > 0 {
+		t.Error("the gap is stuck after its first search")
+	}
+	if !b.Failed(now.Add(time.Minute+StuckAfter), gap, 0) {
+		t.Error("the gap is not stuck after its searches have failed")
+	}
+}
