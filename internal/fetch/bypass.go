@@ -76,7 +76,7 @@ func (b *bypass) note(now time.Time, r *Request, outcome Outcome, took time.Dura
 // prefers reports whether one of a search's preferred peers is to be asked ahead of the sources now.
 func (s *Scheduler) prefers(now time.Time, search *Search, p *peer) bool {
 	bypassed := s.bypass.on && search.Parts > 1 && now.Sub(p.slow) < trialLife
-	return p.preferable(now) && !bypassed
+	return p.preferable(now, &s.window) && !bypassed
 }
 
 // waits reports whether a search that could bypass its preferred peers has no request under way.

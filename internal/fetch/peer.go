@@ -22,7 +22,8 @@ const (
 // A peer is the scheduler's record of one other node.
 type peer struct {
 	committee.Node
-	held     [2]load       // by class, late requests included
+	held     [2]load // by class, late requests included
+	flows    [2]flow
 	late     int           // open requests that are late
 	earned   int           // answers in time since its last penalty
 	lied     bool          // its last answer of any size was false, so it is asked for little
@@ -54,12 +55,15 @@ func (p *peer) hasRoom(now time.Time, class, window int) bool {
 
 // preferable is inGoodStanding for a peer whose answer is much cheaper than the others'. It is
 // worth another try sooner, and worth keeping while it answers most requests in time.
-func (p *peer) preferable(now time.Time) bool {
-	return !now.Before(p.skipped) && (p.late == 0 || p.serves(now))
+func (p *peer) preferable(now time.Time, w *window) bool {
+	return !now.Before(p.skipped) && (p.late == 0 || p.serves(now, w))
 }
 
-// serves reports whether the peer has just answered in time.
-func (p *peer) serves(now time.Time) bool { return now.Sub(p.served) < maxPatience }
+// serves reports whether the peer has just answered in time. On a long link that must outlast
+// the wait for a later request, and the round trip in which TCP repairs a loss.
+func (p *peer) serves(now time.Time, w *window) bool {
+	return now.Sub(p.served) < maxPatience+3*w.proven
+}
 
 func (p *peer) avoid(now time.Time, penalty time.Duration) {
 	p.earned = 0

@@ -12,6 +12,7 @@
 //   - A late request leaves the window, and another peer is asked in its place. It is not
 //     cancelled, because its bytes would cross the link anyway and may still be of use.
 //   - A preferred peer is waited for only while that gains more than doing without it (bypass.go).
+//   - A link that over f dealers show to be long is allowed its round trips (far.go).
 //   - A search asks each source once, draws the next at random, and has no deadline. So liars
 //     can neither place themselves first nor make it start again. A persistent search also goes back
 //     to the sources that failed it, but only while it waits for others.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -157,5 +158,31 @@ func TestEarlyRepliesAreBoundedInNumberAndInBytes(t *testing.T) {
 		if len(q.early) != want || q.early[0].first != 11 {
 			t.Errorf("with %d bytes of padding, %d replies are held, from block %d on", padding, len(q.early), q.early[0].first)
 		}
+	}
+}
+
+// Every dealer says that it is ahead, and none sends a block.
+func TestOnlyAFarNodeConnectsToItsSourcesAheadOfNeed(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	for roundTrip, wanted := range map[time.Duration]int32{0: 0, 600 * time.Millisecond: 3} {
+		history := emptyHistory(t)
+		bubble.Test(t, func(t *testing.T) {
+			n := bare(l, l.State.Committee.Seats[0].Key)
+			var dialled atomic.Int32
+			runBare(t, n, history, scripted{ledger: l, answer: func(ctx context.Context, _ int, m peer.Method, _ []byte) (wire.Value, error) {
+				if m.ID != remote.Status.ID {
+					return nil, code.Unavailable
+				}
+				if m.Lane == remote.Blocks.Lane {
+					dialled.Add(1)
+				}
+				follow.Sleep(ctx, roundTrip)
+				return &remote.StatusReply{Ledger: l.State.Ledger, Height: l.State.Tip.Height + 1}, nil
+			}}, n.catchUp)
+			time.Sleep(10 * time.Second)
+			if dialled.Load() != wanted {
+				t.Errorf("with a round trip of %v it connected to %d dealers", roundTrip, dialled.Load())
+			}
+		})
 	}
 }

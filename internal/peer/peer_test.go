@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -162,4 +163,32 @@ func TestLingeringFramesLeaveWithTheNextPromptOne(t *testing.T) {
 	<-k.wake
 	k.push(frame{kind: kindCall, linger: time.Millisecond}, maxQueued)
 	eventually(t, "the linger runs out", func() bool { return len(k.wake) == 1 })
+}
+
+// slowDialler takes a while over each connection.
+type slowDialler struct{ TCP }
+
+const slowDial = 50 * time.Millisecond
+
+func (s slowDialler) Dial(ctx context.Context, address string) (net.Conn, error) {
+	time.Sleep(slowDial)
+	return s.TCP.Dial(ctx, address)
+}
+
+func TestOnlyTheFirstCallReportsAWaitForItsLink(t *testing.T) {
+	_, to := start(t, sign.NewKey(), "127.0.0.1:0")
+	client, err := New(sign.NewKey(), Options{Sockets: slowDialler{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	var waited [2]time.Duration
+	for i := range waited {
+		if _, err := client.Call(WithDialTime(t.Context(), &waited[i]), to, echo, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if waited[0] < slowDial || waited[1] != 0 {
+		t.Errorf("the calls waited %v", waited)
+	}
 }

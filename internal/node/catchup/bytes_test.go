@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/peer"
 )
 
 // This file gives the world's blocks their manifests and columns, and its nodes a disk. It asks
@@ -24,6 +25,7 @@ type contents struct {
 	syncTime                            time.Duration
 	jitter                              time.Duration // each message takes up to this much longer, as on a busy machine
 	roundTrip                           time.Duration // of the link of the node that returns
+	tcp                                 bool          // whether that node pays for handshakes and slow start
 }
 
 func (c contents) attached(manifests, columns bool) (bytes int) {
@@ -116,6 +118,10 @@ func (w *world) fetchPiece(n *node, want fetch.Want, got func()) {
 	var s search
 	s.ask = func(r *fetch.Request) {
 		from, forged := w.find(r.From), false
+		over := route{from, peer.Fetch}
+		if want.Priority == fetch.Columns {
+			over.lane = peer.Repair
+		}
 		end := w.call(n, from, fetch.Timeout, func(_ uint64, answered bool) {
 			outcome := fetch.Failed
 			if answered {
@@ -140,15 +146,16 @@ func (w *world) fetchPiece(n *node, want fetch.Want, got func()) {
 		})
 		reply := func(_ uint64, genuine bool) {
 			forged = !genuine
-			w.send(from, n, func() { n.link.carry(w, want.Bytes, func() { end(0, true) }) })
+			w.reply(n, over, want.Bytes, func() { end(0, true) })
 		}
-		w.send(n, from, func() {
+		dialling := w.request(n, over, func() {
 			if from.liar != nil {
 				from.liar.serve(w, 0, 0, reply)
 			} else {
 				reply(0, true)
 			}
 		})
+		l.scheduler.Dialled(r, dialling)
 	}
 	s.ended = func(met bool) {
 		if met {
@@ -220,6 +227,9 @@ func catchUpOver(t *testing.T, c contents, speed float64, kind func() liar, alon
 	backlog := growth * missed
 	growth /= blockEvery.Seconds()
 	n.link, n.dealer = &link{rate: speed * growth, roundTrip: c.roundTrip}, false
+	if c.tcp {
+		n.link.tcp = make(map[route]*connection)
+	}
 	w.start(n)
 	began, limit := w.now, 10*time.Second+time.Duration(3*backlog/(n.link.rate-growth)*1e9)
 	// Level is within a step and a round trip of the tip. With long round trips one request at a

@@ -5,13 +5,16 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater.example/sealed/internal/peer"
 )
 
 // A link is shared evenly by the replies on it, even those that nobody waits for now.
 type link struct {
-	rate      float64       // bytes a second
-	queue     float64       // if not zero, a reply that finds more bytes than this on the link is dropped, and sent again
-	roundTrip time.Duration // added to every call, half of it each way
+	rate      float64               // bytes a second
+	queue     float64               // if not zero, a reply that finds more bytes than this on the link is dropped, and sent again
+	roundTrip time.Duration         // added to every call, half of it each way
+	tcp       map[route]*connection // if not nil, calls pay for handshakes and slow start
 	received  int
 	replies   []*transfer
 	since     time.Time // when the replies were last brought up to date
@@ -21,6 +24,68 @@ type link struct {
 type transfer struct {
 	left   float64
 	arrive func()
+}
+
+// A route names one of a node's connections, as in package peer.
+type route struct {
+	to   *node
+	lane peer.Lane
+}
+
+// A connection takes three round trips to come up. It then sends 14 KiB in a round trip, and in each
+// later one as much more as it has just sent. Replies leave in order.
+type connection struct {
+	up, round    time.Time // when the handshake ends, and the latest round trip begins
+	window, sent int       // in that round trip
+}
+
+// dial returns how long a call must wait for its connection.
+func (l *link) dial(w *world, r route) time.Duration {
+	if l == nil || l.tcp == nil {
+		return 0
+	}
+	if l.tcp[r] == nil {
+		l.tcp[r] = &connection{up: w.now.Add(3 * l.roundTrip), window: 14 << 10}
+	}
+	return max(l.tcp[r].up.Sub(w.now), 0)
+}
+
+// slowStart returns how long the end of a reply waits at its sender.
+func (l *link) slowStart(w *world, r route, bytes int) time.Duration {
+	if l == nil || l.tcp == nil {
+		return 0
+	}
+	c := l.tcp[r]
+	if w.now.Sub(c.round) >= l.roundTrip {
+		c.round, c.window, c.sent = w.now, c.window+c.sent, 0
+	}
+	for c.sent += bytes; c.sent > c.window; c.window *= 2 {
+		c.round, c.sent = c.round.Add(l.roundTrip), c.sent-c.window
+	}
+	return max(c.round.Sub(w.now), 0)
+}
+
+// request sends a request once its connection is up, and returns how long that takes.
+func (w *world) request(n *node, r route, arrive func()) (dialling time.Duration) {
+	dialling = n.link.dial(w, r)
+	w.unlessZero(dialling, func() { w.send(n, r.to, arrive) })
+	return dialling
+}
+
+// reply sends the answer to a request.
+func (w *world) reply(n *node, r route, bytes int, arrive func()) {
+	w.unlessZero(n.link.slowStart(w, r, bytes), func() {
+		w.send(r.to, n, func() { n.link.carry(w, bytes, arrive) })
+	})
+}
+
+// unlessZero is after, but acts at once if there is nothing to wait for.
+func (w *world) unlessZero(d time.Duration, do func()) {
+	if d == 0 {
+		do()
+	} else {
+		w.after(d, do)
+	}
 }
 
 // blocksPerSecond returns a link that carries so many of the blocks that behind makes.

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/fetch"
 	"tidewater.example/sealed/internal/node/catchup"
+	"tidewater.example/sealed/internal/peer"
 	"tidewater.example/sealed/internal/quorum"
 )
 
@@ -119,7 +120,7 @@ func (w *world) step(n *node) {
 		return
 	}
 	out := l.planner.Step(w.now, catchup.View{
-		Height: n.tip, Fetched: n.head(), Size: l.scheduler.Size(), Transit: l.scheduler.Transit(), Full: n.head()-n.tip > 4<<20/uint64(w.blockBytes), Eager: !w.steps,
+		Height: n.tip, Fetched: n.head(), Size: l.scheduler.Size(), Transit: l.scheduler.Transit(), Far: l.scheduler.Far(), Full: n.head()-n.tip > 4<<20/uint64(w.blockBytes), Eager: !w.steps,
 		Committee: &w.committee, Pools: w.pools, Seat: n.seat, Dealer: n.dealer, Voting: n.dealer && l.votes,
 	})
 	switch {
@@ -138,6 +139,12 @@ func (w *world) step(n *node) {
 	}
 	for _, q := range out.Questions {
 		w.ask(n, q)
+	}
+	for _, source := range out.Sources {
+		n.link.dial(w, route{w.find(source), peer.Fetch})
+	}
+	for _, mate := range out.Mates {
+		n.link.dial(w, route{w.find(mate), peer.Repair})
 	}
 	fetching := l.scheduler.Step(w.now)
 	for _, r := range fetching.Requests {
@@ -222,8 +229,15 @@ func (w *world) send(from, to *node, arrive func()) {
 
 func (w *world) ask(n *node, q catchup.Question) {
 	to := w.find(q.To)
-	end := w.call(n, to, catchup.QuestionTimeout, func(claimed uint64, ok bool) { n.life.planner.Answered(w.now, q, claimed, ok) })
-	w.send(n, to, func() {
+	over := route{to, peer.Prompt}
+	sent := w.now.Add(n.link.dial(w, over))
+	end := w.call(n, to, catchup.QuestionTimeout, func(claimed uint64, ok bool) {
+		if ok {
+			n.life.scheduler.Timed(w.now, to.Key, w.now.Sub(sent))
+		}
+		n.life.planner.Answered(w.now, q, claimed, ok)
+	})
+	w.request(n, over, func() {
 		if claimed, ok := w.claim(to); ok {
 			w.send(to, n, func() { end(claimed, true) })
 		}
@@ -293,7 +307,7 @@ func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 		if !ok && w.contents.batches > 0 {
 			bytes = r.Bytes
 		}
-		w.send(from, n, func() { n.link.carry(w, bytes, func() { forged = !ok; end(last, ok) }) })
+		w.reply(n, route{from, peer.Fetch}, bytes, func() { forged = !ok; end(last, ok) })
 	}
 	var serve func()
 	serve = func() {
@@ -309,7 +323,7 @@ func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 			reply(min(from.tip, had+fit), true)
 		}
 	}
-	w.send(n, from, serve)
+	l.scheduler.Dialled(r, w.request(n, route{from, peer.Fetch}, serve))
 }
 
 // order stands in for the engines. A quorum at the same height seals the next

@@ -1,0 +1,61 @@
+package catchup_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/knownbug"
+)
+
+// returnFromAfar is the case of bug 115 on real nodes. A standby has missed 4.5 MB in small batches, and
+// returns over 2 MB/s with no connection to anyone. Nobody lies, and the ledger is idle.
+func returnFromAfar(t *testing.T, roundTrip time.Duration, seed uint64) {
+	const rate, missed = 2e6, 160
+	c := contents{batches: 2, manifestBytes: 4500, columnBytes: 6500, syncTime: 20 * time.Millisecond}
+	w := newWorld(t, 64, 1, seed)
+	w.blockBytes, w.steps = 6<<10, true
+	w.sealed, w.idle, w.hints, w.contents = missed, true, false, c
+	for _, dealer := range w.dealers() {
+		dealer.tip, dealer.life = w.sealed, bystander
+	}
+	n := w.nodes[64]
+	n.link = &link{rate: rate, roundTrip: roundTrip, tcp: make(map[route]*connection)}
+	w.start(n)
+	backlog := float64(missed * (w.blockBytes + c.attached(true, true)))
+	began, limit := w.now, 10*time.Second+time.Duration(3*backlog/rate*1e9)
+	w.until(2*time.Minute, func() bool { return n.complete() == w.sealed })
+	took, taken := w.now.Sub(began), float64(n.link.received)/backlog
+	if took > limit || taken > 1.25 {
+		t.Errorf("seed %d: the node took %v where %v are allowed, and took in %.2f times its backlog", seed, took, limit, taken)
+	}
+}
+
+func TestANodeWithNoConnectionsReturnsOverALongLink(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			for seed := range uint64(8) {
+				returnFromAfar(t, roundTrip, seed)
+			}
+		})
+	}
+}
+
+func TestANodeWithNoConnectionsOvertakesALedgerOverALongLink(t *testing.T) {
+	t.Parallel()
+	c := farAt500.contents
+	c.tcp = true
+	for _, speed := range []float64{1.25, 2, 5, 20} {
+		catchUpOver(t, c, speed, func() liar { return nil }, false, 0)
+	}
+}
+
+// F3 allows 13 s for 85 MB here. Handshakes take four of them, and the pool mate's one connection must open from 14 KiB.
+func TestANodeWithNoConnectionsFillsALongAndFastLink(t *testing.T) {
+	t.Parallel()
+	c := farAtPeak.contents
+	c.tcp = true
+	knownbug.Fails(t, 115, `and the columns of`, func(t *testing.T) {
+		catchUpOver(t, c, 20, func() liar { return nil }, false, 0)
+	})
+}
