@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/ledger"
@@ -184,5 +186,22 @@ func TestOnlyAFarNodeConnectsToItsSourcesAheadOfNeed(t *testing.T) {
 				t.Errorf("with a round trip of %v it connected to %d dealers", roundTrip, dialled.Load())
 			}
 		})
+	}
+}
+
+// The node is still in the epoch in which it was a standby, and has proof that it has won the seat since.
+func TestANodeThatWonItsSeatWhileAwayCopiesFromItsFormerDealer(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	offer := l.Offer(nil, l.Draft())
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
+	former, pool := l.State.Committee.Seats[0].Node, l.State.Registry.Pools[0]
+	self := pool[slices.IndexFunc(pool, func(n committee.Node) bool { return n.Key != former.Key })]
+	later := &committee.Committee{Epoch: l.State.Committee.Epoch + 1, Seats: slices.Clone(l.State.Committee.Seats)}
+	later.Seats[0].Node = self
+	n := bare(l, self.Key)
+	n.ahead.Store(later)
+	id := offer.Certificate.Batch
+	if want := n.columnWant(n.now(), store.Gap{Batch: id}, l.Manifests[id], nil); !slices.Contains(want.Preferred, former) {
+		t.Errorf("the column is to be copied from %d nodes, and %s is not among them", len(want.Preferred), former.Name)
 	}
 }
