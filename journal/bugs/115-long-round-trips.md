@@ -4,6 +4,8 @@
 
 **Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. It rejected two quick fixes, of which no record was kept.
 
+It was fixed twice. The first fix worked only in the simulator and weakened F2. [The second](#the-second-fix) says where things stand.
+
 **How it showed.** A standby misses 20 s of a growing ledger and returns over a link with a round trip of 600 ms. Nobody lies. It counts as level within 5 s of the tip, as on the simulator's busy machine, and has no more time than F3 allows. The table gives the runs of 8 that missed that time, and the median time as a part of it. The fix of bug 72 made it worse than the scheduler of commit 1724c7b was.
 
 | Trades a second | Link, in times the growth | The scheduler of 1724c7b | After the fix of bug 72 | After this fix, of 6 runs |
@@ -78,3 +80,49 @@ The tester also checked the changed tests. No limit changed, and the tests of lo
 P34 is worded as before, but F2, on which it rests, is weaker: a liar may now cost just under 2 s in place of 1 s, and on any link. No test bounds that, since the liars of `TestLiarsCannotRaiseThePatienceFarOrForLong` answer too late to make a link seem long.
 
 An independent tester ran the restored test at b7d2950. Its three cases at the peak again have laggards, drippers and withholders, no limit changed, and it passed.
+
+## The second fix
+
+**Cause.** A log of each request on real nodes showed three things that the simulator lacked.
+
+- A first answer takes four round trips: TCP, TLS, the introductions and the request. Each lane to each peer pays that, and each such answer shrank the window and counted against its peer.
+- A new connection sends 14 KiB in its first round trip, and at best twice as much in each next. A range of 32 KB therefore looked like a full link.
+- All copies of columns come over one connection, and the mate's share grew with the number of its answers, not with what TCP could carry. So hundreds of requests queued at the mate and were all late. After a second with no timely answer the mate was passed over, and every waiting column was rebuilt, over new connections. **That is why far standbys rebuilt beside an honest mate.** A pause of one round trip did the same, and one came about 10 s into each connection, as BBR's probe of the round trip would. The first fix probably made this likelier by opening the window. [Bug 145](145-a-winner-forgets-its-dealer.md) is another cause, which needs a handover.
+
+**Fix.** It is rule 9 of the [specification](../../docs/spec/fetching.md#the-rules). A link counts as long only once f + 1 dealers have been timed, apart from their handshakes, and none was quick. Only then does any wait exceed 1 s, which restores F2 on short links. On such a link a node connects to its sources ahead of need, excuses handshakes and slow start, keeps within what each connection can carry, and starts copying columns early.
+
+**On real processes,** with the tester's rig: 2 MB/s, no liars, an idle ledger, and busy cores shared by both builds. The times are those until a node had its blocks and columns, and the rig adds up to about a second.
+
+| Seats | The node | Round trip | Allowed | With the first fix | With the second |
+|---|---|---|---|---|---|
+| 31 | Killed, two clusters | 600 ms | 16 and 17 s | 36 to over 45 s, 5 nodes | 13 to 17 s, 8 nodes |
+| 64 | Killed | 600 ms | 16 s | 30 and 37 s | 14 to 16 s, 4 nodes |
+| 31 | Killed | 300 ms | 16 s | Not run | 8 and 9 s |
+| 31 | Paused | 600 ms | 17 s | 17 and 27 s | 12, 15 and 17 s |
+| 31 | Killed, at 250 KB/s | 600 ms | 62 s | Over 50 s | 49 s |
+| 31 | Paused, and its link became long meanwhile | 600 ms | 16 s | 29 s | **26 s** |
+
+The margin is thin: the times are rounded, and three equal their limit. No killed node with the second fix rebuilt a column, apart from a run that a handover spoiled (bug 145).
+
+**Tests.** The simulator's link can now charge for handshakes and slow start. With the first fix alone, `TestANodeWithNoConnectionsReturnsOverALongLink` took 31 to 41 s at 600 ms, as real nodes do, and up to 3.6 times the backlog. It now takes about 12 s of the 17 allowed. `TestLiarsAloneCannotMakeALinkSeemLong` printed "a liar costs 1.98s", and now bounds that by 1 s. No limit, seed or link of an older test changed. The counts of [bug 72](72-narrow-links.md) are the same before and after: 32, 19 and 11 of 96 on narrow links, and 9 of 32 slow rebuilds.
+
+**What is left.** These runs over a growing ledger missed F3's time at 600 ms, with four speeds of link, eight kinds of liar or none, and two seeds.
+
+| The simulator | Trades a second | With the first fix | With the second | Of those, with no liars |
+|---|---|---|---|---|
+| With handshakes | 500 | 72 of 72 | 19 | 0 of 8 |
+| | 20,000 | 72 of 72 | 53 | 5 of 8 |
+| Without | 500 | 6 of 72 | 5 | 0 of 8 |
+| | 20,000 | 11 of 72 | 13 | 0 of 8 |
+
+`TestANodeWithNoConnectionsFillsALongAndFastLink` is expected to fail. A running node learns that its link has become long only when its old timings have expired, after 10 minutes. One near dealer, honest or not, keeps a far node from rule 9. No liar and no growing ledger was run on real processes.
+
+| An attempt that failed | Why it was not kept |
+|---|---|
+| Limit a connection to twice what it carried in its last round trip | Real nodes were no faster, and at the peak on a full link all 18 runs without handshakes missed |
+| Wait the whole ceiling from the first request on | Beside a lying dealer of its own, a node missed on fast links |
+| Always ask for a window's worth of ranges | 8 runs of 18 missed at 500 trades a second on a full link, against 3 |
+
+**Cost.** On a long link a stalling source still costs 1 s and the round trip, and a lying pool mate is trusted for three round trips longer. A far node that is behind makes a further handshake with every dealer, outside the window. So does any node that no dealer answers in its first second. A gateway times no dealers, so it again waits 1 s at most.
+
+**Attempts to break it.** None yet.
