@@ -15,7 +15,7 @@ The 43 signatures guarantee those 22, which is what a rebuild takes.
 **Honest victims still serve the trade.** A dealer that refuses its key share still keeps its column, or [repairs it](../../docs/spec/batches.md#keeping-and-repair). Its vault share times the trade's R is a second share of the trade's key, which no author can spoil.
 So the trade is in effect repaired at every honest dealer that has its vault share.
 
-**An attempt: shares that every dealer can check.** This would let honest dealers refuse a trade for another seat's bad share. A prototype was built on the project's group code, outside the system, and is not kept.
+**An attempt: shares that every dealer can check.** This would let honest dealers refuse a trade for another seat's bad share. A prototype was built on the project's group code, outside the system, in [a module of its own](../prototypes/pvss/pvss_test.go).
 It follows the DHPVSS of Cascudo, David, Garms and Konring. Shares are points, and 21 of them follow from R, so 43 ciphertexts and one Chaum-Pedersen proof are sent. A dealer checks a whole batch in one sum.
 Each run of 22 neighbouring seats gave the trade's key, and each spoilt ciphertext was caught. Its secrecy was not analysed. A lying gateway can spoil pieces too, so each dealer would also need the whole ciphertext, to encode and hash it.
 

@@ -32,7 +32,7 @@ To give `sealed verify` a checkpoint or a roster was considered, and not built. 
 - **Checking the last few seals too.** The thief certifies a committee of its own that many epochs back.
 - **Going on from a roster of any age, for 672 epochs.** Once the ledger is further on than that, the thief serves the true 672 first, as it did in [bug 114](114-refreshes-lengthen-a-return.md). Every newcomer would pay 15 MB where 64 KB is promised. It would protect more only where rounds last over 15 minutes, or the ledger has stood still.
 
-**An attempt: a recursive proof of all the seals.** A prototype was built outside the system, with gnark 0.14 and Groth16 on BN254, and is not kept. One step checks 43 signatures by distinct seats of 64 on the next committee, and the proof of the step before, under its own verifying key.
+**An attempt: a recursive proof of all the seals.** A prototype was built outside the system, with gnark 0.14 and Groth16 on BN254, in [a module of its own](../prototypes/step/main.go). One step checks 43 signatures by distinct seats of 64 on the next committee, and the proof of the step before, under its own verifying key.
 The signatures are EdDSA with MiMC on the curve that suits BN254, so each dealer would need a second key. A circuit for the present Ed25519 seals was not built.
 After a real setup it proved two handovers, the second on top of the first, and both proofs verified. The prover failed for a stranger's committee, and for a seal with one seat counted twice. Nobody has reviewed the circuit.
 
