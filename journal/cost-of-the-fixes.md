@@ -52,6 +52,25 @@ The fixes do lengthen the tail on one machine, because a trade costs more CPU an
 
 At a scale of 0.11 that is ten times the wait. 1724c7b waited 32 s there in the earlier run, so single runs this near the machine's limit say little about the size of the cost.
 
+## The cover, under faults and overload
+
+f59fdd0 is the commit before [the cover](bugs/89-dealers-that-were-away.md). 0650d50 has it, and the later fixes up to bug 137. Each line is one run with 64 dealers and `--no-taps`, on 128 nodes, or on 64 for `peak`. No run had a violation or a failed read.
+
+| Workload and scale | Code | Saved | Median, ms | Slowest 1% of the worst window, s | Gateways' KB a trade |
+|---|---|---|---|---|---|
+| `slow_dealer`, 0.1 | f59fdd0 | All 131,133 | 289 | 0.9 | 45 |
+| | 0650d50 | All | 298 | 0.7 | 60 |
+| `dead_third`, 0.1 | f59fdd0 | All 130,846 | 243 | 0.5 | 41 |
+| | 0650d50 | All | 392 | 0.8 | 125 |
+| `blackout`, 0.2 | f59fdd0 | All 180,162 | 185 | 19 | 50 |
+| | 0650d50 | All | 275 | 20 | 66 |
+| `peak`, 0.4 | f59fdd0 | 475,521 of 523,335 | 20,639 | Endless | 45 |
+| | 0650d50 | 417,719 | 27,720 | Endless | 67 |
+
+`blackout` has no quorum for 15 s. Saving resumed 1.8 and 2.5 s after its partition, and 2.5 s after its loss of power on both commits.
+
+The last pair is an overload: 8,000 trades a second, on a machine that also runs the clients. Both missed the workload's expectations, since trades were still unanswered when the run ended. Saving slowed and did not collapse. It went on at 4,135 trades a second where it had been 4,738, with at most 0.7 s between blocks.
+
 ## With a client for each controller
 
 These runs have 64 dealers, 128 nodes, `--real-clients` for 40,000 controllers, `--no-taps` and a scale of 0.05. Each is one run. All saved every honest trade, failed no read and had no violation.
