@@ -30,7 +30,7 @@ const (
 	silent  condition = "silent"
 	lagging condition = "lagging"
 	keyless condition = "keyless" // a dealer that cannot vote, take shares or answer readers until a refresh
-	cutOff  condition = "cut-off" // a dealer from most gateways, or a gateway from a quorum
+	cutOff  condition = "cut-off" // a dealer from most gateways, or either from a quorum
 	slow    condition = "slow"
 	ready   condition = "ready"
 
@@ -157,6 +157,7 @@ func (s *sight) picture(now time.Time) *picture {
 			p.Seats = append(p.Seats, s.seat(line))
 		}
 	}
+	s.markPartitions(p.Seats)
 	for _, g := range s.registry.Gateways {
 		r, asked := s.gateways[g.Key]
 		line := gateway{Name: committee.Printable(g.Name), Condition: ready, Unsaved: r.GetUnsaved()}
@@ -231,6 +232,27 @@ func (s *sight) seat(dealer node) seat {
 		line.Condition = slow
 	}
 	return line
+}
+
+// markPartitions cuts off each working dealer that says that it reaches no quorum of those.
+// With no quorum at work, that would be all of them, and would hide those that are to blame.
+func (s *sight) markPartitions(seats []seat) {
+	var working quorum.Seats
+	for _, line := range seats {
+		if line.Working {
+			working.Add(line.Seat)
+		}
+	}
+	least := s.sitting.Size().Quorum()
+	if working.Len() < least {
+		return
+	}
+	for i, line := range seats {
+		a := s.accounts[s.sitting.Seats[line.Seat].Key]
+		if line.Working && a.Epoch == s.sitting.Epoch && a.Progress != nil && (a.Progress.Reaches&working).Len() < least {
+			seats[i].Condition, seats[i].Working = cutOff, false
+		}
+	}
 }
 
 // changes leaves out the founding, which hands nothing over.

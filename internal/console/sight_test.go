@@ -32,6 +32,7 @@ func ok(t *testing.T, err error) {
 }
 
 func healthy(height uint64, p remote.Progress) *remote.StatusReply {
+	p.Reaches = 1<<7 - 1
 	return &remote.StatusReply{Height: height, Trades: 10 * height, CaughtUp: true, Voting: true, Dealing: true, Vault: true, Progress: &p}
 }
 
@@ -148,6 +149,32 @@ func TestConditions(t *testing.T) {
 	}
 	if p.Gateways[0].Condition != cutOff || p.Gateways[1].Condition != ready {
 		t.Errorf("gateways: %+v", p.Gateways)
+	}
+}
+
+// The console and the gateways may well reach both sides of a partition.
+func TestDealersThatReachNoQuorumAreNotAtWork(t *testing.T) {
+	for first, want := range map[int]int{0: 7, 1: 6, 2: 5, 3: 0} { // so many seats are apart from the rest
+		s := newSight(layOut(t).Genesis)
+		s.prove(100, true)
+		for seat := range 7 {
+			r := healthy(100, remote.Progress{})
+			if r.Progress.Reaches = 1<<first - 1; seat >= first {
+				r.Progress.Reaches ^= 1<<7 - 1
+			}
+			s.hearSeats(r, seat)
+		}
+		working := 0
+		for _, seat := range s.picture(noon).Seats {
+			if seat.Working {
+				working++
+			} else if seat.Condition != cutOff {
+				t.Errorf("seat %d is %s", seat.Seat, seat.Condition)
+			}
+		}
+		if working != want {
+			t.Errorf("with %d dealers apart, %d are at work, want %d", first, working, want)
+		}
 	}
 }
 
