@@ -115,7 +115,9 @@ The margin is thin: the times are rounded, and three equal their limit. No kille
 | Without | 500 | 6 of 72 | 5 | 0 of 8 |
 | | 20,000 | 11 of 72 | 13 | 0 of 8 |
 
-`TestANodeWithNoConnectionsFillsALongAndFastLink` is expected to fail. A running node learns that its link has become long only when its old timings have expired, after 10 minutes. One near dealer, honest or not, keeps a far node from rule 9. No liar and no growing ledger was run on real processes.
+`TestANodeWithNoConnectionsFillsALongAndFastLink` is expected to fail. A running node learns that its link has become long only when its old timings have expired, after 10 minutes. One near dealer, honest or not, keeps a far node from rule 9. No liar was run on real processes.
+
+**Real nodes can still miss while the ledger grows.** In two runs of 31 seats, on cores that the load kept full, 16 and 17 s were allowed. Standbys had the backlog's blocks after 12, 15 and 21 s, against 34 s and over 35 s with the first fix. Dealers took 12, 16 and 28 s, against 24, 25 and 28 s. With no delay both took 3 s. When the backlog's columns were complete was not measured. A dealer's link also carried more in votes and deliveries than in what it fetched, and the simulator has neither.
 
 | An attempt that failed | Why it was not kept |
 |---|---|

@@ -42,3 +42,5 @@ The fix also slowed nodes with a long round trip, which is [bug 115](115-long-ro
 An independent tester then repeated that case with restarted dealers of both builds side by side, at 64 seats on busy cores. The mend made no difference. In two runs with backlogs of 3.9 and 3.2 MB, seven dealers with it took in 5.4 to 8.8 MB and seven without it 5.8 to 9.8 MB. Each mean was 7.0 MB, and two of each took in over twice their backlog. With 31 seats and small batches, all six stayed under 1.5 times.
 
 The dealer that took in 8.8 MB for 3.2 MB rebuilt nothing. Its counters show 5.0 MB of manifests and columns, of which about 1.9 MB came twice, 0.6 MB of blocks, and 1.6 MB of ordering messages. The other 1.5 MB were headers, handshakes and packets that were sent again. So a dealer takes in more than a standby because of the ordering messages, which are outside the window: 0.5 to 1.7 MB each. They came because the committee of 64 made over 50 more blocks after the load had ended, for a reason that was not found. The committee of 31 made none.
+
+The second fix of bug 115 changed none of these counts. In a real run beside it, on a busy machine that made a backlog of only 1.9 MB, all eight nodes met F3's time and none rebuilt a column. But the killed dealers at 250 KB/s took in 5.0 MB with that fix and 5.4 MB without, which fails `make test-narrow`, while the standbys took in 2.7 to 3.3 MB. So rebuilding is not the only waste. What the dealers' further bytes were was not measured.
