@@ -1,11 +1,12 @@
 // Controller sells a building's surplus for one quarter of an hour. Killed at
 // any moment and run again, it saves the sale once.
 //
-//	go run ./examples/controller -profile run/members/m0 -to m1 -wh 42000 -price 72500
+//	go run ./examples/controller -profile run/members/m0 -to m1 -wh 42000 -price 72500 -start 2027-06-01T12:00:00Z
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -21,19 +22,27 @@ import (
 const interval = 15 * time.Minute
 
 func main() {
-	sale := energy.Trade{}
-	profile := flag.String("profile", "", "the seller's profile")
-	buyer := flag.String("to", "", "the buyer's name on the roster")
-	flag.Uint64Var(&sale.AmountWh, "wh", 1000, "the amount")
-	flag.Int64Var(&sale.Price, "price", 70_000, "millionths of the currency for a kWh")
-	flag.TextVar(&sale.Start, "start", time.Now().Truncate(interval).Add(interval), "when delivery starts")
-	if err := flags.Parse(flag.CommandLine, os.Args[1:]); err != nil {
+	if err := run(os.Args[1:]); err != nil {
 		log.Fatal(err)
+	}
+}
+
+func run(args []string) error {
+	sale, set := energy.Trade{}, flag.NewFlagSet("controller", flag.ExitOnError)
+	profile := set.String("profile", "", "the seller's profile")
+	buyer := set.String("to", "", "the buyer's name on the roster")
+	set.Uint64Var(&sale.AmountWh, "wh", 1000, "the amount")
+	set.Int64Var(&sale.Price, "price", 70_000, "millionths of the currency for a kWh")
+	set.TextVar(&sale.Start, "start", time.Time{}, "when delivery starts (required)")
+	if err := flags.Parse(set, args); err != nil {
+		return err
+	}
+	// The start names the sale. Were it read from the clock, a later run would make a second sale.
+	if sale.Start.IsZero() {
+		return errors.New("-start is required, as in -start 2027-06-01T12:00:00Z")
 	}
 	sale.End = sale.Start.Add(interval)
-	if err := sell(*profile, *buyer, sale); err != nil {
-		log.Fatal(err)
-	}
+	return sell(*profile, *buyer, sale)
 }
 
 func sell(profile, buyer string, sale energy.Trade) error {
@@ -48,7 +57,10 @@ func sell(profile, buyer string, sale energy.Trade) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	_, err = outbox.Flush(ctx) // whatever the last run left in doubt
+	earlier, err := outbox.Flush(ctx) // whatever the last run left in doubt
+	for _, receipt := range earlier {
+		log.Printf("an earlier run's trade %v is saved, at position %d", receipt.ID, receipt.Position)
+	}
 	if err != nil {
 		log.Print(err) // those trades stay in the outbox, and need not hold up this one
 	}
