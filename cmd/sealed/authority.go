@@ -33,7 +33,7 @@ type authorityKeygen struct {
 func (c *authorityKeygen) Run() error {
 	key, err := config.NewKey(c.Out)
 	if err == nil {
-		fmt.Println(key.Public())
+		_, err = fmt.Println(key.Public())
 	}
 	return err
 }

@@ -181,8 +181,8 @@ func (c *genesisAssemble) Run() error {
 	if err := config.Create(c.Out, config.JSON(terms), 0o644); err != nil {
 		return err
 	}
-	fmt.Println(terms.TermsID())
-	return nil
+	_, err = fmt.Println(terms.TermsID())
+	return err
 }
 
 type genesisDraw struct {
@@ -209,8 +209,8 @@ func (c *genesisDraw) Run() error {
 	if err := config.Create(c.Out, g.JSON(), 0o644); err != nil {
 		return err
 	}
-	fmt.Println(g.ID())
-	return nil
+	_, err = fmt.Println(g.ID())
+	return err
 }
 
 type genesisCheck struct {
