@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tidewater.example/sealed/api/internal/frames"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/pin"
 )
@@ -34,6 +35,19 @@ func (c *Client) WithoutFrames() { c.transport.httpOnly.Store(true) }
 
 // Close drops the connections that no call is using.
 func (c *Client) Close() { c.transport.closeIdle() }
+
+// Received returns how many bytes have come from the gateway, apart from handshakes. It counts parts of TLS records too.
+func (c *Client) Received() int64 { return c.transport.received.Load() }
+
+// HangUp drops all connections, and with them any answers that are still on their way to calls that have
+// ended. Calls that are under way fail with code.Unavailable, and later ones connect again.
+func (c *Client) HangUp() { c.transport.closeAll() }
+
+// WithProgress returns a context whose calls run arrived for each piece of their answers, before anything
+// has checked it. The function must not block, and may still be called just after a call has ended.
+func WithProgress(ctx context.Context, arrived func()) context.Context {
+	return frames.WithProgress(ctx, arrived)
+}
 
 // Submit returns the receipt of a split's trade, once that is saved.
 func (c *Client) Submit(ctx context.Context, as *Credential, split []byte) ([]byte, error) {

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"context"
+	"crypto/tls"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
@@ -33,6 +36,7 @@ type connection struct {
 	*http.Transport
 	calls  int
 	opened atomic.Bool
+	conn   atomic.Pointer[tls.Conn] // the last that it dialled
 }
 
 func newPool(template *http.Transport) *pool {
@@ -62,6 +66,7 @@ func (p *pool) Do(r *http.Request) (*http.Response, error) {
 	response, err := c.RoundTrip(r)
 	if err == nil {
 		cutRefusal(response)
+		reportProgress(r.Context(), response)
 	}
 	return response, err
 }
@@ -76,8 +81,27 @@ func (p *pool) take() *connection {
 		}
 	}
 	c := &connection{Transport: p.template.Clone(), calls: 1}
+	if dial := c.DialTLSContext; dial != nil {
+		c.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if secure, ok := conn.(*tls.Conn); ok {
+				c.conn.Store(secure)
+			}
+			return conn, err
+		}
+	}
 	p.connections = append(p.connections, c)
 	return c
+}
+
+func (p *pool) closeAll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.connections {
+		if conn := c.conn.Swap(nil); conn != nil {
+			conn.NetConn().Close() // TLS's own farewell could block
+		}
+	}
 }
 
 func (p *pool) closeIdle() {

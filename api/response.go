@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tidewater.example/sealed/api/internal/frames"
 )
 
 // An empty item takes two bytes in a response and a hundred in memory, so
@@ -38,6 +40,29 @@ func cutRefusal(r *http.Response) {
 	if r.StatusCode != http.StatusOK {
 		r.Body = http.MaxBytesReader(nil, r.Body, maxRefusal)
 	}
+}
+
+// reportProgress serves WithProgress for a response by HTTP. The headers count as the answer's beginning.
+func reportProgress(ctx context.Context, r *http.Response) {
+	if r.StatusCode != http.StatusOK {
+		return
+	}
+	arrived := frames.Progress(ctx)
+	arrived()
+	r.Body = reportingBody{r.Body, arrived}
+}
+
+type reportingBody struct {
+	io.ReadCloser
+	arrived func()
+}
+
+func (b reportingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.arrived()
+	}
+	return n, err
 }
 
 // A waryCodec counts a response's fields before it makes anything of them.

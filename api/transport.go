@@ -33,7 +33,8 @@ type transport struct {
 	gateway  sign.PublicKey
 	address  string
 	dialer   pin.Dialer
-	httpOnly atomic.Bool // a handshake has shown that the other end, such as a proxy, has no frames
+	httpOnly atomic.Bool  // a handshake has shown that the other end, such as a proxy, has no frames
+	received atomic.Int64 // bytes, on all connections
 
 	mu    sync.Mutex
 	links []*link
@@ -69,7 +70,12 @@ func (t *transport) NewClientStream(ctx context.Context, spec connect.Spec) (con
 func (t *transport) connect(ctx context.Context, protocols []string) (*tls.Conn, error) {
 	config := pin.Client(func(key sign.PublicKey) bool { return key == t.gateway })
 	config.NextProtos = protocols
-	return t.dialer.Dial(ctx, t.address, config)
+	conn, err := t.dialer.Dial(ctx, t.address, config)
+	if err != nil {
+		return nil, err
+	}
+	conn.NetConn().(*pin.Limited).Count(&t.received)
+	return conn, nil
 }
 
 // acquire returns an open link with room for one more call.
@@ -145,6 +151,18 @@ func (t *transport) closeIdle() {
 	}
 }
 
+func (t *transport) closeAll() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.links {
+		l.cancel()
+	}
+	t.links = nil
+	if t.pool != nil {
+		t.pool.closeAll()
+	}
+}
+
 func (t *transport) overHTTP() connect.Transport {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -165,9 +183,9 @@ func (t *transport) overHTTP() connect.Transport {
 		MaxResponseHeaderBytes: maxRefusal,
 		IdleConnTimeout:        5 * time.Minute,
 		HTTP2: &http.HTTP2Config{
-			MaxReadFrameSize: 1 << 20,
+			MaxReadFrameSize: 16 << 10, // a frame that takes a slow link too long looks like a dead connection
 			SendPingTimeout:  10 * time.Second,
-			PingTimeout:      5 * time.Second,
+			PingTimeout:      15 * time.Second,
 		},
 	})
 	t.http = connecthttp.NewTransport(t.pool, "https://"+t.address,

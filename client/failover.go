@@ -209,6 +209,7 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 			}
 			if ctx.Err() == nil {
 				r.failed(o.lane, o.err, time.Now())
+				r.try.failed()
 				if p.duty == saving && m.setback != nil {
 					m.setback(o.lane.Name, o.err)
 				}
@@ -378,6 +379,9 @@ func (r *race) pick(now time.Time, worth func(*lane, time.Time) bool) (next *lan
 // whose gateway has refused or failed is not held, since its attempts may cost the link nothing.
 // But after a stall one that was out of reach waits until all have been asked, or it would take their turns.
 func (r *race) heldBack(other *lane, now time.Time) bool {
+	if r.try != nil && r.try.solo {
+		return other != &r.lanes[0]
+	}
 	unasked := func(l lane) bool { return l.began.IsZero() }
 	if r.try != nil && r.try.stalls > 0 && other.unavailable && slices.ContainsFunc(r.lanes, unasked) {
 		return true

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
 )
 
@@ -21,10 +22,18 @@ const (
 	// maxCallTimeout is as long as a gateway lets a member take over an answer.
 	maxCallTimeout = 90 * time.Second
 	// lostLate is the time after which a call that fails counts as timed out. HTTP/2 gives up a connection
-	// when a frame has taken 15 s, and no honest gateway takes over 10 s to say that it cannot serve a call.
+	// when a frame has taken 25 s, and no honest gateway takes over 10 s to say that it cannot serve a call.
 	lostLate = 12 * time.Second
 	// maxHold is the longest that a transfer's hedge waits for the link.
 	maxHold = 20 * time.Second
+
+	// maxLatency is the most of a call's time that is put down to latency.
+	maxLatency = 2 * flowDelay
+	// leastTransfer is what is left of a call's time when the latency is taken off. A short answer
+	// arrives in one piece however slow the link is, so such a call must not grow the window much.
+	leastTransfer = flowDelay / 5
+	// leastSent is the bytes by which a gateway earns a solo try, and that it must send in each callTimeout of that.
+	leastSent = 8 << 10
 
 	// maxEntryWindows is the size, in windows, above which an entry is fetched in parts.
 	maxEntryWindows = 2
@@ -53,6 +62,9 @@ type flow struct {
 	turn   int                  // among the gateways
 	beaten map[string]time.Time // by name, when each that has not won since was beaten
 
+	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
+
+	heard  time.Time // when bytes of an answer last arrived
 	served time.Time // when a transfer last succeeded
 	slow   time.Time // when one last took over the Patience, or stalled
 }
@@ -64,10 +76,9 @@ func newFlow() *flow {
 // A transfer is the fetching of one page of blocks, or of one entry's trades.
 type transfer struct {
 	flow     *flow
-	bytes    int64     // of a page, this is a guess until the page has come
-	position uint64    // its place in the queue; zero for a page, which takes no room
-	first    time.Time // when it was first run
-	stalls   int
+	bytes    int64  // of a page, this is a guess until the page has come
+	position uint64 // its place in the queue; zero for a page, which takes no room
+	history
 
 	// inParts, if set, does the work by smaller transfers, in place of a try.
 	inParts func(context.Context) error
@@ -79,6 +90,17 @@ type transfer struct {
 	load     int64 // the bytes in flight when it began, with its own
 }
 
+// A history is what a transfer's tries have shown so far.
+type history struct {
+	first  time.Time // when it was first run
+	stalls int
+
+	// The rest is under the flow's lock, and serves the solo tries of a page.
+	received map[*gateway]int64 // the bytes that had come from each gateway when it was first asked
+	solos    []string           // the gateways that have yet to have the link to themselves
+	timeout  error              // that ends the transfer if none of those serves it
+}
+
 // entry returns the transfer of an entry's trades from a position on. Earlier ones go first.
 func (f *flow) entry(position uint64) *transfer {
 	return &transfer{flow: f, position: partsPlace + position}
@@ -88,20 +110,28 @@ func (f *flow) entry(position uint64) *transfer {
 const partsPlace = 1
 
 func (t *transfer) part() *transfer {
-	return &transfer{flow: t.flow, position: partsPlace, first: t.first}
+	return &transfer{flow: t.flow, position: partsPlace, history: history{first: t.first}}
 }
 
 // A try is one race of a transfer.
 type try struct {
 	*transfer
 	abort context.CancelCauseFunc
+	solo  bool // only the first gateway is asked, and only once
 
 	// These are under the flow's lock.
-	joined   time.Time                  // when a further gateway was last asked
-	answered time.Time                  // when a gateway last answered a call
-	longest  map[*gateway]time.Duration // of the calls that each gateway that was asked has answered
-	late     map[*gateway]bool          // those at which a call has timed out
+	joined   time.Time           // when a further gateway was last asked
+	answered time.Time           // when a gateway last answered a call
+	longest  map[*gateway]timing // of the calls that each gateway that was asked has answered
+	late     map[*gateway]bool   // those at which a call has timed out
 	winner   *gateway
+}
+
+// A timing is how one call's answer came.
+type timing struct {
+	took    time.Duration // until its last byte
+	waited  time.Duration // until its first byte
+	silence time.Duration // the end of that wait, in which no other answer used the link
 }
 
 type tryKey struct{}
@@ -117,7 +147,7 @@ var errStalled = errors.New("the link has not carried the answer in time")
 
 // run waits for room, and then runs race, which must call anyGateway with the context and the member that
 // it is given. After errStalled the transfer may be run again. The member's timeout ends a transfer
-// only if the stream has been served nothing for that long.
+// only if the stream has been served nothing for that long, and a page only after its solo tries.
 func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context, *Member) error) error {
 	f := t.flow
 	t.first = cmp.Or(t.first, time.Now())
@@ -129,18 +159,29 @@ func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context
 
 	trying, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	this := &try{transfer: t, abort: abort, longest: make(map[*gateway]time.Duration), late: make(map[*gateway]bool)}
+	this := &try{transfer: t, abort: abort, longest: make(map[*gateway]timing), late: make(map[*gateway]bool)}
 	f.mu.Lock()
-	f.tries[this] = true
+	if t.received == nil {
+		t.received = make(map[*gateway]int64)
+	}
 	since := t.first
 	if f.served.After(since) {
 		since = f.served
 	}
-	if t.stalls > 0 || waited && t.congested() {
-		m = m.Via(f.nextTurn(m.ledger.Gateways()))
+	this.solo = len(t.solos) > 0
+	if this.solo {
+		m = m.Via(t.solos[0])
+	} else {
+		f.tries[this] = true
+		if t.stalls > 0 || waited && t.congested() {
+			m = m.Via(f.nextTurn(m.ledger.Gateways()))
+		}
 	}
 	f.mu.Unlock()
-	if m.timeout > 0 {
+	if this.solo {
+		clearLink(m.ledger)
+		m = m.WithTimeout(maxCallTimeout + callTimeout) // with time to confirm the block
+	} else if m.timeout > 0 {
 		m = m.WithTimeout(max(m.timeout-time.Since(since), time.Nanosecond))
 	}
 	if m.delay > 0 && t.stalls > 0 { // the race counts only from its own start
@@ -150,6 +191,7 @@ func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context
 
 	err := race(context.WithValue(trying, tryKey{}, this), m)
 	stalled := err != nil && ctx.Err() == nil && context.Cause(trying) == errStalled
+	timedOut := ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded)
 	if stalled {
 		this.hangUp()
 	}
@@ -160,13 +202,45 @@ func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context
 	switch {
 	case err == nil:
 		t.succeeded(this.longest[this.winner], m.ledger.options.Patience)
+	case this.solo && (stalled || timedOut):
+		f.beaten[t.solos[0]] = time.Now()
+		t.solos = t.solos[1:]
+		if len(t.solos) == 0 && t.timeout != nil {
+			return t.timeout
+		}
+		return errStalled
 	case stalled:
 		t.stalls++
+		if m.timeout == 0 && t.stalls > 1 && len(t.received) >= len(m.ledger.inUse()) {
+			t.planSolos(since)
+		}
 		return errStalled
-	case ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) && f.served.After(since):
+	case timedOut && f.served.After(since):
 		return errStalled // it has the rest of the timeout that began then
+	case timedOut && t.planSolos(since):
+		t.stalls++
+		t.timeout = err
+		return errStalled
 	}
 	return err
+}
+
+// planSolos gives a solo try to each gateway that has been sending, and reports whether there is any. A block
+// cannot be divided, and may cross the link only if no hedge shares it. Bytes that are still arriving prove nothing,
+// so this is the last resort: a gateway that drips gets no solo try while a race could still be won.
+func (t *transfer) planSolos(since time.Time) bool {
+	if t.position > 0 || time.Since(since) <= callTimeout {
+		return false
+	}
+	for g, before := range t.received {
+		if g.api.Received()-before >= leastSent {
+			t.solos = append(t.solos, g.Name)
+		}
+	}
+	beaten := t.flow.beaten
+	slices.SortFunc(t.solos, func(x, y string) int { return beaten[x].Compare(beaten[y]) })
+	clear(t.received)
+	return len(t.solos) > 0
 }
 
 // acquire waits until the window has room for an entry, or the context ends.
@@ -229,8 +303,8 @@ func (f *flow) admit() {
 
 // succeeded moves the window towards what the winner's longest call showed, by the transfer's part of the load.
 // A prompt answer never shrinks it, since the stream may have had too little to fill the link.
-func (t *transfer) succeeded(took, patience time.Duration) {
-	f := t.flow
+func (t *transfer) succeeded(call timing, patience time.Duration) {
+	f, took := t.flow, call.took
 	if f.served.IsZero() && took > patience {
 		f.window = min(f.window, firstFlowWindow/4) // it was a guess
 	}
@@ -238,6 +312,9 @@ func (t *transfer) succeeded(took, patience time.Duration) {
 	if took > patience {
 		f.slow = f.served
 	}
+	// The wait for the first byte may have been spent behind other answers, and the silence cannot have been.
+	f.latency = min(max(f.latency, call.silence), call.waited, maxLatency)
+	took = max(took-f.latency, min(took, leastTransfer))
 	load := float64(max(t.load, 1))
 	shown := load * float64(flowDelay) / float64(max(took, quickestCall))
 	change := int64((shown - float64(f.window)) * float64(t.bytes) / load)
@@ -257,6 +334,7 @@ func (t *transfer) resize(bytes int64) {
 func (t *transfer) congested() bool { return t.began.Sub(t.flow.slow) < callTimeout }
 
 // expected is how long the link should take over the transfer, or zero if the link has not been slow.
+// It leaves out the latency, which one pause can raise, or each gateway that hangs would hold back the next for that long.
 // The caller holds the flow's lock.
 func (t *transfer) expected() time.Duration {
 	f := t.flow
@@ -324,6 +402,13 @@ func (t *try) won(winner *lane, lanes []lane) {
 	delete(t.flow.beaten, winner.Name)
 }
 
+// failed ends a solo try, whose one attempt has failed. The try may be nil.
+func (t *try) failed() {
+	if t != nil && t.solo {
+		t.abort(errStalled)
+	}
+}
+
 // largeCall returns the context of a call whose answer may be large, and a function to be given
 // its error. In a stream the call has as long as the link needs, and tells the flow how it went.
 func largeCall(ctx context.Context, g *gateway) (_ context.Context, ended func(error), _ context.CancelFunc) {
@@ -335,21 +420,71 @@ func largeCall(ctx context.Context, g *gateway) (_ context.Context, ended func(e
 	t.flow.mu.Lock()
 	defer t.flow.mu.Unlock()
 	if _, asked := t.longest[g]; !asked {
-		t.longest[g], t.joined = 0, began
+		t.longest[g], t.joined = timing{}, began
 	}
-	call, cancel := context.WithTimeout(ctx, min(max(3*t.expected(), callTimeout), maxCallTimeout))
-	return call, func(err error) {
+	if _, asked := t.received[g]; !asked {
+		t.received[g] = g.api.Received()
+	}
+	limit := min(max(3*t.expected(), 2*t.expected()+t.flow.latency, callTimeout), maxCallTimeout)
+	if t.solo {
+		limit = maxCallTimeout
+	}
+	call, cancel := context.WithTimeout(ctx, limit)
+	if t.solo {
+		go cancelIfIdle(call, cancel, g)
+	}
+	a := &answer{flow: t.flow, from: g, began: began}
+	return api.WithProgress(call, a.arrived), func(err error) {
 		if ctx.Err() == nil {
-			t.note(g, began, err)
+			t.note(a, err)
 		}
 	}, cancel
+}
+
+// cancelIfIdle ends a call once its gateway has sent too little for a callTimeout.
+func cancelIfIdle(call context.Context, cancel context.CancelFunc, g *gateway) {
+	defer cancel()
+	for {
+		before := g.api.Received()
+		select {
+		case <-call.Done():
+			return
+		case <-time.After(callTimeout):
+		}
+		if g.api.Received()-before < leastSent {
+			return
+		}
+	}
+}
+
+// An answer is one that a call of a try is waiting for.
+type answer struct {
+	flow  *flow
+	from  *gateway
+	began time.Time // when it was asked for
+
+	// These are under the flow's lock.
+	timing
+	begun bool
+}
+
+// arrived takes note of a piece of the answer.
+func (a *answer) arrived() {
+	f, now := a.flow, time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !a.begun {
+		a.begun, a.waited = true, now.Sub(a.began)
+		a.silence = min(a.waited, now.Sub(f.heard))
+	}
+	f.heard = now
 }
 
 // note takes the end of a call. A timeout is held against the link, and ends all of the stream's tries. But a
 // gateway that hangs must not end an attempt that is on its way. So its first timeout is
 // let pass if another call was answered meanwhile, or a hedge has yet to have its time.
-func (t *try) note(g *gateway, began time.Time, err error) {
-	f := t.flow
+func (t *try) note(a *answer, err error) {
+	f, g, began := t.flow, a.from, a.began
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	lost, timedOut := errors.Is(err, code.Unavailable), errors.Is(err, context.DeadlineExceeded)
@@ -358,17 +493,30 @@ func (t *try) note(g *gateway, began time.Time, err error) {
 	case lost && time.Since(began) < lostLate: // the gateway may be out of reach
 	case !lost && !timedOut:
 		t.answered = time.Now()
-		t.longest[g] = max(t.longest[g], t.answered.Sub(began))
+		a.took = t.answered.Sub(began)
+		if a.took >= t.longest[g].took {
+			t.longest[g] = a.timing
+		}
 	case !t.late[g] && (t.answered.After(began) || timedOut && hedging):
 		t.late[g] = true
 	case f.tries[t]:
 		// The cut is deep, because a timeout does not say how slow the link is, and one answer will.
 		f.window, f.slow = max(min(f.window, firstFlowWindow)/4, minFlowWindow), time.Now()
+		f.latency = 0
 		for other := range f.tries {
 			other.abort(errStalled)
 		}
 		clear(f.tries)
 	}
+}
+
+// clearLink closes all of a Ledger's connections. One that a small call keeps from
+// being idle may still be carrying an abandoned answer, which can take the link minutes.
+func clearLink(l *Ledger) {
+	for _, g := range l.inUse() {
+		g.api.HangUp()
+	}
+	time.Sleep(quickestCall) // or the next call may be put on a connection that is closing
 }
 
 // hangUp closes the idle connections of a try that has stalled. The rest of

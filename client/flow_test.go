@@ -108,7 +108,11 @@ func (s *narrowSite) dial(ctx context.Context, address string) (net.Conn, error)
 		return nil, ctx.Err()
 	}
 	go carry(up, down, func(int) time.Duration { return 0 })
-	go carry(down, up, s.book)
+	if rate := s.pipes[address].drip; rate > 0 {
+		go carry(down, up, func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) })
+	} else {
+		go carry(down, up, s.book)
+	}
 	return near, nil
 }
 
@@ -154,6 +158,7 @@ func (s *narrowSite) book(bytes int) time.Duration {
 // A pipeListener is its own address.
 type pipeListener struct {
 	name   string
+	drip   int64 // if set, the bytes a second at which its gateway sends, apart from the link
 	conns  chan net.Conn
 	closed chan struct{}
 	once   sync.Once
@@ -333,17 +338,53 @@ func TestAfterAnOutageAStreamAsksEveryGatewayInTime(t *testing.T) {
 	}
 }
 
-// A call's whole time counts as time on the link, so a long delay passes for a low rate.
+// The first gateway takes 12 s over a page, as after a pause, and then hangs. Only the last serves later pages.
+func TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream(t *testing.T) {
+	onALink(t, 6, func(t *testing.T, s *narrowSite) {
+		s.trade(6, 2, 100)
+		over := time.Now().Add(12 * time.Second)
+		for i, f := range s.gateways {
+			f.set(vice{gate: func(ctx context.Context, procedure string) error {
+				wait, paused := time.Hour, time.Now().Before(over)
+				if i == 0 && paused || i == 5 && !paused {
+					wait = time.Until(over)
+				}
+				return delaying(wait).gate(ctx, procedure)
+			}})
+		}
+		const limit = 12*time.Second + 5*5*time.Second // any call waits up to 5 s at each gateway that hangs
+		if took, err := s.find(t, s.member(t, readtest.Counterparty), false); err != nil || took > limit {
+			t.Errorf("the stream ended after %v with %v", took, err)
+		}
+	})
+}
+
 func TestALongDelayDoesNotPassForASlowLink(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 122, `on a link with no limit, settlement took`, func(t *testing.T) {
-		simulate(t, 1, func(t *testing.T, s *narrowSite) {
-			s.trade(60, 1, 60_000)
-			s.gateways[0].set(delaying(6 * time.Second))
-			if took := s.settle(t, func(int) {}); took > 2*time.Minute {
-				t.Errorf("on a link with no limit, settlement took %v", took)
+	onALink(t, 1, func(t *testing.T, s *narrowSite) {
+		s.trade(60, 1, 60_000)
+		s.gateways[0].set(delaying(6 * time.Second))
+		if took := s.settle(t, func(int) {}); took > 2*time.Minute {
+			t.Errorf("on a link with no limit, settlement took %v", took)
+		}
+	})
+}
+
+func TestADelayThatBeginsLateDoesNotPassForASlowLink(t *testing.T) {
+	onALink(t, 2, func(t *testing.T, s *narrowSite) {
+		s.trade(120, 1, 60_000)
+		s.rate.Store(16 << 10)
+		var changed time.Time
+		s.settle(t, func(settled int) {
+			if settled == 5 {
+				s.rate.Store(0)
+				s.gateways[0].set(delaying(6 * time.Second))
+				s.gateways[1].set(delaying(6 * time.Second))
+				changed = time.Now()
 			}
 		})
+		if took := time.Since(changed); took > 2*time.Minute {
+			t.Errorf("on a link with no limit, settlement took %v", took)
+		}
 	})
 }
 
@@ -360,21 +401,91 @@ func TestAFollowerStillReportsThatNoGatewayAnswers(t *testing.T) {
 	})
 }
 
-// A block comes whole with its manifests, so it must cross the link within the member's timeout.
+// find returns the error that ends a member's Find before it has given every trade, and how long that took.
+func (s *narrowSite) find(t *testing.T, m *client.Member, follow bool) (time.Duration, error) {
+	began, found := time.Now(), 0
+	for _, err := range m.Find(within(t, time.Hour), 1, follow) {
+		found++
+		if err != nil || found == len(s.drafts) {
+			t.Logf("%v, %d KB", time.Since(began), s.carried.Load()/1000)
+			return time.Since(began), err
+		}
+	}
+	return time.Since(began), fmt.Errorf("the stream ended after %d trades of %d", found, len(s.drafts))
+}
+
+// Hedges divide the link, the more so the more gateways there are.
+func TestManyGatewaysDoNotKeepABlockFromCrossingASlowLink(t *testing.T) {
+	onALink(t, 6, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 256, 10)
+		s.rate.Store(3000)
+		if _, err := s.find(t, s.member(t, readtest.Counterparty), false); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestFindPassesABlockThatTakesTheLinkAMinute(t *testing.T) {
+	onALink(t, 6, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 1024, 10)
+		s.rate.Store(2000)
+		all := s.gateways
+		for _, gateways := range []int{1, 6} {
+			s.gateways = all[:gateways]
+			if _, err := s.find(t, s.member(t, readtest.Counterparty), false); err != nil {
+				t.Errorf("with %d gateways: %v", gateways, err)
+			}
+		}
+		if _, err := s.find(t, s.member(t, readtest.Counterparty).WithTimeout(0), true); err != nil {
+			t.Errorf("a follower: %v", err)
+		}
+	})
+}
+
+// padding is a gateway whose pages are too long for a slow link.
+var padding = vice{blocks: func(r *api.BlocksResponse) { r.Blocks[0].Block = make([]byte, 1<<20) }}
+
+func TestGatewaysThatDripCannotHoldAStream(t *testing.T) {
+	for _, c := range []struct {
+		rate   int64
+		honest bool          // the last of the three gateways
+		limit  time.Duration // on the time until the stream has ended, in either way
+	}{
+		{2000, true, 10 * time.Second},
+		{2000, false, time.Minute + 3*91*time.Second},
+		{200, false, time.Minute + 3*20*time.Second},
+	} {
+		t.Run(fmt.Sprint(c.rate, " ", c.honest), func(t *testing.T) {
+			onALink(t, 3, func(t *testing.T, s *narrowSite) {
+				s.trade(1, 2, 10)
+				for i, f := range s.gateways {
+					if i < 2 || !c.honest {
+						f.set(padding)
+						s.pipes[f.Name].drip = c.rate
+					}
+				}
+				took, err := s.find(t, s.member(t, readtest.Counterparty), false)
+				if took > c.limit || c.honest && err != nil || !c.honest && client.CodeOf(err) != code.Unavailable {
+					t.Errorf("the stream ended after %v with %v", took, err)
+				}
+			})
+		})
+	}
+}
+
+// A block comes whole with its manifests, and a gateway allows 90 s for an answer.
+func TestFindPassesABlockThatTakesTheLinkTwoMinutes(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 122, "a read succeeds, and find does not", func(t *testing.T) {
 		simulate(t, 1, func(t *testing.T, s *narrowSite) {
 			s.trade(1, 1024, 10)
-			s.rate.Store(2000)
+			s.rate.Store(1100)
 			m := s.member(t, readtest.Counterparty)
 			if _, err := m.Read(within(t, time.Hour), s.drafts[0].ID()); err != nil {
 				t.Fatal(err)
 			}
-			for _, err := range m.Find(within(t, time.Hour), 1, false) {
-				if err != nil {
-					t.Fatalf("a read succeeds, and find does not: %v", err)
-				}
+			if _, err := s.find(t, m, false); err != nil {
+				t.Fatalf("a read succeeds, and find does not: %v", err)
 			}
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,12 +31,16 @@ var ErrLongHandshake = errors.New("the other end's handshake is too long")
 // A Limited connection lies beneath TLS, and reads only so many bytes until it is lifted.
 type Limited struct {
 	net.Conn
+	total  *atomic.Int64 // nil unless Count was called
 	left   int
 	lifted bool
 }
 
 // Limit returns conn with a limit on the bytes that it reads.
 func Limit(conn net.Conn, bytes int) *Limited { return &Limited{Conn: conn, left: bytes} }
+
+// Count adds to total the bytes that are read once the limit is lifted. No read may be under way.
+func (c *Limited) Count(total *atomic.Int64) { c.total = total }
 
 // NetConn returns the connection beneath.
 func (c *Limited) NetConn() net.Conn { return c.Conn }
@@ -45,7 +50,11 @@ func (c *Limited) Lift() { c.lifted = true }
 
 func (c *Limited) Read(p []byte) (int, error) {
 	if c.lifted {
-		return c.Conn.Read(p)
+		n, err := c.Conn.Read(p)
+		if c.total != nil {
+			c.total.Add(int64(n))
+		}
+		return n, err
 	}
 	if c.left == 0 {
 		return 0, ErrLongHandshake

@@ -20,7 +20,7 @@ The tester's cases now give this, on real processes. Each ran twice, but for the
 | `settle`, 3,000 trades of 64 KB, 208 MB | 20 Mbit/s | 2 to 289 lines | all, in 90 and 92 s |
 | The same | 4 Mbit/s | no line | 1,276 lines at the link's rate, when the script stopped it after 200 s |
 
-**What is left.** A block comes whole with its manifests, at about 125 bytes a trade. A link that needs more than about 20 s for one can still stop a stream, though a single read succeeds. A longer `--timeout` helps up to the 90 s that a gateway allows for an answer. A cure needs a call for a part of a block. `TestFindPassesABlockThatTakesTheLinkAMinute` is expected to fail.
+**What is left.** A block comes whole with its manifests, at about 125 bytes a trade, and a gateway allows 90 s for an answer. A link that needs longer for one block still stops a stream, though a single read succeeds. By the code, so can one below about 25 kbit/s, since a gateway closes a connection that takes 30 s over one write of up to 96 KiB. The simulated link has no such back pressure. A cure needs a call for a part of a block that can be verified alone, which was not tried. `TestFindPassesABlockThatTakesTheLinkTwoMinutes` is expected to fail.
 
 **Tests.** They run in simulated time, over one link that all gateways share. Without the fix, `TestFindOverASlowLink`, `TestSettleOverASlowLink`, `TestSettleOverALinkThatTurnsSlowAndRecovers` and `TestSettleOverASlowLinkBesideGatewaysThatHang` printed `no gateway served the call in time`. `TestGatewaysCannotPassForASlowLink`, `TestAStreamStillTimesOutWhenNoGatewayAnswers` and `TestAFollowerStillReportsThatNoGatewayAnswers` guard against what the fix could break.
 
@@ -37,6 +37,28 @@ The rest held. Four followers gave all of 5,110 trades through three handovers, 
 
 The first of those faults is mended. After a timeout, no gateway holds the others back for longer than its share of the time that is left. `TestAfterAnOutageAStreamAsksEveryGatewayInTime` failed in 13 cases of 18 before. That alone was not enough: the tester's script still failed 4 times in 12, because gateways whose handshakes had timed out were asked again ahead of the rest. They now wait until all have been asked, and the test has that case too. The script then passed 12 times in 12 with six gateways, in 23 to 54 s, where the build before the first fix takes 23 to 26 s.
 
-The second is open, and `TestALongDelayDoesNotPassForASlowLink` is expected to fail. Subtracting the least delay would not do: on a slow link the first answer's time is all transfer, and later ones would then seem to take none. The fix stays, since the old bug stopped streams on ordinary links, and this one slows them only where every gateway takes over 2 s.
+The second stayed open until the second fix, below. Subtracting the least delay would not do: on a slow link the first answer's time is all transfer, and later ones would then seem to take none.
 
-An independent tester then compared the client before and after the two changes for outages. In simulation, with three or six gateways of which one came back after 20 to 40 s, `find` finished in all 54 cases, where it had failed in 23, and made at most 35 calls for blocks. The changed test passed 48 times in 48, and fails in all 18 cases without the changes. By reading only, a gateway that has not been asked can always start once nothing runs, so the new wait cannot block a race. **But the changes have a cost on a healthy slow link: with many gateways, a smaller block now stops a stream.** By the code, after a timeout the hedges start sooner and divide the link. In simulation, `find` over one block of 256 trades at 24 kbit/s failed in 9 runs of 10 with six gateways and in 3 of 10 with four. Before, it failed in none of 12 and none of 13. With two gateways it failed in neither build. Real processes at 000aee0, with six gateways and 600 trades, gave one run for each build and rate. At 32 kbit/s `find` ended with `unavailable` and no line, while the earlier build had printed 295 when it was stopped after 90 s. At 40 kbit/s it was still printing after 90 s, and at 48 kbit/s both builds printed all. This is not mended, and has no test of its own.
+An independent tester then compared the client before and after the two changes for outages. In simulation, with three or six gateways of which one came back after 20 to 40 s, `find` finished in all 54 cases, where it had failed in 23, and made at most 35 calls for blocks. The changed test passed 48 times in 48, and fails in all 18 cases without the changes. By reading only, a gateway that has not been asked can always start once nothing runs, so the new wait cannot block a race. **But the changes have a cost on a healthy slow link: with many gateways, a smaller block now stops a stream.** By the code, after a timeout the hedges start sooner and divide the link. In simulation, `find` over one block of 256 trades at 24 kbit/s failed in 9 runs of 10 with six gateways and in 3 of 10 with four. Before, it failed in none of 12 and none of 13. With two gateways it failed in neither build. Real processes at 000aee0, with six gateways and 600 trades, gave one run for each build and rate. At 32 kbit/s `find` ended with `unavailable` and no line, while the earlier build had printed 295 when it was stopped after 90 s. At 40 kbit/s it was still printing after 90 s, and at 48 kbit/s both builds printed all.
+
+**Second fix.** It mends both regressions, and raises the time that a block may take from 10 or 20 s to 90 s. No protocol changed.
+
+- A stream notes when each answer begins to arrive, and takes the time in which the link lay silent off its measure. `TestALongDelayDoesNotPassForASlowLink` had been expected to fail, and `TestADelayThatBeginsLateDoesNotPassForASlowLink` failed too.
+- Where the timeout would end a page, each gateway that was sending first gets the link to itself, for as long as its bytes keep coming. `TestFindPassesABlockThatTakesTheLinkAMinute` had been expected to fail, and now also has six gateways and a follower. `TestManyGatewaysDoNotKeepABlockFromCrossingASlowLink` is the case of the smaller block. `TestGatewaysThatDripCannotHoldAStream` bounds what liars gain.
+
+Letting any arriving bytes hold back hedges was rejected, since one liar could then hold a stream for 90 s beside an honest gateway. Three attempts failed in simulation. Counting an answer's own bytes showed nothing with six gateways, because no TLS record of 16 KiB was whole in time. Closing only idle connections left the link full of abandoned answers. And HTTP/2 gave up connections that were slowly receiving a frame. A fourth failed on real processes, in 2 of the outage script's 12 runs. It let hedges wait for the latency too, which the first answer after the pause had raised to 10 s. `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` has that case.
+
+The tester's scripts gave this on real processes, once each, beside the build before this fix on a very busy machine.
+
+| Case | Before | Now |
+|---|---|---|
+| `find`, 12,000 trades, 3 s of delay | 94 s | 18 s |
+| `settle`, the same | 46 s | 25 s |
+| `find`, 5.5 s of delay | 1,527 lines in 100 s | all, in 34 s |
+| `settle`, the same | no line in 100 s | all, in 40 s |
+SLOWROWS
+OUTAGE
+
+**Its cost.** A block that needs a solo try comes only after the member's timeout, so the link spends a minute in vain on each. A stream that no gateway can serve ends up to 105 s late for each gateway that keeps sending. A solo try closes the `Ledger`'s connections, so its other calls are sent again, and two streams on one `Ledger` can spoil each other's solo tries. Over Connect, a dead connection is given up after 25 s, where it was after 15 s, and HTTP/2 frames have 16 KiB, whose cost in CPU was not measured.
+
+**Attempts to break the second fix.** None yet.

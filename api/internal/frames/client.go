@@ -44,11 +44,27 @@ type Client struct {
 // A call's fields belong to the goroutine that reads, until that has set done.
 type call struct {
 	wake    context.CancelFunc
+	arrived func()
 	limit   int // on the answer, in bytes
 	answer  []byte
 	scratch *scratch // that answer began in, if it did
 	err     error
 	done    bool // under the client's lock
+}
+
+type progressKey struct{}
+
+// WithProgress returns a context whose calls run arrived for each piece of their answers.
+func WithProgress(ctx context.Context, arrived func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, arrived)
+}
+
+// Progress returns the function that WithProgress was given, or one that does nothing.
+func Progress(ctx context.Context) func() {
+	if arrived, ok := ctx.Value(progressKey{}).(func()); ok {
+		return arrived
+	}
+	return func() {}
 }
 
 // NewClient makes calls on conn. It calls hangUp, which must close the connection, when
@@ -74,7 +90,7 @@ func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer in
 	}
 	waiting, wake := context.WithCancel(ctx)
 	defer wake()
-	mine := &call{wake: wake, limit: maxAnswer}
+	mine := &call{wake: wake, arrived: Progress(ctx), limit: maxAnswer}
 	id, err := c.begin(mine)
 	if err != nil {
 		return err
@@ -165,7 +181,7 @@ func (c *Client) take(h header) error {
 
 	switch {
 	case h.kind == kindRefusal:
-		to.answer = nil
+		to.answer, to.arrived = nil, func() {}
 	case len(to.answer)+size > to.limit:
 		return errTooLarge
 	case to.answer == nil && size <= len(scratch{}):
@@ -177,7 +193,7 @@ func (c *Client) take(h header) error {
 		to.answer = slices.Grow(to.answer, max(size, min(have, to.limit-have))) // append would grow by a quarter, and copy five times as much
 	}
 	to.answer = to.answer[:have+size]
-	if _, err := io.ReadFull(c.conn, to.answer[have:]); err != nil || h.kind == kindPart {
+	if err := c.fill(to.answer[have:], to.arrived); err != nil || h.kind == kindPart {
 		return err
 	}
 	if h.kind == kindRefusal {
@@ -188,6 +204,22 @@ func (c *Client) take(h header) error {
 	to.done = true
 	c.mu.Unlock()
 	to.wake()
+	return nil
+}
+
+// fill reads the body of a frame. A slow link can take longer over one than the watchdog waits, so each piece counts as heard.
+func (c *Client) fill(body []byte, arrived func()) error {
+	for len(body) > 0 {
+		n, err := io.ReadAtLeast(c.conn, body, 1)
+		if err != nil {
+			return err
+		}
+		body = body[n:]
+		arrived()
+		c.mu.Lock()
+		c.heard = true
+		c.mu.Unlock()
+	}
 	return nil
 }
 
