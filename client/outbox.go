@@ -97,7 +97,7 @@ func (o *Outbox) submit(ctx context.Context, reference string, ord *order) (*Rec
 	path := o.path(reference)
 	s, err := o.load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		s, err = o.write(path, ord, nil)
+		s, err = o.write(ctx, path, ord, nil)
 	}
 	for err == nil {
 		var from, to Address
@@ -111,7 +111,7 @@ func (o *Outbox) submit(ctx context.Context, reference string, ord *order) (*Rec
 			s, err = o.load(path)
 		case errors.Is(failure, errRetired):
 			// That draft can never bind, so a new one makes no second trade.
-			s, err = o.write(path, ord, s)
+			s, err = o.write(ctx, path, ord, s)
 		default:
 			return receipt, failure
 		}
@@ -121,7 +121,7 @@ func (o *Outbox) submit(ctx context.Context, reference string, ord *order) (*Rec
 
 // write makes the slip of a new draft, in place of a void one if that is given. It returns
 // the slip that the reference has by then, which may be another process's.
-func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
+func (o *Outbox) write(ctx context.Context, path string, ord *order, void *slip) (*slip, error) {
 	m := o.member
 	to, err := ord.to()
 	if err != nil {
@@ -150,7 +150,7 @@ func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
 	if void == nil {
 		err = disk.CreatePlain(path, data)
 	} else {
-		err = o.replace(path, void.ID, data)
+		err = o.replace(ctx, path, void.ID, data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("writing to the outbox: %w", err)
@@ -163,9 +163,16 @@ func (o *Outbox) write(path string, ord *order, void *slip) (*slip, error) {
 	return s, err
 }
 
+// lock waits for a slip's lock until the context or the member's timeout ends. Its holder may have been stopped.
+func (o *Outbox) lock(ctx context.Context, path string) (unlock func(), err error) {
+	ctx, cancel := o.member.timed(ctx)
+	defer cancel()
+	return disk.LockPlain(ctx, path)
+}
+
 // replace overwrites a slip, if it still holds the draft of the trade with this ID.
-func (o *Outbox) replace(path string, id ID, data []byte) error {
-	unlock, err := disk.LockPlain(path)
+func (o *Outbox) replace(ctx context.Context, path string, id ID, data []byte) error {
+	unlock, err := o.lock(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -251,10 +258,11 @@ func (o *Outbox) Flush(ctx context.Context) (receipts []*Receipt, err error) {
 	return receipts, passedOver
 }
 
-// Forget frees a reference, once the caller will never retry it.
+// Forget frees a reference, once the caller will never retry it. It waits
+// for another process that is changing the reference's file, but not beyond the member's timeout.
 func (o *Outbox) Forget(reference string) error {
 	path := o.path(reference)
-	unlock, err := disk.LockPlain(path)
+	unlock, err := o.lock(context.Background(), path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -277,7 +285,7 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	// The draft stays until there is a verdict, so that a later Flush can give it.
 	if s.Draft != nil && !errors.Is(err, code.StaleRoster) {
 		// If this fails the draft stays, and saving it again gives the same receipt.
-		_ = o.dropDraft(path, s)
+		_ = o.dropDraft(ctx, path, s)
 	}
 	// A retry may have passed the reference to a new draft while this one was in flight. That one
 	// may bind, so the caller must not be told to make the trade again. No slip is passed on without its draft.
@@ -328,8 +336,8 @@ func (o *Outbox) receipt(ctx context.Context, s *slip, from, to Address) (*Recei
 
 // dropDraft removes a saved trade's draft from its slip. While the trade was being
 // saved, its reference may have been forgotten and given to another, whose slip must stay.
-func (o *Outbox) dropDraft(path string, s *slip) error {
-	return o.replace(path, s.ID, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
+func (o *Outbox) dropDraft(ctx context.Context, path string, s *slip) error {
+	return o.replace(ctx, path, s.ID, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
 }
 
 const slipSuffix = ".slip"

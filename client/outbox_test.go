@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/read/readtest"
 )
 
@@ -267,4 +269,34 @@ func TestAnOutboxNeverDisownsItsCallersDraft(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// The lock's holder may be a process that was stopped, or whose disk hangs.
+func TestALockedSlipDoesNotOutlastTheTimeout(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t, 4), t.TempDir()
+	id := s.leaveInDoubt(t, dir, hung)
+	path, _ := onlySlip(t, dir)
+	unlock, err := disk.LockPlain(t.Context(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unlock()
+	rescue := time.AfterFunc(ample, unlock)
+
+	// The trade is saved, and only its draft cannot be dropped.
+	repeatUntil(t, "the trade was saved", func() bool {
+		receipt, err := s.restart(t, dir).Submit(within(t, time.Second), "order", counterparty, body)
+		return err == nil && receipt.ID == id
+	})
+	hasty, err := s.ledger.Member(readtest.Author).WithTimeout(patience).Outbox(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := hasty.Forget("order"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("forgetting a locked slip gives %v", err)
+	}
+	if !rescue.Stop() {
+		t.Error("a call waited for the lock beyond its timeout")
+	}
 }

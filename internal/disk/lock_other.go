@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 
@@ -10,8 +11,33 @@ import (
 )
 
 // LockPlain locks the file's whole folder on these systems, where a file that is
-// open cannot be replaced. It fails with fs.ErrNotExist if there is no file.
-func LockPlain(path string) (unlock func(), err error) {
+// open cannot be replaced. It fails with fs.ErrNotExist if there is no file,
+// and with the context's error if that ends first.
+func LockPlain(ctx context.Context, path string) (unlock func(), err error) {
+	type outcome struct {
+		unlock func()
+		err    error
+	}
+	taken := make(chan outcome)
+	go func() {
+		unlock, err := lockFolder(path)
+		select {
+		case taken <- outcome{unlock, err}:
+		case <-ctx.Done():
+			if err == nil {
+				unlock()
+			}
+		}
+	}()
+	select {
+	case o := <-taken:
+		return o.unlock, o.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func lockFolder(path string) (unlock func(), err error) {
 	unlock, err = lockedfile.MutexAt(filepath.Join(filepath.Dir(path), "lock")).Lock()
 	if err != nil {
 		return nil, err

@@ -3,14 +3,20 @@
 package disk
 
 import (
+	"context"
 	"os"
 	"syscall"
+	"time"
 )
+
+// lockRetry is the pause between tries for a lock. The system's own wait cannot be cancelled.
+const lockRetry = 5 * time.Millisecond
 
 // LockPlain waits for the lock on a plain file, which other processes honour too.
 // If all who replace or remove the file take it, the file stays as it is for the
-// holder. It fails with fs.ErrNotExist if there is no file.
-func LockPlain(path string) (unlock func(), err error) {
+// holder. It fails with fs.ErrNotExist if there is no file, and with the
+// context's error if that ends while another holds the lock.
+func LockPlain(ctx context.Context, path string) (unlock func(), err error) {
 	for {
 		f, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
@@ -21,7 +27,13 @@ func LockPlain(path string) (unlock func(), err error) {
 			return func() { f.Close() }, nil
 		}
 		f.Close()
-		if err != nil {
+		if err == syscall.EWOULDBLOCK {
+			select {
+			case <-time.After(lockRetry):
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -30,7 +42,7 @@ func LockPlain(path string) (unlock func(), err error) {
 // lockIfCurrent locks f, and reports whether its path still names it. An earlier
 // holder may have put another file there.
 func lockIfCurrent(f *os.File) (bool, error) {
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX); err != nil {
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return false, err
 	}
 	locked, err := f.Stat()

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -121,7 +122,7 @@ func loadFormer(dir string) (former []*share.Keys, err error) {
 // ones, and is durable there before it is overwritten. The profile must then be loaded again.
 func (p *Profile) ReplaceKey(seed [32]byte) error {
 	path, folder := filepath.Join(p.Dir, keyFile), filepath.Join(p.Dir, formerFolder)
-	unlock, err := disk.LockPlain(path)
+	unlock, err := disk.LockPlain(context.Background(), path)
 	if err != nil {
 		return fmt.Errorf("replacing the key: %w", err)
 	}

@@ -1,0 +1,17 @@
+# 141. The outbox waited for a file's lock beyond any timeout
+
+**Status: fixed.**
+
+**Found by.** A reader of the code. A test then confirmed it.
+
+**How it showed.** While another holder kept the lock on a trade's slip, as a stopped process would, the outbox's `Submit` saved the trade and then waited for as long as the lock was held. So `sealed submit --ref` would print no receipt, whatever its `--timeout`. `Forget` waited too. Nothing was lost.
+
+**Cause.** The wait was a system call that cannot be cancelled.
+
+**Fix.** The lock is tried every 5 ms, until the call's context or the member's timeout ends. A saved trade's receipt is then returned, and its draft stays in the slip until a later retry or `Flush`. The TypeScript client has no outbox.
+
+**Tests.** Without the fix, `TestALockedSlipDoesNotOutlastTheTimeout` printed `a call waited for the lock beyond its timeout`. The version for systems other than Unix was only compiled.
+
+**Cost.** A call that finds the lock taken may wait 5 ms longer.
+
+**Attempts to break it.** None yet.
