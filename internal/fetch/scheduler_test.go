@@ -190,7 +190,8 @@ func TestAVoteAsksTheProposerFirstThoughItWasLatelySlow(t *testing.T) {
 
 // The driver forgets a search when it ends, so it must hear of each end once, and of none that it dropped.
 func TestEverySearchEndsExactlyOnce(t *testing.T) {
-	for seed := range uint64(50) {
+	for run := range uint64(100) {
+		seed, patient := run%50, run >= 50
 		b, random := newBench(4, seed), rand.New(rand.NewPCG(seed, 1))
 		var live []*Search
 		end := func(search *Search, how string) {
@@ -208,6 +209,9 @@ func TestEverySearchEndsExactlyOnce(t *testing.T) {
 				if random.IntN(2) == 0 {
 					want.Wait, want.Brief = time.Second, true
 				}
+				if patient { // large enough to fill a peer's share, for which such a search waits
+					want.Bytes, want.Brief, want.Patient = 64<<10, true, true
+				}
 				live = append(live, b.Add(want))
 			case act == 1 && len(live) > 0:
 				search := live[random.IntN(len(live))]
@@ -224,6 +228,20 @@ func TestEverySearchEndsExactlyOnce(t *testing.T) {
 			}
 			out := b.Step(b.now)
 			b.open = append(b.open, out.Requests...)
+			for _, search := range out.Exhausted {
+				end(search, "exhausted")
+			}
+		}
+		for rounds := 0; len(live) > 0; rounds++ {
+			if rounds == 1000 {
+				t.Fatalf("seed %d: %d searches never end, although every request fails", seed, len(live))
+			}
+			b.now = b.now.Add(time.Second)
+			for _, r := range b.open {
+				b.Done(b.now, r, Failed)
+			}
+			out := b.Step(b.now)
+			b.open = out.Requests
 			for _, search := range out.Exhausted {
 				end(search, "exhausted")
 			}
