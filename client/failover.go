@@ -101,6 +101,8 @@ type race struct {
 	refused  time.Time       // when the first refusal came
 	own      *gateway        // the one that the Ledger keeps to, or nil if the call goes by no affinity
 
+	stuckAfter time.Duration // when the call suspects that its gateways were removed, with time left to use others
+
 	try   *try          // set if the call fetches a page or an entry of a stream
 	share time.Duration // of the call's time, such that every gateway can be asked in turn, and the last has time to answer
 
@@ -149,9 +151,10 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 	var none T
 	began := time.Now()
 	r := m.newRace(p, began)
-	r.try, r.share = tryOf(ctx), maxHold
+	r.try, r.share, r.stuckAfter = tryOf(ctx), maxHold, stuckAfter*r.patience
 	if deadline, ok := ctx.Deadline(); ok {
 		r.share = deadline.Sub(began) * 2 / time.Duration(3*max(len(r.lanes), 1))
+		r.stuckAfter = min(r.stuckAfter, deadline.Sub(began)/2)
 	}
 	defer r.releaseOthers()
 	outcomes := make(chan outcome, len(r.lanes))
@@ -171,9 +174,7 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 		if err := r.verdict(now); err != nil {
 			return none, err
 		}
-		if every, wanted := r.rosterInterval(now.Sub(began)); wanted {
-			m.checkRoster(every)
-		}
+		r.watchRoster(m, now.Sub(began))
 		if l := r.next(now); l != nil {
 			l.running, l.began = true, now
 			h := &l.health[p.duty]
@@ -195,7 +196,11 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 				outcomes <- outcome{l, value, err}
 			}()
 		}
-		timer.Reset(r.pause(now))
+		pause := r.pause(now)
+		if untilStuck := r.stuckAfter - now.Sub(began); untilStuck > 0 {
+			pause = min(pause, untilStuck)
+		}
+		timer.Reset(pause)
 		select {
 		case o := <-outcomes:
 			if o.err == nil {

@@ -32,6 +32,7 @@ type gatewayList struct {
 	relisted chan struct{} // closed when gateways is replaced
 	ordered  *Roster       // the newest that was given to the Ledger, or named by a block; nil for genesis
 	offered  *Roster       // a fetched one that no block has named, or nil
+	inForce  uint64        // the highest number that a block has named
 }
 
 // listed returns the gateways in use, and a channel that is closed when they change.
@@ -48,16 +49,19 @@ func (l *gatewayList) inUse() []*gateway {
 }
 
 // useNamed takes up the gateways of r, which covers the roster that a verified block names. If r is a later one,
-// the ledger may never order it. So it adds gateways, and takes none away until a block names it.
+// the ledger may never order it. So it adds gateways, with those that it has removed since the named one,
+// and takes none away until a block names it.
 func (l *Ledger) useNamed(r *Roster, named RosterRef) {
 	l.listMu.Lock()
 	defer l.listMu.Unlock()
+	later := named.Number > l.inForce
+	l.inForce = max(l.inForce, named.Number)
 	switch {
 	case r == l.ordered || r.Number < numberOf(l.ordered) || named.Number == 0:
 		return
 	case r.Number == named.Number:
 		l.ordered = r
-	case r != l.offered:
+	case r != l.offered || later:
 		l.offered = r
 	default:
 		return
@@ -93,7 +97,7 @@ func (l *Ledger) relist() {
 	if len(entries) == 0 {
 		entries = l.ordered.GatewaysOf(l.genesis)
 		if numberOf(l.offered) > numberOf(l.ordered) {
-			entries = slices.Concat(entries, l.offered.GatewaysOf(l.genesis))
+			entries = slices.Concat(entries, l.offered.GatewaysSince(l.genesis, max(l.inForce, numberOf(l.ordered))))
 		}
 	}
 	var next []*gateway
@@ -133,6 +137,7 @@ type rosterWatch struct {
 
 	fetching atomic.Bool
 	checking atomic.Bool
+	checked  atomic.Bool               // it has asked at least once
 	sought   atomic.Pointer[time.Time] // when seekInForce last asked the gateways, or nil
 	asked    atomic.Pointer[time.Time] // when the Ledger began, or last asked which roster is in force
 }
@@ -142,6 +147,12 @@ func newRosterWatch() *rosterWatch {
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.asked.Store(new(time.Now()))
 	return w
+}
+
+// noteAsked records that the Ledger is asking which roster is in force.
+func (w *rosterWatch) noteAsked() {
+	w.asked.Store(new(time.Now()))
+	w.checked.Store(true)
 }
 
 // start runs work in the background, with a context that ends at close.
@@ -185,27 +196,30 @@ func (m *Member) learnRoster(named RosterRef) {
 	})
 }
 
-// rosterInterval says whether a call that has waited so long wants to know which roster is in force, and how often.
+// watchRoster asks which roster is in force, if that is due for a call that has waited so long.
 // A removed gateway still proves tips, but fails reads and trades as in an outage. Trades
 // ask seldom, as do calls that were shed, so as not to add to the load of a ledger that is behind.
-func (r *race) rosterInterval(waited time.Duration) (every time.Duration, wanted bool) {
-	stuck := waited >= stuckAfter*r.patience
-	if stuck && r.duty != saving && !slices.ContainsFunc(r.lanes, func(l lane) bool { return errors.Is(l.err, code.Overloaded) }) {
-		return stuckAfter * r.patience, true
+func (r *race) watchRoster(m *Member, waited time.Duration) {
+	stuck := waited >= r.stuckAfter
+	suspicious := stuck && !slices.ContainsFunc(r.lanes, func(l lane) bool { return errors.Is(l.err, code.Overloaded) })
+	switch {
+	case !m.ledger.followsGateways():
+	case suspicious && !m.ledger.watch.checked.Load(): // the process may not live to see an interval pass
+		m.checkRoster(0)
+	case suspicious && r.duty != saving:
+		m.checkRoster(stuckAfter * r.patience)
+	case stuck || r.duty != saving:
+		m.checkRoster(rosterCheck * r.patience)
 	}
-	return rosterCheck * r.patience, stuck || r.duty != saving
 }
 
 // checkRoster asks in the background which roster is in force, unless the Ledger is asking or has asked within the interval.
 func (m *Member) checkRoster(every time.Duration) {
 	l := m.ledger
-	if !l.followsGateways() {
-		return
-	}
 	if time.Since(*l.watch.asked.Load()) < every || l.watch.checking.Swap(true) {
 		return
 	}
-	l.watch.asked.Store(new(time.Now()))
+	l.watch.noteAsked()
 	l.watch.start(func(ctx context.Context) {
 		defer l.watch.checking.Store(false)
 		// It lasts long enough to be reported as delayed. Nothing else tells a gateway that is cut off from an idle ledger.
@@ -218,7 +232,7 @@ func (m *Member) checkRoster(every time.Duration) {
 }
 
 // seekInForce asks every gateway in the background for the very roster that a proven tip names, if the
-// Ledger has only a later one. That may never be ordered, and it does not tell which gateways are in force.
+// Ledger has only a later one. That may never be ordered, and while it is all that the Ledger has, no gateway is given up.
 func (m *Member) seekInForce(named RosterRef) {
 	l := m.ledger
 	l.listMu.RLock()

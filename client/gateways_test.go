@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/read/readtest"
 )
 
@@ -19,10 +18,13 @@ func (g *grid) withGateways(gateways ...*fake) *client.Roster {
 	before := g.inForce
 	r := &client.Roster{
 		Ledger: before.Ledger, Number: before.Number + 1, Earlier: append(slices.Clone(before.Earlier), before.Digest()), Cards: before.Cards,
+		Gateways: before.Gateways, Removed: before.Removed,
 	}
+	var entries []client.Gateway
 	for _, f := range gateways {
-		r.Gateways = append(r.Gateways, f.Gateway)
+		entries = append(entries, f.Gateway)
 	}
+	r.SetGateways(g.Genesis, entries)
 	return r
 }
 
@@ -218,6 +220,31 @@ func TestACallThatIsStuckAtRemovedGatewaysLearnsTheRoster(t *testing.T) {
 	}
 }
 
+// With this Patience, a call that waited for five times as long would never ask.
+func TestACallWithAShortTimeoutLearnsTheRoster(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	drafts, _ := g.Trade(1, 100)
+	g.replaceGateways()
+	for _, call := range []func(context.Context, *client.Member) error{
+		func(ctx context.Context, m *client.Member) error {
+			_, err := m.Read(ctx, drafts[0].ID())
+			return err
+		},
+		func(ctx context.Context, m *client.Member) error {
+			_, err := m.Submit(ctx, readtest.Author.Address(), body)
+			return err
+		},
+	} {
+		repeatUntil(t, "a new process was served", func() bool {
+			l, err := client.Connect(g.Genesis, client.Options{Roster: g.first, Patience: time.Hour})
+			g.must(err)
+			defer l.Close()
+			return call(within(t, 2*time.Second), l.Member(client.NewKeys([32]byte{2}))) == nil
+		})
+	}
+}
+
 // hideGateway admits a gateway, and has the first two serve a roster that removes it and is never ordered.
 func (g *grid) hideGateway() *fake {
 	heir := newFake(g.t, g.World, "heir")
@@ -229,28 +256,42 @@ func (g *grid) hideGateway() *fake {
 func TestAMemberWithARosterThatWasNeverOrderedSeeksTheOneInForce(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
-	m, heir := g.join(client.Options{}), g.hideGateway()
+	m, heir := g.join(client.Options{}), newFake(t, g.World, "heir")
+	g.enact(g.withGateways(g.good, heir))
+	g.endorse(g.withGateways(g.good))
 	resolve := func() {
 		_, err := m.Resolve(within(t, ample), "bob")
 		g.must(err)
 	}
 	resolve()
 	g.good.roster.Store(g.inForce)
-	repeatUntil(t, "the member used the hidden gateway", func() bool {
+	repeatUntil(t, "the member used the gateways in force alone", func() bool {
 		resolve()
-		return uses(m, g.bad, g.good, heir)
+		return uses(m, g.good, heir)
 	})
 }
 
 func TestARosterThatWasNeverOrderedHidesNoGateway(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 120, "a gateway in force is hidden", func(t *testing.T) {
-		g := newGrid(t)
-		m, heir := g.join(client.Options{}), g.hideGateway()
-		_, err := m.Resolve(within(t, ample), "bob")
-		g.must(err)
-		if !uses(m, g.bad, g.good, heir) {
-			t.Errorf("a gateway in force is hidden: it uses %v", m.Ledger().Gateways())
-		}
-	})
+	g := newGrid(t)
+	m, heir := g.join(client.Options{}), g.hideGateway()
+	_, err := m.Resolve(within(t, ample), "bob")
+	g.must(err)
+	if !uses(m, g.bad, g.good, heir) {
+		t.Errorf("a gateway in force is hidden: it uses %v", m.Ledger().Gateways())
+	}
+}
+
+func TestARosterThatWasNeverOrderedBringsNoRemovedGatewayBack(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	m := g.join(client.Options{})
+	g.enact(g.withGateways(g.bad, g.good, newFake(t, g.World, "gone")))
+	g.enact(g.withGateways(g.bad, g.good))
+	heir := g.hideGateway()
+	_, err := m.Resolve(within(t, ample), "bob")
+	g.must(err)
+	if !uses(m, g.bad, g.good, heir) {
+		t.Errorf("it uses %v", m.Ledger().Gateways())
+	}
 }

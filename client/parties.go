@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/ledger"
@@ -39,7 +38,7 @@ func (l *Ledger) followsRoster() bool {
 
 // rosterInForce returns what a tip that is proven during the call names, and a roster that covers it.
 func (m *Member) rosterInForce(ctx context.Context) (*Roster, RosterRef, error) {
-	m.ledger.watch.asked.Store(new(time.Now()))
+	m.ledger.watch.noteAsked()
 	tip, err := anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip)
 	if err != nil {
 		return nil, RosterRef{}, err

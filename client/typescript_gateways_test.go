@@ -84,11 +84,33 @@ func TestTypeScriptThatIsStuckAtRemovedGatewaysLearnsTheRoster(t *testing.T) {
 func TestTypeScriptWithARosterThatWasNeverOrderedSeeksTheOneInForce(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
-	profile, _ := g.install(ann), g.hideGateway()
+	profile, heir := g.install(ann), newFake(t, g.World, "heir")
+	g.enact(g.withGateways(g.bad, g.good, heir))
+	later := g.withGateways(g.bad, g.good)
+	later.Removed = nil // as after too many removals to list, so that only the roster in force has the heir
+	g.endorse(later)
 	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()}
 	ts.saves(g.Genesis, submit)
 	g.good.roster.Store(g.inForce)
 	g.bad.set(removed) // so that only the hidden gateway takes trades
 	g.good.set(removed)
 	ts.saves(g.Genesis, submit)
+}
+
+func TestTypeScriptWithARosterThatWasNeverOrderedMissesNoGateway(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile, _ := g.install(ann), g.hideGateway()
+	g.bad.set(removed) // so that only the hidden gateway takes trades
+	g.good.set(removed)
+	ts.saves(g.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()})
+}
+
+func TestTypeScriptWithAShortTimeoutLearnsTheRoster(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	drafts, _ := g.Trade(1, 100)
+	read := request{Profile: g.install(bob), Verb: "read", ID: drafts[0].ID(), PatienceMs: 600_000, TimeoutMs: 10_000}
+	g.replaceGateways()
+	ts.expect("", read)
 }

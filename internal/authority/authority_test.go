@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -344,6 +345,22 @@ func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
 			})
 			honest.Lost = append(honest.Lost, ledger.Span{First: 8, Last: 9})
 			compare("another span of Proposal.Lost")
+		}
+	}
+}
+
+func TestARemovedGatewayStaysOnLaterRosters(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	old, heir := l.Genesis.Gateways[0], genesis.Gateway{Name: "heir", Address: "heir:1", Key: sign.NewKey().Public()}
+	admission, removal := proposal(l, AdmitGateway, 2), proposal(l, RemoveGateway, 3)
+	admission.Gateway, removal.Old = heir, old.Key
+	var roster *member.Roster
+	for _, p := range []*Proposal{proposal(l, AdmitMembers, 1, card(l, 0)), admission, removal, proposal(l, AdmitMembers, 4, card(l, 1))} {
+		roster = enact(t, l, p, roster)
+	}
+	for number, want := range map[uint64][]genesis.Gateway{2: {heir, old}, 3: {heir}} {
+		if got := roster.GatewaysSince(l.Genesis, number); !slices.Equal(got, want) {
+			t.Errorf("since roster %d the gateways are %v", number, got)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 		return nil, fmt.Errorf("roster: it makes number %d, but the one given is number %d; give --roster the one before, or propose again", p.Roster, before.Number)
 	}
 	r := &member.Roster{
-		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways,
+		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways, Removed: before.Removed,
 		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Endorsements: p.RosterEndorsements,
 	}
 	if before.Number > 0 {
@@ -36,9 +36,9 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 		if slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Gateway.Key || g.Name == p.Gateway.Name }) {
 			return nil, errors.New("gateway: its name or key is listed already; make a new gateway")
 		}
-		r.Gateways = append(gateways, p.Gateway)
+		r.SetGateways(g, append(gateways, p.Gateway))
 	case RemoveGateway:
-		r.Gateways = slices.DeleteFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Old })
+		r.SetGateways(g, slices.DeleteFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Old }))
 		if len(r.Gateways) == len(gateways) {
 			return nil, errors.New("old: no gateway has this key; `sealed status` lists the gateways")
 		}

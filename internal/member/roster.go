@@ -25,7 +25,7 @@ import (
 )
 
 // rosterVersion is the format of a roster file.
-const rosterVersion = 3
+const rosterVersion = 4
 
 // MaxCards bounds a roster, retired cards included.
 const MaxCards = 1 << 20
@@ -51,15 +51,28 @@ type Roster struct {
 	Number       uint64                `json:"number"`
 	Earlier      []digest.Hash         `json:"earlier,omitempty"`
 	Cards        []Card                `json:"cards"`
-	Gateways     []genesis.Gateway     `json:"gateways"`              // if any, they replace those of genesis
-	Pin          *committee.Summary    `json:"pin,omitempty"`         // a committee that had sat when the roster was made
-	PinTimeMs    uint64                `json:"pin_time_ms,omitempty"` // when it took its seats
+	Gateways     []genesis.Gateway     `json:"gateways"`                   // if any, they replace those of genesis
+	Removed      []RemovedGateway      `json:"removed_gateways,omitempty"` // the last that were removed, oldest first
+	Pin          *committee.Summary    `json:"pin,omitempty"`              // a committee that had sat when the roster was made
+	PinTimeMs    uint64                `json:"pin_time_ms,omitempty"`      // when it took its seats
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
 	// Verify sets these.
 	digest digest.Hash
 	byName map[string]int // each name's last card
 	byKey  map[sign.PublicKey]int
+}
+
+// A RemovedGateway stays on a roster as a retired card does. The ledger may never order its removal,
+// and a member that is served only this roster has no other way to learn its address.
+type RemovedGateway struct {
+	genesis.Gateway
+	Until uint64 `json:"until"` // the number of the roster that removed it
+}
+
+func (g *RemovedGateway) Code(c *wire.Codec) {
+	g.Gateway.Code(c)
+	c.U64(&g.Until)
 }
 
 type rosterFile struct {
@@ -96,6 +109,9 @@ func parseRoster(data []byte) (*Roster, error) {
 	largest := max(file.Version, file.Number, file.PinTimeMs)
 	for _, c := range file.Cards {
 		largest = max(largest, c.Since, c.Until)
+	}
+	for _, g := range file.Removed {
+		largest = max(largest, g.Until)
 	}
 	switch {
 	case err != nil:
@@ -142,6 +158,7 @@ func (r *content) Code(c *wire.Codec) {
 	wire.List(c, &r.Earlier, maxEarlier)
 	wire.List(c, &r.Cards, MaxCards)
 	wire.List(c, &r.Gateways, genesis.MaxGateways)
+	wire.List(c, &r.Removed, genesis.MaxGateways)
 	wire.Optional(c, &r.Pin)
 	if r.Pin != nil {
 		c.U64(&r.PinTimeMs)
@@ -168,7 +185,8 @@ func (r *Roster) verify(g *genesis.Genesis) error {
 		return fmt.Errorf("ledger: is not that of this genesis; get the roster of %q", g.Name)
 	}
 	long := func(g genesis.Gateway) bool { return max(len(g.Name), len(g.Address)) > committee.MaxText }
-	if len(r.Cards) > MaxCards || len(r.Earlier) > maxEarlier || len(r.Gateways) > genesis.MaxGateways || slices.ContainsFunc(r.Gateways, long) {
+	if len(r.Cards) > MaxCards || len(r.Earlier) > maxEarlier || max(len(r.Gateways), len(r.Removed)) > genesis.MaxGateways ||
+		slices.ContainsFunc(r.Gateways, long) || slices.ContainsFunc(r.Removed, func(g RemovedGateway) bool { return long(g.Gateway) }) {
 		return fmt.Errorf("size: list at most %d cards, %d earlier rosters and %d gateways, with texts of at most %d bytes",
 			MaxCards, maxEarlier, genesis.MaxGateways, committee.MaxText)
 	}
@@ -230,6 +248,28 @@ func (r *Roster) GatewaysOf(g *genesis.Genesis) []genesis.Gateway {
 		return g.Gateways
 	}
 	return r.Gateways
+}
+
+// GatewaysSince returns the gateways of r and of the rosters that it descends from, back to the one of this number.
+func (r *Roster) GatewaysSince(g *genesis.Genesis, number uint64) []genesis.Gateway {
+	gateways := slices.Clone(r.GatewaysOf(g))
+	for _, removed := range r.Removed {
+		if removed.Until > number {
+			gateways = append(gateways, removed.Gateway)
+		}
+	}
+	return gateways
+}
+
+// SetGateways changes the gateways of a roster that is yet to be signed, and notes those that it removes.
+func (r *Roster) SetGateways(g *genesis.Genesis, gateways []genesis.Gateway) {
+	removed := slices.Clone(r.Removed)
+	for _, old := range r.GatewaysOf(g) {
+		if !slices.Contains(gateways, old) {
+			removed = append(removed, RemovedGateway{old, r.Number})
+		}
+	}
+	r.Gateways, r.Removed = gateways, removed[max(len(removed)-genesis.MaxGateways, 0):]
 }
 
 // ByName finds a member's present card. A nil roster has none.

@@ -117,7 +117,7 @@ func TestRosterVectors(t *testing.T) {
 		documentVector{"an empty list that is not null", "", strings.Replace(good, `"gateways":null`, `"gateways":[]`, 1)},
 		documentVector{"a missing list", "form", strings.Replace(good, `"gateways":null,`, "", 1)},
 		documentVector{"a zero that is not left out", "form", strings.Replace(good, `"until":2`, `"since":0,"until":2`, 1)},
-		documentVector{"another version", "version", strings.Replace(good, `"version":3`, `"version":2`, 1)},
+		documentVector{"another version", "version", strings.Replace(good, `"version":4`, `"version":3`, 1)},
 		documentVector{"an empty list of earlier rosters", "form", regexp.MustCompile(`"earlier":\[.*?]`).ReplaceAllString(good, `"earlier":[]`)},
 		documentVector{"another earlier roster", "endorsements", strings.Replace(good, `"earlier":["01`, `"earlier":["09`, 1)},
 		documentVector{"a retirement taken out", "endorsements", strings.Replace(good, `,"until":2`, "", 1)},
@@ -141,6 +141,19 @@ func TestRosterVectors(t *testing.T) {
 		documentVector{"another time for the pin", "endorsements", strings.Replace(withPin, `"pin_time_ms":18`, `"pin_time_ms":17`, 1)},
 		documentVector{"a pin that is cut short", "form", strings.Replace(withPin, `"pin":"00`, `"pin":"`, 1)},
 	)
+	signed("a removed gateway", "", func(r *roster) {
+		r.SetGateways(vectorGenesis(), []genesis.Gateway{{Name: "heir", Address: "heir:1", Key: holders[0].Public()}})
+	})
+	withRemoved := vectors[len(vectors)-1].Text
+	removed := regexp.MustCompile(`"removed_gateways":\[.*?}],`)
+	vectors = append(vectors,
+		documentVector{"a removed gateway taken out", "endorsements", removed.ReplaceAllString(withRemoved, "")},
+		documentVector{"an empty list of removed gateways", "form", removed.ReplaceAllString(withRemoved, `"removed_gateways":[],`)},
+		documentVector{"an earlier removal", "endorsements", strings.Replace(withRemoved, `"until":4`, `"until":3`, 1)},
+	)
+	signed("a removed gateway with too long a name", "size", func(r *roster) {
+		r.Removed = []member.RemovedGateway{{Gateway: genesis.Gateway{Name: strings.Repeat("é", 128)}, Until: 4}}
+	})
 	signed("another ledger", "ledger", func(r *roster) { r.Ledger[0]++ })
 	signed("a gateway with too long a name", "size", func(r *roster) { r.Gateways = []genesis.Gateway{{Name: strings.Repeat("é", 128)}} })
 	signed("a name twice", "name", func(r *roster) { r.Cards[3].Name = "bob" })

@@ -1,6 +1,6 @@
 # 120. A running member kept the gateways that it started with
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** Two independent testers, of the clients and of the operators' tools, on real processes at 555d518.
 
@@ -23,7 +23,14 @@ A program that calls only Go's `Save`, on a `Ledger` with no profile, learns of 
 
 The second fix costs one `Tip` call each 5 s from a member with a stuck read, or about one a second at each gateway while no quorum answers, and one a minute for a stuck trade or a call that was shed. A stuck trade can so tell a `Ledger` that calls only `Save` of a roster. A member that lacks the roster in force may download it from all its gateways at once. None of this was measured under load.
 
-**Still open.** If every gateway that a member knows serves only the roster that was never ordered, the hidden gateway stays hidden, and the member is cut off when those are lost. The tester's second script is that case, and still fails in both clients until the roster in force is put in the profile. No client can mend it with the present formats, since nothing that it is served has the gateway's address. Rosters would have to keep removed gateways, as they keep retired cards, which was not tried. `TestARosterThatWasNeverOrderedHidesNoGateway` is expected to fail. Also, a new process whose only call gives up within 5 s ends before it asks for the roster.
+**Third fix.** Two cases were left.
+
+1. If every gateway that a member knew served only a roster that was never ordered, a gateway which that roster removed stayed hidden, and the member was cut off when the others were lost. A roster now keeps the last 1,024 removed gateways, each with the number that removed it, and both clients use those that were removed after the roster in force. `TestARosterThatWasNeverOrderedHidesNoGateway` had been expected to fail, and has a TypeScript twin. The two tests of the search for the roster in force would now pass without that search, so each was given a case that still needs it.
+2. A new process whose call gave up within 5 s never asked for the roster, and nor did one whose only call was a trade that gave up within a minute. A call now counts as stuck after half of its time at the latest, and a member's first question waits for no interval. `TestACallWithAShortTimeoutLearnsTheRoster` and its TypeScript twin failed without this.
+
+`newcomers.txt` demanded that `sealed read --timeout 2s` with an old roster fail, which it did only through the second case. The step is there to show that nodes refuse a removed gateway. It now reads through that gateway alone, for the same 2 s, and demands `unavailable`.
+
+The third fix makes the roster format 4, with about 70 bytes for each removed gateway, and costs at most one more `Tip` call in a member's life, or one each 5 s while calls with short timeouts are stuck. Nobody has yet tried to break it, or has checked the changes to those three tests.
 
 **Cost.** A member that reads or follows makes one `Tip` call a minute, and downloads each new roster, 3.6 MB at 40,000 members. Neither was measured under load. A profile's two files are looked at each second. In Go, each call that is under way when the gateways change is sent again. In TypeScript, a background check can keep a process from ending for up to 70 s.
 

@@ -11,6 +11,8 @@ export class GatewayList {
   #ordered?: Roster;
   /** A fetched one that no block has named. */
   #offered?: Roster;
+  /** The highest number that a block has named. */
+  #inForce = 0;
 
   constructor(
     private readonly genesis: Genesis,
@@ -31,12 +33,15 @@ export class GatewayList {
 
   /**
    * Takes up a roster that covers the one that a verified block names, and reports whether it is news. If it is a later
-   * one, the ledger may never order it. So it adds gateways, and takes none away until a block names it.
+   * one, the ledger may never order it. So it adds gateways, with those that it has removed since the named one,
+   * and takes none away until a block names it.
    */
   useNamed(roster: Roster, named: RosterRef): boolean {
+    const later = named.number > this.#inForce;
+    this.#inForce = Math.max(this.#inForce, named.number);
     if (roster === this.#ordered || roster.number < this.#number || named.number === 0) return false;
     if (roster.number === named.number) this.#ordered = roster;
-    else if (roster !== this.#offered) this.#offered = roster;
+    else if (roster !== this.#offered || later) this.#offered = roster;
     else return false;
     this.#relist();
     return true;
@@ -58,7 +63,8 @@ export class GatewayList {
   /** If no gateway of the new rosters has a route, the old ones stay, since they may still serve. */
   #relist(route = (listing: Listing) => this.#routeIfAble(listing)) {
     const listed = (roster?: Roster) => (roster?.gateways.length ? roster.gateways : this.genesis.gateways);
-    const offered = this.#offered && this.#offered.number > this.#number ? listed(this.#offered) : [];
+    const later = this.#offered && this.#offered.number > this.#number ? this.#offered : undefined;
+    const offered = later ? [...listed(later), ...later.removedAfter(Math.max(this.#inForce, this.#number))] : [];
     const next = new Map<string, Gateway>();
     for (const listing of [...listed(this.#ordered), ...offered]) {
       const id = JSON.stringify([listing.name, listing.address, listing.key]);

@@ -23,7 +23,8 @@ const MAX_ROUND_SECONDS = 366 * 24 * 3600;
 const HOST_PORT = /^(\[[^[\]]*\]|[^:[\]]*):[^:[\]]*$/;
 
 const key = digits(32);
-export const listingShape: Shape<Listing> = object({ name: string, address: string, key });
+export const listingFields = { name: string, address: string, key };
+export const listingShape: Shape<Listing> = object(listingFields);
 export const encodeListing = (g: Listing) => join(text(g.name), text(g.address), unhex(g.key));
 
 const genesisShape = object({

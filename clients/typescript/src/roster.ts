@@ -1,7 +1,17 @@
 // The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
 
 import { parseSummary, type Summary } from "./committees.js";
-import { claim, encodeListing, type Genesis, type Listing, listingShape, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
+import {
+  claim,
+  encodeListing,
+  type Genesis,
+  type Listing,
+  listingFields,
+  listingShape,
+  MAX_GATEWAYS,
+  MAX_TEXT_BYTES,
+  parseDocument,
+} from "./genesis.js";
 import { verify } from "./group.js";
 import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
 import type { Address } from "./share.js";
@@ -21,6 +31,7 @@ const rosterShape = object({
   earlier: omitted(listOf(digits(32)), []),
   cards: listOf(object({ name: string, sign: digits(32), read: digits(32), since: omitted(integer, 0), until: omitted(integer, 0) })),
   gateways: listOf(listingShape),
+  removed_gateways: omitted(listOf(object({ ...listingFields, until: integer })), []),
   pin: omitted(digits(148), ""),
   pin_time_ms: omitted(integer, 0),
   endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
@@ -41,7 +52,7 @@ export function rosterText(data: Bytes): string {
     const [key, words] = [() => hex(d.hash()), () => decoder.decode(d.bytes(MAX_TEXT_BYTES))];
     const unlessEmpty = <T>(items: T[]) => (items.length > 0 ? items : undefined);
     return {
-      version: 3,
+      version: 4,
       ledger: key(),
       number: d.u64(),
       earlier: unlessEmpty(d.list(MAX_EARLIER, key)),
@@ -53,6 +64,7 @@ export function rosterText(data: Bytes): string {
         until: d.u64() || undefined,
       })),
       gateways: d.list(MAX_GATEWAYS, () => ({ name: words(), address: words(), key: key() })),
+      removed_gateways: unlessEmpty(d.list(MAX_GATEWAYS, () => ({ name: words(), address: words(), key: key(), until: d.u64() }))),
       ...d.optional(() => ({ pin: hex(d.fixed(148)), pin_time_ms: d.u64() || undefined })),
       endorsements: d.list(MAX_ENDORSEMENTS, () => ({ key: key(), signature: hex(d.fixed(64)) })),
     };
@@ -73,6 +85,7 @@ export class Roster {
   /** When that committee took its seats, in Unix milliseconds. */
   readonly pinTimeMs: number;
   readonly number: number;
+  readonly #removed: RosterFile["removed_gateways"];
   readonly #ref: RosterRef;
   readonly #earlier: string[]; // the digests of the rosters that it descends from, starting with number 1
   readonly #byName = new Map<string, Card>(); // each name's last card
@@ -81,10 +94,15 @@ export class Roster {
   constructor({ id, authority }: Genesis, json: string) {
     const r = parseDocument("roster", json, rosterShape);
     rule(r.pin || !r.pin_time_ms, "form", "it has a pin's time and no pin; get a fresh copy");
-    rule(r.version === 3, "version", `is ${r.version}, but this build reads 3; use a matching build`);
+    rule(r.version === 4, "version", `is ${r.version}, but this build reads 4; use a matching build`);
     rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
-    const short = r.gateways.every((g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES);
-    const few = r.cards.length <= MAX_CARDS && r.earlier.length <= MAX_EARLIER && r.gateways.length <= MAX_GATEWAYS;
+    const short = [...r.gateways, ...r.removed_gateways].every(
+      (g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES,
+    );
+    const few =
+      r.cards.length <= MAX_CARDS &&
+      r.earlier.length <= MAX_EARLIER &&
+      Math.max(r.gateways.length, r.removed_gateways.length) <= MAX_GATEWAYS;
     rule(short && few, "size", "a list or a text is too long");
 
     const cards = r.cards.map((c) => join(text(c.name), unhex(c.sign), unhex(c.read), u64(c.since), u64(c.until)));
@@ -95,6 +113,7 @@ export class Roster {
       list(r.earlier.map(unhex)),
       list(cards),
       list(r.gateways.map(encodeListing)),
+      list(r.removed_gateways.map((g) => join(encodeListing(g), u64(g.until)))),
       r.pin ? join(u8(1), unhex(r.pin), u64(r.pin_time_ms)) : u8(0),
     );
     const signed = new Set<string>();
@@ -122,6 +141,7 @@ export class Roster {
       this.#byKey.set(card.sign, card);
     }
     this.number = r.number;
+    this.#removed = r.removed_gateways;
     [this.gateways, this.#earlier, this.#ref] = [r.gateways, r.earlier, { number: r.number, digest }];
   }
 
@@ -132,6 +152,11 @@ export class Roster {
     const card = !last || admitted(last) ? last : [...this.#byKey.values()].filter(admitted).pop();
     ensure(card && (card.until === 0 || number < card.until), "unknown_member", "nobody of that name is on the roster");
     return { sign: unhex(card.sign), read: unhex(card.read) };
+  }
+
+  /** The gateways that were removed after the roster of this number, by this one or one that it descends from. */
+  removedAfter(number: number): Listing[] {
+    return this.#removed.filter((g) => g.until > number).map(({ name, address, key }) => ({ name, address, key }));
   }
 
   /** Reports whether this is the roster that a block names, or descends from it. */
