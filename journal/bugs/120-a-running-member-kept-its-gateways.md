@@ -30,6 +30,8 @@ The second fix costs one `Tip` call each 5 s from a member with a stuck read, or
 
 `newcomers.txt` demanded that `sealed read --timeout 2s` with an old roster fail, which it did only through the second case. The step is there to show that nodes refuse a removed gateway. It now reads through that gateway alone, for the same 2 s, and demands `unavailable`.
 
+The tester's second script, run once on real processes, now ends with both trades at the follower and both saved by TypeScript.
+
 The third fix makes the roster format 4, with about 70 bytes for each removed gateway, and costs at most one more `Tip` call in a member's life, or one each 5 s while calls with short timeouts are stuck. Nobody has yet tried to break it, or has checked the changes to those three tests.
 
 **Cost.** A member that reads or follows makes one `Tip` call a minute, and downloads each new roster, 3.6 MB at 40,000 members. Neither was measured under load. A profile's two files are looked at each second. In Go, each call that is under way when the gateways change is sent again. In TypeScript, a background check can keep a process from ending for up to 70 s.

@@ -48,16 +48,16 @@ An independent tester then compared the client before and after the two changes 
 
 Letting any arriving bytes hold back hedges was rejected, since one liar could then hold a stream for 90 s beside an honest gateway. Three attempts failed in simulation. Counting an answer's own bytes showed nothing with six gateways, because no TLS record of 16 KiB was whole in time. Closing only idle connections left the link full of abandoned answers. And HTTP/2 gave up connections that were slowly receiving a frame. A fourth failed on real processes, in 2 of the outage script's 12 runs. It let hedges wait for the latency too, which the first answer after the pause had raised to 10 s. `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` has that case.
 
-The tester's scripts gave this on real processes, once each, beside the build before this fix on a very busy machine.
+The tester's two scripts, and a third for the last row, gave this on real processes, once each, beside the build before this fix on a very busy machine.
 
 | Case | Before | Now |
 |---|---|---|
-| `find`, 12,000 trades, 3 s of delay | 94 s | 18 s |
-| `settle`, the same | 46 s | 25 s |
-| `find`, 5.5 s of delay | 1,527 lines in 100 s | all, in 34 s |
-| `settle`, the same | no line in 100 s | all, in 40 s |
-SLOWROWS
-OUTAGE
+| `find`, 12,000 trades, 3 s of delay | 3,479 lines in 100 s | all, in 19 s |
+| `settle`, the same | 53 s | 27 s |
+| `find`, 5.5 s of delay | 1,992 lines in 100 s | all, in 34 s |
+| `settle`, the same | 100 lines in 100 s | all, in 46 s |
+| `find`, six gateways of which one returns after 20 s, 12 runs | all, in 27 to 58 s | all, in 26 to 46 s |
+| `find`, 1,500 trades that were saved at once, six gateways, 32 kbit/s | `unavailable` | all, in 149 s |
 
 **Its cost.** A block that needs a solo try comes only after the member's timeout, so the link spends a minute in vain on each. A stream that no gateway can serve ends up to 105 s late for each gateway that keeps sending. A solo try closes the `Ledger`'s connections, so its other calls are sent again, and two streams on one `Ledger` can spoil each other's solo tries. Over Connect, a dead connection is given up after 25 s, where it was after 15 s, and HTTP/2 frames have 16 KiB, whose cost in CPU was not measured.
 
