@@ -59,6 +59,8 @@ type flow struct {
 	dividing bool          // an entry is being fetched in parts
 	tries    map[*try]bool // those in progress
 
+	soloOver chan struct{} // is closed when the solo try in progress ends; nil if there is none
+
 	turn   int                  // among the gateways
 	beaten map[string]time.Time // by name, when each that has not won since was beaten
 
@@ -170,7 +172,7 @@ func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context
 	}
 	this.solo = len(t.solos) > 0
 	if this.solo {
-		m = m.Via(t.solos[0])
+		m, f.soloOver = m.Via(t.solos[0]), make(chan struct{})
 	} else {
 		f.tries[this] = true
 		if t.stalls > 0 || waited && t.congested() {
@@ -199,6 +201,10 @@ func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.tries, this)
+	if this.solo {
+		close(f.soloOver)
+		f.soloOver = nil
+	}
 	switch {
 	case err == nil:
 		t.succeeded(this.longest[this.winner], m.ledger.options.Patience)
@@ -345,6 +351,20 @@ func (t *transfer) expected() time.Duration {
 		return 0
 	}
 	return max(time.Duration(float64(flowDelay)*float64(max(t.load, f.inFlight))/float64(f.window)), least)
+}
+
+// awaitSolo waits until no solo try needs the link, or the context ends.
+func (f *flow) awaitSolo(ctx context.Context) {
+	f.mu.Lock()
+	over := f.soloOver
+	f.mu.Unlock()
+	if over == nil {
+		return
+	}
+	select {
+	case <-over:
+	case <-ctx.Done():
+	}
 }
 
 // room returns the window.

@@ -46,7 +46,7 @@ An independent tester then compared the client before and after the two changes 
 - A stream notes when each answer begins to arrive, and takes the time in which the link lay silent off its measure. `TestALongDelayDoesNotPassForASlowLink` had been expected to fail, and `TestADelayThatBeginsLateDoesNotPassForASlowLink` failed too.
 - Where the timeout would end a page, each gateway that was sending first gets the link to itself, for as long as its bytes keep coming. `TestFindPassesABlockThatTakesTheLinkAMinute` had been expected to fail, and now also has six gateways and a follower. `TestManyGatewaysDoNotKeepABlockFromCrossingASlowLink` is the case of the smaller block. `TestGatewaysThatDripCannotHoldAStream` bounds what liars gain.
 
-Letting any arriving bytes hold back hedges was rejected, since one liar could then hold a stream for 90 s beside an honest gateway. Three attempts failed in simulation. Counting an answer's own bytes showed nothing with six gateways, because no TLS record of 16 KiB was whole in time. Closing only idle connections left the link full of abandoned answers. And HTTP/2 gave up connections that were slowly receiving a frame. A fourth failed on real processes, in 2 of the outage script's 12 runs. It let hedges wait for the latency too, which the first answer after the pause had raised to 10 s. `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` has that case.
+Letting any arriving bytes hold back hedges was rejected, since one liar could then hold a stream for 90 s beside an honest gateway. Three attempts failed in simulation. Counting an answer's own bytes showed nothing with six gateways, because no TLS record of 16 KiB was whole in time. Closing only idle connections left the link full of abandoned answers. And HTTP/2 gave up connections that were slowly receiving a frame. A fourth failed on real processes, in 2 of the outage script's 12 runs. It let hedges wait for the latency too, which the first answer after the pause had raised to 10 s. `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` has that case. A fifth failed the test of the large block now and then, because the search for the tip connected to all six gateways during each solo try. That search now waits. The runs below came before this last change.
 
 The tester's two scripts, and a third for the last row, gave this on real processes, once each, beside the build before this fix on a very busy machine.
 
