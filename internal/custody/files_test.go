@@ -8,12 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/config"
 	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -64,5 +67,22 @@ func TestOnlyTheFoundingKeyIsDestroyed(t *testing.T) {
 		if !destroys(damaged) {
 			t.Errorf("the founding key was kept, with byte %d damaged", at)
 		}
+	}
+}
+
+func TestANodeStartsBesideSecretsThatItCannotEraseAndSaysSo(t *testing.T) {
+	const draft = "/data/secrets-1.new"
+	l, mem := ledgertest.New(t, 4), disktest.NewMem()
+	if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), disk.Replace(mem, draft, []byte("a share"))); err != nil {
+		t.Fatal(err)
+	}
+	var log bytes.Buffer
+	_, err := Open(Config{
+		Genesis: l.Genesis, ID: l.State.Registry.Pools[0][0].Key,
+		Files:   Files{FS: disktest.BadSector(mem, draft, false), Dir: "/data", KeyFS: mem, Key: "/keys/key"},
+		Network: bystander{}, Log: slog.New(slog.NewTextHandler(&log, nil)),
+	}, l.State)
+	if err != nil || !strings.Contains(log.String(), "could not erase") || !strings.Contains(log.String(), draft) {
+		t.Errorf("it opens with %v, and logs: %s", err, &log)
 	}
 }

@@ -96,3 +96,21 @@ func TestFoldersThatWereMadeAcrossAKillSurviveALossOfPower(t *testing.T) {
 		}
 	}
 }
+
+func TestOldBytesAreOverwrittenOnASectorThatCannotBeRead(t *testing.T) {
+	for name, erase := range map[string]func(disk.FS, string) error{
+		"Replace": func(fsys disk.FS, path string) error { return disk.Replace(fsys, path, []byte("next")) },
+		"Shred":   disk.Shred,
+		"Blank":   disk.Blank,
+	} {
+		mem := disktest.NewMem()
+		must(t, disk.Replace(mem, "/f", []byte("secret")))
+		old, err := mem.Open("/f")
+		must(t, err)
+		must(t, erase(disktest.BadSector(mem, "/f", true), "/f"))
+		if left, _ := io.ReadAll(old); len(bytes.Trim(left, "\x00")) > 0 {
+			t.Errorf("%s left %q", name, left)
+		}
+		must(t, old.Close())
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/digest"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ratchet"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -148,6 +149,15 @@ func FuzzKeyFile(f *testing.F) {
 			case err == nil && whole != bytes.Equal(twice(file.Marshal()), data):
 				t.Fatalf("whole is %v", whole)
 			}
+		}
+	})
+}
+
+func TestAKeyFileSurvivesABadSector(t *testing.T) {
+	knownbug.Fails(t, 148, `one sector took both copies: .*input/output error`, func(t *testing.T) {
+		fsys := disktest.BadSector(diskWithKeyFile(t, twice(midRekey())), keyPath, true)
+		if _, _, err := ReadKeyFile(fsys, keyPath); err != nil {
+			t.Errorf("one sector took both copies: %v", err)
 		}
 	})
 }

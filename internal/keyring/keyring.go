@@ -25,6 +25,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,6 +69,10 @@ func EpochOf(name string) (epoch uint64, ours bool) {
 // A Ring is the secrets in one directory. It is safe for concurrent use. After an
 // error, what is on the disk is in doubt.
 type Ring struct {
+	// Unerased is told of a file that the disk will not overwrite, just before that is removed as it is.
+	// If it is nil, the file stays and the erasure fails. Set it before the first call.
+	Unerased func(path string, err error)
+
 	fs    disk.FS
 	dir   string
 	first atomic.Uint64 // the epochs before it are retired
@@ -88,12 +93,12 @@ func New(fsys disk.FS, dir string) *Ring {
 // It names the files that are beyond mending and keeps them, unless their epoch is
 // before first and so is over: a thief could still read most of such a file.
 //
-// If a read error leaves an epoch with no good copy, Load fails and changes nothing,
-// because the error may pass.
+// If a read error leaves an epoch that is not over with no good copy, Load fails and
+// changes nothing, because the error may pass.
 func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	pairs, err := r.readAll()
+	pairs, err := r.readAll(first)
 	parts := partsOf(pairs)
 	defer erase(parts)
 	if err != nil {
@@ -123,7 +128,7 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 
 // Peek is Load for onlookers. It changes nothing, and leaves out what it cannot read.
 func (r *Ring) Peek() []byte {
-	pairs, _ := r.readAll()
+	pairs, _ := r.readAll(0)
 	parts := partsOf(pairs)
 	defer erase(parts)
 	return join(parts)
@@ -147,13 +152,17 @@ func partsOf(pairs []pair) map[uint64]*handover.Saved {
 	return parts
 }
 
-// readAll returns what it could read, even with an error.
-func (r *Ring) readAll() ([]pair, error) {
+// readAll returns what it could read, even with an error. That the device cannot read
+// an epoch before first is none.
+func (r *Ring) readAll(first uint64) ([]pair, error) {
 	epochs, err := r.epochs()
 	var pairs []pair
 	var owner *handover.Saved
 	for _, epoch := range epochs {
 		p, failure := r.read(epoch)
+		if epoch < first && errors.Is(failure, syscall.EIO) {
+			failure = nil
+		}
 		pairs, err = append(pairs, p), errors.Join(err, failure)
 		switch {
 		case p.part == nil:
@@ -302,12 +311,28 @@ func (r *Ring) remove(doomed func(epoch uint64) bool) error {
 	}
 	maps.DeleteFunc(r.lost, func(epoch uint64, _ bool) bool { return doomed(epoch) })
 	for _, path := range paths {
-		err = errors.Join(err, disk.Shred(r.fs, path))
+		err = errors.Join(err, r.shred(path))
 	}
 	return err
 }
 
-// blank overwrites some epochs' files, with no sync.
+// shred erases a file as well as the disk allows. To stop the node would erase no more of it.
+func (r *Ring) shred(path string) error {
+	err := disk.Shred(r.fs, path)
+	if errors.Is(err, disk.ErrNotErased) {
+		err = disk.Shred(r.fs, path) // once the file is removed there is no other chance
+	}
+	if !errors.Is(err, disk.ErrNotErased) || r.Unerased == nil {
+		return err
+	}
+	r.Unerased(path, err)
+	if err := r.fs.Remove(path); err != nil {
+		return err
+	}
+	return disk.SyncDir(r.fs, r.dir)
+}
+
+// blank overwrites some epochs' files, with no sync. It leaves it to shred to deal with a bad sector.
 func (r *Ring) blank(doomed func(epoch uint64) bool) (paths []string, err error) {
 	epochs, err := r.epochs()
 	for _, epoch := range epochs {
@@ -320,7 +345,9 @@ func (r *Ring) blank(doomed func(epoch uint64) bool) (paths []string, err error)
 		}
 	}
 	for _, path := range paths {
-		err = errors.Join(err, disk.Blank(r.fs, path))
+		if failure := disk.Blank(r.fs, path); !errors.Is(failure, disk.ErrNotErased) {
+			err = errors.Join(err, failure)
+		}
 	}
 	return paths, err
 }

@@ -303,3 +303,39 @@ func TestWhatIsLoadedAfterAKillSurvivesALossOfPower(t *testing.T) {
 		}
 	}
 }
+
+func TestABadSectorDoesNotKeepAnEpochFromRetiring(t *testing.T) {
+	for how, retire := range map[string]func(*Ring) error{
+		"while running": func(r *Ring) error { return r.Retire(2) },
+		"at a start":    func(r *Ring) error { _, _, err := r.Load(2); return err },
+	} {
+		for i, name := range namesOf(1) {
+			for _, remaps := range []bool{true, false} {
+				mem := newDisk(t, saved(1, "", 1, 2))
+				must(t, disk.Shred(mem, "/n/"+namesOf(1)[1-i])) // an erasure that was cut short
+				r := New(disktest.BadSector(mem, "/n/"+name, remaps), "/n")
+				var reported, want []string
+				r.Unerased = func(path string, _ error) { reported = append(reported, path) }
+				if !remaps {
+					want = []string{"/n/" + name}
+				}
+				if err := retire(r); err != nil || !slices.Equal(reported, want) {
+					t.Fatalf("%s: it reports %v as not erased, want %v: %v", how, reported, want, err)
+				}
+				loads(t, mem.Crash(), saved(1, "", 2))
+			}
+		}
+	}
+}
+
+func TestUnreadableSecretsThatAreStillNeededAreNotTakenForAbsent(t *testing.T) {
+	want := saved(1, "", 2, 3)
+	for _, epoch := range []uint64{2, 3, noEpoch} {
+		mem := newDisk(t, want)
+		must(t, disk.Blank(mem, "/n/"+namesOf(epoch)[1]))
+		if _, _, err := New(disktest.BadSector(mem, "/n/"+nameOf(epoch), true), "/n").Load(2); !errors.Is(err, syscall.EIO) {
+			t.Errorf("with %s unreadable, it loaded with %v", nameOf(epoch), err)
+		}
+		loads(t, mem, want, namesOf(epoch)[1])
+	}
+}

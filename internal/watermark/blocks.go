@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 
 	"tidewater.example/sealed/internal/disk"
 )
@@ -40,20 +41,27 @@ func (b *blockFile) write(data []byte, wanted func() bool) error {
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", b.path, err)
 	}
-	content := make([]byte, 8, 8+len(data))
-	binary.BigEndian.PutUint32(content[4:], uint32(len(data)))
-	content = append(content, data...)
-	binary.BigEndian.PutUint32(content, disk.Checksum(1, content[4:]))
-	if _, err = file.WriteAt(content, 0); err == nil {
+	if _, err = file.WriteAt(frame(data), 0); err == nil {
 		err = file.SyncData()
 	}
-	if err = errors.Join(err, file.Close()); err == nil && isNew {
+	switch err = errors.Join(err, file.Close()); {
+	case errors.Is(err, syscall.EIO): // a bad sector would fail every later write in place too
+		err = writeAnew(b.fs, b.path, frame(data))
+	case err == nil && isNew:
 		err = disk.SyncDir(b.fs, b.fs.PathDir(b.path))
 	}
 	if err != nil {
 		return fmt.Errorf("writing %s: %w", b.path, err)
 	}
 	return nil
+}
+
+func frame(data []byte) []byte {
+	content := make([]byte, 8, 8+len(data))
+	binary.BigEndian.PutUint32(content[4:], uint32(len(data)))
+	content = append(content, data...)
+	binary.BigEndian.PutUint32(content, disk.Checksum(1, content[4:]))
+	return content
 }
 
 // read returns nil if the file is missing or damaged.

@@ -98,3 +98,37 @@ func TestAFullDiskLosesNoOtherBlock(t *testing.T) {
 		t.Errorf("it restarts with the spare %q and the mark %+v", again.Spare(0), again.Mark())
 	}
 }
+
+func TestABlockIsKeptInSpiteOfABadSector(t *testing.T) {
+	t.Parallel()
+	for i, name := range []string{"locked-0", "locked-1", "tip"} {
+		// A part of a page fails at the write, and a whole one at the sync.
+		for _, size := range []int{100, 5000} {
+			mem, data := disktest.NewMem(), bytes.Repeat([]byte{1}, size)
+			f := open(t, mem, Mark{})
+			must(t, setBlock(f, i, []byte("old")))
+			f = open(t, disktest.BadSector(mem, f.blockFile(name).path, false), Mark{})
+			must(t, setBlock(f, i, data))
+			if got := blocks(open(t, mem.Crash(), Mark{}))[i]; !bytes.Equal(got, data) {
+				t.Errorf("%s holds %d bytes of %d", name, len(got), size)
+			}
+		}
+	}
+}
+
+func TestABlockThatNoFileWillTakeIsReported(t *testing.T) {
+	t.Parallel()
+	failing := false
+	f := open(t, disktest.Intercept(disktest.NewMem(), func(op, _ string, do func() error) error {
+		if failing && op == "sync" {
+			return syscall.EIO
+		}
+		return do()
+	}), Mark{})
+	failing = true
+	for i := range 3 {
+		if err := setBlock(f, i, []byte("a block")); !errors.Is(err, syscall.EIO) {
+			t.Errorf("file %d: %v", i, err)
+		}
+	}
+}
