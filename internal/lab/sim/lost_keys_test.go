@@ -5,6 +5,7 @@ package sim
 import (
 	"bytes"
 	"crypto/rand"
+	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -204,4 +205,36 @@ func TestAThresholdWithADealerThatWasDownRebuildsATrade(t *testing.T) {
 func TestAThresholdWithADealerThatMissedAHandoverRebuildsATrade(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 91, `in reach, and cannot serve a trade`, func(t *testing.T) { readWithADealerThatWasDown(t, true) })
+}
+
+// Two dealers are cut off in turns, and nobody lies. Each refresh gives one of them keys, and leaves the other with none.
+func moveTheCut(t *testing.T, moves int) {
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r := newHandoverRig(t, c)
+		cut := func(p *Process) (heal func()) {
+			return c.Network.Cut(func(from, to netip.Addr) bool { return from == p.IP || to == p.IP })
+		}
+		heal := cut(c.Nodes()[0])
+		r.refreshFor(c.Nodes()[3])
+		for move := 1; move <= moves; move++ {
+			time.Sleep(3 * time.Second)
+			heal()
+			heal = cut(c.Nodes()[move%2])
+			if err := r.save(10 * time.Second); err != nil {
+				t.Errorf("a quorum is connected, and nothing is saved after move %d of the cut: %v", move, err)
+				break
+			}
+		}
+		heal()
+	})
+}
+
+func TestSavingResumesWhenACutMovesOnce(t *testing.T) {
+	t.Parallel()
+	moveTheCut(t, 1)
+}
+
+func TestSavingResumesWhenACutMovesToAndFro(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 153, `nothing is saved after move [3-6] of the cut`, func(t *testing.T) { moveTheCut(t, 6) })
 }
