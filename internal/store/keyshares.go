@@ -220,6 +220,7 @@ func (k *KeyShares) Destroy() error {
 	if !k.dropKey() {
 		return fmt.Errorf("key shares: %w", fs.ErrClosed)
 	}
+	k.log.Doom()
 	return errors.Join(k.fs.RemoveAll(k.dir), k.log.Close(), disk.SyncDir(k.fs, k.fs.PathDir(k.dir)))
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -219,6 +220,21 @@ func (s *Store) checkOldEnds() error {
 	}
 	s.oldEnds.Store(n)
 	return s.fault.Err()
+}
+
+// checkGone looks for segments that were removed while the store was open.
+func (s *Store) checkGone() error {
+	last := s.log.Last()
+	present, err := s.log.Segments()
+	if err != nil {
+		return nil // it says nothing about the files, and the next Retry asks again
+	}
+	for n := uint32(1); n <= last && err == nil; n++ {
+		if _, found := slices.BinarySearch(present, n); !found {
+			err = s.checkLast(startOf(n), startOf(n+1))
+		}
+	}
+	return err
 }
 
 // checkDamagedSegments reads all the records of each segment in which one was found damaged. Damage

@@ -46,7 +46,7 @@ func (i indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File,
 	if i.fault.set(err) != nil {
 		f = vfs.NewMemFile(nil)
 	}
-	return catalog{f, i.fault}, nil
+	return catalog{f, i.FS, name, i.fault}, nil
 }
 
 // Remove refuses after a fault: what was to replace the file may not be durable.
@@ -75,7 +75,7 @@ func (i indexFS) OpenDir(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return catalog{f, i.fault}, nil
+	return catalog{f, i.FS, name, i.fault}, nil
 }
 
 // A catalog is one of the files that say which tables are live: a manifest, a
@@ -84,6 +84,8 @@ func (i indexFS) OpenDir(name string) (disk.File, error) {
 // disk stays as a crash at that moment would have left it.
 type catalog struct {
 	disk.File
+	fs    disk.FS
+	path  string
 	fault *fault
 }
 
@@ -98,6 +100,7 @@ func (c catalog) Write(p []byte) (int, error) {
 func (c catalog) Sync() error {
 	if c.fault.Err() == nil {
 		c.fault.set(c.File.Sync())
+		c.fault.set(disk.Named(c.fs, c.path, c.File))
 	}
 	return nil
 }

@@ -370,7 +370,8 @@ func (s *Store) retryPending() (failing int, err error) {
 }
 
 // Tidy frees the room of the pending batches that have been ordered, or never can be. It costs
-// little if there are none, and should be called about once a second.
+// little if there are none, and should be called about once a second. It also stops the store
+// if either log's open file has lost its name, which an idle node would otherwise not notice.
 func (s *Store) Tidy() error {
 	if err := s.enter(); err != nil {
 		return err
@@ -379,6 +380,9 @@ func (s *Store) Tidy() error {
 	p := s.pending
 	p.tidying.Lock()
 	defer p.tidying.Unlock()
+	if err := s.fault.set(cmp.Or(s.log.Check(), p.log.Check())); err != nil {
+		return err
+	}
 	roll, err := s.reviewPending()
 	if err == nil && roll {
 		err = s.fault.set(p.log.SaveLabel()) // which begins a new segment

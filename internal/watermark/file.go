@@ -84,8 +84,8 @@ func read(fsys disk.FS, path string) (latest Mark, err error) {
 
 // replace durably puts a new file, full of the mark, in place of any old one. A sync of the old file
 // would not do: after a failed sync, the kernel may go on serving pages that it has given up writing.
-func (f *File) replace() error {
-	if err := writeAnew(f.fs, f.path, encode(f.mark.Load(), pages*pageSize)); err != nil {
+func (f *File) replace(m *Mark) error {
+	if err := writeAnew(f.fs, f.path, encode(m, pages*pageSize)); err != nil {
 		return err
 	}
 	file, err := f.fs.OpenReadWrite(f.path, disk.Category)
@@ -127,6 +127,17 @@ func (f *File) write(m *Mark, d durability) error {
 			return err
 		}
 	}
-	_, err := f.file.WriteAt(encode(m, pageSize), slots*pageSize)
-	return err
+	if _, err := f.file.WriteAt(encode(m, pageSize), slots*pageSize); err != nil {
+		return err
+	}
+	return f.replaceIfDisplaced(m)
+}
+
+// replaceIfDisplaced writes the file anew if the open one is no longer the one that a start would read.
+func (f *File) replaceIfDisplaced(m *Mark) error {
+	if !errors.Is(disk.Named(f.fs, f.path, f.file), disk.ErrDisplaced) {
+		return nil
+	}
+	f.mended = true
+	return f.replace(m)
 }

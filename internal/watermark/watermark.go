@@ -79,7 +79,8 @@ type File struct {
 
 	mu     sync.Mutex // held over each write
 	file   disk.File
-	slot   int // the one that was last synced
+	slot   int  // the one that was last synced
+	mended bool // since Mend last said so
 	broken error
 }
 
@@ -106,7 +107,7 @@ func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey,
 	}
 	m.owner = owner
 	f.mark.Store(&m)
-	if err := f.replace(); err != nil {
+	if err := f.replace(&m); err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -202,17 +203,19 @@ func (f *File) SetRecord(epoch, signed uint64, record []byte) error {
 	})
 }
 
-// Mend writes the file again from memory if it is gone, and reports whether it did.
+// Mend writes the file again from memory if it is gone or was replaced, as every change does too.
+// It reports whether that has happened since its last call. It waits for no change.
 func (f *File) Mend() (mended bool, err error) {
-	if _, err := f.fs.Stat(f.path); !errors.Is(err, fs.ErrNotExist) {
+	if !f.mu.TryLock() {
 		return false, nil
 	}
-	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.broken == nil {
-		f.broken = f.replace()
+	if f.broken != nil {
+		return false, nil // the change that failed has said so
 	}
-	return f.broken == nil, f.broken
+	f.broken = f.replaceIfDisplaced(f.mark.Load())
+	mended, f.mended = f.mended && f.broken == nil, false
+	return mended, f.broken
 }
 
 // A durability is how far a change must go before its method returns.

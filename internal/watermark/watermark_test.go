@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"syscall"
@@ -263,6 +265,28 @@ func TestWhatAWatermarkShowsAfterAKillSurvivesALossOfPower(t *testing.T) {
 		after := open(t, mem.Crash(), Mark{Unsure: true})
 		if !same(after.Mark(), f.Mark()) || !bytes.Equal(after.Tip(), tip) || !bytes.Equal(after.Spare(0), spare) {
 			t.Errorf("after a kill at step %d and a loss of power, it has %+v, %q and %q", changes, after.Mark(), after.Tip(), after.Spare(0))
+		}
+	}
+}
+
+// This uses the real disk, since the one in memory has no inodes.
+func TestNoChangeGoesToAWatermarkThatLostItsName(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		key := filepath.Join(t.TempDir(), "key")
+		f, err := Open(disk.OS, key, digest.Hash{1}, sign.PublicKey{2}, Mark{})
+		must(t, err)
+		defer f.Close()
+		old, err := os.ReadFile(key + Suffix)
+		must(t, errors.Join(err, os.Remove(key+Suffix)))
+		if replaced {
+			must(t, os.WriteFile(key+Suffix, old, 0o600))
+		}
+		must(t, f.SetRecord(3, 8, []byte{1}))
+		if found, err := read(disk.OS, key+Suffix); err != nil || found.Signed != 8 {
+			t.Errorf("a start would find a signature at height %d (%v)", found.Signed, err)
+		}
+		if mended, err := f.Mend(); !mended {
+			t.Errorf("the mending is not reported: %v", err)
 		}
 	}
 }

@@ -24,12 +24,14 @@ import (
 
 // A Log is safe for concurrent use. Once a write or a sync has failed, every
 // later one fails: the kernel may have dropped the pages, and would not say so twice.
+// The same holds once the open segment has lost its name, or its end.
 type Log struct {
 	fs     disk.FS
 	dir    string
 	marker Marker
 	limit  uint32
 	writer Writer
+	folder fs.FileInfo // dir, as Open found it
 
 	mu      sync.Mutex
 	idle    sync.Cond // signalled when syncing ends
@@ -41,6 +43,7 @@ type Log struct {
 	synced  Place
 	evicted Place // how far Evict has got
 	label   Label
+	doomed  bool // its user is about to remove it
 	err     error
 
 	endWriter Writer // of the segment that end is in
@@ -135,7 +138,44 @@ func (l *Log) do(what string, step func() error) {
 	}
 }
 
+// checkName fails the log if a later run would not find the open segment, or the folder if none is open.
+func (l *Log) checkName() {
+	switch {
+	case l.err != nil || l.doomed:
+	case l.file != nil:
+		l.err = disk.Named(l.fs, l.path(l.next.Segment()), l.file)
+		l.do("checking", l.checkLength)
+	default:
+		l.err = disk.Unmoved(l.fs, l.dir, l.folder)
+	}
+}
+
+// checkLength fails if the open segment was cut short. A write would give it its length again, and hide the cut from a start.
+func (l *Log) checkLength() error {
+	size, err := sizeOf(l.file)
+	if err == nil && size < int64(l.next.Offset()) {
+		return fmt.Errorf("it was cut from %d bytes to %d while in use", l.next.Offset(), size)
+	}
+	return err
+}
+
+// Check fails, as the next Sync would, if the open segment has lost its name. It waits for no sync.
+func (l *Log) Check() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.checkName()
+	return l.err
+}
+
+// Doom says that the log's files are about to be removed on purpose, so that this fails no call.
+func (l *Log) Doom() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.doomed = true
+}
+
 func (l *Log) begin() {
+	l.checkName()
 	l.do("creating", func() (err error) {
 		l.next = At(l.next.Segment()+1, 0)
 		if l.file, err = l.fs.Create(l.path(l.next.Segment()), disk.Category); err != nil {
@@ -147,6 +187,7 @@ func (l *Log) begin() {
 }
 
 func (l *Log) write(kind Kind, record []byte) {
+	l.do("writing", l.checkLength)
 	l.do("writing", func() error {
 		l.marker.frame(record, kind, l.next)
 		_, err := l.file.WriteAt(record, int64(l.next.Offset())) // Write may change its argument
@@ -188,6 +229,7 @@ func (l *Log) SaveLabel() error {
 	l.begin()
 	l.write(witnessKind, witness{writer: l.writer, label: &l.label}.record())
 	l.do("syncing", func() error { return l.file.SyncData() })
+	l.checkName()
 	return l.err
 }
 
@@ -207,6 +249,7 @@ func (l *Log) finish() {
 	l.do("syncing", l.file.SyncData)
 	l.attest(l.end, l.label)
 	l.do("syncing", l.file.SyncData)
+	l.checkName()
 	err := l.file.Close()
 	l.do("closing", func() error { return err })
 	l.file = nil
@@ -232,6 +275,7 @@ func (l *Log) Sync() error {
 		l.do("syncing", func() error { return err })
 		l.attest(end, label)
 	}
+	l.checkName()
 	return l.err
 }
 

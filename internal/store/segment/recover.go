@@ -17,8 +17,11 @@ import (
 // them, and they vanish when they are evicted. So the records after the last
 // witness are written again, to a new segment. Earlier segments need nothing: each
 // was synced or copied before the next one got its name.
-func (l *Log) recover() error {
+func (l *Log) recover() (err error) {
 	if err := disk.MakeDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	if l.folder, err = l.fs.Stat(l.dir); err != nil {
 		return err
 	}
 	segments, err := l.Segments()
