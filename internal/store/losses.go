@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/store/segment"
 )
 
@@ -203,8 +204,21 @@ func (s *Store) checkLast(from, to segment.Place) error {
 	return nil
 }
 
-// checkOldEnds goes on, from the newest down, with the segments whose ends the start left unread. It ignores
-// a read that the disk refuses, or a disk that is away for a moment would make suspects of the whole history.
+// diskIsAway reports whether the device refuses the newest record too. Refused reads then say nothing about
+// their records, and following them would make suspects of the whole history. s.mu is not held.
+func (s *Store) diskIsAway() bool {
+	s.mu.Lock()
+	key, place, _ := s.lastClaimed(0, math.MaxUint64) // an error stops the store
+	s.mu.Unlock()
+	if key == nil {
+		return true
+	}
+	_, _, err := s.log.ReadDirect(&disk.DirectReader{FS: s.index.fs, Pace: func(int) error { return nil }}, place)
+	return errors.Is(err, ErrUnreadable)
+}
+
+// checkOldEnds goes on, from the newest down, with the segments whose ends the start left unread.
+// While the whole disk is away, it leaves them for a later call.
 func (s *Store) checkOldEnds() error {
 	n := s.oldEnds.Load()
 	for stop := max(n, endsPerRetry) - endsPerRetry; n > stop; n-- {
@@ -214,7 +228,9 @@ func (s *Store) checkOldEnds() error {
 		} else if key == nil {
 			continue
 		}
-		if _, _, err := s.log.Read(place); errors.Is(err, ErrCorrupt) {
+		if _, _, err := s.log.Read(place); errors.Is(err, ErrUnreadable) && s.diskIsAway() {
+			break
+		} else if failedRead(err) {
 			s.suspect(key, place, err) // any other error than this one stops the store
 		}
 	}
@@ -238,22 +254,27 @@ func (s *Store) checkGone() error {
 }
 
 // checkDamagedSegments reads all the records of each segment in which one was found damaged. Damage
-// that comes up to either end of a segment is followed into the next. s.mu is not held.
+// that comes up to either end of a segment is followed into the next. A segment that fails
+// while the whole disk is away stays due. s.mu is not held.
 func (s *Store) checkDamagedSegments() error {
 	var due []uint32
 	err := s.index.each(unchecked.start(), unchecked.end(), func(key, _ []byte) bool {
 		due = append(due, uint32(numberIn(key[1:])))
 		return true
 	})
-	done := make(map[uint32]bool)
+	done, again := make(map[uint32]bool), make(map[uint32]bool)
 	for i := 0; err == nil && i < len(due); i++ {
 		n := due[i]
 		if done[n] || n == 0 || n > s.log.Last() {
 			continue
 		}
 		done[n] = true
-		var firstSound, lastSound bool
-		firstSound, lastSound, err = s.checkSegment(n)
+		var firstSound, lastSound, refused bool
+		firstSound, lastSound, refused, err = s.checkSegment(n)
+		if err == nil && refused && s.diskIsAway() {
+			again[n], err = true, s.index.set(unchecked.at(uint64(n)), nil)
+			continue
+		}
 		if !firstSound {
 			due = append(due, n-1)
 		}
@@ -263,7 +284,7 @@ func (s *Store) checkDamagedSegments() error {
 	}
 	// These go last, so that a crash forgets none of the work.
 	for _, n := range due {
-		if err == nil {
+		if err == nil && !again[n] {
 			err = s.index.delete(unchecked.at(uint64(n)))
 		}
 	}
@@ -271,9 +292,8 @@ func (s *Store) checkDamagedSegments() error {
 }
 
 // checkSegment reads a segment's records, and reports whether the first and the last were free of damage.
-// For a segment that has none it says no, since damage may reach across it. Reads that the disk refuses
-// count as damage only beside one that it answers, since otherwise the whole disk may be away.
-func (s *Store) checkSegment(n uint32) (firstSound, lastSound bool, err error) {
+// For a segment that has none it says no, since damage may reach across it. It also reports whether the disk refused every read.
+func (s *Store) checkSegment(n uint32) (firstSound, lastSound, refused bool, err error) {
 	var first, last error
 	seen, answered := false, false
 	err = s.eachPlaced(startOf(n), startOf(n+1), func(place segment.Place, key, _ []byte) error {
@@ -290,8 +310,5 @@ func (s *Store) checkSegment(n uint32) (firstSound, lastSound bool, err error) {
 		}
 		return last
 	})
-	if seen && !answered {
-		return true, true, err
-	}
-	return seen && first == nil, seen && last == nil, err
+	return seen && first == nil, seen && last == nil, seen && !answered, err
 }

@@ -190,6 +190,34 @@ func TestAStretchThatTheDiskRefusesIsFollowedIntoTheNextFile(t *testing.T) {
 	h.claimsNothingLost(t, retried(t, s), "bad sectors span two files")
 }
 
+func TestARunOfFilesThatTheDiskRefusesIsFollowedToItsEnds(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first, last int
+		awayAtFirst bool
+	}{
+		"a start meets its end":         {first: 3, last: 16},
+		"it is older than a start sees": {first: 2, last: 5},
+		"the whole disk is away first":  {first: 3, last: 16, awayAtFirst: true},
+	} {
+		h, mem := columnsAlone(160), disktest.NewMem()
+		s := openTiny(t, mem)
+		h.play(t, s)
+		must(t, s.Close())
+		var away atomic.Bool
+		s = openTiny(t, disktest.FailReads(mem, func(path string, _ int64, _ int) error {
+			if strings.HasSuffix(path, ".seg") && (away.Load() || path >= logFile(c.first) && path <= logFile(c.last)) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		away.Store(c.awayAtFirst)
+		retried(t, s)
+		away.Store(false)
+		h.claimsNothingLost(t, retried(t, s), name)
+	}
+}
+
 // Otherwise a disk that is away for a moment would have the node fetch its whole history again.
 func TestADiskThatRefusesEveryReadMakesSuspectsOfOneFileOnly(t *testing.T) {
 	t.Parallel()

@@ -70,3 +70,15 @@ An independent tester tried that change in the store's tests, not on real proces
 The first two were also played on real processes with four dealers, with one such node in each of three rounds, and lost saved trades for good. With a kill within 0.3 s of a reader's start, settlement gave 61 of 267 trades. With the second of 12 files cut in half, it gave 128 of 240. After the fix every node had all its records again, and settlement gave every trade, in two runs of each. In the first version of the fix two readers could create the file at once, which stopped a node in one of those runs. `TestReadersThatMeetDamageAtOnceLeaveOneNote` failed on that version. The full disk and `EIO` were tried only in memory.
 
 These changes cost one read for each file after a start, and one sync of a folder for the first reader that meets damage in a file. Neither was timed. A history of 1 TiB has its ends read within about ten seconds, by arithmetic, and one of 93 TB in six hours. The node does not wait for that to call itself ready. A disk that refuses even an empty file stops the node, and the damage is then as if no reader had met it. No independent tester has tried these changes yet.
+
+An independent tester of operations had meanwhile lost saved trades at 9bdd797 in three such ways, on real processes with four dealers and one damaged node in each of three rounds. Its scripts were played again at 912b8e7, once each.
+
+| Case | Trades settled at 9bdd797 | At 912b8e7 |
+|---|---|---|
+| An old file of length 0, or cut in half | None, and 106 of 225 | All |
+| A kill 0.15 s after a reader began | 47 of 196 | All |
+| About 20 neighbouring files on sectors that cannot be read | 0 of 393, and 7 of 410 | 157 of 413 |
+
+So **a run of files that the disk refused was still not followed**: the nodes said `ready` with up to 164 of 261 columns lost. The exception for a file that is refused as a whole, which was meant for a disk that is away, covered them. The reads of old files' ends ignored refusals altogether.
+
+The store now tells the two apart by reading its newest record from the device. If that succeeds, refusals are followed like other damage. If not, the work stays due for the next retry. `TestARunOfFilesThatTheDiskRefusesIsFollowedToItsEnds` failed in its three cases before. With the tester's script, every column was fetched again and every trade was settled, in one run. It costs one read of 256 KiB or more for each refused file. No independent tester has tried this change yet.
