@@ -135,20 +135,29 @@ func (s *Store) gaps(limit int, upTo uint64) (found []Gap, err error) {
 
 // reviewGap brings the table of gaps in line with what is kept of a batch. s.mu is held.
 func (s *Store) reviewGap(id batch.ID) error {
+	changes, err := s.gapChanges(id, s.holds)
+	if err != nil {
+		return err
+	}
+	return s.index.apply(changes)
+}
+
+// gapChanges returns what reviewGap would do if holds said which records are kept. s.mu is held.
+func (s *Store) gapChanges(id batch.ID, holds func(key []byte) bool) ([]change, error) {
 	value, err := s.index.get(ordered.of(id))
 	if errors.Is(err, ErrNotFound) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	height := numberIn(value)
 	key := gapKey(height, id)
-	if !s.holds(columns.of(id)) || !s.holds(manifests.of(id)) {
+	if !holds(columns.of(id)) || !holds(manifests.of(id)) {
 		s.gapFloor = min(s.gapFloor, height)
-		return s.index.set(key, nil)
+		return []change{{key, true}}, nil
 	}
 	if s.index.has(key) {
-		return s.index.delete(key)
+		return []change{{key, false}}, nil
 	}
-	return s.fault.Err()
+	return nil, nil
 }

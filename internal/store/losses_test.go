@@ -265,3 +265,34 @@ func TestARecordThatStaysUnreadableCostsOneReadForEachRetry(t *testing.T) {
 		t.Errorf("five retries took %d reads and %d flushes", reads, flushes)
 	}
 }
+
+// Pebble flushes whenever its memory is full, which the marks themselves bring about here.
+func TestNoCrashPartsASuspectFromItsGap(t *testing.T) {
+	t.Parallel()
+	h, mem := newHistory(3, 6), disktest.NewMem()
+	s := openTiny(t, mem)
+	defer s.Close()
+	h.play(t, s)
+	s.checkpoints.running.Wait()
+	at := slices.IndexFunc(h.steps, func(st step) bool { return st.columns != nil && s.index.has(ordered.of(st.batch)) })
+	id := h.steps[at].batch
+	height, err := s.index.get(ordered.of(id))
+	must(t, errors.Join(err, s.index.flush()))
+	for range 8 {
+		s.mu.Lock()
+		for flushes := s.index.db.Metrics().Flush.Count; s.index.db.Metrics().Flush.Count == flushes && s.Err() == nil; {
+			for i := range 200 {
+				_ = s.setSuspect(columns.of(id), i%2 == 0) // an error stops the store
+			}
+		}
+		s.mu.Unlock()
+		must(t, s.Err())
+		x, err := openIndex(mem.Crash(), "/store/index", tiny.tableBytes, s.log, newFault())
+		must(t, err)
+		suspect, gap := x.has(suspectKey(columns.of(id))), x.has(gapKey(numberIn(height), id))
+		must(t, x.close())
+		if suspect != gap {
+			t.Fatalf("after a crash the column is a suspect: %v, and has a gap: %v", suspect, gap)
+		}
+	}
+}

@@ -21,19 +21,32 @@ func (s *Store) isSuspect(key []byte) bool {
 	return s.suspects.Load() > 0 && s.index.has(suspectKey(key))
 }
 
-// setSuspect marks or clears a record, and brings its batch's gap in line. s.mu is held.
-func (s *Store) setSuspect(key []byte, suspect bool) (err error) {
-	switch was := s.isSuspect(key); {
-	case suspect && !was:
+// setSuspect marks or clears a record, and brings its batch's gap in line. The two are
+// one change of the index, since nothing would fetch a suspect that has no gap. s.mu is held.
+func (s *Store) setSuspect(key []byte, suspect bool) error {
+	var changes []change
+	if t := table(key[0]); t == manifests || t == columns {
+		var err error
+		changes, err = s.gapChanges(batch.ID(key[1:]), func(part []byte) bool {
+			if bytes.Equal(part, key) {
+				return !suspect && s.index.has(key)
+			}
+			return s.holds(part)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if s.isSuspect(key) == suspect {
+		return s.index.apply(changes)
+	}
+	if suspect {
 		s.suspects.Add(1)
-		err = s.index.set(suspectKey(key), nil)
-	case was && !suspect:
-		err = s.index.delete(suspectKey(key))
+	}
+	err := s.index.apply(append(changes, change{suspectKey(key), suspect}))
+	if !suspect {
 		s.suspects.Add(-1)
 		s.mended.Add(1)
-	}
-	if t := table(key[0]); err == nil && (t == manifests || t == columns) {
-		return s.reviewGap(batch.ID(key[1:]))
 	}
 	return err
 }
