@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/batch"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/knownbug"
 )
 
 // oneFileARun has the checkpoints of tiny, and begins a file only at a start.
@@ -133,6 +134,17 @@ func TestAnOldFileThatWasCutShortIsNoticedWithNoReader(t *testing.T) {
 		t.Fatal("the file is among those that a start reads")
 	}
 	h.claimsNothingLost(t, retried(t, s), "an old file was cut short")
+}
+
+// Only a reader or the scrub finds this, and until then other nodes count on the columns.
+func TestDamageInTheMiddleOfAFileIsNoticedWithNoReader(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 96, `the store claims a column that it has lost`, func(t *testing.T) {
+		h, mem := columnsAlone(60), disktest.NewMem()
+		runOn(t, mem, h.steps[:30], h.steps[30:])
+		alter(t, mem, logFile(1), func(data []byte) []byte { clear(data[5_000:20_000]); return data })
+		h.claimsNothingLost(t, retried(t, startOn(t, mem)), "the middle of an old file is zeros")
+	})
 }
 
 // A column that is written off stays a suspect for good.
