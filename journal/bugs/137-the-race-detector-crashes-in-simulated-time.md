@@ -14,4 +14,5 @@
 
 **Cost.** With `-race -v`, a parallel test in simulated time is shown as skipped, with the output of the process in which it passed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester planted failures in parallel tests under the race detector: before, after and in a second bubble, in a cleanup, in the second of two subtests of one name, and as a panic and a leaked goroutine. Each failed its test, and the tests of open bugs were judged as before.
+A parent that compares its subtests' results would see only one in each process, and a parallel test that skips itself after its bubble fails. A search found no test of either kind. Work that is sized by the number of threads, such as an audit's checks, now runs one piece at a time in a bubble, so only tests outside one can find races between the pieces.

@@ -14,4 +14,5 @@
 
 **Cost.** Settlement turns to the vault 10 s sooner for the trades of an epoch that has closed. If the new dealers cannot yet serve those, it waits for them, where the ex-dealers could have stood in for that long.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran the finder's script again, and was served in 0 of 12 runs. Through 15 handovers and 3 refreshes, some with ex-dealers killed or paused, `settle --follow` gave all 2,169 trades in order, and 460 reads under a grant in TypeScript and 349 by the command were right. Paused ex-dealers cost up to 4 s.
+The tester did break it, with no liar. Two of four dealers heard the others 0.2 s late, and were cut off from the nodes as the closing block was sealed. They served the grant after all four new dealers had its revocation, in all 7 handovers in which they missed that seal, and in none of the 8 in which they had it. The argument of bug 93 does not cover this, since at least one of the two had precommitted the closing block.

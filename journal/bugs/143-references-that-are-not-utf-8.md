@@ -14,4 +14,4 @@
 
 **Cost.** A file whose name is not UTF-8 cannot be named. It could not be found before either.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester submitted one file under 25 references on real processes. The four that were not UTF-8 were refused. The other 21, which differed in normal form, case, spaces, escapes or leading zeros, or held U+FFFD itself, each got a trade of their own.

@@ -14,4 +14,4 @@
 
 **Cost.** `0x10` and `1_000` are no longer taken for numbers. Whoever copies an example needs `examples/internal/flags` too.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester gave the commands and both examples leading zeros, signs, other bases, separators, overflows, stray words and repeated flags, on real processes. Each number was read in base ten or refused, in lists and spans too. `issue-grant --to 0` means no end, as the proposal then says.

@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester cut four real dealers apart in six ways. The console was right for two and two, one and three, one cut link and a ring, and raised no alarm on an idle ledger. It said "No quorum" while trades were saved, as does `sealed status`, where the dealers reached one another only through a third: in 4 runs of 4.
+It also said so for under a second in 3 of 36 handovers. A console without the fix watched 16 of those, and did so in one.

@@ -33,4 +33,5 @@ A signing record has a copy in the watermark too, so 22 lost `engine` folders no
 
 **Cost.** One read of that copy for each block that a node's own log cannot supply.
 
-**Attempts to break it.** An independent review checked the three arguments, and saw each case fail with its symptom. It and a later review found the first too wide, for a last block and for copies that are damaged at different bytes. A third found the second too wide. The fix has had no second reader.
+**Attempts to break it.** An independent review checked the three arguments, and saw each case fail with its symptom. It and a later review found the first too wide, for a last block and for copies that are damaged at different bytes. A third found the second too wide. An independent tester flipped a bit of the last block in every log that had it, in 9 blackouts of eight real nodes: after a trade, a revocation or a handover, with one good copy beside a watermark or none, and with kills during the mending. With a copy, all were ready within 3 s, every trade was read and the revocation stood. With none, readers got `unavailable` until one was put back.
+The tester found the changed test as strict as before: it still fails if nodes overlook a missing last block, and the new test covers its old setting.
