@@ -61,10 +61,9 @@ func (m *Member) rosterAt(ctx context.Context, tip *ledger.Header) (*Roster, err
 	if tip.Roster.Number == 0 {
 		return m.ledger.Roster(), nil
 	}
-	r := m.covering(ctx, tip.Roster)
-	if r == nil {
-		return nil, code.StaleRoster.Errorf("the ledger's roster %d is in force, and no gateway has served it; "+
-			"copy it to the gateways or the profile, and run again", tip.Roster.Number)
+	r, err := m.covering(ctx, tip.Roster)
+	if err != nil {
+		return nil, code.StaleRoster.Errorf("the ledger's roster %d is in force, and %v", tip.Roster.Number, err)
 	}
 	m.seekInForce(tip.Roster)
 	return r, nil
@@ -123,9 +122,10 @@ func (m *Member) binds(ctx context.Context, receipt *Receipt, from, to Address) 
 	if !m.ledger.followsRoster() || inForce.Number == 0 {
 		return nil
 	}
-	r := m.covering(ctx, inForce)
-	if r == nil {
-		return code.StaleRoster.Errorf("trade %v is saved, so do not make it again; whether it binds is unknown until a gateway serves roster %d", receipt.ID, inForce.Number)
+	r, err := m.covering(ctx, inForce)
+	if err != nil {
+		return code.StaleRoster.Errorf("trade %v is saved, so do not make it again; whether it binds is unknown without roster %d, and %v",
+			receipt.ID, inForce.Number, err)
 	}
 	parties, err := r.Parties(from.Sign, to, inForce)
 	if err == nil && parties.Refusal != "" {

@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // rosterRetry is the pause before a gateway that lacks a roster is asked again. A
@@ -24,104 +24,61 @@ func (l *Ledger) Roster() *Roster { return l.roster.Load() }
 // RosterFor returns a roster by which the trade can be judged: the one in force at
 // the trade's block, or one that descends from it. If the Ledger has none, it fetches one
 // from the gateways. It waits for one of them to have it, and returns ErrStaleRoster if
-// its context ends first.
+// its context ends first. The download then goes on, and a later call takes it up.
 //
 // The block's sealed header names the roster, so a gateway can withhold that roster
 // but cannot pass off another, and no member can cause a fetch.
 func (m *Member) RosterFor(ctx context.Context, t *Trade) (*Roster, error) {
-	r := m.covering(ctx, t.Roster)
-	if r == nil {
-		return nil, code.StaleRoster.Errorf("trade %d was saved under the ledger's roster %d, which no gateway has served; "+
-			"copy that roster or a later one to the gateways or the profile, and run again", t.Position, max(t.Roster.Number, 1))
+	r, err := m.covering(ctx, t.Roster)
+	if err != nil {
+		return nil, code.StaleRoster.Errorf("trade %d was saved under the ledger's roster %d, and %v", t.Position, max(t.Roster.Number, 1), err)
 	}
 	return r, nil
 }
 
-// covering returns a roster that covers the one that a verified block names, or
-// nil if it has none by the end of the context.
-func (m *Member) covering(ctx context.Context, named RosterRef) *Roster {
+// covering returns a roster that covers the one that a verified block names. If it has
+// none by the end of the context, its error is a clause that says why, and what to do.
+func (m *Member) covering(ctx context.Context, named RosterRef) (*Roster, error) {
 	r := m.ledger.Roster()
 	if !r.Covers(named) {
-		r = m.fetchRoster(ctx, named)
+		var err error
+		if r, err = m.awaitRoster(ctx, named); err != nil {
+			return nil, err
+		}
 	}
 	if r != nil {
 		m.ledger.noteNamed(r, named)
 	}
-	return r
+	return r, nil
 }
 
-// fetchRoster downloads and stores a roster. Every member needs each new roster, which
-// has megabytes, so calls that overlap give the first of them time to get it for all.
-func (m *Member) fetchRoster(ctx context.Context, named RosterRef) *Roster {
+// awaitRoster waits for the Ledger's download, and for another if that one was of an earlier roster.
+func (m *Member) awaitRoster(ctx context.Context, named RosterRef) (*Roster, error) {
 	l := m.ledger
 	ctx, cancel := m.timed(ctx)
 	defer cancel()
-	select {
-	case l.fetching <- struct{}{}:
-		defer func() { <-l.fetching }()
-	case <-time.After(favouritism * l.options.Patience):
-	case <-ctx.Done():
-	}
-	if r := l.Roster(); r.Covers(named) {
-		return r
-	}
-	r, err := m.awaitRoster(ctx, named)
-	for err == errRelisted {
-		r, err = m.awaitRoster(ctx, named)
-	}
-	if err != nil {
-		return nil
-	}
-	storeUnlessCovered(&l.roster, r, r.Ref())
-	// A gateway can also serve a later roster that the holders signed, and whose decree then
-	// expired or was cancelled. Its gateways and its pin must not outlast this process.
-	if path := l.options.FetchedRoster; path != "" && r.Number == named.Number {
-		_ = r.Save(path) // a full disk is no reason to hold up a trade
-	}
-	return r
-}
-
-// awaitRoster asks the member's own gateway for a roster. Once that has failed or had
-// its time, it asks all the others too, so that none can delay the rest.
-func (m *Member) awaitRoster(ctx context.Context, named RosterRef) (*Roster, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	alone, widen := context.WithTimeout(ctx, favouritism*m.ledger.options.Patience)
-	defer widen()
-	race := m.newRace(policy{duty: listing}, time.Now())
-	lanes := race.lanes
-	found := make(chan *Roster, len(lanes))
-	for i := range lanes {
-		go func() {
-			if i > 0 {
-				<-alone.Done()
-			}
-			for ctx.Err() == nil {
-				if r := m.ledger.Roster(); r.Covers(named) { // it was put in the profile meanwhile
-					found <- r
-					return
-				}
-				r, err := m.downloadRoster(ctx, lanes[i].gateway, named.Number)
-				if err == nil && r.Covers(named) {
-					found <- r
-					return
-				}
-				widen()
-				select {
-				case <-time.After(rosterRetry):
-				case <-ctx.Done():
-				}
-			}
-		}()
-	}
-	select {
-	case r := <-found:
-		cancel() // before the others are let in
-		return r, nil
-	case <-race.relisted:
-		return nil, errRelisted
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for {
+		d := m.joinDownload(named)
+		var fetched *Roster
+		select {
+		case <-d.done:
+			fetched = d.roster
+		case <-ctx.Done():
+		case <-l.watch.ctx.Done():
+		}
+		progress := d.leave(m)
+		switch held := l.Roster(); {
+		case held.Covers(named):
+			return held, nil
+		case fetched.Covers(named):
+			return fetched, nil
+		case ctx.Err() == nil && l.watch.ctx.Err() == nil:
+		case progress != "":
+			return nil, fmt.Errorf("its download has not finished (%s); allow it a longer timeout, or copy that roster to the profile", progress)
+		default:
+			return nil, errors.New("no gateway has served it in time; copy that roster or a later one to the gateways or the profile, " +
+				"or allow a slow link a longer timeout")
+		}
 	}
 }
 
@@ -164,26 +121,17 @@ func storeUnlessCovered(to *atomic.Pointer[Roster], r *Roster, ref RosterRef) {
 	}
 }
 
-// downloadRoster fetches a gateway's roster page by page, and verifies it. If the
-// gateway takes a new roster between two pages, the result fails to verify.
-func (m *Member) downloadRoster(ctx context.Context, g *gateway, atLeast uint64) (*Roster, error) {
+// downloadRoster fetches one gateway's roster page by page, and verifies it.
+func (m *Member) downloadRoster(ctx context.Context, g *gateway, atLeast uint64) (r *Roster, err error) {
 	var data []byte
-	for more := true; more; {
+	for r == nil && err == nil {
+		var page *api.RosterResponse
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := g.api.Roster(call, m.credential, atLeast, uint64(len(data)))
+		page, err = g.api.Roster(call, m.credential, atLeast, uint64(len(data)))
 		cancel()
-		if err != nil {
-			return nil, err
+		if err == nil {
+			data, r, err = m.ledger.addPage(data, page)
 		}
-		more = page.More
-		if len(data)+len(page.Part) > member.MaxRosterBytes || more && len(page.Part) == 0 {
-			return nil, errors.New("the gateway's roster has no end")
-		}
-		data = append(data, page.Part...)
 	}
-	r := new(Roster)
-	if err := wire.Unmarshal(data, r); err != nil {
-		return nil, err
-	}
-	return r, r.Verify(m.ledger.genesis)
+	return r, err
 }

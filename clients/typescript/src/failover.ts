@@ -35,6 +35,14 @@ export class Failover {
     this.#wakeAllSoon();
   }
 
+  /** Returns the gateways, with the shunned ones last, and otherwise at random. */
+  preferred(): Gateway[] {
+    return this.#standings
+      .map((standing) => ({ standing, rank: Number(standing.shunned(performance.now())) + Math.random() }))
+      .sort((a, b) => a.rank - b.rank)
+      .map(({ standing }) => standing.gateway);
+  }
+
   /** Returns what the first attempt to succeed returns. An attempt must verify that. */
   async run<T>(policy: Policy & CallOptions, attempt: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
     const { signal, timeoutMs = 60_000 } = policy;

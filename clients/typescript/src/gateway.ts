@@ -48,7 +48,8 @@ export class Gateway {
   /** The gateway's service, in a member's name, until the signal. Every failure is a SealedError. */
   as(keys: Keys, signal: AbortSignal) {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
-      return (request: Request) => method(request, { signal, headers: { Authorization: this.#token(keys) } }).catch(refuse);
+      return (request: Request, timeoutMs?: number) =>
+        method(request, { signal, timeoutMs, headers: { Authorization: this.#token(keys) } }).catch(refuse);
     };
     const { submit, lookup, committee, blocks, read, registry, tip, roster } = this.#client;
     return {

@@ -159,6 +159,11 @@ export class Roster {
     return this.#removed.filter((g) => g.until > number).map(({ name, address, key }) => ({ name, address, key }));
   }
 
+  /** How many cards it has, retired ones included. */
+  get size(): number {
+    return this.#byKey.size;
+  }
+
   /** Reports whether this is the roster that a block names, or descends from it. */
   covers(inForce: RosterRef): boolean {
     const { number, digest } = this.#ref;

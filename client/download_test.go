@@ -1,0 +1,222 @@
+package client_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/wire"
+)
+
+const rosterPage = 256 << 10
+
+// A pager answers the request for a page of a roster, given the honest answer.
+type pager func(ctx context.Context, offset uint64, honest *api.RosterResponse) (*api.RosterResponse, error)
+
+// A rosterSite has gateways behind one link, which serve a roster of 20,000 cards in pages of the real size.
+type rosterSite struct {
+	*narrowSite
+	listed  []client.Gateway
+	trade   *client.Trade // that needs the roster
+	encoded []byte
+	liars   []pager       // the parts that gateways take, in the order in which they are first asked for a page
+	asked   atomic.Int32  // how many have been
+	once    time.Duration // how long the link takes over one copy
+}
+
+type pagingGateway struct {
+	api.UnimplementedGatewayServiceHandler
+	site *rosterSite
+	part func() int
+}
+
+func (g pagingGateway) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {
+	s := g.site
+	if r.AtLeast > 1 {
+		return nil, code.Unavailable.Errorf("this gateway has only roster 1")
+	}
+	rest := s.encoded[min(r.Offset, uint64(len(s.encoded))):]
+	page := &api.RosterResponse{Part: rest[:min(len(rest), rosterPage)], More: len(rest) > rosterPage}
+	if r.Offset < 1<<27 && g.part() < len(s.liars) {
+		return s.liars[g.part()](ctx, r.Offset, page)
+	}
+	return page, nil
+}
+
+func withRoster(t *testing.T, gateways int, kbits int64, test func(*testing.T, *rosterSite)) {
+	simulate(t, 0, func(t *testing.T, link *narrowSite) {
+		r := &client.Roster{Ledger: link.Genesis.ID(), Number: 1, Cards: make([]client.Card, 20_000)}
+		for i := range r.Cards {
+			card := &r.Cards[i]
+			card.Name = fmt.Sprint("building-", i)
+			binary.BigEndian.PutUint32(card.Sign[:], uint32(i))
+			copy(card.Read[:], card.Sign[:])
+		}
+		r.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, r.Digest())}
+		s := &rosterSite{narrowSite: link, trade: &client.Trade{Roster: r.Ref()}, encoded: wire.Marshal(r)}
+		s.rate.Store(kbits * 125)
+		s.once = time.Duration(len(s.encoded)) * time.Second / time.Duration(kbits*125)
+		for i := range gateways {
+			l := &pipeListener{name: fmt.Sprint("g", i), conns: make(chan net.Conn), closed: make(chan struct{})}
+			key := sign.NewKey()
+			admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
+			handler := pagingGateway{site: s, part: sync.OnceValue(func() int { return int(s.asked.Add(1)) - 1 })}
+			server := api.NewServer(key, handler, admit, slog.New(slog.DiscardHandler))
+			go api.Serve(server, l)
+			t.Cleanup(func() { server.Close() })
+			s.pipes[l.name] = l
+			s.listed = append(s.listed, client.Gateway{Name: l.name, Address: l.name, Key: key.Public()})
+		}
+		test(t, s)
+	})
+}
+
+func (s *rosterSite) open(t *testing.T, fetchedRoster string) *client.Member {
+	l, err := client.Connect(s.Genesis, client.Options{Dial: s.dial, Gateways: s.listed, FetchedRoster: fetchedRoster})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	return l.Member(readtest.Settlement)
+}
+
+// fetchWithin checks that a new member gets the roster in time.
+func (s *rosterSite) fetchWithin(t *testing.T, limit time.Duration) {
+	began := time.Now()
+	if _, err := s.open(t, "").RosterFor(within(t, limit), s.trade); err != nil {
+		t.Fatalf("after %v and %d KB: %v", limit, s.carried.Load()/1000, err)
+	}
+	t.Logf("%v of %v, %d KB; one copy takes %v", time.Since(began), limit, s.carried.Load()/1000, s.once)
+}
+
+func TestARosterCrossesASlowLinkFromManyGateways(t *testing.T) {
+	t.Parallel()
+	for _, kbits := range []int64{140, 300, 2000} {
+		t.Run(fmt.Sprint(kbits), func(t *testing.T) {
+			withRoster(t, 12, kbits, func(t *testing.T, s *rosterSite) { s.fetchWithin(t, 5*s.once/2) })
+		})
+	}
+}
+
+func TestCallsShareADownloadThatOutlivesThem(t *testing.T) {
+	t.Parallel()
+	withRoster(t, 1, 500, func(t *testing.T, s *rosterSite) {
+		m := s.open(t, "")
+		var calls sync.WaitGroup
+		for range 5 {
+			calls.Go(func() {
+				_, err := m.RosterFor(within(t, s.once/2), s.trade)
+				if !errors.Is(err, client.ErrStaleRoster) || !strings.Contains(err.Error(), "KB have come from g0") {
+					t.Errorf("halfway: %v", err)
+				}
+			})
+		}
+		calls.Wait()
+		time.Sleep(s.once)
+		if _, err := m.RosterFor(within(t, time.Second), s.trade); err != nil {
+			t.Error(err)
+		}
+		if carried := int(s.carried.Load()); carried > len(s.encoded)*11/10 {
+			t.Errorf("the link carried %d bytes for a roster of %d", carried, len(s.encoded))
+		}
+	})
+}
+
+func TestARosterThatNoGatewayHasHoldsUpNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	withRoster(t, 2, 100_000, func(t *testing.T, s *rosterSite) {
+		m := s.open(t, "")
+		_, err := m.RosterFor(within(t, 10*time.Second), &client.Trade{Roster: client.RosterRef{Number: 2}})
+		if !errors.Is(err, client.ErrStaleRoster) || !strings.Contains(err.Error(), "no gateway has served it") {
+			t.Errorf("the later roster: %v", err)
+		}
+		if _, err := m.RosterFor(within(t, 4*time.Second), s.trade); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// dripping holds each page from an offset on.
+func dripping(from uint64, delay time.Duration) pager {
+	return func(ctx context.Context, offset uint64, honest *api.RosterResponse) (*api.RosterResponse, error) {
+		if offset >= from {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+		}
+		return honest, nil
+	}
+}
+
+// endless serves pages of a size, with a pause before each.
+func endless(size int, delay time.Duration) pager {
+	page := &api.RosterResponse{Part: make([]byte, size), More: true}
+	return func(ctx context.Context, _ uint64, _ *api.RosterResponse) (*api.RosterResponse, error) {
+		return dripping(0, delay)(ctx, 0, page)
+	}
+}
+
+func junk(_ context.Context, _ uint64, honest *api.RosterResponse) (*api.RosterResponse, error) {
+	return &api.RosterResponse{Part: make([]byte, len(honest.Part)), More: honest.More}, nil
+}
+
+// The liars are asked first. Each may cost 15 s, and the time that the link takes over the 24 pages of a lead.
+func TestLyingGatewaysCannotHoldUpARoster(t *testing.T) {
+	t.Parallel()
+	silent := dripping(0, time.Hour)
+	for name, liars := range map[string][]pager{
+		"silent":              {silent},
+		"silent near the end": {dripping(6*rosterPage, time.Hour)},
+		"dripping pages":      {dripping(0, 4*time.Second)},
+		"dripping bytes":      {endless(1, 900*time.Millisecond)},
+		"junk":                {junk},
+		"endless":             {endless(rosterPage, time.Millisecond)},
+		"several":             {dripping(0, 14*time.Second), silent, endless(rosterPage, time.Millisecond)},
+	} {
+		for _, kbits := range []int64{2000, 100_000} {
+			t.Run(fmt.Sprint(name, " at ", kbits), func(t *testing.T) {
+				withRoster(t, len(liars)+1, kbits, func(t *testing.T, s *rosterSite) {
+					s.liars = liars
+					lead := s.once * 24 * rosterPage / time.Duration(len(s.encoded))
+					s.fetchWithin(t, 2*s.once+time.Duration(len(liars))*(15*time.Second+lead))
+				})
+			})
+		}
+	}
+}
+
+// Pages are kept in memory only, so each command starts from the first.
+func TestShortLivedProcessesFetchARosterBetweenThem(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 147, "three runs did not get the roster", func(t *testing.T) {
+		withRoster(t, 1, 500, func(t *testing.T, s *rosterSite) {
+			path := filepath.Join(t.TempDir(), "fetched-roster.json")
+			for range 3 {
+				m := s.open(t, path)
+				_, err := m.RosterFor(within(t, s.once*3/4), s.trade)
+				m.Close()
+				if err == nil {
+					return
+				}
+			}
+			t.Error("three runs did not get the roster, although each had time for most of it")
+		})
+	})
+}

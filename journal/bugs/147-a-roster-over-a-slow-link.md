@@ -1,0 +1,33 @@
+# 147. After a change of the roster, a member on a slow link could not trade or settle
+
+**Status: fixed in part.**
+
+**Found by.** Two independent testers, of operations and of the clients, on real processes.
+
+**How it showed.** With 40,000 cards, which are nearly 4 MB, one admission or removal stopped `submit` and `settle` behind a slow link, in both SDKs. The error said that no gateway had served the roster, while all were sending it. Nothing was lost.
+
+**Cause.** After 5 s a member downloaded the whole roster from every gateway at once, although the first was delivering. Pages then missed their timeout of 15 s, which began the download again, as did each call's deadline. In Go, each further call also started a download of its own after 5 s.
+
+**Fix.** A member has one download, which its calls share and which outlives them. One gateway has the link, and pages survive a failed request. To hedge only when no page comes would let a gateway that drips pages hold a member for minutes. So the others are tried for one page each, and one that is three times as fast takes over. [The specification](../../docs/spec/members.md#downloading-a-roster) has the rules and the bound. The error says how much has come, and what to do.
+
+The first cases were played again, once each:
+
+| Gateways and link | Before | After |
+|---|---|---|
+| 6, proxy at 2 Mbit/s | fails at 30 s, and takes 70 s | 22 s |
+| 6, proxy at 1 Mbit/s | fails at 150 s | 41 s |
+| 6, proxy at 700 kbit/s | Go and TypeScript fail at 150 s | 60 s and 61 s |
+| 12, kernel at 700 kbit/s | fails at 240 s | 58 s |
+| 6, kernel at 300 kbit/s | fails at 240 s | 147 s, where one gateway took 101 s |
+
+A first form repeated the trials every 10 to 40 s whatever the link's speed, and took 215 s in the last case.
+
+**Still open.** Pages are kept in memory only. So a command whose timeout is shorter than the download fails each time, as `submit` does with its default of 30 s at 1 Mbit/s. A longer `--timeout` or a copy of the roster gets past that, and the error says so. `TestShortLivedProcessesFetchARosterBetweenThem` is expected to fail. Keeping pages in the profile has not been tried.
+
+By reading, a download also starts again if its gateway takes a new roster meanwhile. And a member that seeks the very roster in force in place of a later one (bug 120) still asks all gateways at once, in the background, where no call waits for it.
+
+**Tests.** Without the fix, `TestARosterCrossesASlowLinkFromManyGateways` got no roster at any of its three speeds, and `TestCallsShareADownloadThatOutlivesThem` got the false error and then no roster. `TestLyingGatewaysCannotHoldUpARoster` guards the bound, with gateways that are silent, drip pages or bytes, or serve junk or an endless roster. `download.test.ts` does likewise for TypeScript's download, apart from its member.
+
+**Cost.** A liar that is asked first can delay a roster for longer. In simulated time, one that is silent or drips costs 5 s as before, but three liars together cost 22 s on a fast link. At 2 Mbit/s an endless roster costs 28 s, since junk cannot be told from a roster before its end. A TypeScript process whose call has timed out stays alive until the download ends.
+
+**Attempts to break it.** None yet.
