@@ -490,3 +490,23 @@ func TestFindPassesABlockThatTakesTheLinkTwoMinutes(t *testing.T) {
 		})
 	})
 }
+
+func readALargeTrade(t *testing.T, gateways int) {
+	simulate(t, gateways, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 1, 64_000)
+		s.rate.Store(8000)
+		if _, err := s.member(t, readtest.Counterparty).Read(within(t, time.Hour), s.drafts[0].ID()); err != nil {
+			t.Fatalf("a trade that takes the link eight seconds was not read in a minute: %v", err)
+		}
+	})
+}
+
+func TestALargeTradeIsReadOverASlowLinkThroughOneGateway(t *testing.T) {
+	t.Parallel()
+	readALargeTrade(t, 1)
+}
+
+func TestALargeTradeIsReadOverASlowLinkThroughSixGateways(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 155, "was not read in a minute", func(t *testing.T) { readALargeTrade(t, 6) })
+}
