@@ -43,6 +43,7 @@ const (
 	busy           // sheds every question, and counts them
 	bloated        // answers readers with as much junk as a link carries
 	retired        // tells readers that it has destroyed its keys
+	unaware        // has missed its closing block, and serves a grant unless it is told
 )
 
 // fakeDealers is a peer.Network with a whole committee behind it. The dealers
@@ -226,7 +227,7 @@ func (f *fakeDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	switch {
 	case feels == dead:
 		return nil, code.Unavailable
-	case feels == busy && (m == remote.Read || m == remote.ReadList || m == remote.Lookup || m == remote.Deny):
+	case feels == busy && (m == remote.Read || m == remote.ReadPast || m == remote.ReadList || m == remote.Lookup || m == remote.Deny):
 		f.with(func() { f.shed++ })
 		return nil, code.Overloaded
 	case m == remote.Deliver:
@@ -276,7 +277,10 @@ func (f *fakeDealers) answer(seat int, feels mood, m peer.Method, request []byte
 				return wire.Marshal(manifest), nil
 			}
 		}
-	case remote.Read:
+	case remote.Read, remote.ReadPast:
+		if feels == unaware && m == remote.ReadPast {
+			return nil, code.StaleEpoch.Errorf("only sitting dealers serve a grant")
+		}
 		if feels == retired {
 			return nil, code.StaleEpoch.Errorf("the epoch is over")
 		}

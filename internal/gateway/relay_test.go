@@ -119,6 +119,23 @@ func testReadAfterTheGrace(t *testing.T, r *rig) {
 	r.want(code.StaleEpoch, err)
 }
 
+// Ex-dealers that missed the seal of their closing block would serve a grant that has since been revoked.
+func TestExDealersAreToldThatTheirEpochHasClosed(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		ask := func() ([]*api.Answer, error) {
+			return r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1}), Want: 2})
+		}
+		r.set(unaware, seats(0, 4)...)
+		if answers, err := ask(); len(answers) != 2 {
+			t.Errorf("%d sitting dealers answered: %v", len(answers), err)
+		}
+		r.handOver()
+		r.until(r.client, "epoch 2 sits", func(s *api.StatusResponse) bool { return s.Epoch == 2 })
+		_, err := ask()
+		r.want(code.StaleEpoch, err)
+	})
+}
+
 func TestBlocks(t *testing.T) {
 	r := newRig(t, 4)
 	r.set(forging, 0)

@@ -273,3 +273,26 @@ func TestExDealersServeNoGrant(t *testing.T) {
 	}
 	c.rebuilds(holder)
 }
+
+// A dealer that has missed the seal of its closing block is in just the state of one that still sits.
+func TestADealerTakesAGatewaysWordThatItsEpochHasClosed(t *testing.T) {
+	c := newCluster(t, 4, 4).up()
+	c.save(1)
+	c.whole(c.Nodes()...)
+	_, key := c.holder(devnet.Settlement)
+	gateway, p, trade := c.gatewayInLeague(), c.Nodes()[0], c.saved[0]
+	if !gateway.servedOnceItAnswers(p, key) {
+		t.Fatal("a sitting dealer does not serve the grant")
+	}
+	dealer := remote.Node{Network: gateway.links, Addr: c.Remote(p).Addr}
+	q := read.Query{Epoch: trade.Epoch, Height: trade.Height, Trades: []int{0}, Reader: key, Ephemeral: gateway.nobody, Secret: read.KeyShares}
+	if _, err := dealer.ReadPast(c.ctx, wire.Marshal(&q)); !errors.Is(err, code.StaleEpoch) {
+		t.Errorf("it answered a grant's query with %v", err)
+	}
+	if q.Reader = gateway.nobody; !gateway.servedOnceItAnswers(p, key) {
+		t.Error("one gateway's word has stopped it from serving the grant")
+	}
+	if _, err := dealer.ReadPast(c.ctx, wire.Marshal(&q)); err != nil {
+		t.Errorf("it refused a key with no grant, as a party's is: %v", err)
+	}
+}

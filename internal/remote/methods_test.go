@@ -25,6 +25,7 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 		request, reply int
 	}{
 		{remote.Read, fullQuery, read.MaxAnswer + wrapping},
+		{remote.ReadPast, fullQuery, read.MaxAnswer + wrapping},
 		{remote.Deliver, batch.MaxDelivery, len(wire.Marshal(&batch.Ack{Refused: batch.Full(batch.MaxTrades)}))},
 		{remote.Store, batch.MaxManifest + batch.MaxColumn, 0},
 		{remote.Certify, batch.MaxOffer, 0},

@@ -156,7 +156,7 @@ func (d *deserter) send(to peer.Addr, m peer.Method, data []byte) {
 }
 
 func (d *deserter) serve(_ context.Context, r request) ([]byte, error) {
-	if (r.method == remote.Deliver || r.method == remote.Store || r.method == remote.Read || r.method == remote.ReadList || r.method == remote.Lookup || r.method == remote.Deny || r.method == remote.Tip) && d.gone(d.status().Epoch) {
+	if (r.method == remote.Deliver || r.method == remote.Store || r.method == remote.Read || r.method == remote.ReadPast || r.method == remote.ReadList || r.method == remote.Lookup || r.method == remote.Deny || r.method == remote.Tip) && d.gone(d.status().Epoch) {
 		d.lied()
 		return nil, code.Unavailable.Errorf("not now")
 	}

@@ -47,7 +47,7 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return f.denial(r)
 	case remote.Registry:
 		return edit(f.honest, r, forgeRegistry)
-	case remote.Read:
+	case remote.Read, remote.ReadPast:
 		return edit(f.honest, r, func(a *read.Answer) bool {
 			var q read.Query
 			return wire.Unmarshal(r.data, &q) == nil && f.disclosure(q, a)
@@ -250,7 +250,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
+	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.ReadPast, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()

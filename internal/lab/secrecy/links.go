@@ -58,12 +58,14 @@ func (r *Run) links() {
 		}
 	}
 	var queries read.QueryList
-	r.messages(remote.Read.Name, func(m *tap.Message) {
-		var q read.Query
-		if wire.Unmarshal(m.Request, &q) == nil {
-			queries = append(queries, q)
-		}
-	})
+	for _, name := range []string{remote.Read.Name, remote.ReadPast.Name} {
+		r.messages(name, func(m *tap.Message) {
+			var q read.Query
+			if wire.Unmarshal(m.Request, &q) == nil {
+				queries = append(queries, q)
+			}
+		})
+	}
 	r.messages(remote.ReadList.Name, func(m *tap.Message) {
 		var list read.QueryList
 		if wire.Unmarshal(m.Request, &list) == nil {
