@@ -19,3 +19,5 @@
 An independent tester then tried manifests that no node has, on real processes at b7d2950 with four dealers: two of batches without positions, and in another run one that was written off. All eight draws of each run ended. They took about a second, or 17 to 21 s with one node paused, where they took 17 s with nothing lost. An idle node read under 30 KB in 20 s. Four nodes that each lost a file, started cut off and were killed twice got every manifest back. The fix held, but two things can mislead an operator. While such a manifest is on no node, `sealed status` says `ready` and `damaged_records` is 0, so only the log shows the loss. And `stocked` falls to 0 during each search.
 
 A suspect manifest now counts in `damaged_records` even while its gap is waived, so such a node is not ready. Before that change, `TestALostManifestCountsAsDamageEvenIfItsBatchIsWaived` printed `once it is waived, the node counts 0 damaged records`. On real processes, with one manifest zeroed on all four nodes and then written off, they said `ready` before and say `mending 1 damaged records` now. A draw and a trade still went through.
+
+An independent tester played that case again at f77fbaa and saw the same. In twelve more turns a node had manifests damaged and started cut off from the others, in eight of them with its index removed. It fetched every manifest again.

@@ -14,4 +14,4 @@
 
 **Cost.** Eight more bytes for each sync of a log, and one more read of about 64 KiB at a start. The history is format 3. A file with no intact witness cannot be told apart in this way, and has only its last record read, as before.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester played it on real processes at f77fbaa, with four dealers under load, and did not break it. Ten times a node got an index from before its rollback, twice a log from before it, and five times those log files were copied over the new ones. The tester looked for the rebuild in three of the ten, and it came each time. Every node ended with every record, a scrub found nothing, and the clients' record was sound. No index was rebuilt in 39 turns of stops, kills, losses of power, moves and older indexes of the same history, nor when the ends of the last files were zeros or unreadable.

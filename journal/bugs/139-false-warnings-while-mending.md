@@ -14,4 +14,4 @@
 
 **Cost.** A manifest that no node has is reported ten seconds after the blocks are mended, and not before.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester removed an old log file on three nodes and cut one in half on three more, on real processes at f77fbaa with four dealers. Each mended up to 303 records, and none logged that the others could not supply a batch. Each warned twice of unreadable records. The runs were too short to show whether that warning returns after a minute.

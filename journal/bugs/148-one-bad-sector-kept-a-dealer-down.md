@@ -28,4 +28,9 @@ With the fix, the tester's scripts gave no exit in six trials on the secrets, an
 
 **Cost.** None on a sound disk. If a disk refuses every try at an erasure and then recovers, the old secrets stay in its free space, where a restart used to erase them. The log says so.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester tried it on real processes at f77fbaa, with four dealers and bad sectors under ext4, and did not break it.
+
+- In eight trials one or both copies of an old epoch's secrets could not be read, at a handover or at a start. The node never exited, and the sectors no longer held the secrets. In two more they could not be written either. The node went on and named each file in its log, and the old bytes stayed on the device.
+- In four trials no copy of the sitting epoch's secrets could be read. Each start failed and left the file as it was, and the node had its share again once the error passed.
+- In four runs a sector that refused reads and writes stayed bad for 90 handovers in all, with no exit. The file system was never seen to give that sector out again, so what follows when it does was not tried.
+- Under load, sectors went bad under the tip and the locked blocks of up to all four dealers, 28 times. Those dealers were then killed, the key's disk lost its power, and often a data folder was rolled back. Of the files, 70 were replaced, and no loss of power changed one that lay on sound sectors. No proof of a double vote appeared, and the record of 1,442 trades was sound. No dealer lied in these runs.
