@@ -127,4 +127,10 @@ The margin is thin: the times are rounded, and three equal their limit. No kille
 
 **Cost.** On a long link a stalling source still costs 1 s and the round trip, and a lying pool mate is trusted for three round trips longer. A far node that is behind makes a further handshake with every dealer, outside the window. So does any node that no dealer answers in its first second. A gateway times no dealers, so it again waits 1 s at most.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran dcbcc5d on real processes, with 7 to 31 seats on busy cores, beside 912b8e7, which has the first fix alone. Killed nodes returned over 2 MB/s and 600 ms. On an idle ledger with no liars they had their blocks in 7 to 10 s, against 12 and 19 s.
+
+**The head start of columns lets a slow pool mate stop a far node's blocks.** The mate answered each request for a column 700 ms late, and columns had 70 KB or more. When trades resumed, three standbys of three gained at most one block in 40 to 55 s. Such answers shrink the window to 32 KiB, one column then fills it, and the next starts ahead of any block. Beside the same liar, 912b8e7 and a build with no head start were level within 22 s, and 9bdd797 stayed within 45 blocks. Beside an honest mate that could send only 60 KB/s, a standby gained 12 blocks in 55 s. With every build such a mate also held the copying to about one column a second for the whole run, since few columns were rebuilt.
+
+Nodes also miss F3's time on an idle ledger with no liars. With columns of 90 KB they took 24, 29 and 31 s where 26 s were allowed, and 912b8e7 took 34 s. In a busier run with larger columns they took 30 to 34 s of 22. With a dead pool mate they took 15 s of 13 and 17 s of 14, and at 850 ms 18 s of 14. Five runs at 200 to 400 ms were in time, two of them only just. Six nodes at 250 KB/s with no delay took 8 to 11 s with either build. No liar tried to feign a long link on real processes.
+
+No limit, seed or workload of an older test changed, and the simulator charges for handshakes only in the new tests. It counts no bytes for them. The new tests passed 4 to 200 times each, and none has an upper limit in real time.

@@ -14,4 +14,4 @@
 
 **Cost.** A former dealer that is gone costs a wait, as any pool mate does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester passed a handover while standbys were down, in pools of two on real processes, and had them return over a round trip of 600 ms. Two winners with the fix and an honest former dealer copied all of their 237 and 356 columns. Two winners without it rebuilt 64 and 65 of 237. With the fix, a winner whose former dealer was paused rebuilt 67 of 237, and one whose former dealer answered 700 ms late rebuilt 2 of 356, and took twice as long. All ended with no column missing. No older test changed, and the new one passed 100 times.
