@@ -60,6 +60,8 @@ func TestStatusDoesNotSayYesThroughAPartition(t *testing.T) {
 	}
 	if out, err := sealed(status...); err == nil {
 		t.Errorf("a trade has waited for 30 s and none can be saved, but sealed status exits 0:\n%s", out)
+	} else if strings.Contains(string(out), "reach a quorum") && (strings.Contains(string(out), "no: ") || strings.Contains(string(out), "cannot be saved")) {
+		t.Errorf("missing links alone do not show that nothing is saved, but sealed status says so:\n%s", out)
 	}
 
 	for _, panel := range panels {

@@ -175,6 +175,8 @@ type LedgerReport struct {
 	Recent bool `json:"recent"`
 	// Problem is empty if all that was heard says that trades can be saved.
 	Problem string `json:"problem,omitempty"`
+	// InDoubt says that the Problem is one of links between dealers, whose votes may still get through by way of others.
+	InDoubt bool `json:"in_doubt,omitempty"`
 
 	Round      uint64          `json:"round"`
 	Epoch      uint64          `json:"epoch"`
@@ -210,6 +212,8 @@ func (r *LedgerReport) Err() error {
 		return nil
 	case !r.Recent:
 		return code.Unconfirmed.Errorf("the state of the ledger is unknown: %s; check this machine's network, and the dealers that are silent", r.Problem)
+	case r.InDoubt:
+		return code.Unavailable.Errorf("saving is in doubt: %s; check the network between the dealers", r.Problem)
 	}
 	return code.Unavailable.Errorf("trades cannot be saved: %s; check the processes that are not ready", r.Problem)
 }
@@ -251,12 +255,13 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 		r.Problem = "the founders are still making the vault key"
 	case len(dealers) < needed:
 		r.Problem = fmt.Sprintf("%d dealers say that they take trades, and it takes %d", len(dealers), needed)
-	case dealers.connected(needed) < needed:
-		r.Problem = fmt.Sprintf("%d dealers say that they reach a quorum of the others, and it takes %d", dealers.connected(needed), needed)
 	case gateways == 0:
 		r.Problem = "no gateway says that it takes trades"
 	case withRoster == 0:
 		r.Problem = fmt.Sprintf("no gateway that takes trades has roster %d, so only members that have it already can trade", r.Roster)
+	case dealers.connected(needed) < needed:
+		r.Problem = fmt.Sprintf("%d dealers say that they reach a quorum of the others, and it takes %d", dealers.connected(needed), needed)
+		r.InDoubt = true
 	}
 	return r, overtaken, nil
 }
@@ -367,6 +372,8 @@ func (r *LedgerReport) print(w io.Writer) {
 	switch {
 	case !r.Recent:
 		saving, bound = "unknown: "+r.Problem, "unknown, at least "
+	case r.InDoubt:
+		saving = "in doubt: " + r.Problem
 	case r.Problem != "":
 		saving = "no: " + r.Problem
 	}

@@ -45,6 +45,8 @@ function verdict() {
   const absent = seats.length - working(), shut = gateways.filter(g => g.condition !== "ready").length;
   if ([...seats, ...gateways].some(p => p.condition === "unheard")) return ["plain", "Asking the ledger…"];
   if (!picture.recent) return ["bad", `State unknown: no quorum confirms the latest block (${working()} dealers at work, ${quorum} needed)`];
+  const apart = seats.filter(s => s.condition === "cut-off").length; // they may still get through by way of others
+  if (working() < quorum && working() + apart >= quorum) return ["bad", `Saving is in doubt: ${count(apart, "dealer")} cut off, ${working()} at work, ${quorum} needed`];
   if (working() < quorum) return ["bad", `No quorum: ${working()} dealers at work, ${quorum} needed`];
   if (shut === gateways.length) {
     return ["bad", gateways.some(g => g.condition === "stale-roster") ? "No working gateway has the roster in force" : "No gateway takes trades"];

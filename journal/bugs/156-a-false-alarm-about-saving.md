@@ -1,0 +1,17 @@
+# 156. `sealed status` and the console denied that trades could be saved while they were
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the fix of [bug 149](149-the-console-misses-a-partition.md), on real processes at 220b65d.
+
+**How it showed.** Three of four dealers reached only the fourth, or one was dead and the link between two others was cut. Trades got receipts, but `sealed status` said "trades cannot be saved" and the console "No quorum", in 4 runs of 4.
+
+**Cause.** The fixes of bugs 35 and 149 count only direct links, and a dealer also learns of a decision from others.
+
+**Fix.** Both now say that saving is in doubt, and still raise the alarm. To count links through a third dealer was rejected: ordering does not promise progress over those, so a stalled ledger could pass for sound.
+
+**Tests.** `TestStatusDoesNotSayYesThroughAPartition` has one more assertion. Without the fix it printed "missing links alone do not show that nothing is saved". The console's new words have no test.
+
+**Cost.** A true partition is also called doubtful. The report's JSON has a new field, `in_doubt`.
+
+**Attempts to break it.** None yet.
