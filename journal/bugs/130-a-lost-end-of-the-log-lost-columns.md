@@ -69,7 +69,7 @@ An independent tester tried that change in the store's tests, not on real proces
 
 The first two were also played on real processes with four dealers, with one such node in each of three rounds, and lost saved trades for good. With a kill within 0.3 s of a reader's start, settlement gave 61 of 267 trades. With the second of 12 files cut in half, it gave 128 of 240. After the fix every node had all its records again, and settlement gave every trade, in two runs of each. In the first version of the fix two readers could create the file at once, which stopped a node in one of those runs. `TestReadersThatMeetDamageAtOnceLeaveOneNote` failed on that version. The full disk and `EIO` were tried only in memory.
 
-These changes cost one read for each file after a start, and one sync of a folder for the first reader that meets damage in a file. Neither was timed. A history of 1 TiB has its ends read within about ten seconds, by arithmetic, and one of 93 TB in six hours. The node does not wait for that to call itself ready. A disk that refuses even an empty file stops the node, and the damage is then as if no reader had met it. No independent tester has tried these changes yet.
+These changes cost one read for each file after a start, and one sync of a folder for the first reader that meets damage in a file. Neither was timed. A history of 1 TiB has its ends read within about ten seconds, by arithmetic, and one of 93 TB in six hours. The node does not wait for that to call itself ready. A disk that refuses even an empty file stops the node, and the damage is then as if no reader had met it.
 
 An independent tester of operations had meanwhile lost saved trades at 9bdd797 in three such ways, on real processes with four dealers and one damaged node in each of three rounds. Its scripts were played again at 912b8e7, once each.
 
