@@ -38,7 +38,8 @@ type height struct {
 	decisive  *tally   // precommits in which a quorum agrees on a block
 	proposals map[int]*offer
 	blocks    map[seal.BlockID]*machine.Block
-	verdict   *Decided // from a peer that has finished
+	verdict   *Decided     // from a peer that has finished
+	voters    quorum.Seats // have had a vote counted since the pacer was last told
 
 	// What other seats have let on. None of it is proven.
 	present      quorum.Seats                 // have sent anything at this height
@@ -129,6 +130,7 @@ func (h *height) count(v machine.Vote) {
 		return
 	}
 	t.add(v, h.size)
+	h.voters.Add(v.Seat)
 	switch {
 	case t.agreed == nil:
 	case t.kind == seal.Prevote:

@@ -82,6 +82,8 @@ type pacer struct {
 	// that an idle or overloaded committee makes nobody look dead.
 	rounds int
 	heard  [quorum.MaxSeats]int // by seat, the value of rounds at its last timely message
+	// aliveUntil holds, by seat, the value of rounds from which it can count as gone.
+	aliveUntil [quorum.MaxSeats]int
 }
 
 // timeouts returns the waits of a turn. Its level sets the least that any dealer waits. They also

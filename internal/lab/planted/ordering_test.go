@@ -40,6 +40,7 @@ var orderingFlaws = []flaw{
 	{"a round whose date cannot pass is waited out", []edit{{roundGo, "\td.judgeDate(r)\n", ""}}, "order.TestManyFastClocksStallNothing"},
 	{"a futile round does not wait to hear of a lock", []edit{{roundGo, "d.noLockToHearOf(r)", "true"}}, "order.TestFalseDoubtsAboutClocksCostNoHonestRound"},
 	{"the block after a futile round is due early", []edit{{roundGo, "\t\t\td.pacer.dueAt = later(d.pacer.dueAt, r.until[i])\n", ""}}, "order.TestADealerThatLeavesAFutileRoundEarlyCostsNoHonestRound"},
+	{"grown timeouts are spent on the dead", []edit{{"internal/order/gone.go", "goneLaps = 4", "goneLaps = 0"}}, "order.TestGrownTimeoutsAreNotSpentOnTheDead"},
 	{"a header may hold any turn", []edit{{driverGo, "d.cfg.App.Turn(block.Header) == r.turn", "true"}}, "order.TestTimeoutsGrowAcrossHeights"},
 }
 

@@ -1,0 +1,26 @@
+# 154. Beside dead dealers, saving took up to 39 s to resume after the network healed
+
+**Status: fixed in part.**
+
+**Found by.** An independent tester of the core, on real processes.
+
+**How it showed.** With f dealers dead and no liar, the others had a partition that shifted every few seconds, or lost 30 to 45% of their packets. Saving resumed more than 10 s after the network was whole in 5 of 9 and 8 of 23 trials, and once after 39 s. Nothing was lost.
+
+**Cause.** Dead seats miss a third of the turns, so a few more misses raise the level to 5 or 6, as in [bug 49](49-slow-after-a-partition.md). Those timeouts were then spent on the dead. A round with split prevotes waited P + V for theirs, and past a height's round f each dead proposer got P + V.
+
+**Fix.** Above level 0, a seat is [gone](../../docs/spec/ordering.md#seats-that-are-gone) if its link is down and none of its votes has come, by any route, for a lap. Neither its proposal nor its prevote is waited for. The wait for precommits is kept unless there is a polka for no block, because a liar can drop its link to one dealer and help another to lock. A liar gains nothing that silence did not give it, and one that keeps its links up is still bug 49.
+
+What remains:
+
+- No seat is gone after a height's fourth lap, so that a mistake about links cannot halt the ledger. If every round fails for that long, the old delay returns. In the simulator at 4 seats, that took between 150 and 170 s in which no proposal got through.
+- By reading, a seat that dies when the level is already high is waited for as before, for one lap. And each round that a live proposer loses still costs V, 3.8 s at level 6, so three of them would pass 10 s.
+
+**Tests.** Without the fix, `TestGrownTimeoutsAreNotSpentOnTheDead` printed `beside dead seats a batch waited 41.322s, at level 6`, where it now waits 3.9 s. `TestPrevotesAreNotAwaitedFromTheGone` and `TestASeatThatIsHeardThroughOthersIsNotGoneForALap` pin the rules, and `TestMisleadingLinksStallNothing` attacks them. `TestOrderingResumesPromptlyBesideTheDeadAfterManyFailedLaps` is expected to fail.
+
+In 25 simulated shifting partitions at 4, 7 and 10 seats, six held a batch for 15 to 40 s before the fix, and none for over 8.7 s after it. Those runs do not repeat exactly, so CI does not time them.
+
+The tester's cases were run again on real processes, on a busy machine. After packet loss at 7 and 4 dealers, saving resumed within 7.5 s in all 17 trials. After the shifting partition it took 2.2, 4.9 and **12.4 s**. The last was at level 6 and fits three waits of V, but its cause was not traced, and no test shows it.
+
+**Cost.** Rounds fail sooner during an outage, so more of them fail, and the level can rise sooner. An honest seat that has no link to a dealer, and whose votes that dealer has not needed, can be taken for gone. With honest dealers unlinked in pairs, that cost three more rounds in one simulated run of ten, and a batch waited 1.2 s in place of 0.5 s.
+
+**Attempts to break it.** None yet by anyone else. Its author compared 17 simulated runs with and without it, at raised levels: honest dealers unlinked in pairs, liars that drop their links to half of the dealers, and a dealer 1.8 s slow. None stalled, and only the run above got slower.
