@@ -81,6 +81,8 @@ An independent tester of operations had meanwhile lost saved trades at 9bdd797 i
 
 So **a run of files that the disk refused was still not followed**: the nodes said `ready` with up to 164 of 261 columns lost. The exception for a file that is refused as a whole, which was meant for a disk that is away, covered them. The reads of old files' ends ignored refusals altogether.
 
-The store now tells the two apart by reading its newest record from the device. If that succeeds, refusals are followed like other damage. If not, the work stays due for the next retry. `TestARunOfFilesThatTheDiskRefusesIsFollowedToItsEnds` failed in its three cases before. With the tester's script, every column was fetched again and every trade was settled, in one run. It costs one read of 256 KiB or more for each refused file. No independent tester has tried this change yet.
+The store now tells the two apart by reading its newest record from the device. If that succeeds, refusals are followed like other damage. If not, the work stays due for the next retry. `TestARunOfFilesThatTheDiskRefusesIsFollowedToItsEnds` failed in its three cases before. With the tester's script, every column was fetched again and every trade was settled, in one run. It costs one read of 256 KiB or more for each refused file.
+
+An independent tester played that script once more at 380509e, and every column was fetched again and every trade settled. Under load it also gave one node at a time a disk that refused every read for some seconds, or bad sectors in random files, 21 times in all. Each node became ready again with all its records, and every receipt stood. It did not try a bad sector beside the newest record together with a run of older files.
 
 An independent tester tried the fixes for the remaining leads on real processes at f77fbaa, with four dealers, and did not break them. Three nodes each had a file cut in half more than eight files back, three had one removed, and three had bad sectors across two files. Each fetched all that it had lost, and every trade was settled. A reader twice met damage on a full ext4 disk, which then lost its power: the note survived, and the node mended everything. In 45 kills from 20 to 600 ms after a reader's start, all 19 nodes that had made the note or logged the damage mended it. The other 26 were killed within 100 ms, presumably before the reader came to the damage. One node on a busier machine did not mend after a kill at 150 ms, probably for the same reason. In 79 turns of stops, kills, losses of power, moves and older indexes under load, with up to 156 files, no node reported damage or mended a record.

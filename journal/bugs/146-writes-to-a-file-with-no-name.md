@@ -18,4 +18,9 @@ The tester's case was played again, changed only to restart a node that stops. E
 
 **Cost.** One more system call for each record, three for each sync, and a listing of the history's files with each retry. None of this was timed. A node that loses its open file is away until it is started again. On a system with no inodes, such as Windows, a file that is replaced is not noticed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester tried it at 380509e, on real processes with four dealers. Under load it removed, emptied or put back an older copy of a running node's file or folder 137 times, and then killed and started that node. Every receipt stood. In 15 more trials the signing record was replaced by an older copy, and the watermark was removed, replaced or emptied. The dealer then had to sign and was killed, and each time the watermark on disk showed the new signature. An attempt to provoke a double vote showed nothing, since its control gave none either.
+
+No node stopped without cause in five minutes of load with 31 handovers, 23 restarts, archives, hard links, symbolic links and bind mounts. A shortage of descriptors was not tried. The new tests of the store passed over 130 times each. The tester found two things:
+
+- **A false alarm on overlayfs**, if its layers are on different file systems and `xino` is off. A folder there gets a new inode number when the kernel drops it from its cache, which a remount forced. A node with no segment open then stopped, 12 times of 12, and never before this fix.
+- **A finished file that is cut short** under a running node is not noticed, as [bug 96](96-every-copy-lost.md) says. With one such node in each of three rounds, settlement gave 104 of 199 trades, and 86 of 176. A file that was removed instead was fetched again within 16 s.

@@ -14,4 +14,4 @@
 
 **Cost.** None is expected. It was not timed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester removed or halved half of a stopped node's log files, 37 times, on real processes with four dealers at 380509e. Each time it killed the node five times, 0.1 to 1.2 s after a start. The node always came to hold every record again with no reader, and all 473 trades were settled. Such kills are unlikely to meet the very flush that showed the bug. The new test passed 141 times, and took 26 to 86 s under the race detector on a busy machine.
