@@ -14,7 +14,16 @@ Two other fixes were tried and dropped. In one, proposers dated their blocks by 
 
 Some such trade is forced. A dealer with a slow clock cannot tell k honest prevotes from those of liars and fast clocks. So if k prevotes overrule it, 43 − k slow clocks are allowed for, and k − 22 fast ones. A majority gives 10 and 11. With 4 seats a majority is a quorum, so nothing changes there. What more wrong clocks do is [bug 103](103-many-wrong-clocks.md), which is fixed in part.
 
-**Tests.** `TestSlowClocksStopNoBlock` runs the real engines beside dead, silent and late liars, with one slow clock and with as many as are allowed for. Without the fix it printed `a batch waited 9.504s, and 9 honest proposers lost their round` for one, and `a batch waited 3m3s` for two of 13. `TestLiarsAndAFewFastClocksCannotDateABlockAhead` printed `12 of the liars' blocks were sealed` with the threshold at f+1. `TestOnlyARefusalOfTheDateCanBeOverruled` holds the node's part, and `TestAnOutageDoesNotBackdateLaterReceipts` guards against the first failed fix. No real process was run with a wrong clock.
+**Tests.** `TestSlowClocksStopNoBlock` runs the real engines beside dead, silent and late liars, with one slow clock and with as many as are allowed for. Without the fix it printed `a batch waited 9.504s, and 9 honest proposers lost their round` for one, and `a batch waited 3m3s` for two of 13. `TestLiarsAndAFewFastClocksCannotDateABlockAhead` printed `12 of the liars' blocks were sealed` with the threshold at f+1. `TestOnlyARefusalOfTheDateCanBeOverruled` holds the node's part, and `TestAnOutageDoesNotBackdateLaterReceipts` guards against the first failed fix.
+
+**The case on real processes.** An independent checker ran 16 dealers, killed 5, and set the clock of one more back by 15 s. For that the program was built against a copy of Go's `time` package that adds an offset. Members then sent two trades a second for 60 s, and were given 20 s more. Each commit was run once, and in both runs the slow dealer logged that it refused blocks as dated ahead.
+
+| Commit | Before the clock was set | Afterwards |
+|---|---|---|
+| 1724c7b | 30 of 30 saved, the slowest in 0.19 s | 23 of 120 saved, and no receipt for 68 s |
+| f4a6b57 | 30 of 30 saved, the slowest in 0.28 s | 120 of 120 saved, the slowest in 0.72 s |
+
+No real cluster of 64 dealers was run in this way.
 
 **Cost.** To date the ledger ahead, 21 liars need 12 honest dealers with fast clocks, where they needed 22. A dealer with a slow clock votes one message later than the rest. A proposer with a fast clock now uses up the wait for a proposal, 220 ms, where it was refused at once. In the simulator at 22 seats, with no liar and 7 fast clocks, the longest wait for a block went from 0.2 s to 0.6 s. Beside 7 dead dealers, 7 fast clocks stalled saving for 16 s at a time before the fix, and for 44 s with it. The fix of bug 103 has since won both back.
 
