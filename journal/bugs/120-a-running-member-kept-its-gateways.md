@@ -32,7 +32,7 @@ The second fix costs one `Tip` call each 5 s from a member with a stuck read, or
 
 The tester's second script, run once on real processes, now ends with both trades at the follower and both saved by TypeScript.
 
-The third fix makes the roster format 4, with about 70 bytes for each removed gateway, and costs at most one more `Tip` call in a member's life, or one each 5 s while calls with short timeouts are stuck. Nobody has yet tried to break it, or has checked the changes to those three tests.
+The third fix makes the roster format 4, with about 70 bytes for each removed gateway, and costs at most one more `Tip` call in a member's life, or one each 5 s while calls with short timeouts are stuck.
 
 **Cost.** A member that reads or follows makes one `Tip` call a minute, and downloads each new roster, 3.6 MB at 40,000 members. Neither was measured under load. A profile's two files are looked at each second. In Go, each call that is under way when the gateways change is sent again. In TypeScript, a background check can keep a process from ending for up to 70 s.
 
@@ -45,3 +45,7 @@ The tester also checked the first fix's change to `newcomers.txt`, and found it 
 On the second fix, at dc27813, the tester ran two cases once each. The stuck reads and `settle` succeeded within 7 s, and every follower had all 602 trades. Six more replacements under load lost or doubled none of 4,994 trades, and showed no data race. Its search for the roster in force, its cost in an outage and its new tests were not attacked.
 
 An independent tester then measured the second fix in an outage, once, on real processes at b7d2950 with three of four dealers killed and two gateways. One stuck `read` made 59 `Tip` calls in 30 s, where 6 had been expected. The question is retried at each gateway about once a second for 15 s, and is then due again at once. The read made 254 calls in all, where it had made 198. By reading, `seekInForce` adds nothing then, since it needs a proven tip, and it asks each gateway at most once a minute. The new tests did not fail on one core with random pauses of up to 1.5 s: 30 runs of each in Go, and 10 in TypeScript.
+
+An independent tester tried the third fix on real processes at c3cc39a. New processes with an old roster and timeouts of 1 to 8 s succeeded at a removed gateway in all 24 runs: `read`, `submit`, `find`, `settle`, and TypeScript's `read` and `submit`. **One case still hid a gateway from the Go client, in both runs.** A gateway was removed, and admitted again with the same key at another address, which takes a proposal that is edited by hand. The other gateway served a later roster that was never ordered, and was then lost. `find --follow` dialled only the old address, since `relist` keeps the first entry of each key. TypeScript was not cut off, and nor was Go when the roster in force was served. The fix also has a cost in plain use: a member with an old roster that judges an old trade takes up every gateway that was removed since that trade, until it learns of a later block. With 13 of those silent, `settle` took 3 to 7 s where it had taken 2 s, and 32 to 35 s at 1 Mbit/s where it had taken 28 s. No call failed.
+
+The tester found the three changed tests sound. With the search turned off, both tests of it failed. With the gateway left in place, the new step of `newcomers.txt` failed, and it demands `unavailable` where the old one took any failure. The new Go tests passed 40 times each, and 10 times with the race detector, the TypeScript ones 10 times, and `newcomers.txt` 3 times.

@@ -61,4 +61,9 @@ The tester's two scripts, and a third for the last row, gave this on real proces
 
 **Its cost.** A block that needs a solo try comes only after the member's timeout, so the link spends a minute in vain on each. A stream that no gateway can serve ends up to 105 s late for each gateway that keeps sending. A solo try closes the `Ledger`'s connections, so its other calls are sent again, and two streams on one `Ledger` can spoil each other's solo tries. Over Connect, a dead connection is given up after 25 s, where it was after 15 s, and HTTP/2 frames have 16 KiB, whose cost in CPU was not measured.
 
-**Attempts to break the second fix.** None yet.
+**Attempts to break the second fix.** An independent tester ran `find` and `settle` on real processes at c3cc39a, and saw no wrong line. Both printed all of 3,000 trades with 9 s of delay, with 3 s at 1 Mbit/s, and with 6 s at 300 kbit/s. Beside two gateways of three that dripped or answered 9.5 s late, runs on a fast link took at most 7 s, and they finished within 5 s of the honest gateway's return from a pause of 40 s. A build with the race detector showed no race in solo tries. Two costs showed.
+
+- **Gateways that drip keep a follower from an honest one that has come back.** Two dripped, and the third was paused for 120 s. All three followers got their first line 150 s after its return, since nobody else is asked during a solo try. When the two merely hung, that took 0 to 18 s. Likewise, four runs with a timeout ended as `unavailable` after 241 s, although the honest gateway had been back since 75 s. The specification allows both.
+- **A very slow link still carries about four times what is needed.** At 32 kbit/s `find` needed 285 to 373 s for 1,500 trades in three runs, with two or six gateways. The build before the fix failed in both of its runs.
+
+The limit of `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` was raised from 25 to 37 s after it had failed. The tester found that sound: the specification lets each of five hung gateways hold a call for 5 s, and 300 runs took 15 to 32 s, by the order of the gateways. With the latency put back into the hedges, the test failed in 92 runs of 120. The other 28 took 31 s, so one run can miss that fault. The new tests passed 40 times each, and 10 times with the race detector.

@@ -14,4 +14,4 @@
 
 **Cost.** A lost trade's day is unknown, so every statement whose `-from` is not past it exits with 1.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester wrote off two trades on real processes. While they could still be read, the statement counted them and exited with 0. Once the only gateway failed every read, it named both positions and exited with 1. With `-from` past the first it named only the second, and past both it exited with 0. The new test passed 10 times.

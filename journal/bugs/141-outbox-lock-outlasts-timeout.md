@@ -14,4 +14,4 @@
 
 **Cost.** A call that finds the lock taken may wait 5 ms longer.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester held the lock on a slip in doubt, on real processes. `sealed submit --ref` printed the receipt at its timeout, or at once when interrupted, and a later retry gave the same trade. Another reference was not held up. Eight processes at a time on each of ten references saved ten trades. The new test passed 40 times, and 10 times with the race detector. One thing was left: `Flush` can spend its caller's whole context on that lock. The example controller shares one context between `Flush` and its sale, so the sale then failed with `unavailable`, and was not saved.

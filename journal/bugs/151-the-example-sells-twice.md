@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran the example 30 times for 11 starts on real processes, killing it after 10 to 390 ms, and then ran each start to its end. Settlement had 11 sales. The same instant in another time zone made no second sale, and a run without `-start` exited with 1.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester saw `keygen` exit with 1 on a full device. With standard output closed it exits with 0, since Go's runtime then opens `/dev/null` in its place. The other two commands were only read.
