@@ -95,17 +95,28 @@ func (s *Scheduler) hasRoom(now time.Time, search *Search, p *peer) bool {
 
 // headStart gives a quarter of a long link's window to copies of columns, ahead of their priority. They all
 // come over one connection, whose slow start would otherwise begin only after the last manifest.
+// A copy that does not fit waits its turn, or a slow mate could fill a small window and keep blocks out of it.
 func (s *Scheduler) headStart(now time.Time) (requests []*Request) {
+	if !s.Far() {
+		return nil
+	}
+	room := s.window.bytes / 4
+	for _, r := range s.timely {
+		if r.preferred && r.Search.Priority == Columns {
+			room -= r.charge
+		}
+	}
 	for _, search := range s.searches {
-		if !s.Far() || s.inFlight[1] >= s.window.bytes {
+		if s.inFlight[1] >= s.window.bytes {
 			break
 		}
 		if search.over || search.Priority != Columns || len(search.asked) > 0 || len(search.preferred) == 0 {
 			continue
 		}
 		p := search.preferred[0]
-		if s.prefers(now, search, p) && s.hasRoom(now, search, p) && p.flow(search).timely < s.window.bytes/4 {
-			requests = append(requests, s.start(now, search, p))
+		if max(search.Bytes, minCharge) <= room && s.prefers(now, search, p) && s.hasRoom(now, search, p) {
+			r := s.start(now, search, p)
+			requests, room = append(requests, r), room-r.charge
 		}
 	}
 	return requests

@@ -95,3 +95,43 @@ func TestAPeerThatDrawsOutItsHandshakeIsLate(t *testing.T) {
 		}
 	}
 }
+
+// The mates answer in time, but so slowly that the window shrinks to its floor.
+func TestSlowCopiesOfColumnsDoNotStopAFarNodesBlocks(t *testing.T) {
+	const trip, copyTakes = 600 * time.Millisecond, 1400 * time.Millisecond
+	for name, c := range map[string]struct{ mates, bytes int }{
+		"one column fills the window":      {1, 96 << 10},
+		"each mate would take its quarter": {8, 8 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := seated()
+			for _, n := range b.nodes[:64] {
+				b.Timed(b.now, n.Key, trip)
+			}
+			dealers, mates := [][]committee.Node{b.nodes[:64]}, b.nodes[64:]
+			for i := range 1000 {
+				b.Add(Want{Priority: Columns, Height: uint64(i), Bytes: c.bytes, Parts: 22, Preferred: mates[i%c.mates:][:1], Sources: dealers})
+			}
+			answer := func(r *Request) Outcome {
+				takes, outcome := trip, Whole
+				if r.preferred {
+					takes = copyTakes
+				} else if r.Search.parts+1 < r.Search.Parts {
+					outcome = Part
+				}
+				if b.now.Sub(r.began) < takes {
+					return silence
+				}
+				return outcome
+			}
+			for round := range 12 {
+				b.run(3*time.Second, answer)
+				blocks := b.Add(Want{Priority: Blocks, Sources: dealers})
+				b.run(copyTakes+trip+100*time.Millisecond, answer)
+				if !blocks.over {
+					t.Fatalf("in round %d, with a window of %d, blocks waited for more than the copies under way", round, b.Window())
+				}
+			}
+		})
+	}
+}

@@ -4,7 +4,7 @@
 
 **Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. It rejected two quick fixes, of which no record was kept.
 
-It was fixed twice. The first fix worked only in the simulator and weakened F2. [The second](#the-second-fix) says where things stand.
+It was fixed twice. The first fix worked only in the simulator and weakened F2. [The second](#the-second-fix) says where things stand. It stopped a far node's blocks beside a slow pool mate, which [has been repaired](#the-head-start-keeps-within-its-quarter).
 
 **How it showed.** A standby misses 20 s of a growing ledger and returns over a link with a round trip of 600 ms. Nobody lies. It counts as level within 5 s of the tip, as on the simulator's busy machine, and has no more time than F3 allows. The table gives the runs of 8 that missed that time, and the median time as a part of it. The fix of bug 72 made it worse than the scheduler of commit 1724c7b was.
 
@@ -134,3 +134,21 @@ The margin is thin: the times are rounded, and three equal their limit. No kille
 Nodes also miss F3's time on an idle ledger with no liars. With columns of 90 KB they took 24, 29 and 31 s where 26 s were allowed, and 912b8e7 took 34 s. In a busier run with larger columns they took 30 to 34 s of 22. With a dead pool mate they took 15 s of 13 and 17 s of 14, and at 850 ms 18 s of 14. Five runs at 200 to 400 ms were in time, two of them only just. Six nodes at 250 KB/s with no delay took 8 to 11 s with either build. No liar tried to feign a long link on real processes.
 
 No limit, seed or workload of an older test changed, and the simulator charges for handshakes only in the new tests. It counts no bytes for them. The new tests passed 4 to 200 times each, and none has an upper limit in real time.
+
+## The head start keeps within its quarter
+
+**Cause.** The head start checked the quarter of the window before it added a column, and for each mate apart. So one large column could take a small window whole, and so could small ones from several mates.
+
+**Fix.** A copy goes first only if it fits in the quarter beside all copies under way. Any other waits its turn behind blocks and manifests.
+
+**Tests.** `TestSlowCopiesOfColumnsDoNotStopAFarNodesBlocks` failed in both ways without the fix. `TestStorms` on 2,000 seeds and `TestCatchingUpOverAnyLink` on 8 pass unchanged.
+
+The tester's case was run again on real processes, with 13 seats and four slow mates. When trades resumed, the standby without the fix gained no block for about 15 s and fell 137 behind. The three with it fell 57 to 65 behind at the samples taken, and all four were level after 27 s. So the stall was shorter here than the tester saw. An earlier run was void, since its slow mates served no column.
+
+With the fix, `TestCatchingUpOverALongAndFullLinkBesideLiars` passed on its one seed, by chance: 7 seeds of 8 miss both before and after. It now runs all eight, the old one first and with the same limit, and is still expected to fail.
+
+**Cost.** Large columns get their head start only once the window is four times their size. In the simulator with handshakes, 49 runs of 64 at the peak miss F3's time where 46 did, and 16 of 64 at 500 trades a second, as before. Beside an honest mate the real standby had its columns after 30 and 33 s, where 26 and 25 s were allowed.
+
+**What is left.** The misses on an idle ledger remain, and a slow mate still holds the copying back, against rule 7. None of the real standbys beside one had its columns after 90 s, and they rebuilt two at most. By reading, a trial of 2 s ends before a first answer on a new connection can come, which takes 2.4 s. No fix was tried. `TestAFarNodeRebuildsBesideASlowMate` is expected to fail, and shows a milder form, since the simulated node does rebuild for part of the time. Of its 16 seeds 3 miss, against 1 before this fix, and the median time is 142 s against 117 s.
+
+**Attempts to break it.** None yet.

@@ -281,7 +281,9 @@ func TestCatchingUpOverALongLink(t *testing.T) {
 func TestCatchingUpOverALongAndFullLinkBesideLiars(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 115, `and the columns of`, func(t *testing.T) {
-		catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return boaster{} }, false, 0)
+		for seed := range uint64(8) { // about one seed in eight is in time
+			catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return boaster{} }, false, seed)
+		}
 	})
 }
 
