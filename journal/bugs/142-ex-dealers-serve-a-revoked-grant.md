@@ -18,3 +18,5 @@ A tester then showed dealers that had missed the seal of their closing block ser
 
 **Attempts to break it.** An independent tester ran the finder's script again, and was served in 0 of 12 runs. Through 15 handovers and 3 refreshes, some with ex-dealers killed or paused, `settle --follow` gave all 2,169 trades in order, and 460 reads under a grant in TypeScript and 349 by the command were right. Paused ex-dealers cost up to 4 s.
 The tester did break it, with no liar. Two of four dealers heard the others 0.2 s late, and were cut off from the nodes as the closing block was sealed. They served the grant after all four new dealers had its revocation, in all 7 handovers in which they missed that seal, and in none of the 8 in which they had it. The argument of bug 93 does not cover this, since at least one of the two had precommitted the closing block.
+
+Another independent tester tried the second part. The revoked grant was served in none of 16 handovers in which two dealers missed the seal, though in 9 of them the gateway had just restarted or had been paused. The build before it served in 2 of 2. With only two of four dealers left as an epoch closed, both seated again, parties and settlement read in both SDKs in 20 handovers of 20. In 12 the two had missed the seal, and a grant's first read by the command then took about 1.3 s, or 3.5 to 3.9 s if they had restarted. If fewer than two of the new committee were left, neither could read, as before this part. Through 7 handovers and 2 refreshes under load, `settle --follow` gave all 1,222 trades in order, and 271 reads were right. The two new tests passed 500 and 60 runs.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** There is no fix to break.
+**Attempts to break it.** There is no fix to break. An independent tester ran both tests 100 times on a busy machine, and each ended as expected every time.

@@ -14,4 +14,4 @@
 
 **Cost.** A true partition is also called doubtful. The report's JSON has a new field, `in_doubt`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester tried eight patterns of cuts and deaths on four real dealers. Both cases above, and a true partition, were called doubtful, with exit code 1. Neither denied saving while a trade was saved, or said yes while none was. The console is vaguer than `sealed status` in two cases: with a partition and every gateway dead, and with two dealers cut off from all gateways, it says that saving is in doubt where `status` rightly says no. The test passed 10 runs of 10, and failed without the fix.
