@@ -19,7 +19,7 @@
 | 1724c7b | 534 | 20 processes were still not ready after 273 s, when the run was stopped | 833 MB |
 | f4a6b57 | 316 | Every process was ready after 102 s | 354 MB |
 
-So the bug showed without the fix and not with it, but the histories differ, and each ran once. A third run, on later code, was to match the longer history, and was stopped unfinished. It had made only 177 blocks, with two spells of 30 to 50 s without a new receipt before any fault. The machine was overloaded; no other cause was ruled out.
+So the bug showed without the fix and not with it, but the histories differ, and each ran once. A third run, on later code, was to match the longer history, and was stopped unfinished. It had made only 177 blocks, and before any fault saving paused several times, once for 78 s. The machine was overloaded, with a load average of over 700 on 32 cores; no other cause was ruled out.
 
 **Cost.** None.
 
