@@ -30,4 +30,6 @@ By reading, a download also starts again if its gateway takes a new roster meanw
 
 **Cost.** A liar that is asked first can delay a roster for longer. In simulated time, one that is silent or drips costs 5 s as before, but three liars together cost 22 s on a fast link. At 2 Mbit/s an endless roster costs 28 s, since junk cannot be told from a roster before its end. A TypeScript process whose call has timed out stays alive until the download ends.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester tried the first fix on real processes, in both SDKs, and broke its bound. Two lying gateways that come first in a member's order pass the lead between them with pages of one byte, since each change of leader resets the count of trials. The honest gateway is then never asked for a page: on a fast link, 8 of 26 submits failed at timeouts of 90 to 240 s, where the commit before took at most 11 s in 13 of 13. At 350 kbit/s, one byte also took the lead from an honest gateway whose first page was on its way. Go's `Close` during a download left connections open, and liars kept a TypeScript process alive for 10 minutes after its call had failed.
+
+No old, altered or endless roster was accepted. Calls kept their deadlines, and two changes during a download and a replaced key did no harm. The new tests passed 27 runs under the race detector. On a core that was overloaded on purpose, `TestSavingADraftMakesNoOtherCall` failed, as did `TestACallWithAShortTimeoutLearnsTheRoster` on the commit before. Both depend on real time.
