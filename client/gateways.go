@@ -102,7 +102,7 @@ func (l *Ledger) relist() {
 	}
 	var next []*gateway
 	for _, entry := range entries {
-		if !slices.ContainsFunc(next, func(g *gateway) bool { return g.Key == entry.Key }) {
+		if !slices.ContainsFunc(next, func(g *gateway) bool { return g.Gateway == entry }) {
 			next = append(next, l.gatewayFor(entry))
 		}
 	}

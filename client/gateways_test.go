@@ -282,6 +282,28 @@ func TestARosterThatWasNeverOrderedHidesNoGateway(t *testing.T) {
 	}
 }
 
+func TestARosterThatWasNeverOrderedHidesNoGatewayThatMovedWithItsKey(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	heir := newFake(t, g.World, "heir")
+	before := &fake{Gateway: heir.Gateway}
+	before.Address = "127.0.0.1:1"
+	m := g.join(client.Options{})
+	resolve := func() {
+		_, err := m.Resolve(within(t, ample), "bob")
+		g.must(err)
+	}
+	g.enact(g.withGateways(g.bad, g.good, before))
+	resolve()
+	g.enact(g.withGateways(g.bad, g.good))
+	g.enact(g.withGateways(g.bad, g.good, heir))
+	g.endorse(g.withGateways(g.bad, g.good, heir))
+	resolve()
+	if !slices.Contains(m.Ledger().Gateways(), heir.Gateway) {
+		t.Errorf("a gateway in force is hidden: it uses %v", m.Ledger().Gateways())
+	}
+}
+
 func TestARosterThatWasNeverOrderedBringsNoRemovedGatewayBack(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)

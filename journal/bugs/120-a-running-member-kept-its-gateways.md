@@ -49,3 +49,5 @@ An independent tester then measured the second fix in an outage, once, on real p
 An independent tester tried the third fix on real processes at c3cc39a. New processes with an old roster and timeouts of 1 to 8 s succeeded at a removed gateway in all 24 runs: `read`, `submit`, `find`, `settle`, and TypeScript's `read` and `submit`. **One case still hid a gateway from the Go client, in both runs.** A gateway was removed, and admitted again with the same key at another address, which takes a proposal that is edited by hand. The other gateway served a later roster that was never ordered, and was then lost. `find --follow` dialled only the old address, since `relist` keeps the first entry of each key. TypeScript was not cut off, and nor was Go when the roster in force was served. The fix also has a cost in plain use: a member with an old roster that judges an old trade takes up every gateway that was removed since that trade, until it learns of a later block. With 13 of those silent, `settle` took 3 to 7 s where it had taken 2 s, and 32 to 35 s at 1 Mbit/s where it had taken 28 s. No call failed.
 
 The tester found the three changed tests sound. With the search turned off, both tests of it failed. With the gateway left in place, the new step of `newcomers.txt` failed, and it demands `unavailable` where the old one took any failure. The new Go tests passed 40 times each, and 10 times with the race detector, the TypeScript ones 10 times, and `newcomers.txt` 3 times.
+
+**Fourth fix.** `relist` now compares whole entries, as TypeScript does, so a gateway that has moved with its key is tried at both addresses until a block names the later roster. `TestARosterThatWasNeverOrderedHidesNoGatewayThatMovedWithItsKey` printed `a gateway in force is hidden` without this. In the tester's script, run once on real processes, the follower now has both trades. Nobody has tried to break this fix yet.
