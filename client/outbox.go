@@ -275,6 +275,9 @@ func (o *Outbox) Forget(reference string) error {
 // errPassedOn says that a trade binds nobody, and that its reference has another draft by now.
 var errPassedOn = errors.New("the reference has passed to another draft")
 
+// dropWait is the longest that the receipt of a trade that binds waits for its slip's lock.
+const dropWait = 2 * time.Second
+
 // save returns the receipt of a slip's trade between two addresses, with the error of Binds.
 func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Address) (*Receipt, error) {
 	receipt, err := o.receipt(ctx, s, from, to)
@@ -285,7 +288,13 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	// The draft stays until there is a verdict, so that a later Flush can give it.
 	if s.Draft != nil && !errors.Is(err, code.StaleRoster) {
 		// If this fails the draft stays, and saving it again gives the same receipt.
-		_ = o.dropDraft(ctx, path, s)
+		dropping := ctx
+		if err == nil { // the draft of a trade that does not bind must go, or its reference may yet be passed on
+			var cancel context.CancelFunc
+			dropping, cancel = context.WithTimeout(ctx, dropWait)
+			defer cancel()
+		}
+		_ = o.dropDraft(dropping, path, s)
 	}
 	// A retry may have passed the reference to a new draft while this one was in flight. That one
 	// may bind, so the caller must not be told to make the trade again. No slip is passed on without its draft.

@@ -300,3 +300,23 @@ func TestALockedSlipDoesNotOutlastTheTimeout(t *testing.T) {
 		t.Error("a call waited for the lock beyond its timeout")
 	}
 }
+
+func TestFlushDoesNotSpendItsCallersTimeOnALockedSlip(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t, 4), t.TempDir()
+	id := s.leaveInDoubt(t, dir, hung)
+	path, _ := onlySlip(t, dir)
+	unlock, err := disk.LockPlain(t.Context(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unlock()
+
+	o, ctx := s.restart(t, dir), within(t, ample)
+	if receipts, err := o.Flush(ctx); err != nil || len(receipts) != 1 || receipts[0].ID != id {
+		t.Fatalf("Flush gives %d receipts and %v", len(receipts), err)
+	}
+	if _, err := o.Submit(ctx, "next order", counterparty, body); err != nil {
+		t.Errorf("the trade after Flush: %v", err)
+	}
+}
