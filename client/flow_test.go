@@ -339,7 +339,15 @@ func TestAfterAnOutageAStreamAsksEveryGatewayInTime(t *testing.T) {
 }
 
 // The first gateway takes 12 s over a page, as after a pause, and then hangs. Only the last serves later pages.
+// The gateways are asked in a random order, and a lucky one hides the fault about one time in four.
 func TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream(t *testing.T) {
+	t.Parallel()
+	for i := range 6 {
+		t.Run(fmt.Sprint(i), findAfterOneLateAnswer)
+	}
+}
+
+func findAfterOneLateAnswer(t *testing.T) {
 	onALink(t, 6, func(t *testing.T, s *narrowSite) {
 		s.trade(6, 2, 100)
 		over := time.Now().Add(12 * time.Second)
@@ -471,6 +479,30 @@ func TestGatewaysThatDripCannotHoldAStream(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two gateways drip, and the honest one hangs for two minutes. Nobody else is asked during their solo tries.
+func TestGatewaysThatDripDoNotKeepAFollowerFromOneThatIsBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 122, "after the honest gateway was back", func(t *testing.T) {
+		simulate(t, 3, func(t *testing.T, s *narrowSite) {
+			s.trade(1, 2, 10)
+			for _, f := range s.gateways[:2] {
+				f.set(padding)
+				s.pipes[f.Name].drip = 2000
+			}
+			back := time.Now().Add(2 * time.Minute)
+			s.gateways[2].set(vice{gate: func(ctx context.Context, procedure string) error {
+				return delaying(time.Until(back)).gate(ctx, procedure)
+			}})
+			if _, err := s.find(t, s.member(t, readtest.Counterparty).WithTimeout(0), true); err != nil {
+				t.Fatal(err)
+			}
+			if late := time.Since(back); late > 30*time.Second {
+				t.Errorf("the follower was served %v after the honest gateway was back", late)
+			}
+		})
+	})
 }
 
 // A block comes whole with its manifests, and a gateway allows 90 s for an answer.

@@ -22,6 +22,8 @@ The tester's cases now give this, on real processes. Each ran twice, but for the
 
 **What is left.** A block comes whole with its manifests, at about 125 bytes a trade, and a gateway allows 90 s for an answer. A link that needs longer for one block still stops a stream, though a single read succeeds. By the code, so can one below about 25 kbit/s, since a gateway closes a connection that takes 30 s over one write of up to 96 KiB. The simulated link has no such back pressure. A cure needs a call for a part of a block that can be verified alone, which was not tried. `TestFindPassesABlockThatTakesTheLinkTwoMinutes` is expected to fail.
 
+The second fix also lets gateways that drip keep a stream from an honest one that has come back, for up to 105 s each. `TestGatewaysThatDripDoNotKeepAFollowerFromOneThatIsBack` is expected to fail: its follower is served 139 s late. A race between solo tries might cure that, but would lengthen every stream that needs them, and was not tried.
+
 **Tests.** They run in simulated time, over one link that all gateways share. Without the fix, `TestFindOverASlowLink`, `TestSettleOverASlowLink`, `TestSettleOverALinkThatTurnsSlowAndRecovers` and `TestSettleOverASlowLinkBesideGatewaysThatHang` printed `no gateway served the call in time`. `TestGatewaysCannotPassForASlowLink`, `TestAStreamStillTimesOutWhenNoGatewayAnswers` and `TestAFollowerStillReportsThatNoGatewayAnswers` guard against what the fix could break.
 
 **Cost.** On loopback none showed: the medians of five runs of those two settlements were 1.0 and 2.0 s, against 1.1 and 2.2 s before. A stream starts with a page of 4 blocks and a window of 256 KiB, and takes a few round trips to reach its full speed. If its first entry has over 512 KiB, that one may be read trade by trade. In simulation, beside two gateways of three that drip or hang, a short settlement took 1.4 to 4.5 s where it took 1.4 to 2.5 s. While answers take over a second, a gateway that hangs can hold a page or an entry for up to 20 s, where it could for 2 to 5 s, and then holds nothing until it has won a race again. On a slow link a stream connects to every gateway.
@@ -67,3 +69,5 @@ The tester's two scripts, and a third for the last row, gave this on real proces
 - **A very slow link still carries about four times what is needed.** At 32 kbit/s `find` needed 285 to 373 s for 1,500 trades in three runs, with two or six gateways. The build before the fix failed in both of its runs.
 
 The limit of `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` was raised from 25 to 37 s after it had failed. The tester found that sound: the specification lets each of five hung gateways hold a call for 5 s, and 300 runs took 15 to 32 s, by the order of the gateways. With the latency put back into the hedges, the test failed in 92 runs of 120. The other 28 took 31 s, so one run can miss that fault. The new tests passed 40 times each, and 10 times with the race detector.
+
+That test now runs its case six times, with the same limit. With the latency put back, 196 of 240 cases failed, and so did the test in all 40 runs. Without that fault, 900 cases took 15 to 33 s.
