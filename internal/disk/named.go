@@ -10,18 +10,13 @@ import (
 // still succeed, but no later run would find what they wrote.
 var ErrDisplaced = errors.New("it was removed, moved or replaced while in use")
 
-// Named returns nil if path still names the open file f.
+// Named returns nil if path still names the open file or folder f.
+// On a file system that has no inodes it notices only that the name is gone.
 func Named(fsys FS, path string, f File) error {
-	info, err := f.Stat()
+	was, err := f.Stat()
 	if err != nil {
 		return err
 	}
-	return Unmoved(fsys, path, info)
-}
-
-// Unmoved returns nil if path still names the file or folder that was once described.
-// On a file system that has no inodes it notices only that the name is gone.
-func Unmoved(fsys FS, path string, was fs.FileInfo) error {
 	now, err := fsys.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && differ(was, now) {
 		return fmt.Errorf("%s: %w", path, ErrDisplaced)

@@ -125,3 +125,16 @@ func TestAFinishedFileThatIsRemovedInUseIsNoticedWithNoReader(t *testing.T) {
 	must(t, mem.Remove(logFile(2)))
 	h.claimsNothingLost(t, retried(t, s), "a finished file was removed")
 }
+
+func TestAFinishedFileThatIsCutInUseIsNoticedWithNoReader(t *testing.T) {
+	t.Parallel()
+	for _, seenWhole := range []bool{false, true} {
+		h, mem := columnsAlone(60), disktest.NewMem()
+		s := openTiny(t, mem)
+		if h.play(t, s); seenWhole {
+			retried(t, s)
+		}
+		alter(t, mem, logFile(2), func(data []byte) []byte { return data[:len(data)/2] })
+		h.claimsNothingLost(t, retried(t, s), "a finished file was cut")
+	}
+}

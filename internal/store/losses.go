@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/store/segment"
@@ -222,20 +223,28 @@ func (s *Store) diskIsAway() bool {
 func (s *Store) checkOldEnds() error {
 	n := s.oldEnds.Load()
 	for stop := max(n, endsPerRetry) - endsPerRetry; n > stop; n-- {
-		key, place, err := s.lastClaimed(startOf(n), startOf(n+1))
-		if err != nil {
+		if away, err := s.checkEnd(n); err != nil {
 			return err
-		} else if key == nil {
-			continue
-		}
-		if _, _, err := s.log.Read(place); errors.Is(err, ErrUnreadable) && s.diskIsAway() {
+		} else if away {
 			break
-		} else if failedRead(err) {
-			s.suspect(key, place, err) // any other error than this one stops the store
 		}
 	}
 	s.oldEnds.Store(n)
 	return s.fault.Err()
+}
+
+// checkEnd is checkLast for one segment, but blames no record while the whole disk is away.
+func (s *Store) checkEnd(n uint32) (away bool, err error) {
+	key, place, err := s.lastClaimed(startOf(n), startOf(n+1))
+	if key == nil {
+		return false, err
+	}
+	if _, _, err := s.log.Read(place); errors.Is(err, ErrUnreadable) && s.diskIsAway() {
+		return true, nil
+	} else if failedRead(err) {
+		s.suspect(key, place, err) // any other error than this one stops the store
+	}
+	return false, nil
 }
 
 // checkGone looks for segments that were removed while the store was open.
@@ -251,6 +260,35 @@ func (s *Store) checkGone() error {
 		}
 	}
 	return err
+}
+
+// checkLengths looks for segments that were cut while the store was open. It reads the last record
+// of each whose length is new to it, unless checkOldEnds has yet to come to that one.
+func (s *Store) checkLengths() error {
+	s.lengths.Lock()
+	defer s.lengths.Unlock()
+	if s.lengths.of == nil {
+		s.lengths.of = make(map[uint32]int64)
+	}
+	for n, last := uint32(1), s.log.Last(); n <= last; n++ {
+		length, err := s.log.Length(n)
+		if was, seen := s.lengths.of[n]; err != nil || seen && length == was {
+			continue // checkGone sees to one that is not there
+		}
+		if n > s.oldEnds.Load() {
+			if away, err := s.checkEnd(n); away || err != nil {
+				return err
+			}
+		}
+		s.lengths.of[n] = length
+	}
+	return nil
+}
+
+// lengths holds each segment's length when its end was last checked.
+type lengths struct {
+	sync.Mutex
+	of map[uint32]int64
 }
 
 // checkDamagedSegments reads all the records of each segment in which one was found damaged. Damage

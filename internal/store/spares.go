@@ -173,6 +173,7 @@ func (s *Spares) scan(l *spareLog) (*segment.Log, map[batch.ID][]spareRecord, er
 	if err != nil {
 		return nil, nil, err
 	}
+	defer log.Close() // it is only read from here on
 	records := make(map[batch.ID][]spareRecord)
 	found, err := log.Scan(0, func(place segment.Place, _ segment.Kind, payload []byte) error {
 		var g spareGroup

@@ -376,3 +376,37 @@ func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
 		}
 	}
 }
+
+// heldFolders counts the folders that are open.
+type heldFolders struct {
+	disk.FS
+	open *int
+}
+
+type heldFolder struct {
+	disk.File
+	open *int
+}
+
+func (h heldFolders) OpenDir(path string) (disk.File, error) {
+	f, err := h.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	*h.open++
+	return heldFolder{f, h.open}, nil
+}
+
+func (f heldFolder) Close() error {
+	*f.open--
+	return f.File.Close()
+}
+
+func TestTheSparesOfEarlierRunsKeepNoFolderOpen(t *testing.T) {
+	mem := disktest.NewMem()
+	must(t, putSpares(NewSpares(mem, sparesDir, 1<<20), 1, 0))
+	fsys := heldFolders{mem.Crash(), new(int)}
+	if s := loadedSpares(t, fsys, 1<<20); !holdsSpares(s, 0) || *fsys.open != 0 {
+		t.Errorf("the spares are lost, or %d folders are open", *fsys.open)
+	}
+}

@@ -85,8 +85,9 @@ type Store struct {
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64
 	mended        atomic.Int64
-	newDamage     atomic.Bool         // since the index was last flushed for that
-	oldEnds       atomic.Uint32       // the segments up to this one have not had their last record read
+	newDamage     atomic.Bool   // since the index was last flushed for that
+	oldEnds       atomic.Uint32 // the segments up to this one have not had their last record read
+	lengths       lengths
 	suspects      atomic.Int64        // the number of keys in the table of that name
 	seat          atomic.Pointer[int] // nil until ClaimSeat
 

@@ -160,7 +160,7 @@ func (s *Store) Retry() (failing int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(s.checkOldEnds(), s.checkGone()); err != nil {
+	if err := errors.Join(s.checkLengths(), s.checkOldEnds(), s.checkGone()); err != nil {
 		return 0, err
 	}
 	if err := s.rememberDamage(); err != nil {

@@ -22,5 +22,5 @@ The tester's case was played again, changed only to restart a node that stops. E
 
 No node stopped without cause in five minutes of load with 31 handovers, 23 restarts, archives, hard links, symbolic links and bind mounts. A shortage of descriptors was not tried. The new tests of the store passed over 130 times each. The tester found two things:
 
-- **A false alarm on overlayfs**, if its layers are on different file systems and `xino` is off. A folder there gets a new inode number when the kernel drops it from its cache, which a remount forced. A node with no segment open then stopped, 12 times of 12, and never before this fix.
-- **A finished file that is cut short** under a running node is not noticed, as [bug 96](96-every-copy-lost.md) says. With one such node in each of three rounds, settlement gave 104 of 199 trades, and 86 of 176. A file that was removed instead was fetched again within 16 s.
+- **A false alarm on overlayfs**, if its layers are on different file systems and `xino` is off. A folder there gets a new inode number when the kernel drops it from its cache, which a remount forced. A node with no segment open then stopped, 12 times of 12, and never before this fix. A log now holds its folder open, for one more descriptor, and no node stopped in the tester's script. Without that, `TestAFolderThatLeavesTheKernelsCacheIsNotTakenForReplaced` printed "nothing was moved". The spares of earlier runs would each have kept a descriptor, so their logs are closed once read (`TestTheSparesOfEarlierRunsKeepNoFolderOpen`).
+- **A finished file that is cut short** under a running node was not noticed, which is [bug 157](157-a-finished-file-cut-in-use.md). With one such node in each of three rounds, settlement gave 104 of 199 trades, and 86 of 176. A file that was removed instead was fetched again within 16 s.

@@ -24,7 +24,7 @@ A signing record has a copy in the watermark too, so 22 lost `engine` folders no
   The prototype is not kept. It was told where the records lay, did not try manifests, and trusted a checksum of 32 bits, which millions of trials on a large block could meet by chance. A tool would have to find the records, and check the seal before it writes. Until then the bytes stay in the logs, which are never rewritten.
 - **Lost voting keys.** The argument covers only what dealers can do among themselves. Each seat's operator could be allowed to name a new voting key with no block, but a stolen operator's key would then be a vote at once. That was not tried. Saved trades stay readable while 22 dealers have their shares.
 
-**Damage that gives no sign** can also take every copy. A node learns of zeros in the middle of a file, or of a finished file that is cut while it runs, only by reading, and meanwhile counts among the faulty. [Bug 130](130-a-lost-end-of-the-log-lost-columns.md) follows up the signs that there are. A faster scrub shortens the wait, and nothing ends it. `TestDamageInTheMiddleOfAFileIsNoticedWithNoReader` is expected to fail, and prints `the store claims a column that it has lost`.
+**Damage that gives no sign** can also take every copy. A node learns of zeros in the middle of a file only by reading, and meanwhile counts among the faulty. [Bug 130](130-a-lost-end-of-the-log-lost-columns.md) follows up the signs that there are. A faster scrub shortens the wait, and nothing ends it. `TestDamageInTheMiddleOfAFileIsNoticedWithNoReader` is expected to fail, and prints `the store claims a column that it has lost`.
 
 **Tests.** Without the fix, `TestALastBlockThatEveryLogHasDamagedIsMended` printed `n0 is not fit` after two minutes on real processes, and `TestADealerMendsItsLastBlockFromBesideItsWatermark` printed `the node has 4 blocks, want 5`.
 `TestNobodyDeniesALastBlockThatEveryNodeHasDamaged` needs a block with no copy left, so it now removes those beside the watermarks too. Its assertions are the same.

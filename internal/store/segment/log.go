@@ -31,7 +31,7 @@ type Log struct {
 	marker Marker
 	limit  uint32
 	writer Writer
-	folder fs.FileInfo // dir, as Open found it
+	folder disk.File // dir, held open since some file systems would otherwise renumber it
 
 	mu      sync.Mutex
 	idle    sync.Cond // signalled when syncing ends
@@ -55,6 +55,7 @@ func Open(fsys disk.FS, dir string, marker Marker, limit uint32) (*Log, error) {
 	l := &Log{fs: fsys, dir: dir, marker: marker, limit: limit, writer: Writer(rand.Uint64() | 1)}
 	l.idle.L = &l.mu
 	if err := l.recover(); err != nil {
+		l.releaseFolder()
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
 	}
 	return l, nil
@@ -62,6 +63,15 @@ func Open(fsys disk.FS, dir string, marker Marker, limit uint32) (*Log, error) {
 
 func (l *Log) path(segment uint32) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf("%08d.seg", segment))
+}
+
+// Length returns the size of a segment's file.
+func (l *Log) Length(segment uint32) (int64, error) {
+	info, err := l.fs.Stat(l.path(segment))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 // Segments returns the numbers of the log's files, in order.
@@ -146,7 +156,7 @@ func (l *Log) checkName() {
 		l.err = disk.Named(l.fs, l.path(l.next.Segment()), l.file)
 		l.do("checking", l.checkLength)
 	default:
-		l.err = disk.Unmoved(l.fs, l.dir, l.folder)
+		l.err = disk.Named(l.fs, l.dir, l.folder)
 	}
 }
 
@@ -326,6 +336,13 @@ func (l *Log) Read(p Place) (Kind, []byte, error) {
 	return Kind(record[kindAt]), record[HeaderSize:], nil
 }
 
+func (l *Log) releaseFolder() {
+	if l.folder != nil {
+		l.folder.Close() // nothing was written through it
+		l.folder = nil
+	}
+}
+
 // Close makes the log durable. Reads still work afterwards.
 func (l *Log) Close() error {
 	l.mu.Lock()
@@ -334,6 +351,7 @@ func (l *Log) Close() error {
 		l.idle.Wait()
 	}
 	l.finish()
+	l.releaseFolder()
 	err := l.err
 	if err == nil {
 		l.err = fs.ErrClosed

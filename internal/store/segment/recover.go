@@ -21,7 +21,7 @@ func (l *Log) recover() (err error) {
 	if err := disk.MakeDir(l.fs, l.dir); err != nil {
 		return err
 	}
-	if l.folder, err = l.fs.Stat(l.dir); err != nil {
+	if l.folder, err = l.fs.OpenDir(l.dir); err != nil {
 		return err
 	}
 	segments, err := l.Segments()
