@@ -23,4 +23,10 @@ The tester's cases were run again on real processes, on a busy machine. After pa
 
 **Cost.** Rounds fail sooner during an outage, so more of them fail, and the level can rise sooner. An honest seat that has no link to a dealer, and whose votes that dealer has not needed, can be taken for gone. With honest dealers unlinked in pairs, that cost three more rounds in one simulated run of ten, and a batch waited 1.2 s in place of 0.5 s.
 
-**Attempts to break it.** None yet by anyone else. Its author compared 17 simulated runs with and without it, at raised levels: honest dealers unlinked in pairs, liars that drop their links to half of the dealers, and a dealer 1.8 s slow. None stalled, and only the run above got slower.
+**Attempts to break it.** Its author compared 17 simulated runs with and without it, at raised levels: honest dealers unlinked in pairs, liars that drop their links to half of the dealers, and a dealer 1.8 s slow. None stalled, and only the run above got slower.
+
+An independent tester found no fork, halt or spinning rounds. On real processes, at 4 and 7 dealers with f dead, packet loss was ended 41 times together with a second fault: the dead returned, also behind a one-way cut or while others died, a dealer restarted, or two lost their link. One cluster had handovers meanwhile. Saving resumed within 10 s in 40, and after **27 s** when two dealers died just as the network healed at level 5.
+After a shifting partition it took **12.5 s** in one of five trials, and the logs showed a wait for precommits in a dead proposer's round. A build with tracing showed why that happens: while only some dealers are locked, their prevotes split, so there is no polka for no block, and a gone proposer's round still costs V.
+
+The tester also ran 110 simulated cases with the rule and without, with slow links and with liars whose links were down, half down or flapping. With it, 44 were over a second faster and 13 over a second slower. Two of those passed 10 s only with it: 15 s in place of 8.4 s with dealers unlinked in pairs, and 14 s in place of 6.9 s after an outage of 180 s.
+The new tests passed 30 times with `-race`. But the package's tests also pass if a gone proposer's round skips the wait for precommits without a polka for no block, if the next proposal is due early, or if the driver never calls `noteVoters`.
