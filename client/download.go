@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxPage bounds a page of a roster, so that a lead is bounded in bytes too.
+	// maxPage is the size of every honest page of a roster but the last. So a lead is bounded in bytes too.
 	maxPage = 256 << 10
 	// pageTimeout ends the request for one page of a roster. A few may share a link of 140 kbit/s.
 	pageTimeout = time.Minute
@@ -49,6 +49,7 @@ type download struct {
 	as       *Member // whose token is shown
 	sources  []*source
 	leader   *source // or nil
+	asked    int     // how many pages have been asked for
 	ledAt    time.Time
 	pages    int           // that the leader has sent since ledAt
 	bytes    int           // likewise
@@ -73,6 +74,7 @@ type source struct {
 	resumeAt time.Time
 	failures int // in a row
 	leads    int
+	askedAt  int // the download's count of pages asked for, when it was last asked for one
 	trials   int // against the present leader
 }
 
@@ -152,6 +154,10 @@ func (d *download) fetch(ctx context.Context) *Roster {
 		}
 		for _, s := range d.due(time.Now()) {
 			s.running, s.began = true, time.Now()
+			if s.ready {
+				d.asked++
+				s.askedAt = d.asked
+			}
 			go d.as.askForRoster(ctx, s, s.ready, s.data, wanted, replies)
 		}
 		select {
@@ -206,7 +212,12 @@ func (d *download) relist() <-chan struct{} {
 // due returns the sources to ask now: the leader, any whose trial is due, and those that have yet to say that they have the roster.
 func (d *download) due(now time.Time) (due []*source) {
 	if d.leader == nil {
-		d.lead(d.least(func(s *source) int { return s.leads }), now)
+		if s := d.least(func(s *source) int { return s.leads }); s != nil {
+			if s.leads == 0 {
+				s.data = nil // the gateway may have taken a new roster since its trials
+			}
+			d.lead(s, now)
+		}
 	}
 	trying := 0
 	for _, s := range d.sources {
@@ -218,7 +229,8 @@ func (d *download) due(now time.Time) (due []*source) {
 			due = append(due, s)
 		}
 	}
-	s := d.least(func(s *source) int { return s.trials })
+	// No change of leader affects this order, so liars cannot keep a gateway from its trial.
+	s := d.least(func(s *source) int { return s.askedAt })
 	if s != nil && now.Sub(d.triedAt) >= d.trialGap(s, trying) {
 		s.trials++
 		d.triedAt = now
@@ -247,11 +259,8 @@ func (d *download) least(count func(*source) int) (least *source) {
 	return least
 }
 
-// lead makes s the leader, unless it is nil.
+// lead makes s the leader.
 func (d *download) lead(s *source, now time.Time) {
-	if s == nil {
-		return
-	}
 	s.leads++
 	d.leader, d.ledAt, d.triedAt = s, now, now
 	d.pages, d.bytes, d.quickest = 0, 0, 0
@@ -285,14 +294,13 @@ func (d *download) take(reply rosterReply, now time.Time) {
 			d.leader, d.widenAt = nil, now
 		}
 	case d.leader == nil:
-	case s.began.After(d.ledAt) && slices.Contains(d.sources, s) &&
+	case size == maxPage && slices.Contains(d.sources, s) &&
 		float64(size)*now.Sub(d.ledAt).Seconds() > takeover*float64(d.bytes)*now.Sub(s.began).Seconds():
 		d.lead(s, now)
+		// The winning page is the first of the lead, so that the next trial has a speed to beat.
+		d.ledAt, d.pages, d.bytes, d.quickest = s.began, 1, size, now.Sub(s.began)
 	default:
 		d.triedAt = now
-		if s.leads == 0 {
-			s.data = nil // the gateway may have a new roster by the time it leads
-		}
 	}
 }
 

@@ -202,6 +202,52 @@ func TestLyingGatewaysCannotHoldUpARoster(t *testing.T) {
 	}
 }
 
+// swapping returns liars that pass the lead around. Whichever is tried sends a page of a size at once,
+// and then holds its next one until another has been tried.
+func swapping(liars, size int) (parts []pager) {
+	var last atomic.Int32
+	for i := range int32(liars) {
+		parts = append(parts, func(ctx context.Context, _ uint64, _ *api.RosterResponse) (*api.RosterResponse, error) {
+			if last.Swap(i) == i {
+				for last.Load() == i && ctx.Err() == nil {
+					time.Sleep(300 * time.Millisecond)
+				}
+				time.Sleep(2 * time.Second)
+			}
+			return &api.RosterResponse{Part: make([]byte, size), More: true}, nil
+		})
+	}
+	return parts
+}
+
+func TestLyingGatewaysCannotPassTheLeadBetweenThem(t *testing.T) {
+	t.Parallel()
+	for _, liars := range []int{2, 5} {
+		for _, size := range []int{1, rosterPage} {
+			t.Run(fmt.Sprint(liars, " with pages of ", size), func(t *testing.T) {
+				withRoster(t, liars+1, 100_000, func(t *testing.T, s *rosterSite) {
+					s.liars = swapping(liars, size)
+					s.fetchWithin(t, time.Duration(liars)*20*time.Second)
+				})
+			})
+		}
+	}
+}
+
+// The honest leader's first page is still on its way when the liar is tried.
+func TestOneByteDoesNotWinTheLead(t *testing.T) {
+	t.Parallel()
+	withRoster(t, 2, 300, func(t *testing.T, s *rosterSite) {
+		s.liars = []pager{dripping(0, 0), func(ctx context.Context, offset uint64, honest *api.RosterResponse) (*api.RosterResponse, error) {
+			if offset == 0 {
+				return endless(1, 0)(ctx, offset, honest)
+			}
+			return endless(rosterPage, 0)(ctx, offset, honest)
+		}}
+		s.fetchWithin(t, 2*s.once)
+	})
+}
+
 // Pages are kept in memory only, so each command starts from the first.
 func TestShortLivedProcessesFetchARosterBetweenThem(t *testing.T) {
 	t.Parallel()

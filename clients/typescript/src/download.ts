@@ -5,7 +5,7 @@ import type { Gateway, Service } from "./gateway.js";
 import { MAX_ROSTER_BYTES, type Roster, type RosterRef } from "./roster.js";
 import { type Bytes, join, SealedError } from "./wire.js";
 
-// So a lead is bounded in bytes too.
+// The size of every honest page but the last. So a lead is bounded in bytes too.
 const MAX_PAGE_BYTES = 256 << 10;
 // A few pages may share a link of 140 kbit/s.
 const PAGE_TIMEOUT_MS = 60_000;
@@ -48,6 +48,8 @@ class Source {
   failures = 0;
   error?: string;
   leads = 0;
+  /** The download's count of pages asked for, when it was last asked for one. */
+  askedAt = 0;
   /** Against the present leader. */
   trials = 0;
 
@@ -76,6 +78,8 @@ export class Download {
   #widenAt: number;
   /** When a trial last began or ended, or the lead changed. */
   #triedAt = 0;
+  /** How many pages have been asked for. */
+  #asked = 0;
 
   constructor(private readonly member: Downloader) {
     this.#sources = member.gateways().map((gateway) => new Source(gateway));
@@ -138,11 +142,14 @@ export class Download {
     if (unwanted || this.#wanted.some((named) => held?.covers(named))) return this.#finish();
 
     this.#relist();
-    if (!this.#lead) this.#appoint(this.#least("leads"), now);
+    const successor = this.#lead ? undefined : this.#least("leads");
+    if (successor?.leads === 0) successor.forget(); // the gateway may have taken a new roster since its trials
+    if (successor) this.#appoint(successor, now);
     const leader = this.#lead?.source;
     const trying = this.#sources.filter((s) => s.running && s.ready && s !== leader).length;
     const due = this.#sources.filter((s) => !s.running && now >= s.resumeAt && (s === leader || (!s.ready && now >= this.#widenAt)));
-    const next = this.#least("trials");
+    // No change of leader affects this order, so liars cannot keep a gateway from its trial.
+    const next = this.#least("askedAt");
     if (next && now - this.#triedAt >= this.#trialGap(next, trying)) {
       next.trials++;
       this.#triedAt = now;
@@ -177,12 +184,11 @@ export class Download {
   }
 
   /** Returns the first with the lowest count of the sources that are ready and idle, apart from the leader. */
-  #least(count: "leads" | "trials"): Source | undefined {
+  #least(count: "leads" | "askedAt"): Source | undefined {
     return this.#sources.filter((s) => s.ready && !s.running && s !== this.#lead?.source).sort((a, b) => a[count] - b[count])[0];
   }
 
-  #appoint(source: Source | undefined, now: number) {
-    if (!source) return;
+  #appoint(source: Source, now: number) {
     source.leads++;
     for (const other of this.#sources) other.trials = 0;
     [this.#lead, this.#triedAt] = [{ source, since: now, pages: 0, bytes: 0 }, now];
@@ -191,6 +197,7 @@ export class Download {
   /** Asks for a source's next page. One that is not ready is asked for a page past the end, which is empty. */
   async #ask(source: Source) {
     [source.running, source.began] = [true, performance.now()];
+    if (source.ready) source.askedAt = ++this.#asked;
     const service = this.member.service(source.gateway, this.#end.signal);
     const atLeast = BigInt(Math.min(...this.#wanted.map(({ number }) => number)));
     try {
@@ -222,11 +229,12 @@ export class Download {
       lead.pages++;
       lead.bytes += part.length;
       if (lead.pages >= Math.max(LEAD_PAGES, (this.#held()?.size ?? 0) / CARDS_PER_PAGE)) [this.#lead, this.#widenAt] = [undefined, 0];
-    } else if (source.began > lead.since && part.length * (now - lead.since) > TAKEOVER * lead.bytes * (now - source.began)) {
+    } else if (part.length === MAX_PAGE_BYTES && part.length * (now - lead.since) > TAKEOVER * lead.bytes * (now - source.began)) {
       this.#appoint(source, now);
+      // The winning page is the first of the lead, so that the next trial has a speed to beat.
+      this.#lead = { source, since: source.began, pages: 1, bytes: part.length, quickestMs: now - source.began };
     } else {
       this.#triedAt = now;
-      if (source.leads === 0) source.forget(); // the gateway may have a new roster by the time it leads
     }
   }
 

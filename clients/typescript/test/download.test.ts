@@ -8,7 +8,7 @@ import type { Gateway, Service } from "../src/gateway.js";
 import { MAX_ROSTER_BYTES, type Roster } from "../src/roster.js";
 import { ensure } from "../src/wire.js";
 
-const [PAGES, PAGE_BYTES, TICK_MS] = [15, 1000, 50];
+const [PAGES, PAGE_BYTES, TICK_MS] = [15, 256 << 10, 50];
 const named = { number: 1, digest: new Uint8Array(32) };
 const roster = { number: 1, size: 0, covers: () => true } as unknown as Roster;
 
@@ -103,3 +103,31 @@ for (const [name, liars] of Object.entries<Liar[]>({
     });
   }
 }
+
+/** Whichever liar is tried sends a page of a size at once, and then holds its next one until another has been tried. */
+function swapping(liars: number, size: number): Liar[] {
+  const page = { part: new Uint8Array(size), more: true };
+  let last = 0;
+  return Array.from({ length: liars }, (_, k) => async () => {
+    const leads = last === k;
+    last = k;
+    while (leads && last === k) await after(300, page);
+    return leads ? after(2000, page) : page;
+  });
+}
+
+for (const liars of [2, 5]) {
+  for (const size of [1, PAGE_BYTES]) {
+    test(`${liars} lying gateways cannot pass the lead between them with pages of ${size}`, async (t) => {
+      const { download, run } = simulate(t, liars + 1, 50, swapping(liars, size));
+      assert.equal(await run(download.wait(named, { timeoutMs: liars * 20_000 })), roster);
+    });
+  }
+}
+
+test("one byte does not win the lead from a gateway whose first page is on its way", async (t) => {
+  let asked = 0;
+  const grabbing: Liar = async ({ part }) => ({ part: asked++ ? part : Uint8Array.of(1), more: true });
+  const { download, run } = simulate(t, 2, 7000, [async (honest) => honest, grabbing]);
+  assert.equal(await run(download.wait(named, { timeoutMs: 1.5 * PAGES * 7000 })), roster);
+});
