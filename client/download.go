@@ -47,6 +47,7 @@ type download struct {
 
 	// The rest belongs to run.
 	as       *Member // whose token is shown
+	requests sync.WaitGroup
 	sources  []*source
 	leader   *source // or nil
 	asked    int     // how many pages have been asked for
@@ -135,6 +136,7 @@ func (d *download) run(ctx context.Context) {
 	l.downloads.current = nil
 	l.downloads.mu.Unlock()
 	close(d.done)
+	d.requests.Wait() // so that none connects after Close
 }
 
 // fetch returns a roster that covers a wanted one. It returns nil if the Ledger
@@ -158,7 +160,8 @@ func (d *download) fetch(ctx context.Context) *Roster {
 				d.asked++
 				s.askedAt = d.asked
 			}
-			go d.as.askForRoster(ctx, s, s.ready, s.data, wanted, replies)
+			as, ready, data := d.as, s.ready, s.data
+			d.requests.Go(func() { as.askForRoster(ctx, s, ready, data, wanted, replies) })
 		}
 		select {
 		case reply := <-replies:

@@ -248,6 +248,48 @@ func TestOneByteDoesNotWinTheLead(t *testing.T) {
 	})
 }
 
+// A countedConn takes itself off a count when it is closed.
+type countedConn struct {
+	net.Conn
+	uncount func()
+}
+
+func (c countedConn) Close() error {
+	c.uncount()
+	return c.Conn.Close()
+}
+
+func TestCloseDuringADownloadLeavesNoConnection(t *testing.T) {
+	t.Parallel()
+	withRoster(t, 3, 100_000, func(t *testing.T, s *rosterSite) {
+		silent := dripping(0, time.Hour)
+		s.liars = []pager{silent, silent, silent}
+		var open atomic.Int32
+		dial := func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := s.dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			open.Add(1)
+			return countedConn{conn, sync.OnceFunc(func() { open.Add(-1) })}, nil
+		}
+		for range 10 {
+			l, err := client.Connect(s.Genesis, client.Options{Dial: dial, Gateways: s.listed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := l.Member(readtest.Settlement).RosterFor(within(t, 22500*time.Millisecond), s.trade); err == nil {
+				t.Error("silent gateways served a roster")
+			}
+			l.Close()
+		}
+		time.Sleep(time.Second)
+		if n := open.Load(); n != 0 {
+			t.Errorf("%d connections are still open", n)
+		}
+	})
+}
+
 // Pages are kept in memory only, so each command starts from the first.
 func TestShortLivedProcessesFetchARosterBetweenThem(t *testing.T) {
 	t.Parallel()
