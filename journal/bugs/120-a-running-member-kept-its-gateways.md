@@ -50,4 +50,6 @@ An independent tester tried the third fix on real processes at c3cc39a. New proc
 
 The tester found the three changed tests sound. With the search turned off, both tests of it failed. With the gateway left in place, the new step of `newcomers.txt` failed, and it demands `unavailable` where the old one took any failure. The new Go tests passed 40 times each, and 10 times with the race detector, the TypeScript ones 10 times, and `newcomers.txt` 3 times.
 
-**Fourth fix.** `relist` now compares whole entries, as TypeScript does, so a gateway that has moved with its key is tried at both addresses until a block names the later roster. `TestARosterThatWasNeverOrderedHidesNoGatewayThatMovedWithItsKey` printed `a gateway in force is hidden` without this. In the tester's script, run once on real processes, the follower now has both trades. Nobody has tried to break this fix yet.
+**Fourth fix.** `relist` now compares whole entries, as TypeScript does, so a gateway that has moved with its key is tried at both addresses until a block names the later roster. `TestARosterThatWasNeverOrderedHidesNoGatewayThatMovedWithItsKey` printed `a gateway in force is hidden` without this. In the tester's script, run once on real processes, the follower now has both trades.
+
+An independent tester ran that case again on real processes, and the follower had both trades. With the moved gateway behind a link of 48 kbit/s, one follower had 2,001 trades after 120 s, and another had 1,522 after 131 s and the rest once the link was fast. Two that held only the new address needed 91 and 100 s. By the code, `Via` finds a gateway by its name, so a solo try that the new address has earned goes to the old one. The runs did not show that this was the cause, and no follower was cut off.

@@ -71,3 +71,5 @@ The tester's two scripts, and a third for the last row, gave this on real proces
 The limit of `TestOneLateAnswerDoesNotLetHungGatewaysHoldAStream` was raised from 25 to 37 s after it had failed. The tester found that sound: the specification lets each of five hung gateways hold a call for 5 s, and 300 runs took 15 to 32 s, by the order of the gateways. With the latency put back into the hedges, the test failed in 92 runs of 120. The other 28 took 31 s, so one run can miss that fault. The new tests passed 40 times each, and 10 times with the race detector.
 
 That test now runs its case six times, with the same limit. With the latency put back, 196 of 240 cases failed, and so did the test in all 40 runs. Without that fault, 900 cases took 15 to 33 s.
+
+An independent tester found the repeated test as strict: its case and limit are the same, and any of the six can fail it. It passed all 40 runs, and failed all 40 with the latency put back. The new expected failure ended as expected each time that it was repeated with them.

@@ -16,4 +16,6 @@
 
 **Attempts to break it.** An independent tester held the lock on a slip in doubt, on real processes. `sealed submit --ref` printed the receipt at its timeout, or at once when interrupted, and a later retry gave the same trade. Another reference was not held up. Eight processes at a time on each of ten references saved ten trades. The new test passed 40 times, and 10 times with the race detector. One thing was left: `Flush` can spend its caller's whole context on that lock. The example controller shares one context between `Flush` and its sale, so the sale then failed with `unavailable`, and was not saved.
 
-**Second fix.** The receipt of a trade that binds waits at most 2 s for its slip's lock, in `Flush` and in `Submit`. Its draft then stays until a later call. A trade that binds nobody still waits for the whole timeout, because its reference can pass to a new draft for as long as the old draft is in the slip. Without this fix, `TestFlushDoesNotSpendItsCallersTimeOnALockedSlip` printed `the trade after Flush: unavailable`. In the tester's script, run once, the controller now makes its sale in 3 s. Nobody has tried to break this fix yet.
+**Second fix.** The receipt of a trade that binds waits at most 2 s for its slip's lock, in `Flush` and in `Submit`. Its draft then stays until a later call. A trade that binds nobody still waits for the whole timeout, because its reference can pass to a new draft for as long as the old draft is in the slip. Without this fix, `TestFlushDoesNotSpendItsCallersTimeOnALockedSlip` printed `the trade after Flush: unavailable`. In the tester's script, run once, the controller now makes its sale in 3 s.
+
+An independent tester found no way to make a reference two trades, or to lose one. On real processes, three `sealed submit` at a time, twice over, worked on each of 312 references of one profile. Meanwhile 291 slips were locked with their drafts for 2 to 14 s, 336 processes were killed, the gateway was paused, and the parties' keys were replaced 13 times. Each of 309 references had exactly one trade that binds, and all its receipts named that one. The other three had none, and their callers were told so. No draft was left after a last retry. `Flush` and `Forget` were not in that run.

@@ -24,3 +24,5 @@ No node stopped without cause in five minutes of load with 31 handovers, 23 rest
 
 - **A false alarm on overlayfs**, if its layers are on different file systems and `xino` is off. A folder there gets a new inode number when the kernel drops it from its cache, which a remount forced. A node with no segment open then stopped, 12 times of 12, and never before this fix. A log now holds its folder open, for one more descriptor, and no node stopped in the tester's script. Without that, `TestAFolderThatLeavesTheKernelsCacheIsNotTakenForReplaced` printed "nothing was moved". The spares of earlier runs would each have kept a descriptor, so their logs are closed once read (`TestTheSparesOfEarlierRunsKeepNoFolderOpen`).
 - **A finished file that is cut short** under a running node was not noticed, which is [bug 157](157-a-finished-file-cut-in-use.md). With one such node in each of three rounds, settlement gave 104 of 199 trades, and 86 of 176. A file that was removed instead was fetched again within 16 s.
+
+A second independent tester tried the open folder on real processes at 3c6b334, and found nothing. No node stopped in three remounts of each of four kinds of overlay. Over 39 handovers and 20 restarts under load, the two nodes that never restarted showed no growth in descriptors, and at the end no node held a deleted folder open. The record of that run's 2,555 trades passed the checker.

@@ -16,4 +16,4 @@ Two other forms failed. To read every file's end in turn, for ever, broke the bo
 
 **Cost.** One `stat` a minute and a few bytes of memory for each file of 256 MiB.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found nothing, on real processes at 3c6b334, with one run of each case. A finished file was emptied on one running node in each of three rounds. Each was whole within 16 s, and all 204 trades were settled. Nodes with 12 files lost one byte of an old file's last column, half of that file, half of it again, and half of every finished file. Each was whole within 14 s with no reader. Three minutes of load with 39 handovers and 20 restarts raised no false alarm. A refused read and a shortage of descriptors were not tried.
