@@ -13,13 +13,14 @@
 What remains:
 
 - No seat is gone after a height's fourth lap, so that a mistake about links cannot halt the ledger. If every round fails for that long, the old delay returns. In the simulator at 4 seats, that took between 150 and 170 s in which no proposal got through.
-- By reading, a seat that dies when the level is already high is waited for as before, for one lap. And each round that a live proposer loses still costs V, 3.8 s at level 6, so three of them would pass 10 s.
+- A seat that dies when the level is already high is waited for as before, for one lap. On real processes, saving took 27 s to resume when two dealers died just as the network healed.
+- Each round that a live proposer loses still costs V, 3.8 s at level 6. So does a gone proposer's round when only some dealers are locked, because their prevotes split and there is no polka for no block. Three such rounds pass 10 s.
 
 **Tests.** Without the fix, `TestGrownTimeoutsAreNotSpentOnTheDead` printed `beside dead seats a batch waited 41.322s, at level 6`, where it now waits 3.9 s. `TestPrevotesAreNotAwaitedFromTheGone` and `TestASeatThatIsHeardThroughOthersIsNotGoneForALap` pin the rules, and `TestMisleadingLinksStallNothing` attacks them. `TestOrderingResumesPromptlyBesideTheDeadAfterManyFailedLaps` is expected to fail.
 
 In 25 simulated shifting partitions at 4, 7 and 10 seats, six held a batch for 15 to 40 s before the fix, and none for over 8.7 s after it. Those runs do not repeat exactly, so CI does not time them.
 
-The tester's cases were run again on real processes, on a busy machine. After packet loss at 7 and 4 dealers, saving resumed within 7.5 s in all 17 trials. After the shifting partition it took 2.2, 4.9 and **12.4 s**. The last was at level 6 and fits three waits of V, but its cause was not traced, and no test shows it.
+The tester's cases were run again on real processes, on a busy machine. After packet loss at 7 and 4 dealers, saving resumed within 7.5 s in all 17 trials. After the shifting partition it took 2.2, 4.9 and **12.4 s**. The last was at level 6 and fits three waits of V, and no test shows it. The tester later traced a like case, as told below.
 
 **Cost.** Rounds fail sooner during an outage, so more of them fail, and the level can rise sooner. An honest seat that has no link to a dealer, and whose votes that dealer has not needed, can be taken for gone. With honest dealers unlinked in pairs, that cost three more rounds in one simulated run of ten, and a batch waited 1.2 s in place of 0.5 s.
 
@@ -29,4 +30,4 @@ An independent tester found no fork, halt or spinning rounds. On real processes,
 After a shifting partition it took **12.5 s** in one of five trials, and the logs showed a wait for precommits in a dead proposer's round. A build with tracing showed why that happens: while only some dealers are locked, their prevotes split, so there is no polka for no block, and a gone proposer's round still costs V.
 
 The tester also ran 110 simulated cases with the rule and without, with slow links and with liars whose links were down, half down or flapping. With it, 44 were over a second faster and 13 over a second slower. Two of those passed 10 s only with it: 15 s in place of 8.4 s with dealers unlinked in pairs, and 14 s in place of 6.9 s after an outage of 180 s.
-The new tests passed 30 times with `-race`. But the package's tests also pass if a gone proposer's round skips the wait for precommits without a polka for no block, if the next proposal is due early, or if the driver never calls `noteVoters`.
+The new tests passed 30 times with `-race`. But the package's tests also passed if a gone proposer's round skipped the wait for precommits without a polka for no block, if the next proposal was due early, or if the driver never called `noteVoters`. Tests in `internal/order/gone_test.go` now fail under each of these changes, and without either call alone.
