@@ -45,4 +45,10 @@ No old, altered or endless roster was accepted. Calls kept their deadlines, and 
 | 350 kbit/s, one byte against an honest leader | 43 s in TypeScript, down from 255 s |
 | `Close` with slow or silent gateways | no connection left |
 
-A liar that is asked first and sends junk at the link's full speed still has its lead, as the specification allows: at 350 kbit/s, three submits with timeouts of 80 to 150 s failed. Liars can also still keep a TypeScript process alive for 10 minutes if no honest gateway serves the roster. Nobody has tried to break the second fix yet.
+A liar that is asked first and sends junk at the link's full speed still has its lead, as the specification allows: at 350 kbit/s, three submits with timeouts of 80 to 150 s failed. Liars can also still keep a TypeScript process alive for 10 minutes if no honest gateway serves the roster.
+
+**Attempts to break it, after the second fix.** Another independent tester tried it on real processes, in both SDKs. Two liars of three that passed the lead, with single bytes or with full pages, held none of 16 submits for over 19 s. But the specification's 20 s for each liar that is tried first is too low. The wait is 30 s while two trials are open, and starts again when one ends. So with a dripping leader and two liars that answered after 57 and 28 s, the honest gateway's first trial came after 67 to 68 s, where the bound is 45 s. That happened in 5 of 5 submits that asked it last, and all were then saved. With liars that answered after 14 s, it came after 45 s, in one such submit. Slow links were not tried again.
+
+Go members were closed 817 times, under 5,684 unfinished submits. Of 9,804 submits in all, each of the 8,003 with a receipt was on the ledger once, at its position. The rest were reported as pending, and none was saved twice. All 1,400 lookups and 1,400 reads around a `Close` were right.
+
+The TypeScript test is as strict with its larger pages: with the takeover or the limit on a lead removed, the same older cases fail as before. The three new Go tests run in simulated time, and passed at least 218 runs each. They are skipped under the race detector.
