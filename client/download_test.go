@@ -308,3 +308,14 @@ func TestShortLivedProcessesFetchARosterBetweenThem(t *testing.T) {
 		})
 	})
 }
+
+// The leader drips, and two more liars end their trials just before the next would be due.
+func TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 147, `after 50s and \d+ KB`, func(t *testing.T) {
+		withRoster(t, 4, 100_000, func(t *testing.T, s *rosterSite) {
+			s.liars = []pager{endless(1, 40*time.Second), endless(1, 57*time.Second), endless(1, 28*time.Second)}
+			s.fetchWithin(t, 50*time.Second) // the specification's 45 s, and time for the download
+		})
+	})
+}

@@ -51,4 +51,6 @@ A liar that is asked first and sends junk at the link's full speed still has its
 
 Go members were closed 817 times, under 5,684 unfinished submits. Of 9,804 submits in all, each of the 8,003 with a receipt was on the ledger once, at its position. The rest were reported as pending, and none was saved twice. All 1,400 lookups and 1,400 reads around a `Close` were right.
 
-The TypeScript test is as strict with its larger pages: with the takeover or the limit on a lead removed, the same older cases fail as before. The three new Go tests run in simulated time, and passed at least 218 runs each. They are skipped under the race detector.
+The TypeScript test is as strict with its larger pages: with the takeover or the limit on a lead removed, the same older cases fail as before. The three new Go tests run in simulated time, and passed at least 218 runs each. Under the race detector each runs in a process of its own.
+
+No fix was tried for the late first trial. `TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial` is expected to fail, and did so in 50 runs of 50.
