@@ -18,8 +18,13 @@ Somebody who wrote no fix ran [the promise check](../promise-check/README.md), a
 | de6901c | 270112 | All 44 | 293,905 | Bug 111, and P19 by a fault of the check's own (bug 113) |
 | About b771cb6 | 270113 | All 44 | | No verdict: the machine was stopped near the end |
 | 555d518 | 270114 | All 44 | 280,171 | Bug 111. Its reader also found [bug 133](bugs/133-liars-sign-for-bad-shares.md) |
+| 000aee0 | 270115 to 270117 | All 44, in three parts | 181,915 | None |
+| 000aee0 | 270118 | The seven `few-…`, at 64 dealers | 8,522 | None |
+| 9bdd797 | 270119 to 270121 | The first 36, in three parts, run by an author of fixes | 133,353 | None |
+| 9bdd797 | 270122 | All 44 | 256,532 | None. On a full machine 670 calls returned 1 to 6 s after their deadline, which is within the check's slack for P19 |
+| 8763582 | 15601 to 15605 | The two `few-…-in-handover`, at 7 dealers | | None. In one run a block took about 55 s with no fault, at a load average of 370 |
 
-The records of seeds 270108 to 270113 were not kept. On 5459e09 `TestOrderingUnscriptedLiars` also passed 1,000 new seeds, and `make search` passed 2,296 new trials in ten minutes.
+The records of seeds 270108 to 270113 were not kept. On 5459e09 `TestOrderingUnscriptedLiars` also passed 1,000 new seeds, and `make search` passed 2,296 new trials in ten minutes. On 9bdd797 they passed 1,000 more seeds and 742 more trials.
 
 ## Before those bugs were found
 
