@@ -16,16 +16,19 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/daemon"
 	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/quorum"
 	"tidewater.example/sealed/internal/remote"
 )
 
@@ -200,4 +203,63 @@ func TestBrowserShowsMarkupAsText(t *testing.T) {
 		p.shows(id, "<img id=")
 	}
 	p.until(`!document.getElementById("planted")`)
+}
+
+// Missing links leave saving in doubt only while some gateway takes trades, as in `sealed status`.
+func TestBrowserDoubtsSavingOnlyIfNothingElseRulesItOut(t *testing.T) {
+	gateway := func(ready bool, reached int) *api.StatusResponse {
+		r := &api.StatusResponse{Ready: ready}
+		for seat := range 7 {
+			r.Seats = append(r.Seats, &api.Seat{Up: seat < reached})
+		}
+		return r
+	}
+	const all, firstFour = quorum.Seats(1<<7 - 1), quorum.Seats(1<<4 - 1)
+	cases := []struct {
+		name          string
+		side, dead    quorum.Seats // the dealers on one side of a partition, and those that do not answer
+		eachGatewayIs *api.StatusResponse
+		want          string
+	}{
+		{"no fault", all, 0, gateway(true, 7), "Taking trades"},
+		{"a partition", firstFour, 0, gateway(true, 7), "Saving is in doubt: 7 dealers cut off, 0 at work, 5 needed"},
+		{"a partition and dead gateways", firstFour, 0, nil, "No gateway takes trades"},
+		{"dealers cut off from all gateways", all, 0, gateway(false, 4), "No gateway takes trades"},
+		{"dead dealers", all, all &^ firstFour, gateway(false, 4), "No quorum: 4 dealers at work, 5 needed"},
+	}
+	g := layOut(t).Genesis
+	var shown atomic.Pointer[picture]
+	shown.Store(newSight(g).picture(noon))
+	server := httptest.NewServer(routes(shown.Load, nil))
+	defer server.Close()
+
+	p := open(t, server.URL)
+	for _, c := range cases {
+		s := newSight(g)
+		s.prove(1, true)
+		for seat := range 7 {
+			r := healthy(1, remote.Progress{})
+			switch {
+			case c.dead.Has(seat):
+				r = nil
+			case c.side.Has(seat):
+				r.Progress.Reaches = c.side
+			default:
+				r.Progress.Reaches = all &^ c.side
+			}
+			s.hearSeats(r, seat)
+		}
+		for _, listed := range s.registry.Gateways {
+			s.hearGateway(listed.Key, c.eachGatewayIs, noon)
+		}
+		next := s.picture(noon)
+		next.Name = c.name
+		shown.Store(next)
+		p.shows("name", c.name)
+		got, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](`document.getElementById("verdict").textContent`))
+		ok(t, err)
+		if got != c.want {
+			t.Errorf("with %s the page says %q, not %q", c.name, got, c.want)
+		}
+	}
 }

@@ -46,11 +46,11 @@ function verdict() {
   if ([...seats, ...gateways].some(p => p.condition === "unheard")) return ["plain", "Asking the ledger…"];
   if (!picture.recent) return ["bad", `State unknown: no quorum confirms the latest block (${working()} dealers at work, ${quorum} needed)`];
   const apart = seats.filter(s => s.condition === "cut-off").length; // they may still get through by way of others
-  if (working() < quorum && working() + apart >= quorum) return ["bad", `Saving is in doubt: ${count(apart, "dealer")} cut off, ${working()} at work, ${quorum} needed`];
-  if (working() < quorum) return ["bad", `No quorum: ${working()} dealers at work, ${quorum} needed`];
+  if (working() + apart < quorum) return ["bad", `No quorum: ${working()} dealers at work, ${quorum} needed`];
   if (shut === gateways.length) {
     return ["bad", gateways.some(g => g.condition === "stale-roster") ? "No working gateway has the roster in force" : "No gateway takes trades"];
   }
+  if (working() < quorum) return ["bad", `Saving is in doubt: ${count(apart, "dealer")} cut off, ${working()} at work, ${quorum} needed`];
   if (absent > 0) return ["warn", `Taking trades, with ${count(absent, "dealer")} out`];
   if (shut > 0) return ["warn", `Taking trades, with ${count(shut, "gateway")} out`];
   return ["good", "Taking trades"];
