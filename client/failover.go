@@ -234,6 +234,14 @@ func runRace[T any](ctx context.Context, m *Member, p policy, attempt func(conte
 	return none, fmt.Errorf("%w (%w)", r.excuse(), ctx.Err())
 }
 
+// outOfTime returns nil, or the error of a call whose context has ended in the course of its own work.
+func outOfTime(ctx context.Context, when string) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (%w)", code.Unavailable.Errorf("the call's time ran out %s", when), ctx.Err())
+}
+
 // faulty reports whether err suggests that another gateway would do better.
 func faulty(err error) bool {
 	switch code.Of(err) {

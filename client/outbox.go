@@ -142,7 +142,7 @@ func (o *Outbox) write(ctx context.Context, path string, ord *order, void *slip)
 		return nil, code.Malformed.Errorf("the body differs from one call to the next, so the trade was not sent; " +
 			"it must be the same for the same parties, or a retry would pass for another trade")
 	}
-	draft, err := m.Prepare(to, body)
+	draft, err := m.prepareInTime(ctx, to, body)
 	if err != nil {
 		return nil, err
 	}

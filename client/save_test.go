@@ -7,7 +7,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/member"
 	"tidewater.example/sealed/internal/read/readtest"
 	"tidewater.example/sealed/internal/wire"
@@ -359,31 +357,4 @@ func TestADamagedDraftIsRefused(t *testing.T) {
 		}
 		data[at] ^= 1
 	}
-}
-
-// Each save splits its trade, whether or not its time has run out while it waited for the processor.
-func TestACrowdOfSavesOnOneThreadKeepsItsDeadline(t *testing.T) {
-	knownbug.SometimesFails(t, 158, `returned \S+ after its deadline`, func(t *testing.T) {
-		m := newSite(t, 64).as(readtest.Author)
-		if _, err := m.Splitter(within(t, ample)); err != nil {
-			t.Fatal(err)
-		}
-		drafts := make([]*client.Draft, 1000)
-		for i := range drafts {
-			var err error
-			if drafts[i], err = m.Prepare(counterparty, body); err != nil {
-				t.Fatal(err)
-			}
-		}
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-		ctx := within(t, 10*time.Millisecond)
-		var saves sync.WaitGroup
-		for _, d := range drafts {
-			saves.Go(func() { m.Save(ctx, d) })
-		}
-		saves.Wait()
-		if deadline, _ := ctx.Deadline(); time.Since(deadline) > 250*time.Millisecond {
-			t.Errorf("a save returned %v after its deadline", time.Since(deadline))
-		}
-	})
 }

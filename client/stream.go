@@ -16,14 +16,8 @@ import (
 // in order, from a position on. It ends as Settle does. It tries every commitment
 // itself, so nobody learns which were found.
 func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
-	work := func(_ context.Context, _ *flow, b *block, entry int) (found []Entry, _ error) {
-		for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
-			commitment := b.manifests[entry].At(index)
-			if _, ours := m.readerKey(&commitment); ours && position >= from {
-				found = append(found, Entry{position, commitment.ID(), blockTime(&b.Header)})
-			}
-		}
-		return found, nil
+	work := func(ctx context.Context, _ *flow, b *block, entry int) ([]Entry, error) {
+		return m.findIn(ctx, b, entry, from)
 	}
 	return func(yield func(Entry, error) bool) {
 		for step := range stream(ctx, m, from, follow, nil, work) {
@@ -38,6 +32,20 @@ func (m *Member) Find(ctx context.Context, from uint64, follow bool) iter.Seq2[E
 			}
 		}
 	}
+}
+
+// findIn returns the member's trades in one entry, from a position on.
+func (m *Member) findIn(ctx context.Context, b *block, entry int, from uint64) (found []Entry, _ error) {
+	for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
+		if err := outOfTime(ctx, "before every trade was tried"); err != nil {
+			return nil, err
+		}
+		commitment := b.manifests[entry].At(index)
+		if _, ours := m.readerKey(&commitment); ours && position >= from {
+			found = append(found, Entry{position, commitment.ID(), blockTime(&b.Header)})
+		}
+	}
+	return found, nil
 }
 
 // How much a stream works on at once. It has to cover the round trips to the

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 
@@ -43,7 +44,7 @@ func (r *Reader) Confirm(ctx context.Context, source Source, h *ledger.Header) e
 		var answered quorum.Seats
 		if open.Len() >= lacking {
 			answers, err := source.Ask(ctx, q, min(lacking+spare, open.Len()), n.All()&^open)
-			if err != nil {
+			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
 			for seat := range open.Each() {

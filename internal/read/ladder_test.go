@@ -587,3 +587,28 @@ func TestAGatewayCannotHideLiarsAmongTheHonest(t *testing.T) {
 		t.Errorf("suspects %b, %v", r.Suspects(), err)
 	}
 }
+
+// A lateSource ends the context just as its answers come.
+type lateSource struct {
+	read.Source
+	end context.CancelFunc
+}
+
+func (s lateSource) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.Seats) (map[int][]byte, error) {
+	defer s.end()
+	return s.Source.Ask(ctx, q, want, avoid)
+}
+
+func TestAnswersThatComeTooLateAreNotOpened(t *testing.T) {
+	w := readtest.New(t, 4)
+	drafts, block := w.Trade(1, 100)
+	job, key := jobFor(t, w, drafts[0].ID(), readtest.Author)
+	ctx, end := context.WithCancel(t.Context())
+	if _, err := newReader(w).Read(ctx, lateSource{w, end}, job, key, read.AnyRoad); !errors.Is(err, context.Canceled) {
+		t.Errorf("a read: %v", err)
+	}
+	ctx, end = context.WithCancel(t.Context())
+	if err := newReader(w).Confirm(ctx, lateSource{w, end}, &block.Header); !errors.Is(err, context.Canceled) {
+		t.Errorf("a confirmation: %v", err)
+	}
+}

@@ -1,17 +1,25 @@
 # 158. Calls outlive their deadline in a process that is short of CPU
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** The independent check of the promises at a873f3a, with seed 270125. The check at 9bdd797 had seen delays of up to 6 s, which are within its slack.
 
 **How it showed.** Four clusters shared one machine, at a load average of up to 181 on 32 cores. In two scenes that wipe disks during a handover, 103 calls returned more than 10 s after their deadline, and the latest 15.4 s after. In the other three runs the latest were 7.4, 4.1 and 1.2 s late. That breaks P19. No answer was seen to be wrong.
 
-**Cause.** The check runs 100 controllers in one process, and that process was starved. One cause is shown: `Save` splits its trade without asking whether its time has run out, so a crowd of expired calls still takes the processor in turn. That this explains all of the delay is not shown.
+**Cause.** The check runs 100 controllers in one process, and that process was starved. `Save` split its trade without asking whether its time had run out, so a crowd of expired calls still took the processor in turn. It also waited for the committee's tables, and for another call's split of the same draft, whatever its context said. That this explains all of the delay is not shown.
 
-**Fix.** None has been tried. The first to try is to look at the context before each split.
+Other calls did likewise. `Find` tried every trade in its window before it returned, and `Submit` signed a trade that it had no time to send. Attempts went on checking proofs and rebuilding trades for calls that had returned. In TypeScript no timer fires while the thread is busy, so calls that had waited for one committee all split their trades, however late.
 
-**Tests.** `TestACrowdOfSavesOnOneThreadKeepsItsDeadline` is expected to fail, in most runs. With 1,000 saves on one thread it printed that one returned 0.6 to 0.8 s after its deadline, in 6 runs of 6.
+**Fix.** A call looks at its context before each such step: signing, splitting, checking a proof or a block, opening dealers' answers, and trying a trade in `Find`. `Save` waits for its first split only until its context ends. TypeScript looks at the clock after each response and each wait for a committee.
 
-**Cost.** None.
+An answer that is not checked is dropped, and `Save` still reports every failure as pending. The only new plain error is that of a `Submit` which has made no draft. A kept draft in an outbox stays pending.
 
-**Attempts to break it.** There is no fix to break.
+A step that has begun runs to its end, and so does a write to an outbox. A committee's fetch and a roster's download are shared, and still outlive their callers, who do not wait for them. No call can return before the system gives it the processor.
+
+**Tests.** `TestACrowdOfSavesKeepsItsDeadline` replaces a test in real time that was expected to fail. It has the same 1,000 saves, in simulated time. Where the old one allowed 250 ms, it allows no delay and no late split. It fails without the fix, as do `TestACallThatIsOutOfTimeBeginsNoCostlyWork`, `TestAnswersThatComeTooLateAreNotOpened` and `deadline.test.ts`.
+
+The old test was played again: its last save returned 33 to 91 ms late in 3 runs on busy cores, where it had been 0.6 to 0.8 s. The four clusters of the first case were not.
+
+**Cost.** A goroutine for each save. A receipt that comes at the last moment is dropped, and the trade is reported as pending.
+
+**Attempts to break it.** None yet.

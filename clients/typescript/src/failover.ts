@@ -3,7 +3,7 @@
 import type { Gateway } from "./gateway.js";
 import { type Lane, type Policy, Race } from "./race.js";
 import { Pace, Standing } from "./standing.js";
-import { SealedError } from "./wire.js";
+import { ensure, SealedError } from "./wire.js";
 
 export interface CallOptions {
   /** How long to keep trying. The default is a minute. */
@@ -43,8 +43,14 @@ export class Failover {
       .map(({ standing }) => standing.gateway);
   }
 
-  /** Returns what the first attempt to succeed returns. An attempt must verify that. */
-  async run<T>(policy: Policy & CallOptions, attempt: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
+  /**
+   * Returns what the first attempt to succeed returns. An attempt must verify that. Before costly work it should call
+   * checkTime, which throws once the call is over: no timer can fire while other calls keep the thread busy.
+   */
+  async run<T>(
+    policy: Policy & CallOptions,
+    attempt: (gateway: Gateway, signal: AbortSignal, checkTime: () => void) => Promise<T>,
+  ): Promise<T> {
     const { signal, timeoutMs = 60_000 } = policy;
     const deadline = performance.now() + timeoutMs;
     let standings = this.#standings;
@@ -55,10 +61,18 @@ export class Failover {
     signal?.addEventListener("abort", wake);
     const values: T[] = [];
 
+    const checkTime = () => {
+      if (performance.now() >= deadline || signal?.aborted) ended.abort(); // so that no gateway is blamed
+      ensure(!ended.signal.aborted, "unavailable", "the call is over");
+    };
+
     const follow = async (lane: Lane) => {
       try {
-        values.push(await attempt(lane.standing.gateway, ended.signal));
-        if (!ended.signal.aborted) race.won(lane, performance.now());
+        const value = await attempt(lane.standing.gateway, ended.signal, checkTime);
+        if (!ended.signal.aborted) {
+          values.push(value);
+          race.won(lane, performance.now());
+        }
       } catch (cause) {
         // Whatever one gateway's answer has set off, it must not end the call.
         const error = cause instanceof SealedError ? cause : new SealedError("internal", String(cause));

@@ -45,15 +45,19 @@ export class Gateway {
     this.#client = createClient(GatewayService, transport);
   }
 
-  /** The gateway's service, in a member's name, until the signal. Every failure is a SealedError. */
-  as(keys: Keys, signal: AbortSignal) {
+  /** The gateway's service, in a member's name, until the signal. Every failure is a SealedError. No response is given once checkTime throws. */
+  as(keys: Keys, signal: AbortSignal, checkTime = () => {}) {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
       return (request: Request, timeoutMs?: number) =>
-        method(request, { signal, timeoutMs, headers: { Authorization: this.#token(keys) } }).catch(refuse);
+        method(request, { signal, timeoutMs, headers: { Authorization: this.#token(keys) } }).then(
+          (response) => (checkTime(), response),
+          refuse,
+        );
     };
     const { submit, lookup, committee, blocks, read, registry, tip, roster } = this.#client;
     return {
       gateway: this.name,
+      checkTime,
       submit: call(submit),
       lookup: call(lookup),
       committee: call(committee),

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/sealed/api"
+)
+
+// SlowTables makes every split wait for the Ledger's tables, as a busy processor would. The Ledger
+// must have met its committee. If it forgets that, a save splits its trade only within an attempt.
+func (l *Ledger) SlowTables(wait time.Duration, forget bool) {
+	s := l.splitting.Load()
+	l.splitting.Store(&splitting{s.epoch, func() (*Splitter, error) {
+		time.Sleep(wait)
+		return s.splitter()
+	}})
+	l.followed.Store(!forget)
+}
+
+// IsSplit reports whether any call has split the draft.
+func (d *Draft) IsSplit() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.split != nil
+}
+
+// TakeReceipt does what a call does with a gateway's answer.
+func (m *Member) TakeReceipt(ctx context.Context, id ID, proof []byte) (*Receipt, error) {
+	return m.ledger.receiptFrom(ctx, m.ledger.inUse()[0], m.credential, id, proof)
+}
+
+// FindInFirstEntry fetches the first trade's block within one context, and searches it within another.
+func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry, error) {
+	blocks, err := m.blocksFrom(fetching, m.ledger.inUse()[0], &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: 1}})
+	if err != nil {
+		return nil, err
+	}
+	return m.findIn(searching, blocks[0], 0, 1)
+}

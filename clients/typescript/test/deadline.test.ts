@@ -1,0 +1,52 @@
+// No timer fires while the thread is busy, so a call has to look at the clock before costly work.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { CommitteeRequestSchema, CommitteeResponseSchema, LookupResponseSchema } from "../src/generated/sealed/v1/gateway_pb.js";
+import { Member, PendingError } from "../src/member.js";
+import { type Bytes, unhex } from "../src/wire.js";
+
+const vectors = JSON.parse(readFileSync(new URL("../../../../internal/ledger/testdata/receipts.json", import.meta.url), "utf8"));
+const genesis = JSON.stringify({ id: vectors.ledger, ...vectors.genesis });
+const [valid] = vectors.receipts;
+const options = { timeoutMs: 600_000 };
+
+/** The clock stands still, but for the step that takes all of the call's time. */
+function open(t: TestContext, slow?: "committee" | "lookup") {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const took = (step: string) => void (now += step === slow ? options.timeoutMs : 0);
+  const asked: string[] = [];
+  const answer = (method: string, body: Bytes) => {
+    if (method === "Lookup")
+      return (took("lookup"), toBinary(LookupResponseSchema, create(LookupResponseSchema, { receipt: unhex(valid.receipt) })));
+    assert.equal(method, "Committee");
+    const epoch = Number(fromBinary(CommitteeRequestSchema, body).epoch) || vectors.file.epoch;
+    return toBinary(CommitteeResponseSchema, create(CommitteeResponseSchema, { committee: unhex(vectors.committees[epoch - 1]) }));
+  };
+  const serve: typeof fetch = async (url, init) => {
+    asked.push(String(url).split("/").at(-1)!);
+    return new Response(answer(asked.at(-1)!, init!.body as Bytes), { headers: { "content-type": "application/proto" } });
+  };
+  const route = () => ({ url: "http://g0", fetch: serve });
+  return { asked, member: new Member({ seed: new Uint8Array(32), genesis, route, onCheckpoint: () => took("committee") }) };
+}
+
+test("a crowd of saves that waited for a committee splits nothing after its deadline", async (t) => {
+  const { member, asked } = open(t, "committee");
+  const saves = Array.from({ length: 10 }, () => member.submit(member.address, Uint8Array.of(1), options));
+  await Promise.all(saves.map((save) => assert.rejects(save, (err) => err instanceof PendingError && err.code === "unavailable")));
+  await sleep(0);
+  assert.deepEqual(asked, ["Committee"]);
+});
+
+test("a receipt that comes in time is returned", async (t) => {
+  assert.equal((await open(t).member.lookup(valid.id, options)).position, valid.position);
+});
+
+test("a receipt that comes after the deadline is not checked", async (t) => {
+  await assert.rejects(open(t, "lookup").member.lookup(valid.id, options), { code: "unavailable" });
+});
