@@ -120,12 +120,20 @@ func (r *recent) find(id share.ID) (place, bool) {
 
 // tip returns the latest block, or nil.
 func (r *recent) tip() *ledger.Block {
+	if k := r.last(); k != nil {
+		return k.block
+	}
+	return nil
+}
+
+// last returns the latest block with its manifests, or nil.
+func (r *recent) last() *kept {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if len(r.blocks) == 0 {
 		return nil
 	}
-	return r.blocks[len(r.blocks)-1].block
+	return r.blocks[len(r.blocks)-1]
 }
 
 // has reports whether the block at a height is among the recent ones.

@@ -12,6 +12,8 @@
 
 So both SDKs now put a failed look-up or read again with the seal that it depends on: the receipt's, or the closing one in the proof of the committee. The gateway verifies it and sends it on by the method `seal`. A dealer that precommitted the block takes the body from its copy of the lock, which needs no running engine, and the rest fetch the block from it. `sealed read` takes `--receipt` for this. [The specification](../../docs/spec/reading.md#showing-the-seal) has the rules and the rations.
 
+A gateway that had the block without its manifests made no such offer, which is [bug 160](160-a-last-block-without-its-manifest.md).
+
 No fix exists for the case that nobody in reach has the seal, and no member who has it asks. Nothing then tells the block from one that was locked and will be replaced, so serving from a lock was rejected. Nor can a seal give a new committee the body of a closing block that none of it voted on: a gateway, a node or an ex-dealer must supply that.
 
 **Tests.** `TestTheHoldersServeATradeWhoseSealTheyMissed`, `TestTheHoldersServeATradeWhoseSealOnlyItsReaderHas`, `TestAThresholdServesATradeWhoseReceiptOutranItsBlock` and `TestAThresholdThatMissedAClosingBlockServesOldTrades`, each with a control. Between them, each fault runs with nothing restarted, with the gateway restarted, and with the dealers restarted too. Further cases have only one dealer precommit, the reader start from the trade's ID, and a gateway show 1,000 forged seals. In `TestAnExDealerBringsNewDealersTheClosingBlockThatAReaderShows` the closing block seats other nodes. All run in simulation, at 4 and 7 seats. With the gateway passing no seal on, all eleven cases with a missed seal and a restart failed, with `0 dealers answered`, `too few dealers answered` or `this gateway has not caught up with the ledger`.
