@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -16,6 +17,9 @@ import (
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/sign"
 )
@@ -84,5 +88,70 @@ func TestANodeStartsBesideSecretsThatItCannotEraseAndSaysSo(t *testing.T) {
 	}, l.State)
 	if err != nil || !strings.Contains(log.String(), "could not erase") || !strings.Contains(log.String(), draft) {
 		t.Errorf("it opens with %v, and logs: %s", err, &log)
+	}
+}
+
+// A keptEpoch is a node's disk with both copies of the sitting epoch's secrets.
+type keptEpoch struct {
+	ledger *ledgertest.Ledger
+	mem    *disktest.Mem
+	id     sign.PublicKey
+	path   string // of the first copy
+}
+
+func keepAnEpoch(t *testing.T) keptEpoch {
+	l, mem := ledgertest.New(t, 4), disktest.NewMem()
+	id, epoch := l.State.Registry.Pools[0][0].Key, l.State.Committee.Epoch
+	saved := handover.Saved{Ledger: l.Genesis.ID(), Identity: id, Secrets: []*handover.Secrets{{Epoch: epoch}}}
+	if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), keyring.New(mem, "/data").Save(saved.Marshal())); err != nil {
+		t.Fatal(err)
+	}
+	return keptEpoch{l, mem, id, fmt.Sprint("/data/secrets-", epoch)}
+}
+
+func (e keptEpoch) open(data disk.FS) (*Keeper, error) {
+	return Open(Config{
+		Genesis: e.ledger.Genesis, ID: e.id, Files: Files{FS: data, Dir: "/data", KeyFS: e.mem, Key: "/keys/key"},
+		Network: bystander{}, Log: slog.New(slog.DiscardHandler),
+	}, e.ledger.State)
+}
+
+// A crash has cut short an erasure that ran ahead of the closing block, so the history still shows the epoch as sitting.
+func TestANodeStartsThoughTheOnlyCopyOfItsSecretsIsUnreadable(t *testing.T) {
+	knownbug.Fails(t, 148, `the node does not start: .*input/output error`, func(t *testing.T) {
+		e := keepAnEpoch(t)
+		if err := disk.Blank(e.mem, e.path+keyring.TwinSuffix); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := e.open(e.mem); err != nil {
+			t.Fatalf("with no bad sector: %v", err)
+		}
+		if _, err := e.open(disktest.BadSector(e.mem, e.path, true)); err != nil {
+			t.Errorf("the node does not start: %v", err)
+		}
+	})
+}
+
+// The twin is good, and the bad copy can be replaced by a new file. An error from mend stops the node.
+func TestANodeGoesOnBesideASectorThatCannotBeWritten(t *testing.T) {
+	for name, suffix := range map[string]string{"under a copy": "", "under a draft": disk.DraftSuffix} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Fails(t, 148, `the node stops: .*may still hold the old bytes`, func(t *testing.T) {
+				e := keepAnEpoch(t)
+				// A crash just before the rename leaves a draft, and a copy that needs mending.
+				if suffix != "" {
+					if err := e.mem.Rename(e.path, e.path+suffix); err != nil {
+						t.Fatal(err)
+					}
+				}
+				k, err := e.open(disktest.BadSector(e.mem, e.path+suffix, false))
+				if err != nil {
+					t.Fatal(err)
+				}
+				if err := k.mend(); err != nil {
+					t.Errorf("the node stops: %v", err)
+				}
+			})
+		})
 	}
 }

@@ -19,10 +19,19 @@ These stay open, and the [runbook](../../docs/runbook.md#bad-sector) has their s
 
 - One sector takes both copies in the key file, and every start fails. To take the key for lost would turn an error that may pass into a reset. The runbook's step brought such a dealer back on real processes.
 - A bad sector under an inode fails every start that needs the file, such as the last one of the log.
-- If a crash cuts short an erasure that ran ahead of the closing block ([bug 106](106-erasure-waits-for-the-closing-block.md)), the only copy left can be the unreadable one, of an epoch that the history still shows as sitting. Every start then fails. This was reasoned, and not seen.
+- If a crash cuts short an erasure that ran ahead of the closing block ([bug 106](106-erasure-waits-for-the-closing-block.md)), the only copy left can be the unreadable one, of an epoch that the history still shows as sitting. Every start then fails. A test shows this on a simulated disk, and it was not seen on real processes.
 - A sector that cannot be written either costs one exit when its file is replaced, and that exit says that old bytes may remain. Under a draft that is still needed it would fail every start. An unreadable sector at the end of a log in use costs one exit too.
 
-**Tests.** Without the fix, `TestOldBytesAreOverwrittenOnASectorThatCannotBeRead`, `TestABadSectorDoesNotKeepAnEpochFromRetiring`, `TestANodeStartsBesideSecretsThatItCannotEraseAndSaysSo` and `TestABlockIsKeptInSpiteOfABadSector` each failed with `input/output error`. `TestUnreadableSecretsThatAreStillNeededAreNotTakenForAbsent` and `TestABlockThatNoFileWillTakeIsReported` guard what must not change. `TestAKeyFileSurvivesABadSector` and `TestAStoreOpensThoughItsLastFilesInodeIsUnreadable` are expected to fail.
+**Tests.** Without the fix, `TestOldBytesAreOverwrittenOnASectorThatCannotBeRead`, `TestABadSectorDoesNotKeepAnEpochFromRetiring`, `TestANodeStartsBesideSecretsThatItCannotEraseAndSaysSo` and `TestABlockIsKeptInSpiteOfABadSector` each failed with `input/output error`. `TestUnreadableSecretsThatAreStillNeededAreNotTakenForAbsent` and `TestABlockThatNoFileWillTakeIsReported` guard what must not change.
+
+These are expected to fail:
+
+- `TestAKeyFileSurvivesABadSector`, for the key file.
+- `TestAStoreOpensThoughItsLastFilesInodeIsUnreadable`, for an inode.
+- `TestANodeStartsThoughTheOnlyCopyOfItsSecretsIsUnreadable`, for the only good copy of secrets. A fix must still leave that file as it is.
+- `TestANodeGoesOnBesideASectorThatCannotBeWritten`, for such a sector under a copy of secrets and under its draft.
+
+Two parts have no such test. No program can erase a sector that refuses every write, so there is no right behaviour to assert beyond the log's warning, which is tested. And the simulated bad sector is always a file's first, so it cannot lie at the end of a log in use.
 
 With the fix, the tester's scripts gave no exit in six trials on the secrets, and none in 45 s on `key.tip.mark` or `key.locked-1.mark`. With a sector that refused writes too, the dealer came back in all six trials: five logged that the file was not erased, and one exited once. A bad sector in each kind of file of the data folder in turn, the index apart, kept no node down.
 
