@@ -16,11 +16,15 @@ What remains:
 - A seat that dies when the level is already high is waited for as before, for one lap. On real processes, saving took 27 s to resume when two dealers died just as the network healed.
 - Each round that a live proposer loses still costs V, 3.8 s at level 6. So does a gone proposer's round when only some dealers are locked, because their prevotes split and there is no polka for no block. Three such rounds pass 10 s.
 
-**Tests.** Without the fix, `TestGrownTimeoutsAreNotSpentOnTheDead` printed `beside dead seats a batch waited 41.322s, at level 6`, where it now waits 3.9 s. `TestPrevotesAreNotAwaitedFromTheGone` and `TestASeatThatIsHeardThroughOthersIsNotGoneForALap` pin the rules, and `TestMisleadingLinksStallNothing` attacks them. `TestOrderingResumesPromptlyBesideTheDeadAfterManyFailedLaps` is expected to fail.
+**Tests.** Without the fix, `TestGrownTimeoutsAreNotSpentOnTheDead` printed `beside dead seats a batch waited 41.322s, at level 6`, where it now waits 3.9 s. `TestPrevotesAreNotAwaitedFromTheGone` and `TestASeatThatIsHeardThroughOthersIsNotGoneForALap` pin the rules, and `TestMisleadingLinksStallNothing` attacks them. Each part that remains has a test that is expected to fail:
+
+- `TestOrderingResumesPromptlyBesideTheDeadAfterManyFailedLaps` has a height fail for over four laps.
+- `TestOrderingResumesPromptlyBesideASeatThatHasJustDied` stops a seat as the outage ends, and a batch waits 19.5 s. With that seat dead from the start it waits 1.8 s.
+- `TestOrderingResumesPromptlyBesideTheDeadWhenOnlySomeAreLocked` ends the outage with one dealer of five not locked, just before two dead seats' turns, and a batch waits 11.6 s. That state is scripted, because a shifting partition reaches it only by chance. Of 84 simulated ones at 4 and 7 seats, one held a batch for over 10 s, 11.9 s, and it did so again in only 2 of 50 repeats.
 
 In 25 simulated shifting partitions at 4, 7 and 10 seats, six held a batch for 15 to 40 s before the fix, and none for over 8.7 s after it. Those runs do not repeat exactly, so CI does not time them.
 
-The tester's cases were run again on real processes, on a busy machine. After packet loss at 7 and 4 dealers, saving resumed within 7.5 s in all 17 trials. After the shifting partition it took 2.2, 4.9 and **12.4 s**. The last was at level 6 and fits three waits of V, and no test shows it. The tester later traced a like case, as told below.
+The tester's cases were run again on real processes, on a busy machine. After packet loss at 7 and 4 dealers, saving resumed within 7.5 s in all 17 trials. After the shifting partition it took 2.2, 4.9 and **12.4 s**. The last was at level 6 and fits three waits of V. The tester later traced a like case, as told below.
 
 **Cost.** Rounds fail sooner during an outage, so more of them fail, and the level can rise sooner. An honest seat that has no link to a dealer, and whose votes that dealer has not needed, can be taken for gone. With honest dealers unlinked in pairs, that cost three more rounds in one simulated run of ten, and a batch waited 1.2 s in place of 0.5 s.
 
