@@ -152,3 +152,5 @@ With the fix, `TestCatchingUpOverALongAndFullLinkBesideLiars` passed on its one 
 **What is left.** The misses on an idle ledger remain, and a slow mate still holds the copying back, against rule 7. None of the real standbys beside one had its columns after 90 s, and they rebuilt two at most. By reading, a trial of 2 s ends before a first answer on a new connection can come, which takes 2.4 s. No fix was tried. `TestAFarNodeRebuildsBesideASlowMate` is expected to fail, and shows a milder form, since the simulated node does rebuild for part of the time. Of its 16 seeds 3 miss, against 1 before this fix, and the median time is 142 s against 117 s.
 
 **Attempts to break it.** An independent tester checked the tests, and did not run this fix on real processes. The new test of the scheduler fails in both ways with the old code. The changed expected failure is as strict: it keeps its seed, limit and workload, and can pass only if all eight seeds do. Seed 0 is in time, and seeds 1 to 7 miss. Neither it nor `TestAFarNodeRebuildsBesideASlowMate` passed by chance: each printed the same failure in 30 runs on 1 to 4 threads, and in a build for `GOAMD64=v3`. The latter's first miss is by only 3 blocks' columns of 100, so a later change of the scheduler could make it pass with the bug still there.
+
+That margin was then measured. The test has one goroutine, a simulated clock and fixed seeds, and printed the same failure in 300 runs with `-race` and 300 without, on 1 to 4 threads. It passes only if all 16 seeds are within 159.7 s, and the three that miss take 162, 172 and 204.8 s, in each of 20 runs. So the margin is 45 s, and chance has no part in it.
