@@ -261,10 +261,7 @@ func faulty(err error) bool {
 // pile up at a gateway that stalls, so new ones turn away from it long before any is overdue.
 func (m *Member) newRace(p policy, now time.Time) *race {
 	all, relisted := m.ledger.listed()
-	first := m.first
-	if !slices.Contains(all, first) {
-		first = nil
-	}
+	first := m.preferred(all, p.duty)
 	pace := m.ledger.paces[p.duty]
 	r := &race{policy: p, ledger: m.ledger, patience: m.ledger.options.Patience, pace: pace, overdue: pace.overdue(), lanes: make([]lane, len(all)), relisted: relisted}
 	calls := 0

@@ -61,8 +61,8 @@ type flow struct {
 
 	soloOver chan struct{} // is closed when the solo try in progress ends; nil if there is none
 
-	turn   int                  // among the gateways
-	beaten map[string]time.Time // by name, when each that has not won since was beaten
+	turn   int                    // among the gateways
+	beaten map[*gateway]time.Time // when each that has not won since was beaten
 
 	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
 
@@ -72,7 +72,7 @@ type flow struct {
 }
 
 func newFlow() *flow {
-	return &flow{window: firstFlowWindow, tries: make(map[*try]bool), beaten: make(map[string]time.Time)}
+	return &flow{window: firstFlowWindow, tries: make(map[*try]bool), beaten: make(map[*gateway]time.Time)}
 }
 
 // A transfer is the fetching of one page of blocks, or of one entry's trades.
@@ -99,7 +99,7 @@ type history struct {
 
 	// The rest is under the flow's lock, and serves the solo tries of a page.
 	received map[*gateway]int64 // the bytes that had come from each gateway when it was first asked
-	solos    []string           // the gateways that have yet to have the link to themselves
+	solos    []*gateway         // the gateways that have yet to have the link to themselves
 	timeout  error              // that ends the transfer if none of those serves it
 }
 
@@ -172,11 +172,11 @@ func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context
 	}
 	this.solo = len(t.solos) > 0
 	if this.solo {
-		m, f.soloOver = m.Via(t.solos[0]), make(chan struct{})
+		m, f.soloOver = m.via(t.solos[0]), make(chan struct{})
 	} else {
 		f.tries[this] = true
 		if t.stalls > 0 || waited && t.congested() {
-			m = m.Via(f.nextTurn(m.ledger.Gateways()))
+			m = m.via(f.nextTurn(m.ledger.inUse()))
 		}
 	}
 	f.mu.Unlock()
@@ -240,11 +240,11 @@ func (t *transfer) planSolos(since time.Time) bool {
 	}
 	for g, before := range t.received {
 		if g.api.Received()-before >= leastSent {
-			t.solos = append(t.solos, g.Name)
+			t.solos = append(t.solos, g)
 		}
 	}
 	beaten := t.flow.beaten
-	slices.SortFunc(t.solos, func(x, y string) int { return beaten[x].Compare(beaten[y]) })
+	slices.SortFunc(t.solos, func(x, y *gateway) int { return beaten[x].Compare(beaten[y]) })
 	clear(t.received)
 	return len(t.solos) > 0
 }
@@ -375,20 +375,20 @@ func (f *flow) room() int64 {
 }
 
 // nextTurn returns the gateway to ask first. One that was beaten has a turn only now and then.
-func (f *flow) nextTurn(gateways []Gateway) (name string) {
+func (f *flow) nextTurn(gateways []*gateway) (g *gateway) {
 	for range gateways {
 		f.turn++
-		name = gateways[f.turn%len(gateways)].Name
-		at, beaten := f.beaten[name]
+		g = gateways[f.turn%len(gateways)]
+		at, beaten := f.beaten[g]
 		if !beaten {
 			break
 		}
 		if time.Since(at) > orderMemory {
-			f.beaten[name] = time.Now()
+			f.beaten[g] = time.Now()
 			break
 		}
 	}
-	return name
+	return g
 }
 
 // holdsBack reports whether a slow link is still busy with an attempt, whose rate a hedge would only
@@ -400,7 +400,7 @@ func (t *try) holdsBack(running *gateway, waited, share time.Duration) bool {
 	}
 	t.flow.mu.Lock()
 	defer t.flow.mu.Unlock()
-	_, beaten := t.flow.beaten[running.Name]
+	_, beaten := t.flow.beaten[running]
 	return !beaten && (t.stalls == 0 || waited < share) && waited < min(t.expected()*3/2, maxHold)
 }
 
@@ -416,10 +416,10 @@ func (t *try) won(winner *lane, lanes []lane) {
 	for i := range lanes {
 		l := &lanes[i]
 		if faulty(l.err) && l.err != errNoAnswer || l.running && time.Since(l.began) > 2*time.Since(winner.began) {
-			t.flow.beaten[l.Name] = time.Now()
+			t.flow.beaten[l.gateway] = time.Now()
 		}
 	}
-	delete(t.flow.beaten, winner.Name)
+	delete(t.flow.beaten, winner.gateway)
 }
 
 // failed ends a solo try, whose one attempt has failed. The try may be nil.

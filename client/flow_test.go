@@ -450,6 +450,54 @@ func TestFindPassesABlockThatTakesTheLinkAMinute(t *testing.T) {
 	})
 }
 
+// moved returns a member that has the first gateway at an address that it has left, and after that at its own.
+// So it is for a member whose roster is later than the one in force.
+func (s *narrowSite) moved(t *testing.T, keys *client.Keys) *client.Member {
+	old := s.gateways[0].Gateway
+	old.Address = "left"
+	options := client.Options{Gateways: []client.Gateway{old}, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		if address == old.Address {
+			return nil, net.ErrClosed
+		}
+		return s.dial(ctx, address)
+	}}
+	for _, f := range s.gateways {
+		options.Gateways = append(options.Gateways, f.Gateway)
+	}
+	l, err := client.Connect(s.Genesis, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	return l.Member(keys).WithTimeout(time.Minute)
+}
+
+func TestFindPassesASlowBlockThroughAGatewayThatHasMoved(t *testing.T) {
+	onALink(t, 1, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 1024, 10)
+		s.rate.Store(2000)
+		if _, err := s.find(t, s.moved(t, readtest.Counterparty), false); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestViaFindsAGatewayThatHasMoved(t *testing.T) {
+	onALink(t, 3, func(t *testing.T, s *narrowSite) {
+		var setbacks atomic.Int32
+		m := s.moved(t, readtest.Author).Via("g0").OnSetback(func(string, error) { setbacks.Add(1) })
+		const trades = 5
+		for range trades {
+			if _, err := m.Submit(within(t, time.Hour), counterparty, body); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if taken := s.gateways[0].count(submits); setbacks.Load() > 1 || taken < trades-1 {
+			t.Errorf("the gateway took %d trades of %d, after %d setbacks", taken, trades, setbacks.Load())
+		}
+	})
+}
+
 // padding is a gateway whose pages are too long for a slow link.
 var padding = vice{blocks: func(r *api.BlocksResponse) { r.Blocks[0].Block = make([]byte, 1<<20) }}
 

@@ -52,4 +52,4 @@ The tester found the three changed tests sound. With the search turned off, both
 
 **Fourth fix.** `relist` now compares whole entries, as TypeScript does, so a gateway that has moved with its key is tried at both addresses until a block names the later roster. `TestARosterThatWasNeverOrderedHidesNoGatewayThatMovedWithItsKey` printed `a gateway in force is hidden` without this. In the tester's script, run once on real processes, the follower now has both trades.
 
-An independent tester ran that case again on real processes, and the follower had both trades. With the moved gateway behind a link of 48 kbit/s, one follower had 2,001 trades after 120 s, and another had 1,522 after 131 s and the rest once the link was fast. Two that held only the new address needed 91 and 100 s. By the code, `Via` finds a gateway by its name, so a solo try that the new address has earned goes to the old one. The runs did not show that this was the cause, and no follower was cut off.
+An independent tester ran that case again on real processes, and the follower had both trades. With the moved gateway behind a link of 48 kbit/s, one follower had 2,001 trades after 120 s, and another had 1,522 after 131 s and the rest once the link was fast. Two that held only the new address needed 91 and 100 s. By the code, `Via` found a gateway by its name, so a solo try that the new address had earned went to the old one ([bug 161](161-a-moved-gateway-was-chosen-by-name.md)). The runs did not show that this was the cause, and no follower was cut off.
