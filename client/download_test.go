@@ -114,6 +114,16 @@ func TestARosterCrossesASlowLinkFromManyGateways(t *testing.T) {
 	}
 }
 
+// The leader's page and two trials take this link longer than a page is allowed.
+func TestARosterCrossesAVerySlowLinkFromManyGateways(t *testing.T) {
+	t.Parallel()
+	fetch := func(t *testing.T, s *rosterSite) { s.fetchWithin(t, 5*s.once) }
+	t.Run("one", func(t *testing.T) { withRoster(t, 1, 100, fetch) })
+	t.Run("six", func(t *testing.T) {
+		knownbug.Fails(t, 162, `after \S+ and \d+ KB: stale_roster`, func(t *testing.T) { withRoster(t, 6, 100, fetch) })
+	})
+}
+
 func TestCallsShareADownloadThatOutlivesThem(t *testing.T) {
 	t.Parallel()
 	withRoster(t, 1, 500, func(t *testing.T, s *rosterSite) {

@@ -53,4 +53,20 @@ Go members were closed 817 times, under 5,684 unfinished submits. Of 9,804 submi
 
 The TypeScript test is as strict with its larger pages: with the takeover or the limit on a lead removed, the same older cases fail as before. The three new Go tests run in simulated time, and passed at least 218 runs each. Under the race detector each runs in a process of its own.
 
-No fix was tried for the late first trial. `TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial` is expected to fail, and did so in 50 runs of 50.
+`TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial` is expected to fail, and did so in 50 runs of 50.
+
+**A fix that was not kept.** A gateway's first trial was made due at most 20 s after the last trial began, however many were open. That meets the specification's bound, but on a slow link the trials of honest gateways then pile up and time out. These are the times to fetch 2 MB in Go, in simulated time, which were the same over frames and Connect:
+
+| Case | As it is | With the change |
+|---|---|---|
+| The staggered liars | 68 s | 41 s |
+| A dripping leader and three silent liars, where the bound is 65 s | 81 s | 61 s |
+| 12 honest gateways at 300 kbit/s | 81 s | 81 s |
+| 12 at 170 kbit/s | 182 s | 227 s |
+| 12 at 140 kbit/s | 233 s | 278 s |
+| 6 at 120 kbit/s | 218 s | 376 s |
+| 12 at 120 kbit/s | 303 s | 733 s |
+
+So it would save about 25 s beside three or four liars, and cost minutes with none. To apply it only while the leader has sent no full page would pass the test, but a liar escapes that with one page of junk. To abandon the oldest trial in place of adding one has not been tried. These runs also found [bug 162](162-trials-choke-a-very-slow-link.md).
+
+No change was made for the TypeScript process that stays alive. Liars that send full pages slowly look like a slow link, on which the download has to outlive its calls. If it no longer kept the process alive, a short-lived program on such a link would never get its roster, as the commands do not. A program that must end can call `process.exit`.
