@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -124,6 +125,75 @@ func TestLinksMeantForOthersDisplaceNoRealLink(t *testing.T) {
 			want(t, code.Unauthenticated, errOf(client.Call(t.Context(), liar, echo, nil)))
 		})
 	}
+}
+
+// A nameServer is TCP on which every address leads to the one that was last stored.
+type nameServer struct {
+	TCP
+	leadsTo atomic.Pointer[string]
+	dials   atomic.Int32
+}
+
+func (s *nameServer) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	defer s.dials.Add(1)
+	return s.TCP.Dial(ctx, *s.leadsTo.Load())
+}
+
+// misled returns a client whose every address leads, for now, to a given server.
+func misled(t *testing.T, server *Links) (*Links, *nameServer) {
+	names := new(nameServer)
+	names.leadsTo.Store(new(server.Address()))
+	client, err := New(sign.NewKey(), Options{Sockets: names})
+	want(t, "", err)
+	t.Cleanup(func() { client.Close() })
+	return client, names
+}
+
+// A node moves, and its name leads for a while to whoever has its old IP address.
+func TestLinksToTheWrongPeerEndOnceTheNameIsRight(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ statesID, keyAsked bool }{
+		"another node":                   {keyAsked: true},
+		"another node, asked for no key": {},
+		"a liar that states the ID":      {statesID: true, keyAsked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			right, to := start(t, sign.NewKey(), "127.0.0.1:0")
+			right.Handle(public, func(context.Context, Caller, []byte) ([]byte, error) { return []byte("right"), nil })
+			wrong, _ := start(t, sign.NewKey(), "127.0.0.1:0")
+			if c.statesID {
+				wrong.Show(to.Key, sign.NewKey())
+			}
+			client, names := misled(t, wrong)
+			anyone := Addr{Key: to.Key, Address: to.Address}
+			want(t, "", errOf(client.Call(t.Context(), anyone, public, nil)))
+			if c.keyAsked {
+				want(t, code.Unauthenticated, errOf(client.Call(t.Context(), to, echo, nil)))
+			}
+
+			names.leadsTo.Store(new(right.Address()))
+			eventually(t, "the right node answers", func() bool {
+				reply, _ := client.Call(t.Context(), anyone, public, nil)
+				return (!c.keyAsked || errOf(client.Call(t.Context(), to, echo, nil)) == nil) && string(reply) == "right"
+			})
+		})
+	}
+}
+
+// History is fetched from whoever answers at a replaced node's address, however long that takes.
+func TestACallToAnHeirOutlastsTheRechecks(t *testing.T) {
+	t.Parallel()
+	heir, _ := start(t, sign.NewKey(), "127.0.0.1:0")
+	entered, release := blocks(heir, wait)
+	client, names := misled(t, heir)
+	survived := make(chan error, 1)
+	go func() {
+		survived <- errOf(client.Call(t.Context(), Addr{Key: sign.NewKey().Public(), Address: heir.Address()}, wait, nil))
+	}()
+	eventually(t, "one recheck is over and the next has begun", func() bool { return entered.Load() == 1 && names.dials.Load() >= 3 })
+	release()
+	want(t, "", <-survived)
 }
 
 // A node that is starting listens before it states its ID.

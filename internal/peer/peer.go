@@ -152,6 +152,7 @@ const (
 	tick             = 500 * time.Millisecond
 	probeTicks       = 2   // of silence, before a ping
 	deadTicks        = 8   // of silence, before a peer is given up
+	recheckTicks     = 4   // on a link to the wrong peer, before its address is dialled again
 	redialTicks      = 20  // after the last use, during which a dead peer is redialled
 	idleTicks        = 600 // after the last use, before a link is closed
 	handshakeTimeout = 5 * time.Second
@@ -251,6 +252,9 @@ func (l *Links) watch() {
 		}
 		l.mu.RLock()
 		for _, r := range l.routes {
+			if k := r.doubted(); k != nil {
+				l.running.Go(func() { l.recheck(r, k) })
+			}
 			if silent := r.tick(); !silent || r.lane != Prompt {
 				continue
 			}
