@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/setup"
 	"tidewater.example/sealed/internal/share"
 	"tidewater.example/sealed/internal/sign"
 	"tidewater.example/sealed/internal/strictjson"
@@ -33,6 +34,21 @@ func proposal(l *ledgertest.Ledger, act Act, roster uint64, cards ...member.Sign
 	p := New(l.Genesis, act)
 	p.Decree, p.Roster, p.Cards = 1, roster, cards
 	return p
+}
+
+// newcomers returns the descriptor of a new operator, and the node and the gateway that it lists.
+func newcomers(t testing.TB, name string) (*setup.Descriptor, committee.Node, genesis.Gateway) {
+	folder := setup.Folder(t.TempDir())
+	_, initErr := folder.Init("late")
+	_, nodeErr := folder.Add(setup.Node, setup.Settings{Name: name + "-node", Address: name + ":1"})
+	_, gatewayErr := folder.Add(setup.Gateway, setup.Settings{Name: name, Address: name + ":2"})
+	d, err := setup.LoadDescriptor(folder.DescriptorPath())
+	if err := errors.Join(initErr, nodeErr, gatewayErr, err); err != nil {
+		t.Fatal(err)
+	}
+	node, _ := d.Node(name + "-node")
+	gateway, _ := d.Gateway(name)
+	return d, node, gateway
 }
 
 func enact(t testing.TB, l *ledgertest.Ledger, p *Proposal, before *member.Roster) *member.Roster {
@@ -131,6 +147,8 @@ func FuzzProposal(f *testing.F) {
 	for _, act := range []Act{AdmitMembers, AdmitGateway, ReplaceNode, IssueGrant, RevokeGrant, CallRound} {
 		p := proposal(l, act, 1, card(l, 0))
 		p.Gateway, p.Node.Operator = genesis.Gateway{Name: "g\r", Address: "\x1b[1A"}, "\u202e"
+		f.Add(config.JSON(p))
+		p.Descriptor, p.Node, p.Gateway = newcomers(f, "heir")
 		f.Add(config.JSON(p))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -255,6 +273,10 @@ func leaves(v reflect.Value, path string, visit func(path string, leaf reflect.V
 	switch {
 	case v.Type() == reflect.TypeFor[time.Time]():
 		visit(path, v)
+	case v.Kind() == reflect.Pointer:
+		if !v.IsNil() {
+			leaves(v.Elem(), path, visit)
+		}
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
 			if field := v.Type().Field(i); field.IsExported() {
@@ -293,13 +315,12 @@ func alter(leaf reflect.Value) {
 func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	roster := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0), card(l, 1)), nil)
-	spare := genesis.Gateway{Name: "spare", Address: "spare:1", Key: sign.NewKey().Public()}
 	admission := proposal(l, AdmitGateway, 2)
-	admission.Gateway = spare
+	admission.Descriptor, _, admission.Gateway = newcomers(t, "spare")
+	spare := admission.Gateway
 	roster = enact(t, l, admission, roster)
 	_, grantKey := keys(0).GrantKey()
-	heir := committee.Node{Name: "heir", Operator: "late", Address: "heir:1", Key: sign.NewKey().Public(), OperatorKey: sign.NewKey().Public()}
-	newGateway := genesis.Gateway{Name: "new", Address: "new:1", Key: sign.NewKey().Public()}
+	listing, heir, newGateway := newcomers(t, "new")
 
 	review := func(p *Proposal) (signed, shown string, err error) {
 		plan, err := p.Plan(l.Genesis, roster)
@@ -315,9 +336,9 @@ func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
 	for act, fill := range map[Act]func(*Proposal){
 		AdmitMembers:  func(p *Proposal) { p.Roster, p.Cards = 3, []member.SignedCard{card(l, 2)} },
 		RemoveMembers: func(p *Proposal) { p.Roster, p.Names = 3, []string{"m0"} },
-		AdmitGateway:  func(p *Proposal) { p.Roster, p.Gateway = 3, newGateway },
+		AdmitGateway:  func(p *Proposal) { p.Roster, p.Gateway, p.Descriptor = 3, newGateway, listing },
 		RemoveGateway: func(p *Proposal) { p.Roster, p.Old = 3, spare.Key },
-		ReplaceNode:   func(p *Proposal) { p.Old, p.Node = l.Genesis.Pools[0][0].Key, heir },
+		ReplaceNode:   func(p *Proposal) { p.Old, p.Node, p.Descriptor = l.Genesis.Pools[0][0].Key, heir, listing },
 		IssueGrant:    func(p *Proposal) { p.Grant = genesis.Grant{Key: grantKey, From: 1} },
 		RevokeGrant:   func(p *Proposal) { p.Grant.Key = grantKey },
 		CallRound:     func(*Proposal) {},
@@ -349,11 +370,47 @@ func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
 	}
 }
 
+// A holder cannot tell a newcomer's key or address from the writer's own, so the operator must have signed them.
+func TestHoldersSignOnlyANewcomerThatItsOperatorListed(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	others, _, _ := newcomers(t, "heir")
+	for _, act := range []Act{ReplaceNode, AdmitGateway} {
+		p := proposal(l, act, 1)
+		p.Descriptor, p.Node, p.Gateway = newcomers(t, "heir")
+		plan, err := p.Plan(l.Genesis, nil)
+		if err != nil {
+			t.Fatalf("%s: %v", act, err)
+		}
+		if shown := plan.String(); !strings.Contains(shown, fmt.Sprint(p.Descriptor.Key)) || !strings.Contains(shown, "Genesis does not give this operator that key") {
+			t.Errorf("%s: the holders are not warned of an unknown operator:\n%s", act, shown)
+		}
+		refused := func(forgery string) {
+			if _, err := p.Plan(l.Genesis, nil); !errors.Is(err, code.BadConfig) {
+				t.Errorf("%s: the holders would sign with %s: %v", act, forgery, err)
+			}
+		}
+		newcomer := map[Act]any{ReplaceNode: &p.Node, AdmitGateway: &p.Gateway}[act]
+		for _, part := range []any{newcomer, p.Descriptor} {
+			leaves(reflect.ValueOf(part).Elem(), fmt.Sprintf("%T", part), func(path string, leaf reflect.Value) {
+				before := reflect.ValueOf(leaf.Interface())
+				alter(leaf)
+				refused("another " + path)
+				leaf.Set(before)
+			})
+		}
+		p.Descriptor = others
+		refused("the descriptor of a namesake")
+		p.Descriptor = nil
+		refused("no descriptor")
+	}
+}
+
 func TestARemovedGatewayStaysOnLaterRosters(t *testing.T) {
 	l := ledgertest.New(t, 4)
-	old, heir := l.Genesis.Gateways[0], genesis.Gateway{Name: "heir", Address: "heir:1", Key: sign.NewKey().Public()}
+	old := l.Genesis.Gateways[0]
+	listing, _, heir := newcomers(t, "heir")
 	admission, removal := proposal(l, AdmitGateway, 2), proposal(l, RemoveGateway, 3)
-	admission.Gateway, removal.Old = heir, old.Key
+	admission.Descriptor, admission.Gateway, removal.Old = listing, heir, old.Key
 	var roster *member.Roster
 	for _, p := range []*Proposal{proposal(l, AdmitMembers, 1, card(l, 0)), admission, removal, proposal(l, AdmitMembers, 4, card(l, 1))} {
 		roster = enact(t, l, p, roster)

@@ -9,6 +9,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/setup"
 	"tidewater.example/sealed/internal/sign"
 )
 
@@ -65,6 +67,9 @@ type Proposal struct {
 	Grant    genesis.Grant       `json:"grant,omitzero"`
 	Lost     ledger.Spans        `json:"lost,omitempty"`
 	Protocol uint32              `json:"protocol,omitzero"`
+
+	// Descriptor is the operator's signed word that Node or Gateway is its own. The decree leaves it out.
+	Descriptor *setup.Descriptor `json:"descriptor,omitempty"`
 
 	DecreeEndorsements []genesis.Endorsement `json:"decree_endorsements,omitempty"`
 	RosterEndorsements []genesis.Endorsement `json:"roster_endorsements,omitempty"`
@@ -209,6 +214,9 @@ func (plan *Plan) workOut() error {
 	if err == nil && p.Act.NeedsRoster() {
 		plan.Roster, err = p.amend(plan.genesis, plan.before)
 	}
+	if err == nil && (p.Act == ReplaceNode || p.Act == AdmitGateway) {
+		err = p.checkDescriptor()
+	}
 	if err == nil && len(p.Pin) > 0 {
 		err = plan.movePin()
 	}
@@ -219,6 +227,27 @@ func (plan *Plan) workOut() error {
 		}
 	}
 	return err
+}
+
+// checkDescriptor reports whether the newcomer is just as its operator listed it. Otherwise the
+// writer of the proposal could put a process of its own under an honest operator's name and key.
+func (p *Proposal) checkDescriptor() error {
+	d := p.Descriptor
+	if d == nil {
+		return errors.New("descriptor: is missing; propose again")
+	}
+	if err := d.Check(); err != nil {
+		return fmt.Errorf("descriptor.%w", err)
+	}
+	const differs = "%s: is not as the descriptor of %s lists it; find out who wrote the proposal, and propose again"
+	if p.Act == ReplaceNode {
+		if listed, err := d.Node(p.Node.Name); err != nil || listed != p.Node {
+			return fmt.Errorf(differs, "node", d.Operator)
+		}
+	} else if listed, err := d.Gateway(p.Gateway.Name); err != nil || listed != p.Gateway {
+		return fmt.Errorf(differs, "gateway", d.Operator)
+	}
+	return nil
 }
 
 // MaxValidity bounds how long a decree may wait, signed, to be applied.

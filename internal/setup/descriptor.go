@@ -70,13 +70,14 @@ func LoadDescriptor(path string) (*Descriptor, error) {
 	if err := config.LoadJSON(path, "an operator's descriptor", d); err != nil {
 		return nil, err
 	}
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return nil, code.BadConfig.Errorf("%s: %v", path, err)
 	}
 	return d, nil
 }
 
-func (d *Descriptor) check() error {
+// Check verifies the operator's signature, and each process's on its own entry.
+func (d *Descriptor) Check() error {
 	if d.Version != version {
 		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", d.Version, version)
 	}

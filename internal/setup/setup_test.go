@@ -168,7 +168,7 @@ func FuzzDescriptor(f *testing.F) {
 	f.Add(config.JSON(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if d := new(Descriptor); strictjson.Unmarshal(data, d) == nil {
-			d.check()
+			d.Check()
 		}
 	})
 }
