@@ -1,0 +1,17 @@
+# 164. `propose` wrote a replacement that the ledger had to refuse
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the operators' tools, on real processes at 6ccef66.
+
+**How it showed.** An operator undid a replacement, by proposing the old node as the heir of the new one. `propose` succeeded and the holders signed. `apply` then ended with `unconfirmed` and advised to apply it again, which would have gone on until the decree expired. No node logged a reason. Nothing was lost, and other decrees were not held up.
+
+**Cause.** The dealers never list a node twice. `propose` tried the decree only against the registry, which forgets replaced nodes.
+
+**Fix.** `propose` refuses a newcomer that genesis, the registry or any earlier decree lists. It follows the decrees' links for up to 20 s. If that does not reach the first, it says so and writes the proposal, so that a long history cannot keep a node from being replaced.
+
+**Tests.** `relisting.txt` in `TestTranscripts` has a node replace itself, and undoes a replacement. Without the fix `propose` succeeded.
+
+**Cost.** `propose replace-node` fetches each block that holds a decree, for at most 20 s.
+
+**Attempts to break it.** None yet.
