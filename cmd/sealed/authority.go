@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/internal/authority"
@@ -140,9 +141,17 @@ type authorityApply struct {
 }
 
 func (c *authorityApply) Run(ctx context.Context) error {
-	_, plan, err := c.plan((*authority.Proposal).PlanToApply, c.Proposals...)
+	p, plan, err := c.plan((*authority.Proposal).PlanToApply, c.Proposals...)
 	if err != nil {
 		return err
+	}
+	// Once the decree is offered it may be ordered at any time, and only the proposal can then make its roster.
+	id := plan.Decree.Digest(p.Ledger)
+	kept := fmt.Sprintf("%s.decree-%d-%x", c.Roster, plan.Decree.Number, id[:4])
+	if plan.Roster != nil {
+		if err := cmp.Or(disk.ReplacePlain(kept, config.JSON(p)), disk.SyncDir(disk.OS, filepath.Dir(kept))); err != nil {
+			return code.BadConfig.Errorf("--roster: %v; name a file in a folder that you may write to", err)
+		}
 	}
 	// The decree comes first, so that no roster names a gateway that nodes refuse.
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
@@ -159,6 +168,9 @@ func (c *authorityApply) Run(ctx context.Context) error {
 		}
 		return nil
 	}); err != nil {
+		if plan.Roster != nil {
+			fmt.Fprintf(os.Stderr, "A copy of the signed proposal is kept as %s. If the decree is ordered, applying that writes its roster.\n", kept)
+		}
 		return err
 	}
 	if plan.Roster != nil {
@@ -168,6 +180,9 @@ func (c *authorityApply) Run(ctx context.Context) error {
 		fmt.Printf("%s is now roster %d. Copy it to every gateway and member, and to no node.\n", c.Roster, plan.Roster.Number)
 	} else if plan.Decree.Roster.Number > 0 {
 		fmt.Printf("%s has this change already. Copy it to every gateway and member, and to no node.\n", c.Roster)
+	}
+	if p.Act.NeedsRoster() && disk.SyncDir(disk.OS, filepath.Dir(kept)) == nil {
+		_ = os.Remove(kept) // a copy that stays does no harm
 	}
 	return nil
 }

@@ -103,6 +103,19 @@ func TestGuides(t *testing.T) {
 	checkNoSharedSecret(t, dir)
 }
 
+// A reader's shell does not stop at a failure, as that of TestGuides does.
+func TestTheGuidesFunctionKeepsAProposalThatFails(t *testing.T) {
+	function := regexp.MustCompile(`(?s)\nenact\(\) \{.*?\n\}\n`).FindString(readFile(t, "../../docs/operators.md"))
+	for step, fails := range map[string]bool{"propose": true, "sign": true, "apply": true, "nothing": false} {
+		shell := exec.Command("bash", "-c", `mkdir coop; touch coop/proposal.json; sealed() { test "$2" != `+step+`; }`+function+"enact call-round")
+		shell.Dir = t.TempDir()
+		err := shell.Run()
+		if _, gone := os.Stat(filepath.Join(shell.Dir, "coop/proposal.json")); (err != nil) != fails || (gone == nil) != fails {
+			t.Errorf("when %s fails, enact ends with %v, and looking for the proposal with %v", step, err, gone)
+		}
+	}
+}
+
 // checkNoSharedSecret finds each secret key in one file only, and in each
 // operator's folder just the keys that its descriptor lists.
 func checkNoSharedSecret(t *testing.T, dir string) {
