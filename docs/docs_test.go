@@ -129,3 +129,17 @@ func TestOpenBugsAreListedAndTested(t *testing.T) {
 		t.Errorf("a test is expected to fail for bug %s, which has no file in journal/bugs", number)
 	}
 }
+
+// An operator acts on these passages alone, and each once left out a case.
+func TestTheGuidesGiveTheWholeRule(t *testing.T) {
+	documents := files(t, ".md")
+	for _, rule := range []struct{ document, says string }{
+		{"docs/operators.md", "A node dials a gateway only to post a [reset]"},
+		{"docs/operators.md", "no longer lists the old node"},
+		{"docs/runbook.md", "no longer lists the old node"},
+	} {
+		if !strings.Contains(documents[rule.document], rule.says) {
+			t.Errorf("%s does not say %q", rule.document, rule.says)
+		}
+	}
+}
