@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/read/readtest"
@@ -59,4 +60,38 @@ func TestACheckpointWaitsForAnotherWriterButNotForEver(t *testing.T) {
 	if files, _ := os.ReadDir(filepath.Dir(o.Checkpoint)); len(files) != 1 || files[0].Name() != "checkpoint" {
 		t.Errorf("the folder holds %v", files)
 	}
+}
+
+// Each run is a command, which closes its Ledger while the fetch of the committees that it missed is still under way.
+func TestRunsThatTimeOutKeepTheCommitteesThatTheyLearned(t *testing.T) {
+	const missed, timeout = 12, 5500 * time.Millisecond
+	onALink(t, 1, func(t *testing.T, s *narrowSite) {
+		o := client.Options{Dial: s.dial, Gateways: []client.Gateway{s.gateways[0].Gateway}, Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+		run := func() error {
+			l, err := client.Connect(s.Genesis, o)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer l.Close()
+			_, err = l.Member(readtest.Author).Submit(within(t, timeout), counterparty, body)
+			return err
+		}
+		if err := run(); err != nil {
+			t.Fatal(err)
+		}
+		for range missed {
+			s.Handover()
+		}
+		s.gateways[0].set(vice{committee: func(*api.CommitteeResponse) { time.Sleep(time.Second) }})
+		if run() == nil {
+			t.Fatal("one run was enough, so the test shows nothing")
+		}
+		var err error
+		for range missed {
+			if err = run(); err == nil {
+				return
+			}
+		}
+		t.Errorf("no run got through: %v", err)
+	})
 }
