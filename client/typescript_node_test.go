@@ -81,6 +81,19 @@ func TestTypeScriptCheckpointNeverMovesBack(t *testing.T) {
 	}
 }
 
+// A link to a folder is a file that exists and that nobody can read, not even root.
+func TestTypeScriptReplacesACheckpointThatCannotBeRead(t *testing.T) {
+	s, ts := scripted(t, 4)
+	profile := s.profile(t, ann, s.good)
+	path := filepath.Join(profile, "checkpoint")
+	must(t, os.Symlink(t.TempDir(), path))
+	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
+	data, err := os.ReadFile(path)
+	must(t, err)
+	_, err = ledger.NewVerifier(s.Genesis).Advance(data)
+	must(t, err)
+}
+
 func TestTypeScriptSendsNoSplitThatDoesNotOpen(t *testing.T) {
 	s, ts := scripted(t, 4)
 	ts.expect(code.Malformed, request{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: s.miscomputedDraft()})

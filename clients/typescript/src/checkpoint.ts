@@ -1,7 +1,7 @@
-// Writing a profile's checkpoint, which other processes share, in Go too (docs/spec/reading.md).
+// Reading and writing a profile's checkpoint, which other processes share, in Go too (docs/spec/reading.md).
 
 import { randomUUID } from "node:crypto";
-import { existsSync, mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { claimedEpoch, Committees } from "./committees.js";
 import { parseGenesis } from "./genesis.js";
@@ -10,13 +10,23 @@ import { type Bytes, SealedError } from "./wire.js";
 /** How long a writer waits for another, before it takes that one to have been killed. */
 const LOCK_PATIENCE_MS = 5_000;
 
+/** Returns what the checkpoint holds, or nothing if it cannot be read. It is only a cache, and is then made again. */
+export function readCheckpoint(path: string): Bytes | undefined {
+  try {
+    return readFileSync(path);
+  } catch {
+    return undefined;
+  }
+}
+
 /** Replaces the checkpoint, unless another process has put a later committee there. It waits only if another is writing. */
 export async function writeCheckpoint(path: string, data: Bytes, genesis: string): Promise<void> {
   const [lock, began] = [`${path}.lock`, performance.now()];
   try {
     while (!take(lock) && performance.now() - began < LOCK_PATIENCE_MS) await sleep(10);
     try {
-      if (existsSync(path) && provesLater(readFileSync(path), claimedEpoch(data), genesis)) return;
+      const kept = readCheckpoint(path);
+      if (kept && provesLater(kept, claimedEpoch(data), genesis)) return;
       const temporary = `${path}.${randomUUID()}`;
       writeFileSync(temporary, data, { mode: 0o600 });
       renameSync(temporary, path);

@@ -7,7 +7,7 @@ import { resolve } from "node:path";
 import { type Duplex, Readable } from "node:stream";
 import { connect } from "node:tls";
 import { parse } from "smol-toml";
-import { writeCheckpoint } from "./checkpoint.js";
+import { readCheckpoint, writeCheckpoint } from "./checkpoint.js";
 import type { Route } from "./gateway.js";
 import type { Listing } from "./genesis.js";
 import { Member, type Options } from "./member.js";
@@ -35,7 +35,7 @@ export function openProfile(dir: string, options?: Partial<Options>): Member {
       onRoster: (text) => replace(fetched, utf8(text)),
       newRosters: () => watched.flatMap((changed) => changed() ?? []),
       route: pinned,
-      checkpoint: existsSync(cache) ? readFileSync(cache) : undefined,
+      checkpoint: readCheckpoint(cache),
       onCheckpoint: (checkpoint) => void writeCheckpoint(cache, checkpoint, founding),
       ...options,
     });
