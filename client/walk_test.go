@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -176,5 +177,71 @@ func TestOnlySettlementClaimsItsGrant(t *testing.T) {
 	}
 	if claims.Load() == 0 {
 		t.Error("settlement made no valid claim")
+	}
+}
+
+// unhelpful are gateways that never say that there is no later block, and yet have not failed.
+var unhelpful = map[string]vice{"hangs": hung, "sheds every call": refusing(code.Overloaded.Errorf("come back later"))}
+
+func TestAFollowerOutlastsAnIdleLedgerBesideAnUnhelpfulGateway(t *testing.T) {
+	t.Parallel()
+	const limit, idle = 10 * time.Second, time.Minute
+	for name, v := range unhelpful {
+		for how, limited := range map[string]func(*testing.T, *client.Member) *client.Member{
+			"timeout": func(_ *testing.T, m *client.Member) *client.Member { return m.WithTimeout(limit) },
+			"reports": func(t *testing.T, m *client.Member) *client.Member {
+				return m.WithTimeout(0).OnDelay(limit, func(err error) { t.Errorf("an outage was reported: %v", err) })
+			},
+		} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				simulate(t, 2, func(t *testing.T, s *narrowSite) {
+					s.trade(1, 1, 100)
+					s.gateways[0].set(v)
+					found := 0
+					for _, err := range limited(t, s.member(t, readtest.Counterparty)).Find(within(t, 2*idle), 1, true) {
+						if err != nil {
+							t.Fatalf("after %d trades: %v", found, err)
+						}
+						if found++; found == 2 {
+							break
+						}
+						time.Sleep(idle) // the walk goes on meanwhile
+						s.trade(1, 1, 100)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The one gateway that answers says that there is no later block, and the dealers do not bear that out.
+func TestAGatewaysWordThatTheLedgerIsIdleHidesNoOutage(t *testing.T) {
+	t.Parallel()
+	const timeout = 10 * time.Second
+	for name, v := range unhelpful {
+		for how, tip := range map[string]func(*narrowSite, digest.Hash) (*attest.TipProof, error){
+			"no proof": func(*narrowSite, digest.Hash) (*attest.TipProof, error) { return nil, code.Unconfirmed },
+			"a proof of a later block": func(s *narrowSite, challenge digest.Hash) (*attest.TipProof, error) {
+				return s.gateways[1].honestTip(challenge)
+			},
+			"an old proof": func(s *narrowSite, _ digest.Hash) (*attest.TipProof, error) {
+				return s.Tip(1, s.Vouching(), digest.Hash{}), nil
+			},
+		} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				simulate(t, 2, func(t *testing.T, s *narrowSite) {
+					s.trade(1, 1, 100)
+					s.gateways[0].set(v)
+					s.gateways[1].set(vice{
+						blocks: func(r *api.BlocksResponse) { r.Blocks = nil },
+						tip:    func(challenge digest.Hash) (*attest.TipProof, error) { return tip(s, challenge) },
+					})
+					took, err := s.find(t, s.member(t, readtest.Counterparty).WithTimeout(timeout), true)
+					if !errors.Is(err, context.DeadlineExceeded) || took > timeout+time.Second {
+						t.Errorf("after %v: %v", took, err)
+					}
+				})
+			})
+		}
 	}
 }

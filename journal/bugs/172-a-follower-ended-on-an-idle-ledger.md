@@ -1,0 +1,19 @@
+# 172. On an idle ledger, one paused or lying gateway ended a follower that had a timeout
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the clients, on real processes.
+
+**How it showed.** A Go program followed an idle ledger with `WithTimeout`, and one of its two gateways answered every poll. With the other paused, a timeout of 10 s ended the stream. With the other answering `overloaded` for ever, so did one of 10, 20 or 60 s. `find --follow` went on, but reported an outage. No answer was wrong. TypeScript has no streams.
+
+**Cause.** A poll ended only once every gateway had said that there was no later block, or had failed. One that is silent or sheds the call does neither, so the poll lasted until the member's timeout.
+
+**Fix.** Once a gateway has said that there is no later block, and half of the member's timeout or reporting interval is gone, the follower asks the dealers to prove the tip. If it has that block already, the poll ends and the next begins. Otherwise the poll runs on as before. The proof does not count as an answer to the stream's reads, so it does not put off their timeout.
+
+To take a gateway's word at the timeout would have been simpler. But a liar could then hide blocks for ever, with no error, while the honest gateways were slow or overloaded.
+
+**Tests.** `TestAFollowerOutlastsAnIdleLedgerBesideAnUnhelpfulGateway` fails without the fix. `TestAGatewaysWordThatTheLedgerIsIdleHidesNoOutage` guards against the simpler cure. In the tester's two cases, run again, all 12 followers were still following after 80 s.
+
+**Cost.** While a gateway holds up its polls, a follower has the tip proven twice in each timeout or interval. One that has neither asks for no proof. If no quorum of dealers answers either, the timeout still ends the stream. So may one of about 2 s or less, since the proof may wait 1 s for the silent gateway.
+
+**Attempts to break it.** None yet.
