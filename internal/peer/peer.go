@@ -155,6 +155,7 @@ const (
 	recheckTicks     = 4   // on a link to the wrong peer, before its address is dialled again
 	redialTicks      = 20  // after the last use, during which a dead peer is redialled
 	idleTicks        = 600 // after the last use, before a link is closed
+	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
 	protocol         = "sealed/1"
 )

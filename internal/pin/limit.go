@@ -67,12 +67,13 @@ func (c *Limited) Read(p []byte) (int, error) {
 // A Dialer opens the connection that lies beneath TLS. The nil Dialer uses TCP.
 type Dialer func(ctx context.Context, address string) (net.Conn, error)
 
-func (d Dialer) open(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
+// Open connects within timeout. Over TCP, the time to look up a name is not counted.
+func (d Dialer) Open(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
 	if d == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return systemTCP.dial(ctx, address, timeout)
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	return d(ctx, address)
 }
 
@@ -83,7 +84,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*tls.Conn, e
 
 // Dial connects, and completes a handshake that reads at most FromServer bytes.
 func (d Dialer) Dial(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
-	raw, err := d.open(ctx, address)
+	raw, err := d.Open(ctx, address, dialTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { existsSync, readdirSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
 import { Agent, request } from "node:https";
+import { isIP } from "node:net";
 import { resolve } from "node:path";
 import { type Duplex, Readable } from "node:stream";
 import { connect } from "node:tls";
@@ -114,7 +115,11 @@ export function pinned(gateway: Listing): Route {
       minVersion: "TLSv1.3",
       rejectUnauthorized: false,
     });
-    const timer = setTimeout(() => socket.destroy(new Error("the handshake timed out")), HANDSHAKE_TIMEOUT_MS);
+    // The lookup of a name is not timed. Node runs two at once, and each takes 5 s if a name server is dead.
+    let timer: NodeJS.Timeout | undefined;
+    const startTimer = () => (timer = setTimeout(() => socket.destroy(new Error("the handshake timed out")), HANDSHAKE_TIMEOUT_MS));
+    if (isIP(host)) startTimer();
+    else socket.once("lookup", startTimer);
     const fail = (err: Error) => (clearTimeout(timer), done(err, socket));
     // The agent listens for errors only while the socket has a request, and an error that nobody hears ends the process.
     socket.on("error", () => socket.destroy());

@@ -1,0 +1,17 @@
+# 169. A host whose first name server was dead could dial no DNS name
+
+**Status: fixed.**
+
+**Found by.** An independent tester of the operators' tools, on real processes.
+
+**How it showed.** Every address was a name, and the first of two name servers stopped answering, so that the system resolved each name in 5 s. Until it returned, `sealed submit` and `sealed status` failed, and a restarted gateway did not become ready. A running ledger stopped saving at its second handover. Nothing was lost.
+
+**Cause.** The timeout of a dial, 2 s for nodes and 3 s for gateways, covered the lookup. Each retry began again at the dead server. The TypeScript client allowed 10 s, but Node runs two lookups at once, so of four gateways that were dialled together the last two timed out.
+
+**Fix.** The timeout begins when the lookup ends, in Go and TypeScript. That alone would leave 5 s on each new link, which is longer than `sealed status` waits. So in Go a lookup that has taken 250 ms is joined by a second, which gives each name server 500 ms. Only its success counts. No answer is remembered, so nothing prolongs [bug 167](167-link-to-the-wrong-node.md). A host none of whose name servers answers still opens no new link to a name.
+
+**Tests.** Without the fix, the slow cases of `TestDiallingAName` printed `the dial ended after 3s with the error context deadline exceeded`, and TypeScript's `lookup.test.ts` printed `the dial ended before it connected`. `TestTheHastyLookupLeavesASilentNameServer` covers the second lookup's patience. In the tester's case a submit then took 0.9 s, `sealed status` passed, and a restarted gateway was ready in 2.8 s. The running ledger saved through four handovers, and the record of its clients checked.
+
+**Cost.** A slow lookup is made twice. A dial can take up to 30 s to fail when no name server answers. While the first server is dead, each new link takes 750 ms longer in Go, and 5 s or more in TypeScript. No message or format changes.
+
+**Attempts to break it.** None yet.
