@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/code"
 	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/member"
@@ -203,4 +205,43 @@ func TestASurveyGoesOnWhileItLearnsCommittees(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In a narrowNetwork the copies of the registry that are under way share one link equally. Each has the size of one of 600 nodes.
+type narrowNetwork struct {
+	scriptedNetwork
+	bytesPerSecond int64
+	copies         atomic.Int64
+}
+
+func (n *narrowNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Registry {
+		n.copies.Add(1)
+		defer n.copies.Add(-1)
+		for left := int64(60_000); left > 0; left -= n.bytesPerSecond / 100 / n.copies.Load() {
+			if !follow.Sleep(ctx, 10*time.Millisecond) {
+				return nil, code.Unavailable
+			}
+		}
+	}
+	return n.scriptedNetwork.Call(ctx, to, m, request)
+}
+
+// Over the narrower link, one copy of the registry would take a second.
+func TestASurveyWorksOverANarrowLink(t *testing.T) {
+	l := ledgertest.New(t, 64)
+	registry := enact(l, ledger.IssueGrant)
+	survey := func(t *testing.T, kbits int64) {
+		bubble.Test(t, func(t *testing.T) {
+			n := &narrowNetwork{scriptedNetwork: scriptedNetwork{chain: l, registry: registry}, bytesPerSecond: kbits * 125}
+			o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
+			if _, err := o.Survey(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	t.Run("8000 kbit", func(t *testing.T) { survey(t, 8000) })
+	t.Run("500 kbit", func(t *testing.T) {
+		knownbug.Fails(t, 173, "no node proves the registry", func(t *testing.T) { survey(t, 500) })
+	})
 }
