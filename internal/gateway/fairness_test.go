@@ -79,8 +79,9 @@ func TestMembersCannotKeepOutAnother(t *testing.T) {
 }
 
 // Six members ask for a block far ahead, on a real gateway. A call that gives way must really end.
-func TestSixMembersCannotShutOutReads(t *testing.T) {
-	r := newRig(t, 4)
+func TestSixMembersCannotShutOutReads(t *testing.T) { simulate(t, 4, sixMembersFlood) }
+
+func sixMembersFlood(_ *testing.T, r *rig) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	flood, stop := context.WithCancel(r.ctx)
@@ -97,9 +98,7 @@ func TestSixMembersCannotShutOutReads(t *testing.T) {
 			})
 		}
 		for open += room; open > room; open-- {
-			if err := <-ended; err != nil { // on a stalled machine, the wait may be over
-				r.want(code.Overloaded, err)
-			}
+			r.want(code.Overloaded, <-ended)
 		}
 	}
 	_, err := r.lookup(r.client, share.ID{1})
