@@ -18,6 +18,8 @@ const (
 	maxPage = 256 << 10
 	// pageTimeout ends the request for one page of a roster. A few may share a link of 140 kbit/s.
 	pageTimeout = time.Minute
+	// The leader's page has a pageTimeout for each gateway, up to sharedPages, since trials take their part of the link from it.
+	sharedPages = 3
 	// A gateway leads for leadPages pages, or for one in each cardsPerPage cards of the roster at
 	// hand if that is more. Either is about half as much again as an honest gateway needs.
 	leadPages    = 24
@@ -160,8 +162,8 @@ func (d *download) fetch(ctx context.Context) *Roster {
 				d.asked++
 				s.askedAt = d.asked
 			}
-			as, ready, data := d.as, s.ready, s.data
-			d.requests.Go(func() { as.askForRoster(ctx, s, ready, data, wanted, replies) })
+			as, ready, data, timeout := d.as, s.ready, s.data, d.timeout(s)
+			d.requests.Go(func() { as.askForRoster(ctx, s, ready, data, timeout, wanted, replies) })
 		}
 		select {
 		case reply := <-replies:
@@ -180,6 +182,17 @@ func (d *download) fetch(ctx context.Context) *Roster {
 
 // turn is how long a leader has the link to itself.
 func (d *download) turn() time.Duration { return favouritism * d.ledger.options.Patience }
+
+// timeout is how long a source has for its next request.
+func (d *download) timeout(s *source) time.Duration {
+	switch {
+	case !s.ready:
+		return callTimeout
+	case s == d.leader:
+		return pageTimeout * time.Duration(min(len(d.sources), sharedPages))
+	}
+	return pageTimeout
+}
 
 // report publishes the progress. It returns the wanted rosters, and for how long no call has waited.
 func (d *download) report() (wanted []RosterRef, unwanted time.Duration) {
@@ -225,7 +238,7 @@ func (d *download) due(now time.Time) (due []*source) {
 	trying := 0
 	for _, s := range d.sources {
 		switch {
-		case s.running && s.ready && s != d.leader:
+		case s.running && s.ready && s != d.leader && now.Sub(s.began) <= pageTimeout: // a former leader's request may last longer
 			trying++
 		case s.running || now.Before(s.resumeAt):
 		case s == d.leader || !s.ready && !now.Before(d.widenAt):
@@ -333,14 +346,14 @@ func (d *download) failed(s *source, err error, now time.Time) {
 
 // askForRoster asks a source for the page that follows data. One that is not
 // ready is asked for a page past the end, which is empty and so costs the link nothing.
-func (m *Member) askForRoster(ctx context.Context, s *source, ready bool, data []byte, wanted []RosterRef, replies chan<- rosterReply) {
+func (m *Member) askForRoster(ctx context.Context, s *source, ready bool, data []byte, timeout time.Duration, wanted []RosterRef, replies chan<- rosterReply) {
 	atLeast := wanted[0].Number
 	for _, named := range wanted {
 		atLeast = min(atLeast, named.Number)
 	}
-	offset, timeout := member.MaxRosterBytes, callTimeout
+	offset := member.MaxRosterBytes
 	if ready {
-		offset, timeout = len(data), pageTimeout
+		offset = len(data)
 	}
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

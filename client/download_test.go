@@ -114,13 +114,21 @@ func TestARosterCrossesASlowLinkFromManyGateways(t *testing.T) {
 	}
 }
 
-// The leader's page and two trials take this link longer than a page is allowed.
+// The leader's page and two trials take this link longer than a trial is allowed.
 func TestARosterCrossesAVerySlowLinkFromManyGateways(t *testing.T) {
 	t.Parallel()
 	fetch := func(t *testing.T, s *rosterSite) { s.fetchWithin(t, 5*s.once) }
 	t.Run("one", func(t *testing.T) { withRoster(t, 1, 100, fetch) })
-	t.Run("six", func(t *testing.T) {
-		knownbug.Fails(t, 162, `after \S+ and \d+ KB: stale_roster`, func(t *testing.T) { withRoster(t, 6, 100, fetch) })
+	t.Run("six", func(t *testing.T) { withRoster(t, 6, 100, fetch) })
+}
+
+// Here they take longer than even the leader is allowed.
+func TestARosterCrossesTheSlowestLinkFromManyGateways(t *testing.T) {
+	t.Parallel()
+	fetch := func(t *testing.T, s *rosterSite) { s.fetchWithin(t, 5*s.once) }
+	t.Run("one", func(t *testing.T) { withRoster(t, 1, 40, fetch) })
+	t.Run("twelve", func(t *testing.T) {
+		knownbug.Fails(t, 162, `after \S+ and \d+ KB: stale_roster`, func(t *testing.T) { withRoster(t, 12, 40, fetch) })
 	})
 }
 

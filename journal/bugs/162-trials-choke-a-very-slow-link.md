@@ -1,17 +1,30 @@
 # 162. With several gateways, a roster never crosses a link of 100 kbit/s
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** A developer, in simulated time, while measuring a change for [bug 147](147-a-roster-over-a-slow-link.md).
 
-**How it showed.** With 6 or 12 honest gateways and a link of 80 or 100 kbit/s, a Go member had no roster of 2 MB after an hour. The link had carried 36 or 45 MB. At 120 kbit/s the roster came in 218 and 303 s. Nothing is lost, and a copy of the roster in the profile gets past it. TypeScript has the same rules, and was not tried.
+**How it showed.** With 6 or 12 honest gateways and a link of 80 or 100 kbit/s, a Go member had no roster of 2 MB after an hour. The link had carried 36 or 45 MB. At 120 kbit/s the roster came in 218 and 303 s. Nothing is lost, and a copy of the roster in the profile gets past it. TypeScript has the same rules, and failed likewise.
 
 **Cause.** By the figures, a page takes 21 s at 100 kbit/s, so the leader's and two trials' together take 63 s, and a page is allowed 60 s. A timeout ends the lead and wastes the bytes, and further trials keep beginning.
 
-**Fix.** None has been tried. A longer timeout would lower the speed at which this begins. It would also let silent liars keep their trials open for longer, which delays an honest gateway's.
+**Fix.** In both SDKs the leader's page has a minute for each gateway, up to three minutes. A trial keeps its one minute, since a longer one would let silent liars delay an honest gateway's. For the same reason a former leader's request counts as an open trial for a minute only.
 
-**Tests.** `TestARosterCrossesAVerySlowLinkFromManyGateways` is expected to fail. It first shows that one gateway alone serves the roster.
+These are the times to fetch 2 MB in Go, once each in simulated time. Every case with 2, 3, 6 or 12 gateways that got the roster before takes the same time as it did.
 
-**Cost.** None.
+| Link | 2 gateways | 3 | 6 | 12 |
+|---|---|---|---|---|
+| 100 kbit/s | 178 s | 199 s | **262 s** | **389 s** |
+| 80 kbit/s | 222 s | **265 s** | **334 s** | **472 s** |
+| 60 kbit/s | **305 s** | **360 s** | **425 s** | **551 s** |
+| 40 kbit/s | **461 s** | **535 s** | **595 s** | none in an hour |
 
-**Attempts to break it.** There is no fix to break.
+Those in bold had no roster after an hour before the fix.
+
+**Still open.** With 12 gateways at 40 kbit/s the roster still does not come, although one gateway alone serves it. Fewer trials would leave the leader more of the link, but a dripping liar looks just like such a link, and would keep the lead for longer.
+
+**Tests.** `TestARosterCrossesAVerySlowLinkFromManyGateways` and its form in `download.test.ts` fail without the fix. `TestARosterCrossesTheSlowestLinkFromManyGateways` is expected to fail. Each Go test first shows that one gateway alone serves the roster. The fix was not tried on real processes, where a gateway's 90 s for writing an answer may end a page sooner.
+
+**Cost.** A leader that falls silent loses the lead by timeout up to two minutes later. An honest gateway's trial still takes the lead from it as soon as it did.
+
+**Attempts to break it.** None yet.

@@ -9,6 +9,8 @@ import { type Bytes, join, SealedError } from "./wire.js";
 const MAX_PAGE_BYTES = 256 << 10;
 // A few pages may share a link of 140 kbit/s.
 const PAGE_TIMEOUT_MS = 60_000;
+// The leader's page has that long for each gateway, up to SHARED_PAGES, since trials take their part of the link from it.
+const SHARED_PAGES = 3;
 // A gateway leads for LEAD_PAGES pages, or for one in each CARDS_PER_PAGE cards of the roster at hand if that is more.
 const LEAD_PAGES = 24;
 const CARDS_PER_PAGE = 1700;
@@ -146,7 +148,8 @@ export class Download {
     if (successor?.leads === 0) successor.forget(); // the gateway may have taken a new roster since its trials
     if (successor) this.#appoint(successor, now);
     const leader = this.#lead?.source;
-    const trying = this.#sources.filter((s) => s.running && s.ready && s !== leader).length;
+    // A former leader's request may last longer than a trial.
+    const trying = this.#sources.filter((s) => s.running && s.ready && s !== leader && now - s.began <= PAGE_TIMEOUT_MS).length;
     const due = this.#sources.filter((s) => !s.running && now >= s.resumeAt && (s === leader || (!s.ready && now >= this.#widenAt)));
     // No change of leader affects this order, so liars cannot keep a gateway from its trial.
     const next = this.#least("askedAt");
@@ -200,8 +203,9 @@ export class Download {
     if (source.ready) source.askedAt = ++this.#asked;
     const service = this.member.service(source.gateway, this.#end.signal);
     const atLeast = BigInt(Math.min(...this.#wanted.map(({ number }) => number)));
+    const timeoutMs = PAGE_TIMEOUT_MS * (source === this.#lead?.source ? Math.min(this.#sources.length, SHARED_PAGES) : 1);
     try {
-      if (source.ready) this.#take(source, await service.roster({ atLeast, offset: BigInt(source.size) }, PAGE_TIMEOUT_MS));
+      if (source.ready) this.#take(source, await service.roster({ atLeast, offset: BigInt(source.size) }, timeoutMs));
       else await service.roster({ atLeast, offset: BigInt(MAX_ROSTER_BYTES) });
       source.ready = true;
     } catch (err) {

@@ -67,6 +67,12 @@ for (const pageMs of [1000, 7000, 15_000]) {
   });
 }
 
+// The leader's page and two trials take this link of 100 kbit/s longer than a trial is allowed.
+test("a roster crosses a very slow link from 12 gateways", async (t) => {
+  const { download, run } = simulate(t, 12, 21_000);
+  assert.equal(await run(download.wait(named, { timeoutMs: 3 * PAGES * 21_000 })), roster);
+});
+
 test("calls share a download that outlives them", async (t) => {
   const { site, download, run } = simulate(t, 1, 2000);
   const halfway = { code: "stale_roster", message: /KB have come from g0/ };
