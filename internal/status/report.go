@@ -221,10 +221,13 @@ func (r *LedgerReport) Err() error {
 // Ledger asks everyone. It asks again for a moment if it finds a problem, so that
 // a handover does not pass for an outage.
 func (o *Observer) Ledger(ctx context.Context) (*LedgerReport, error) {
-	for began := time.Now(); ; {
+	for began, first := time.Now(), true; ; first = false {
 		r, overtaken, err := o.report(ctx)
 		if err != nil || r.Problem == "" && !overtaken {
 			return r, err
+		}
+		if first && overtaken { // however long the silent standbys took
+			began = time.Now()
 		}
 		if !overtaken && time.Since(began) > handoverPause || time.Since(began) > 3*handoverPause || !follow.Sleep(ctx, retryPause) {
 			return r, nil
@@ -246,8 +249,11 @@ func (o *Observer) report(ctx context.Context) (r *LedgerReport, overtaken bool,
 	if s.Recent {
 		r.Grants = append([]genesis.Grant{}, s.Registry.Grants...)
 	}
-	dealers, overtaken := o.addNodes(ctx, r, s)
-	gateways, withRoster := o.addGateways(ctx, r, s)
+	// The verdict rests on dealers and gateways, so they are asked before the standbys can fill the link.
+	bySeat := o.ask(ctx, remote.Dealers(o.links, s.Committee.Committee), remote.StatusRequest{Progress: true})
+	gatewayLines, gateways, withRoster := o.askGateways(ctx, r, s)
+	dealers, overtaken := o.addNodes(ctx, r, s, bySeat)
+	r.Processes = append(r.Processes, gatewayLines...)
 	switch needed := s.Committee.Size().Quorum(); {
 	case !s.Recent:
 		r.Problem = fmt.Sprintf("%d dealers confirm that block %d is the latest, and it takes %d", s.Attested, r.Height, needed)
@@ -284,8 +290,8 @@ func (w workingDealers) connected(least int) (count int) {
 }
 
 // addNodes adds a line for each node, and returns the dealers that say that they
-// take trades, and whether some node proved a later committee.
-func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (dealing workingDealers, overtaken bool) {
+// take trades, and whether some node proved a later committee. It is given the dealers' accounts.
+func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey, bySeat []*remote.StatusReply) (dealing workingDealers, overtaken bool) {
 	dealing = make(workingDealers)
 	var nodes []remote.Node
 	for seat, pool := range s.Registry.Pools {
@@ -298,9 +304,20 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 		}
 	}
 	late := make(overdue)
-	for i, reply := range o.ask(ctx, nodes, remote.StatusRequest{Progress: true}) {
+	standbys := slices.DeleteFunc(slices.Clone(nodes), func(n remote.Node) bool {
+		_, seated := s.Committee.SeatOf(n.Addr.Key)
+		return seated
+	})
+	replies := o.askInTurn(ctx, standbys, remote.StatusRequest{Progress: true}, standbysAtOnce)
+	for i := range nodes {
 		line := &r.Processes[i]
+		var reply *remote.StatusReply
 		seat, seated := s.Committee.SeatOf(nodes[i].Addr.Key)
+		if seated {
+			reply = bySeat[seat]
+		} else {
+			reply, replies = replies[0], replies[1:]
+		}
 		if reply == nil {
 			line.State = "silent"
 			if seated {
@@ -330,9 +347,9 @@ func (o *Observer) addNodes(ctx context.Context, r *LedgerReport, s *Survey) (de
 	return dealing, overtaken
 }
 
-// addGateways adds a line for each gateway, and returns how many say that they are ready,
+// askGateways returns a line for each gateway, how many say that they are ready,
 // and how many of those that they have the roster in force.
-func (o *Observer) addGateways(ctx context.Context, r *LedgerReport, s *Survey) (ready, withRoster int) {
+func (o *Observer) askGateways(ctx context.Context, r *LedgerReport, s *Survey) (lines []Line, ready, withRoster int) {
 	for _, g := range s.Registry.Gateways {
 		line := Line{Name: g.Name, Address: g.Address, State: "gateway, silent"}
 		if response, err := o.AskGateway(ctx, g); err == nil {
@@ -345,9 +362,9 @@ func (o *Observer) addGateways(ctx context.Context, r *LedgerReport, s *Survey) 
 				withRoster++
 			}
 		}
-		r.Processes = append(r.Processes, line)
+		lines = append(lines, line)
 	}
-	return ready, withRoster
+	return lines, ready, withRoster
 }
 
 // readinessForNextVersion counts the nodes that say they support the version after the one in force, if any do.

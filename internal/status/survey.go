@@ -30,6 +30,9 @@ const (
 	retryPause    = 200 * time.Millisecond
 	handoverPause = 3 * time.Second  // longer than a handover stops ordering
 	longestWalk   = 15 * time.Minute // enough for member.AnchorEpochs at a second each
+
+	// standbysAtOnce keeps the handshakes, of about 3 KB each, from crowding each other out of a slow link.
+	standbysAtOnce = 32
 )
 
 type network interface {
@@ -211,12 +214,19 @@ func (o *Observer) Ask(ctx context.Context, node committee.Node, r remote.Status
 
 // ask returns each node's account, or nil if it gives none of this ledger.
 func (o *Observer) ask(ctx context.Context, nodes []remote.Node, r remote.StatusRequest) []*remote.StatusReply {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	replies := make([]*remote.StatusReply, len(nodes))
+	return o.askInTurn(ctx, nodes, r, len(nodes))
+}
+
+// askInTurn is ask with at most so many questions open, each of which has its own time.
+func (o *Observer) askInTurn(ctx context.Context, nodes []remote.Node, r remote.StatusRequest, atOnce int) []*remote.StatusReply {
+	replies, open := make([]*remote.StatusReply, len(nodes)), make(chan struct{}, atOnce)
 	var asking sync.WaitGroup
 	for i, node := range nodes {
+		open <- struct{}{}
 		asking.Go(func() {
+			defer func() { <-open }()
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
 			if reply, err := node.Status(ctx, r); err == nil && reply.Ledger == o.ledger() {
 				replies[i] = reply
 			}
