@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/read/readtest"
 )
@@ -33,6 +35,7 @@ func TestACrowdOfSavesKeepsItsDeadline(t *testing.T) {
 					t.Fatal(err)
 				}
 				m.Ledger().SlowTables(c.tables, c.inAttempt)
+				mend := m.Ledger().BreakTables() // so that a split shows even if it is then dropped
 				drafts := make([]*client.Draft, 1000)
 				for i := range drafts {
 					var err error
@@ -62,6 +65,7 @@ func TestACrowdOfSavesKeepsItsDeadline(t *testing.T) {
 				if slices.ContainsFunc(drafts, (*client.Draft).IsSplit) {
 					t.Error("a trade was split after its deadline")
 				}
+				mend()
 				if _, err := m.Save(within(t, ample), drafts[0]); err != nil || !drafts[0].IsSplit() {
 					t.Errorf("with time to spare: %v", err)
 				}
@@ -115,5 +119,12 @@ func TestACallThatIsOutOfTimeBeginsNoCostlyWork(t *testing.T) {
 	_, err = outbox.Submit(ended, "kept", counterparty, body)
 	if p, ok := errors.AsType[*client.PendingError](err); !ok || p.ID != draft.ID() {
 		t.Errorf("a kept trade: %v", err)
+	}
+}
+
+func TestAStreamThatRunsOutOfTimeWaitingForRoomIsUnavailable(t *testing.T) {
+	err := client.AwaitRoom(within(t, 0), semaphore.NewWeighted(1), 1)
+	if !errors.Is(err, client.ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("it ended with %v", err)
 	}
 }

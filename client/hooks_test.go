@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/api"
@@ -17,6 +18,22 @@ func (l *Ledger) SlowTables(wait time.Duration, forget bool) {
 	}})
 	l.followed.Store(!forget)
 }
+
+// BreakTables makes any split that is begun from now on panic, once it has waited for the tables. It returns the way to undo that.
+func (l *Ledger) BreakTables() (mend func()) {
+	s := l.splitting.Load()
+	var mended atomic.Bool
+	l.splitting.Store(&splitting{s.epoch, func() (*Splitter, error) {
+		if sp, err := s.splitter(); err != nil || mended.Load() {
+			return sp, err
+		}
+		return new(Splitter), nil
+	}})
+	return func() { mended.Store(true) }
+}
+
+// AwaitRoom is how a stream waits for room in its window.
+var AwaitRoom = awaitRoom
 
 // IsSplit reports whether any call has split the draft.
 func (d *Draft) IsSplit() bool {

@@ -109,7 +109,7 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool, gra
 					for entry := range b.manifests {
 						manifest := &b.manifests[entry]
 						s := step[T]{bytes: int64(manifest.ColumnSize() * manifest.Size().Threshold())}
-						if err := window.Acquire(ctx, s.bytes); err != nil {
+						if err := awaitRoom(ctx, window, s.bytes); err != nil {
 							start(func() step[T] { return step[T]{err: err} })
 							return
 						}
@@ -127,6 +127,14 @@ func stream[T any](ctx context.Context, m *Member, from uint64, follow bool, gra
 			}
 		}
 	}
+}
+
+// awaitRoom takes room in a stream's window. It fails only if the context ends.
+func awaitRoom(ctx context.Context, window *semaphore.Weighted, bytes int64) error {
+	if window.Acquire(ctx, bytes) != nil {
+		return outOfTime(ctx, "before the next trades were fetched")
+	}
+	return nil
 }
 
 // awaitedWork waits until no entry is left in a stream's window, and reports whether any was.

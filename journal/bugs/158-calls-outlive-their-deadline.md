@@ -22,4 +22,7 @@ The old test was played again: its last save returned 33 to 91 ms late in 3 runs
 
 **Cost.** A goroutine for each save. A receipt that comes at the last moment is dropped, and the trade is reported as pending.
 
+**A second fix.** The tester of the clients found that TypeScript's `submit` to an address still returned 11 to 23 s late, in a crowd of 200. It ran from its start to its split without yielding, so each call started its clock only after the splits before it. It now yields first, and then looks at the clock. `deadline.test.ts` has that crowd, and fails without this. A crowd whose splits take longer than its timeout is on time, but gets few receipts or none, since the splits keep the one thread from sending.
+A second reader found that `TestACrowdOfSavesKeepsItsDeadline` missed a late split that was then dropped, which the old test saw. Its tables now panic if any split is begun.
+
 **Attempts to break it.** None yet.

@@ -50,3 +50,17 @@ test("a receipt that comes in time is returned", async (t) => {
 test("a receipt that comes after the deadline is not checked", async (t) => {
   await assert.rejects(open(t, "lookup").member.lookup(valid.id, options), { code: "unavailable" });
 });
+
+test("a crowd of submits to an address all start their clocks before one is signed", async (t) => {
+  const { member } = open(t);
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const prepare = member.prepare.bind(member);
+  const signed = t.mock.method(member, "prepare", (...trade: Parameters<typeof prepare>) => {
+    now += options.timeoutMs;
+    return prepare(...trade);
+  });
+  const saves = Array.from({ length: 10 }, () => member.submit(member.address, Uint8Array.of(1), options));
+  await Promise.all(saves.map((save) => assert.rejects(save, { code: "unavailable" })));
+  assert.equal(signed.mock.callCount(), 1);
+});
