@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -37,45 +38,72 @@ var hasty = &net.Resolver{
 	},
 }
 
-// dial connects within timeout of the lookup's end. If the timeout covered the lookup,
+// dial connects within timeout of a lookup's end. If the timeout covered the lookup,
 // a name that is always slow to resolve could never be dialled.
+//
+// It takes the system's answer, unless that is slow and the hasty lookup has one sooner that connects.
 func (t tcp) dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
-	targets := []string{address}
-	if host, port, _ := net.SplitHostPort(address); host != "" && net.ParseIP(host) == nil {
-		ips, err := t.resolve(ctx, host)
-		if err != nil {
-			return nil, err
-		}
-		targets = nil
-		for _, ip := range ips {
-			targets = append(targets, net.JoinHostPort(ip.String(), port))
-		}
+	connect := func(targets ...string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return t.connectToAny(ctx, targets)
 	}
-	if len(targets) == 0 {
-		return nil, &net.AddrError{Err: "the name has no IP address", Addr: address}
+	host, port, _ := net.SplitHostPort(address)
+	if host == "" || net.ParseIP(host) != nil {
+		return connect(address)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	return t.connectToAny(ctx, targets)
-}
-
-// resolve returns the system's answer, unless that is slow and the hasty lookup has one sooner.
-func (t tcp) resolve(ctx context.Context, host string) ([]net.IPAddr, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	sooner := make(chan []net.IPAddr, 1)
+	system, sooner := make(chan answer, 1), make(chan answer, 1)
+	go func() { system <- resolve(lookup, t.lookUp, host, port) }()
 	hedge := time.AfterFunc(hedgeDelay, func() {
-		if ips, err := t.lookUpHastily(ctx, host); err == nil {
-			sooner <- ips
-			cancel()
+		if a := resolve(lookup, t.lookUpHastily, host, port); a.err == nil {
+			sooner <- a
 		}
 	})
 	defer hedge.Stop()
-	ips, err := t.lookUp(ctx, host)
-	if err != nil && len(sooner) > 0 {
-		return <-sooner, nil
+
+	var found answer
+	select {
+	case found = <-system:
+	case hasty := <-sooner:
+		conn, err := connect(hasty.targets...)
+		if err == nil {
+			return conn, nil
+		}
+		// A slow name server may know better. A dead one must not delay the next dial for long.
+		select {
+		case found = <-system:
+		case <-time.After(timeout):
+		}
+		if len(found.targets) == 0 || slices.Equal(found.targets, hasty.targets) {
+			return nil, err
+		}
 	}
-	return ips, err
+	if found.err != nil {
+		return nil, found.err
+	}
+	return connect(found.targets...)
+}
+
+// An answer has the addresses of a name, or else an error.
+type answer struct {
+	targets []string
+	err     error
+}
+
+func resolve(ctx context.Context, lookUp func(context.Context, string) ([]net.IPAddr, error), host, port string) (a answer) {
+	ips, err := lookUp(ctx, host)
+	if err == nil && len(ips) == 0 {
+		err = &net.AddrError{Err: "the name has no IP address", Addr: host}
+	}
+	if err != nil {
+		return answer{err: err}
+	}
+	for _, ip := range ips {
+		a.targets = append(a.targets, net.JoinHostPort(ip.String(), port))
+	}
+	return a
 }
 
 // connectToAny tries each target once the one before has failed or had its head start (RFC 8305).

@@ -59,6 +59,8 @@ func TestDiallingAName(t *testing.T) {
 		{"all is well", answers(0, liveIP), answers(0, closedIP), true, 0},
 		{"the first name server is dead", answers(5*time.Second, liveIP), answers(serverPatience, liveIP), true, hedgeDelay + serverPatience},
 		{"every lookup is slower than the timeout", answers(5*time.Second, liveIP), answers(time.Second), true, 5 * time.Second},
+		{"the first name server is slow and the second stale", answers(time.Second, liveIP), answers(serverPatience, closedIP), true, time.Second},
+		{"the first name server is dead and the peer down", answers(never), answers(serverPatience, closedIP), false, hedgeDelay + serverPatience + dialTimeout},
 		{"no name server answers", answers(never), answers(time.Second), false, lookupTimeout},
 		{"there is no such name", answers(0), answers(0, liveIP), false, 0},
 		{"only the last address works", answers(0, silentIP, closedIP, liveIP), answers(never), true, hedgeDelay},

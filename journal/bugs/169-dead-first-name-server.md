@@ -14,4 +14,6 @@
 
 **Cost.** A slow lookup is made twice. A dial can take up to 30 s to fail when no name server answers. While the first server is dead, each new link takes 750 ms longer in Go, and 5 s or more in TypeScript. No message or format changes.
 
+**A second fix.** A tester found that the first fix passed over a first name server that was right but took 1 s, for a second that had a stale record, on every dial. Before it, that had worked. Now, if the hasty answer does not connect, the dial waits one more timeout for the system's, and tries that if it differs. That case of `TestDiallingAName` fails without this. While the first server is dead, a dial to a peer that is down takes 2 or 3 s longer to fail. A stale address at which something else listens is still taken.
+
 **Attempts to break it.** None yet.
