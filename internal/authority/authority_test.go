@@ -405,6 +405,22 @@ func TestHoldersSignOnlyANewcomerThatItsOperatorListed(t *testing.T) {
 	}
 }
 
+// A holder may be swayed by who has signed already, so the writer must not be able to make that up.
+func TestHoldersAreToldOnlyOfTrueSignatures(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	p := proposal(l, AdmitMembers, 1, card(l, 0))
+	enact(t, l, p, nil)
+	shows := func(want string) {
+		t.Helper()
+		if plan, _ := p.Plan(l.Genesis, nil); strings.Count(plan.String(), want) != 2 {
+			t.Errorf("the decree and the roster are not shown %s:\n%s", want, plan)
+		}
+	}
+	shows("with 2 of the 2 signatures")
+	p.Cards = []member.SignedCard{card(l, 1)}
+	shows("with 0 of the 2 signatures")
+}
+
 func TestARemovedGatewayStaysOnLaterRosters(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	old := l.Genesis.Gateways[0]

@@ -51,6 +51,16 @@ func (a *Authority) Verify(h digest.Hash, endorsements []Endorsement) error {
 	return nil
 }
 
+// Signers counts the authority's keys that have truly endorsed h.
+func (a *Authority) Signers(h digest.Hash, endorsements []Endorsement) (count int) {
+	for _, key := range a.Keys {
+		if slices.ContainsFunc(endorsements, func(e Endorsement) bool { return e.Key == key && key.Verify(h, e.Signature) }) {
+			count++
+		}
+	}
+	return count
+}
+
 func (a *Authority) check() error {
 	if a.Threshold < 1 || a.Threshold > len(a.Keys) || len(a.Keys) > MaxAuthorityKeys {
 		return fmt.Errorf("authority: threshold is %d of %d keys; list at most %d keys and ask for 1 to all of them",
