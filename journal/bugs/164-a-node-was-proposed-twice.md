@@ -16,4 +16,6 @@ A tester found that the first version took an interrupt for a slow search, and s
 
 **Cost.** `propose replace-node` fetches each block that holds a decree, for at most 20 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the undoing on real processes at 458558a, and `propose` refused it. After two replacements and a round it refused the founder, the former heir, the present heir and a pool mate. A removed gateway could still be admitted again. With 16 decrees and round trips of 80 ms, the search took 1.5 s. A history too long for the 20 s was not tried.
+
+**The tester found a new fault.** At that commit Ctrl-C during the search was taken for the end of the 20 s. `propose` wrote the proposal and succeeded, and the guide's `enact` went on to replace the node, in 3 tries of 3. An earlier Ctrl-C stopped it. In a build that forgave an unfinished search only if the command was not interrupted, all three stopped.

@@ -14,4 +14,4 @@
 
 **Cost.** Every node's machine must be able to reach the gateways' port for members.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran both cases on real processes at 458558a. The old firewall still keeps the node locked out, and the new one let the reset through in 0.3 s. It then ran 7 dealers and 2 gateways under load, with rules that dropped a gateway's packets to a gateway, and a member's to anything but a gateway. Through two handovers, a replacement, settlement and a reset with one gateway down, no packet was dropped. Nodes dialled a gateway only for the reset. The console was not tried.

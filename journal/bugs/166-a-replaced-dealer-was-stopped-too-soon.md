@@ -14,4 +14,4 @@
 
 **Cost.** A replaced node may have to stay up for one more round.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the case on real processes at 458558a, with 7 dealers under load and one of them dead. The old rule was met while the replaced node sat, and the new rule was not. After one more `call-round` it was. The tester at once wiped the old node and killed a second dealer. Saving went on, and settlement matched all 37 receipts. That was one run.

@@ -14,4 +14,6 @@
 
 **Cost.** One more file and two syncs for each change of the roster.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the stall and the Ctrl-C on real processes at 458558a. Each time `enact` failed and kept the proposal. After the stall the tester removed that too, and applying the copy wrote the roster, so that trading went on.
+
+It then stopped `apply` 24 times at random moments, with four kinds of signal, and removed the proposal. In 22 the copy wrote the roster, and in 2 the roster was already written. Four `apply` at once all succeeded, three times over. A copy still worked after its decree's expiry, two rounds and a restart of every process. On a full disk `apply` stopped before it offered the decree. With room for the copy alone, the decree was ordered and the copy later wrote the roster, though that error does not name the copy. Of two rival proposals with one number, the loser ended with `replayed`, and its copy could not overwrite the roster. A loss of power was not tried.

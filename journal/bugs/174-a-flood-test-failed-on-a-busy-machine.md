@@ -14,4 +14,6 @@
 
 **Cost.** Under the race detector it has one thread, and its connections are in memory.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran the old and the new test against four planted flaws, in both ways in, and judged the new one stricter. If a displaced call is not ended, the new test fails and the old one passed. If it ends with the wrong code, both fail.
+
+**Both passed if no call gives way,** or no call for blocks does. A member holds at most two thirds of what is free, so six left 20 to 36 of the 16,384 places, enough for the last two questions. With nine members the new test failed in both ways in when no call gave way, and passed without the flaw. `TestMembersCannotKeepOutAnother` and `TestStrangersCannotKeepOutStatusOrDecrees` do catch that flaw, with no gateway behind the door.
