@@ -39,7 +39,7 @@ func proposal(l *ledgertest.Ledger, act Act, roster uint64, cards ...member.Sign
 // newcomers returns the descriptor of a new operator, and the node and the gateway that it lists.
 func newcomers(t testing.TB, name string) (*setup.Descriptor, committee.Node, genesis.Gateway) {
 	folder := setup.Folder(t.TempDir())
-	_, initErr := folder.Init("late")
+	_, initErr := folder.Init("n0") // the name of an operator of genesis, with another key
 	_, nodeErr := folder.Add(setup.Node, setup.Settings{Name: name + "-node", Address: name + ":1"})
 	_, gatewayErr := folder.Add(setup.Gateway, setup.Settings{Name: name, Address: name + ":2"})
 	d, err := setup.LoadDescriptor(folder.DescriptorPath())

@@ -1,6 +1,10 @@
 package authority
 
 import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tidewater.example/sealed/internal/code"
@@ -34,5 +38,24 @@ func TestADecreeIsRefusedOnlyOnProof(t *testing.T) {
 				t.Errorf("%s, with recent = %v: %v", name, recent, err)
 			}
 		}
+	}
+}
+
+// propose goes on after a search that is only unconfirmed, and must not after an interrupt.
+func TestAnInterruptedSearchForANewcomerFails(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.CallRound})}})
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	written := os.WriteFile(path, l.Genesis.JSON(), 0o600)
+	o, err := status.Observe(path)
+	if err := errors.Join(written, err); err != nil {
+		t.Fatal(err)
+	}
+	defer o.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	_, heir, _ := newcomers(t, "heir")
+	if err := CheckNewcomer(ctx, o, &status.Survey{Registry: l.State.RegistryRecord()}, heir); code.Of(err) != code.Unavailable {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -10,7 +10,7 @@
 
 **Fix.** `propose` refuses a newcomer that genesis, the registry or any earlier decree lists. It follows the decrees' links for up to 20 s. If that does not reach the first, it says so and writes the proposal, so that a long history cannot keep a node from being replaced.
 
-A tester found that the first version took an interrupt for a slow search, and so wrote the proposal and exited 0. It now fails. Only the tester's script shows that case.
+A tester found that the first version took an interrupt for a slow search, and so wrote the proposal and exited 0. It now fails. `TestAnInterruptedSearchForANewcomerFails` shows that, and the tester's script stopped in 3 runs of 3.
 
 **Tests.** `relisting.txt` in `TestTranscripts` has a node replace itself, and undoes a replacement. Without the fix `propose` succeeded.
 
