@@ -70,3 +70,5 @@ The TypeScript test is as strict with its larger pages: with the takeover or the
 So it would save about 25 s beside three or four liars, and cost minutes with none. To apply it only while the leader has sent no full page would pass the test, but a liar escapes that with one page of junk. To abandon the oldest trial in place of adding one has not been tried. These runs also found [bug 162](162-trials-choke-a-very-slow-link.md).
 
 No change was made for the TypeScript process that stays alive. Liars that send full pages slowly look like a slow link, on which the download has to outlive its calls. If it no longer kept the process alive, a short-lived program on such a link would never get its roster, as the commands do not. A program that must end can call `process.exit`.
+
+An independent tester checked that `TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial` fails for the reason that it names. It passes in 41 s once the wait between trials is capped at 20 s, and a longer timeout for pages leaves it failing. Its expected message would match any failure to have the roster after 50 s.

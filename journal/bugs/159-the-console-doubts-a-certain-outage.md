@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran both cases on real processes with four dealers, once each, and gave the console's live picture to the page's `verdict` function, without a browser. It said "No gateway takes trades" in both. In six other kinds of cut and kill, and after each had healed, it agreed with `sealed status` too.

@@ -14,4 +14,4 @@
 
 **Cost.** None for a gateway that has the manifests of its last block. No message or format changes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester read the change, and found no way past the limits on offers. Look-ups and streams on real processes gave no wrong answer while nodes and gateways were killed and paused, in the runs for [bug 158](158-calls-outlive-their-deadline.md). A missed seal together with a missing manifest was not staged there.

@@ -14,4 +14,4 @@
 
 **Cost.** None. The first call after `Via` may still begin at the dead address. `SaveSplit` does not fail over or judge a gateway, so it keeps to that address until a `Save` has failed there.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester played the case of bug 120 again on real processes, with the moved gateway behind a link of 48 kbit/s. Two followers each had all 2,001 trades, in order, after 111 and 120 s. Before the fix one had taken 120 s and one over 131 s, so these runs show no harm, but no clear gain. The ledger ran at e247f6c, since the fix of bug 163 refuses the edited proposal that the case needs. Members made by `Via` also saved no trade twice and lost none in the runs for [bug 158](158-calls-outlive-their-deadline.md).

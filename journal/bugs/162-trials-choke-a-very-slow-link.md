@@ -27,4 +27,4 @@ Those in bold had no roster after an hour before the fix.
 
 **Cost.** A leader that falls silent loses the lead by timeout up to two minutes later. An honest gateway's trial still takes the lead from it as soon as it did.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester checked, in simulated time, that the test which is expected to fail does so for the reason given. Trials kept beginning, and the leaders' pages timed out at three minutes, or ended when the connection was taken for dead. With six minutes for the leader's page, the roster came in 667 s. The earlier test, at 100 kbit/s, likewise passed with two minutes for a page. The fix itself was not attacked.

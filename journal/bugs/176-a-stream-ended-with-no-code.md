@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran streams with short deadlines on real processes, under kills and pauses. Before the fix 8 of 642 ended with the code `internal`, and after it none of 548 did.
