@@ -27,6 +27,6 @@ A second reader found that `TestACrowdOfSavesKeepsItsDeadline` missed a late spl
 
 **Attempts to break it.** An independent tester ran both SDKs on real processes, before and after the second fix. Calls had deadlines and cancellations from microseconds to seconds, under 40 kills and pauses and with rounds of 10 s. Settlement had each of the 6,515 trades with a receipt at its position, and no trade twice. It had none of the 1,228 whose submit gave a plain error, and all 2,584 that an outbox had reported as pending. No call was over 0.9 s late, and the race detector found nothing. With no fault in the ledger, `sealed submit --ref` saved each of 226 trades once, through 1,076 timeouts and kills.
 
-The crowd of 200 TypeScript submits returned 9.5 and 10.0 s late before the second fix, with 28 and 24 receipts. After it the crowd was 27 and 36 ms late, with none. **The second fix, at 0b14e59, brought a new bug.** `submit` read the address only after it had yielded. A caller that refilled one address object for each call had all three trades saved with the last counterparty, who could read them, in 2 runs of 2. That did not happen on the commit before, or in a trial that copied the address before yielding.
+The crowd of 200 TypeScript submits returned 9.5 and 10.0 s late before the second fix, with 28 and 24 receipts. After it the crowd was 27 and 36 ms late, with none. **The second fix, at 0b14e59, brought a new bug.** `submit` read the address only after it had yielded. A caller that refilled one address object for each call had all three trades saved with the last counterparty, who could read them, in 2 runs of 2. That did not happen on the commit before, or in a trial that copied the address before yielding. It is [bug 179](179-a-trade-went-to-a-later-address.md), and fixed.
 
 The tester also compared the two crowd tests, on four changes that undo parts of the fix. At first the new test caught three. It missed a late split that was then dropped, with which the old test was 0.9 and 1.4 s late. With the tables that panic it catches that too, and it passed 20 runs. It cannot see other costly work, since computing takes no simulated time.

@@ -64,3 +64,14 @@ test("a crowd of submits to an address all start their clocks before one is sign
   await Promise.all(saves.map((save) => assert.rejects(save, { code: "unavailable" })));
   assert.equal(signed.mock.callCount(), 1);
 });
+
+test("a trade goes to the address as it was when submit was called", async (t) => {
+  const { member } = open(t);
+  const signed = t.mock.method(member, "prepare", () => assert.fail("this is as far as it need go"));
+  const to = structuredClone(member.address);
+  const save = member.submit(to, Uint8Array.of(1), options);
+  to.sign.fill(0);
+  to.read = new Uint8Array(32);
+  await assert.rejects(save, /as far as it need go/);
+  assert.deepEqual((signed.mock.calls[0]!.arguments as unknown[])[0], member.address);
+});
