@@ -16,4 +16,4 @@ Members' connections do not have the fault. Both clients end the handshake unles
 
 **Cost.** One handshake every 2 s for each link in use to an heir, to a starting node or to a dealer that lacks its key. No message or format changes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester did not break it, on real processes with 4 seats, under light load and with the clients' record checked. A dealer's name led to honest dealers, flapped between them and its own node, gave 25 addresses, and answered after 4.5 s. Saving went on, and the rechecks ended once the name was right. The attack of bug 3, at 7 seats, saved 300 trades in 30 s with a longest wait of 124 ms. An heir at a dead dealer's address became stocked and took a seat. A dealer was reset on another IP address while its old copy ran on at the name, and the gateway reached all four dealers after the name was corrected and a round was called. Two dealers swapped addresses with the first name server dead, with lookups of 3 s, and with old and new answers at random, and saving resumed each time. Rechecks that hung for 75 s, at a silent listener and then in lookups, leaked no goroutine or descriptor and did not delay a shutdown. Not tried: 64 seats, and a liar at the old address on a link where no key is asked.

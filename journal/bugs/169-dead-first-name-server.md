@@ -16,4 +16,10 @@
 
 **A second fix.** A tester found that the first fix passed over a first name server that was right but took 1 s, for a second that had a stale record, on every dial. Before it, that had worked. Now, if the hasty answer does not connect, the dial waits one more timeout for the system's, and tries that if it differs. That case of `TestDiallingAName` fails without this. While the first server is dead, a dial to a peer that is down takes 2 or 3 s longer to fail. A stale address at which something else listens is still taken.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester compared real processes with and without the first fix. The stale second server failed 2 runs of 2, and passed 2 of 2 with the second fix.
+
+In TypeScript, calls that gave up during an outage of DNS now all connect when it ends. After 60 s at two calls a second, a member held 121 descriptors for a moment, against 40 without the fix, and recovered as quickly.
+
+Trades were saved with both servers taking 1 s or 3 s, with the first failing, with the second denying the name, and with 30% of queries lost. `sealed status` failed when lookups took 3 s or more, and with AAAA queries dropped a submit failed in 15 s. Both did so without the fix too. After 12 partitions that also cut off DNS, a receipt came within 8.1 s. With a site and its names lost, handovers and wiped nodes got through, and commands took about 1 s longer than without the fix. With no server answering, processes stopped within a second, `--timeout` was kept, and nothing leaked.
+
+On the second fix the tester repeated the faulty servers, four partitions, the shutdowns and the swaps of bug 167, and added three blackouts with the first server dead. Saving resumed as before. With that server, a dealer and a gateway all dead, `sealed status` took 7.5 s, against 3.9 s with the first fix. Not tried: IPv6 addresses, search lists, and the C library's resolver.
