@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -211,6 +212,31 @@ func TestAFollowerOutlastsAnIdleLedgerBesideAnUnhelpfulGateway(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The liar's refusals are replies, which earn it a long wait when it is then asked for the proof.
+func TestAFollowerHasTheTipProvenByTheGatewayThatSaidIdle(t *testing.T) {
+	t.Parallel()
+	for liar := range 2 {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			simulate(t, 2, func(t *testing.T, s *narrowSite) {
+				s.trade(1, 1, 100)
+				m := s.member(t, readtest.Counterparty).WithTimeout(4 * time.Second)
+				ctx := within(t, time.Minute)
+				for _, err := range m.Find(ctx, 1, true) {
+					if err != nil && ctx.Err() == nil {
+						t.Fatal(err)
+					}
+					s.gateways[liar].set(vice{gate: func(ctx context.Context, procedure string) error {
+						if procedure == api.GatewayServiceTipProcedure {
+							<-ctx.Done()
+						}
+						return code.Malformed.Errorf("no")
+					}})
+				}
+			})
+		})
 	}
 }
 

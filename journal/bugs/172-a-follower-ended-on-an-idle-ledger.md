@@ -10,10 +10,12 @@
 
 **Fix.** Once a gateway has said that there is no later block, and half of the member's timeout or reporting interval is gone, the follower asks the dealers to prove the tip. If it has that block already, the poll ends and the next begins. Otherwise the poll runs on as before. The proof does not count as an answer to the stream's reads, so it does not put off their timeout.
 
+At first it asked its usual gateway for that proof. A tester found that a liar there which refused blocks and never answered for the tip still ended 8 of 22 followers with timeouts of 4 and 10 s. It now asks first the gateway that said idle, and 48 of 48 went on. `TestAFollowerHasTheTipProvenByTheGatewayThatSaidIdle` fails without that.
+
 To take a gateway's word at the timeout would have been simpler. But a liar could then hide blocks for ever, with no error, while the honest gateways were slow or overloaded.
 
 **Tests.** `TestAFollowerOutlastsAnIdleLedgerBesideAnUnhelpfulGateway` fails without the fix. `TestAGatewaysWordThatTheLedgerIsIdleHidesNoOutage` guards against the simpler cure. In the tester's two cases, run again, all 12 followers were still following after 80 s.
 
-**Cost.** While a gateway holds up its polls, a follower has the tip proven twice in each timeout or interval. One that has neither asks for no proof. If no quorum of dealers answers either, the timeout still ends the stream. So may one of about 2 s or less, since the proof may wait 1 s for the silent gateway.
+**Cost.** While a gateway holds up its polls, a follower has the tip proven twice in each timeout or interval. One that has neither asks for no proof. If no quorum of dealers answers either, the timeout still ends the stream. By reading, so may one of about 10 s or less, if a liar is the first to say idle and then withholds the proof.
 
 **Attempts to break it.** None yet.
