@@ -12,11 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/wire"
 )
 
@@ -115,5 +118,48 @@ func TestAFailedErasureStopsTheKeeper(t *testing.T) {
 		if err := k.retire(t.Context(), host); !errors.Is(err, syscall.EROFS) {
 			t.Errorf("it ended with %v", err)
 		}
+	})
+}
+
+// On ext4 a read that bypasses the page cache holds up writes to its file until the device answers.
+func TestSecretsGoInTimeThoughTheirFileIsSlowToVerify(t *testing.T) {
+	knownbug.Fails(t, 178, `5 s into epoch 5 the disk has the secrets of \[4 5 6\]`, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			const slow = "/data/secrets-4"
+			inode := make(chan struct{}, 1)
+			k, mem := retiring(t, func(_, _ string, do func() error) error { return do() })
+			var verifying atomic.Bool
+			k.ring = keyring.New(disktest.FailReads(disktest.Intercept(mem, func(op, path string, do func() error) error {
+				if op == "write" && path == slow {
+					inode <- struct{}{}
+					defer func() { <-inode }()
+				}
+				return do()
+			}), func(path string, _ int64, _ int) error {
+				if path == slow && verifying.Load() {
+					inode <- struct{}{}
+					time.Sleep(7 * time.Second)
+					<-inode
+				}
+				return nil
+			}), "/data")
+			if _, _, err := k.ring.Load(4); err != nil {
+				t.Fatal(err)
+			}
+			verifying.Store(true)
+			host := &calendar{changed: make(chan struct{}, 1)}
+			ctx, stop := context.WithCancel(t.Context())
+			var work errgroup.Group
+			work.Go(func() error { _, err := k.ring.Mend(); return err })
+			work.Go(func() error { return k.retire(ctx, host) })
+			host.seat(5)
+			if got := readable(mem); !slices.Equal(got, []uint64{5, 6}) {
+				t.Errorf("5 s into epoch 5 the disk has the secrets of %v", got)
+			}
+			stop()
+			if err := work.Wait(); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }

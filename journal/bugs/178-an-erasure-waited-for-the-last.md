@@ -1,6 +1,6 @@
-# 178. On a slow disk, one epoch's erasure waited for the last one's syncs
+# 178. On a slow disk, an erasure waits for other work on the secrets' files
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent checker, on real processes at 6ccef66, with the scenario `erasure` of `one_machine.py` at 16 dealers and 300 trades a second.
 
@@ -11,6 +11,18 @@
 **Fix.** Each erasure runs in a goroutine of its own, and begins on the same condition as before. The keyring is unchanged: an erasure that finds it busy already overwrote the retired files and then waited its turn, as it does behind a save. Erasures take turns at the founding key. A failure of any of them stops the keeper, which waits for them all before it ends.
 
 **Tests.** Without the fix, `TestSecretsGoInTimeThoughAnEarlierErasureIsSlowToSync` printed `5 s into epoch 6 the disk has the secrets of [5 6]`. It holds up the sync of a secrets file, of the folder and of the founding key in turn, and also loads what a loss of power would then leave. `TestAFailedErasureStopsTheKeeper` passes with and without the fix. In a trial that was not kept, four erasures raced a mending and a save 636 times on a real disk, under the race detector. None failed, left a retired file or harmed a later epoch.
+
+**The rerun failed.** `make test-one-machine` was played once with the fix, at fd16a0f, with its limits unchanged. It had eight cores of 32, beside a run at full size, and the load average was 280 to 434. It printed `n11 ran for 6.6s with its keys of epoch 2 and the closing block`. Secrets of the other epochs stayed for at most 1.1 s, and key shares for 11.0 s. All 23,954 trades were saved, and no other check failed. The dealer was on the slow disk and knew of the next committee's seal after 0.6 s, and again its secrets went when the disk became quick. So there is a second cause, which may have had a part in the first run too.
+
+**What stays open.** The likely cause is the check for decay, which reads each secrets file every 5 s with `O_DIRECT`. On ext4 such a read holds up writes to its file until the device answers. We measured that apart from any node, on the scenario's kind of disk at 40 operations a second, with 80 threads that synced other files:
+
+| The file that is overwritten | Longest overwriting |
+|---|---|
+| Is left alone, or is being synced | Under 0.01 s |
+| Is read with `O_DIRECT` when clean | Under 0.01 s, and 1.5 s if 80 more threads read |
+| Is read with `O_DIRECT` when it has unsynced writes | 8.7 and 8.8 s, and 11.9 s if 80 more threads read |
+
+Files are overwritten one by one, oldest epoch first, so one such file holds up the rest. By its log, a check was due at n11 about a second before its closing block. That run was not traced either, so this cause is not confirmed. No fix was tried for a read that is already under way: a read through the page cache would miss decay, and removing the file without overwriting it would not erase it. `TestSecretsGoInTimeThoughTheirFileIsSlowToVerify` models that read and is expected to fail, with `5 s into epoch 5 the disk has the secrets of [4 5 6]`.
 
 **Cost.** Each erasure that waits overwrites the retired files ten times a second, with no sync. There is one for each epoch that closes while the disk is stuck. The keyring's own copy in memory still goes only when that wait ends.
 
