@@ -14,4 +14,4 @@
 
 **Cost.** A few checks of signatures.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found nothing, with the real commands on a running cluster. After two holders had signed, the proposal was altered in five ways: another member's name, another expiry, one signature listed twice, the decree's and the roster's signatures swapped, and one holder's signature under the other's key. `show` counted only the signatures that were still valid, and `apply` refused all five. A holder who signed twice counted once, and `sign` on an altered copy counted only its own signature. The unaltered proposal was applied.

@@ -26,4 +26,15 @@ Files are overwritten one by one, oldest epoch first, so one such file holds up 
 
 **Cost.** Each erasure that waits overwrites the retired files ten times a second, with no sync. There is one for each epoch that closes while the disk is stuck. The keyring's own copy in memory still goes only when that wait ends.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found no new fault, on real processes at 861a354. Each of nine runs had 7 dealers for about a minute, one submitter, and handovers called back to back, 93 in all. One run had no slow disk. In the others `strace` delayed the syncs and openings of secrets files, on two dealers unless stated.
+
+| Fault | Result |
+|---|---|
+| An erasure's sync hangs for the whole run | The next epoch's secrets went within 1 s of the other dealers'. Without the fix they stayed for the remaining 55 s. |
+| Syncs take 5 s, also with rounds of 5 s; or 3 s, in saves too | No secrets stayed over 1 s longer than on the other dealers. |
+| Syncs take 1 s on all dealers | Handovers went on. Few trades were saved, with or without the fix. |
+| Seven kills, four of them in the middle of an erasure | Every start succeeded. |
+| Four `SIGTERM`s in the middle of an erasure | Each node ended within 9 s and started again. Secrets of an epoch that closed around that time went up to 5.6 s after the others'. |
+| Two pauses of 25 s, over several epochs | No retired secrets were readable 4 s after waking. |
+
+No node exited by itself or logged an error. Each run ended by killing all nodes, starting them and handing over. Then only the sitting epoch's files were left, and all 514 trades were rebuilt correctly. As before the fix, a dealer whose erasure hangs saves no new secrets until that ends. Not tried: a loss of power, I/O errors, heavy load, and the held-up write that stays open above.
