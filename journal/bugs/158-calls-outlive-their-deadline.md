@@ -30,3 +30,5 @@ A second reader found that `TestACrowdOfSavesKeepsItsDeadline` missed a late spl
 The crowd of 200 TypeScript submits returned 9.5 and 10.0 s late before the second fix, with 28 and 24 receipts. After it the crowd was 27 and 36 ms late, with none. **The second fix, at 0b14e59, brought a new bug.** `submit` read the address only after it had yielded. A caller that refilled one address object for each call had all three trades saved with the last counterparty, who could read them, in 2 runs of 2. That did not happen on the commit before, or in a trial that copied the address before yielding. It is [bug 179](179-a-trade-went-to-a-later-address.md), and fixed.
 
 The tester also compared the two crowd tests, on four changes that undo parts of the fix. At first the new test caught three. It missed a late split that was then dropped, with which the old test was 0.9 and 1.4 s late. With the tables that panic it catches that too, and it passed 20 runs. It cannot see other costly work, since computing takes no simulated time.
+
+A second tester repeated this at 0b14e59, and found bug 179 too. The crowd was at most 143 ms late in 5 runs, and 2.3 s late in one that shared its processors with 100 nodes that were starting. Under 15 kills and pauses, settlement had all 5,940 trades with a receipt, and no Go call was over 0.4 s late. The crowd test caught the three changes that were tried again.

@@ -27,4 +27,8 @@ Those in bold had no roster after an hour before the fix.
 
 **Cost.** A leader that falls silent loses the lead by timeout up to two minutes later. An honest gateway's trial still takes the lead from it as soon as it did.
 
-**Attempts to break it.** An independent tester checked, in simulated time, that the test which is expected to fail does so for the reason given. Trials kept beginning, and the leaders' pages timed out at three minutes, or ended when the connection was taken for dead. With six minutes for the leader's page, the roster came in 667 s. The earlier test, at 100 kbit/s, likewise passed with two minutes for a page. The fix itself was not attacked.
+**Attempts to break it.** An independent tester checked, in simulated time, that the test which is expected to fail does so for the reason given. Trials kept beginning, and the leaders' pages timed out at three minutes, or ended when the connection was taken for dead. With six minutes for the leader's page, the roster came in 667 s. The earlier test, at 100 kbit/s, likewise passed with two minutes for a page.
+
+Another tester ran the fix on real processes. Over a fast link, liars that were silent, dripped, sent endless pages or passed the lead between them kept none of 64 members from its roster, in either SDK. Three that were silent cost up to 54 s, and three that staggered their answers up to 73 s, against 70 s when bug 147 was attacked.
+
+With six honest gateways, 20,000 members and a link of 100 kbit/s that the kernel shaped without loss, the roster came in 163 to 180 s. But so it did without the fix. With a short queue that dropped packets, it came in 345 and 460 s in two Go runs, and not in 9 minutes in two runs without the fix. In one more run with each SDK it did not come in 12 minutes. That shaping left the link idle for long spells, and one gateway alone failed under it too, so those runs show little. The cause of that was not traced.

@@ -14,4 +14,4 @@
 
 **Cost.** At most one more write of the checkpoint, for which `Close` waits. A process that is killed still loses up to 15 s of the fetch.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran commands with timeouts of 0.2 to 2 s on real processes, from a checkpoint about 100 epochs old. Each run that timed out while it was behind kept what it had learned, and repeating the command got through. Without the fix two runs of three kept nothing. For 30 runs both gateways altered, replayed or swapped committees at random, and the checkpoint verified against genesis after each and never went back. No stolen keys were used. With a lock left by a killed writer, a command with a timeout of 2 s took 7 s, once, as `Close` waited for that lock.

@@ -14,4 +14,4 @@
 
 **Cost.** As with a damaged checkpoint, the member starts from its roster's pin.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester started a controller twice each, on real processes, with a checkpoint that gave `EIO`, was a link to itself or to nothing, had 3 GB, or was a folder. It saved its trade every time, and replaced all but the folder. Beside the folder each run left a temporary file.

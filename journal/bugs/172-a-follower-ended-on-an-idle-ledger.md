@@ -18,4 +18,6 @@ To take a gateway's word at the timeout would have been simpler. But a liar coul
 
 **Cost.** While a gateway holds up its polls, a follower has the tip proven twice in each timeout or interval. One that has neither asks for no proof. If no quorum of dealers answers either, the timeout still ends the stream. By reading, so may one of about 10 s or less, if a liar is the first to say idle and then withholds the proof.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran followers with timeouts of 4 to 60 s on real processes. One gateway of two was paused, or three of four, or one said `overloaded` through rounds of 7 s. All 24 went on, and had each new trade once and in order. Then one gateway hid new blocks, and in one run replayed old proofs of the tip, while the other shed every call. All 22 followers whose timeout fell within the run ended with an error, as they should.
+
+The liar that withholds the proof, described above, was the one find. After the second change 24 of 24 followers outlasted it, and 24 of 24 outlasted one that also said idle at random.

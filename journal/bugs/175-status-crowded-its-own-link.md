@@ -15,4 +15,4 @@ On a link that cannot carry 32 handshakes in that time, standbys can still be `s
 
 **Cost.** `status` takes up to 3 s more for every 32 standbys that do not answer at all.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran the first case again, twice at each speed. At 1 Mbit/s and 500 kbit/s no node was `silent`. At 300 kbit/s 4 and 17 were, as bug 173 says, and the verdict was `saving yes`. With 70 of 96 standbys paused, `status` named exactly those, in 9 s where it had taken 3 s. Ten runs around a handover, at first with 40 paused, each showed four dealers and no problem.

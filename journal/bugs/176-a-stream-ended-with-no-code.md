@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Attempts to break it.** An independent tester ran streams with short deadlines on real processes, under kills and pauses. Before the fix 8 of 642 ended with the code `internal`, and after it none of 548 did.
+
+A second tester ran the case that first showed it, under 19 kills and pauses, and short deadlines under 15 more. All 901 streams that failed had the code `unavailable`.
