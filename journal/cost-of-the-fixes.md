@@ -83,3 +83,18 @@ These runs have 64 dealers, 128 nodes, `--real-clients` for 40,000 controllers, 
 | `complaint_storm` | 65,634 | 225 | 368 | 0.5 | 0.8 |
 
 The lab reported a missed expectation for `siege` and `two_handovers` on both commits, and for `lockers` on 555d518. Each of those runs is over its workload's limit on waits. The run of `siege` on 1724c7b lost 260 s of CPU to its host, and no other lost over 4 s.
+
+## With 600 nodes, and under overload
+
+These compare 356b2db, which has the fixes up to bug 179. Each is one run, and none had a violation. The first two are `sealed-lab run --nodes 600 --dealers 64 --scale 0.03 --no-taps`, or 600 trades a second, which fills over 90% of the machine at its busiest.
+
+| Workload | Code | Saved | Median, ms | Slowest 1% of the worst window, s | Longest gap between blocks, s | CPU a trade in ms: dealers | Gateways | Clients |
+|---|---|---|---|---|---|---|---|---|
+| `siege` | 1724c7b | All 69,168 | 541 | 6.3 | 3.3 | 19.9 | 1.2 | 2.6 |
+| | 356b2db | All | 621 | 6.8 | 3.0 | 20.8 | 1.3 | 3.4 |
+| `handover` | 1724c7b | All 69,185 | 365 | 3.4 | 2.0 | 20.1 | 1.1 | 2.3 |
+| | 356b2db | All | 512 | 5.6 | 2.5 | 20.5 | 1.2 | 3.1 |
+
+No read failed. All four missed the workloads' limit of 2 s for the slowest 1%, and nothing else.
+
+[`TestOverload`](../docs/reports/shown.md#overload) failed on both commits. 1724c7b saved 1,753 trades a second in the flood, which is 82% of its best, where 80% is wanted. 356b2db saved 1,459, or 78% of its own best. Both also missed the 99% of failed attempts that should be told when to try again, with 98.7% and 98.6%. So the fixes cost a sixth of the throughput on eight cores that are overloaded.

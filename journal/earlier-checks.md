@@ -23,8 +23,30 @@ Somebody who wrote no fix ran [the promise check](../promise-check/README.md), a
 | 9bdd797 | 270119 to 270121 | The first 36, in three parts, run by an author of fixes | 133,353 | None |
 | 9bdd797 | 270122 | All 44 | 256,532 | None. On a full machine 670 calls returned 1 to 6 s after their deadline, which is within the check's slack for P19 |
 | 8763582 | 15601 to 15605 | The two `few-…-in-handover`, at 7 dealers | | None. In one run a block took about 55 s with no fault, at a load average of 370 |
+| a873f3a | 270123 and 270124 | 25 of the 44 | 141,519 | None |
+| a873f3a | 270125 | The other 19 | | P19 ([bug 158](bugs/158-calls-outlive-their-deadline.md)). It was stopped before its final evidence, so it has no verdict on order or loss |
+| a873f3a | 270126 | The seven `few-…`, at 64 dealers | 8,989 | None |
+| 6ccef66 | 270127 | All 44 | 309,279 | None by the judge. At a load average of up to 1,630, 2,710 calls returned 1 to 7 s late (bug 158), and saving paused for up to 35 s beside f pools that were down, which was not traced |
 
 The records of seeds 270108 to 270113 were not kept. On 5459e09 `TestOrderingUnscriptedLiars` also passed 1,000 new seeds, and `make search` passed 2,296 new trials in ten minutes. On 9bdd797 they passed 1,000 more seeds and 742 more trials.
+
+### At full size, on a shared machine
+
+These runs shared their 32 cores with other work, at mean load averages of 175 to 1,100. Each was played once, and **each failed**. [The method](#method) asks for an idle machine.
+
+| Commit | Run | What failed | Loss and order |
+|---|---|---|---|
+| 6ccef66 | `during` and `between` | The first handover took over 100 s, so the script stopped before its checks | No verdict |
+| 1724c7b, as a control | `during` | The same, with twice the receipts | No verdict |
+| 6ccef66 | `siege`, 600 nodes, scale 0.01 | 10,232 of 23,105 trades got receipts | No violation |
+| 6ccef66 | `handover`, 600 nodes, scale 0.01 | 14,330 of 23,040 got receipts. A settlement that followed the ledger had stalled when the lab ended it | A fresh settlement gave every trade, and 579 logs were alike |
+| 6ccef66 | `TestOverload` | It saved 20% of its best | No violation |
+| 6ccef66 and fd16a0f | `erasure`, 16 dealers | Secrets stayed for 9.8 and 6.6 s ([bug 178](bugs/178-an-erasure-waited-for-the-last.md)) | No violation |
+| 0b14e59 | `during` | No block for 138 s ([bug 180](bugs/180-timeouts-grow-too-slowly.md)). The script stopped before its checks | No verdict |
+| 0b14e59 | `during --rate 400` | The first handover came too late for one liar, so the script was held and its checks were run by hand. One fault had no record, and two calls for a round made one draw | All 73,849 trades were saved, and 110 logs were alike |
+| 0b14e59 | `between --rate 400` | Saving resumed 53 and 20 s after the partitions, probably by bug 180. 52,412 of 68,261 got receipts, and the following settlement had stalled. The grant was not ordered in time, and the cross-check was run without its part on that | A fresh settlement gave every trade, and 110 logs were alike |
+
+The last two had true losses of power at 64 dealers, and no late erasure or leak. On an idle machine [`siege` and `handover` with 600 nodes](cost-of-the-fixes.md#with-600-nodes-and-under-overload) saved every trade. `make test-mob` passed at 6ccef66.
 
 ## Before those bugs were found
 
