@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/bubble"
 	"tidewater.example/sealed/internal/committee"
 	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/knownbug"
 	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/ledger/ledgertest"
 	"tidewater.example/sealed/internal/peer"
@@ -131,4 +132,49 @@ func TestOneLiarCannotKeepAFollowerBehind(t *testing.T) {
 	if n.dripped == 0 {
 		t.Fatal("the trap never closed")
 	}
+}
+
+// In a farCommittee every dealer is honest, and takes so long to answer for blocks.
+type farCommittee struct {
+	*trap
+	roundTrip time.Duration
+}
+
+func (n farCommittee) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m != remote.Tip {
+		if !follow.Sleep(ctx, n.roundTrip) {
+			return nil, ctx.Err()
+		}
+		to.Key = sign.PublicKey{} // which is not the liar's
+	}
+	return n.trap.Call(ctx, to, m, request)
+}
+
+func TestAFollowerLearnsBlocksOverALongRoundTrip(t *testing.T) {
+	follows := func(t *testing.T, roundTrip time.Duration) {
+		n := farCommittee{&trap{Ledger: ledgertest.New(t, 4)}, roundTrip}
+		n.signers = n.Signers()
+		v := n.Verifier()
+		for range 10 {
+			n.Add(ledger.Proposal{})
+		}
+		n.first = uint64(len(n.Blocks)) - 9
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var seen uint64
+			n.began = time.Now()
+			follow.Tail(ctx, n, n.Genesis, v, slog.New(slog.DiscardHandler), follow.Follower{
+				Block:    func(b *ledger.Block, _ *committee.Committee) { seen = b.Header.Height },
+				CaughtUp: func() {},
+			})
+			if seen != n.tip() {
+				t.Errorf("after a minute the follower is at block %d of %d", seen, n.tip())
+			}
+		})
+	}
+	t.Run("1700 ms", func(t *testing.T) { follows(t, 1700*time.Millisecond) })
+	t.Run("2100 ms", func(t *testing.T) {
+		knownbug.Fails(t, 181, `after a minute the follower is at block 0 of \d+`, func(t *testing.T) { follows(t, 2100*time.Millisecond) })
+	})
 }
