@@ -140,3 +140,9 @@ The standstills were no hang of a real node: Pebble spun, at about 25,000 flushe
 A second reader checked those mends. The two for `denial`, the one for `threshold` and the list of harmless kinds only make the search stricter.
 The first names a standstill rightly, but it made `make test-storms` weaker: a node that spins for ever had failed it as `died`, and would now have passed. Since Pebble no longer spins, nothing excuses that, and `-safety-only` now asserts `standstill`.
 An independent tester found that only stricter. A sound trial fails it only if 50 ms of simulated time take a real minute, and all 24 passed on an overloaded machine.
+
+
+## The planted bugs, after the numbered fixes
+
+At 99049f3 and 356b2db the search found seven of its eight planted bugs. It did not find "a replaced dealer is never asked" in about seven minutes on a shared machine, and was stopped.
+Since the fix of bug 118 a node asks replaced nodes as a last resort, which that plant left in place. The plant now takes that out too. With that it was still not found, in 22 minutes on two cores, where it once took 16 trials. So `make test-search-planted` is not known to pass. Whether the search has grown weaker, or another fix has made this plant harmless, was not found out.

@@ -61,3 +61,5 @@ An independent tester of 8ae5686 tried the fix of the second cause on real proce
 - Beside two of seven dealers that boasted, dripped or forged blocks, a dealer that had been away for 9 s had them within 1.5 s in each of 12 returns.
 
 In simulation, about 200,000 waiting searches each ended exactly once, with the scheduler stepped only when its driver would step it. Twelve kinds of slow or boasting liar, in 21 of 64 seats and on 24 seeds each, delayed a dealer's return no more than before the change. Liars that answer after 500 ms and claim one more block kept it behind for 11.4 s at worst, both before and after, which is like [bug 71](71-lying-standbys-hints.md). Narrow links were not tried, and no real cluster had over 16 dealers.
+
+The promise check at 356b2db, with seed 270131, took 11.6 s in this scene with 64 dealers on 21 busy cores, although the 21 were dead and answered no ping. The winners voted within 3 s, and the refresh ran from 6 to 9 s.

@@ -1,6 +1,6 @@
 # 158. Calls outlive their deadline in a process that is short of CPU
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** The independent check of the promises at a873f3a, with seed 270125. The check at 9bdd797 had seen delays of up to 6 s, which are within its slack.
 
@@ -24,6 +24,9 @@ The old test was played again: its last save returned 33 to 91 ms late in 3 runs
 
 **A second fix.** The tester of the clients found that TypeScript's `submit` to an address still returned 11 to 23 s late, in a crowd of 200. It ran from its start to its split without yielding, so each call started its clock only after the splits before it. It now yields first, and then looks at the clock. `deadline.test.ts` has that crowd, and fails without this. A crowd whose splits take longer than its timeout is on time, but gets few receipts or none, since the splits keep the one thread from sending.
 A second reader found that `TestACrowdOfSavesKeepsItsDeadline` missed a late split that was then dropped, which the old test saw. Its tables now panic if any split is begun.
+
+**What stays open.** The promise check at 356b2db, with seed 270128, broke P19 again. Its watchdog found 8 calls over 10 s late in one scene, where 103 had been before, and 2,143 of its 461,587 calls were over 1 s late. Its 100 controllers share one process, on seven cores with 35 others. That the process was starved is likely and not shown.
+A call that is out of time still waits its turn for the processor, behind those that are not. `TestACallKeepsItsDeadlineBehindACrowdThatHasTime` is expected to fail, and printed about 0.9 s in 4 runs of 4. Bounding the splits that run at once was not tried.
 
 **Attempts to break it.** An independent tester ran both SDKs on real processes, before and after the second fix. Calls had deadlines and cancellations from microseconds to seconds, under 40 kills and pauses and with rounds of 10 s. Settlement had each of the 6,515 trades with a receipt at its position, and no trade twice. It had none of the 1,228 whose submit gave a plain error, and all 2,584 that an outbox had reported as pending. No call was over 0.9 s late, and the race detector found nothing. With no fault in the ledger, `sealed submit --ref` saved each of 226 trades once, through 1,076 timeouts and kills.
 

@@ -34,6 +34,7 @@ var quarry = []bug{
 	{"a replaced dealer is never asked", []edit{
 		{"internal/node/repair.go", "last := n.outgoing(v); last != nil", "last := n.outgoing(v); false"},
 		{"internal/node/repair.go", "seat, found := v.Committee.SeatOf(key)", "seat, found := 0, false"},
+		{"internal/node/repair.go", "LastResort: v.unlisted, ", ""},
 	}, []string{"first block", "trade", "settlement"}},
 }
 
