@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/apitest"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire/wiretest"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/apitest"
+	"tidewater.example/sealed/internal/base/wire/wiretest"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 // overHTTP says which way in the tests take. They run once for each.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 // A guest is the far end of a connection.

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/pin/pintest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/net/pin/pintest"
 )
 
 // A fixedStatus is a gateway that answers only Status.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 func TestCallsWaitInThePoolWhileAGatewayTakesNoConnections(t *testing.T) {

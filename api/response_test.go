@@ -15,10 +15,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/sealed/api/internal/frames"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 func raced() bool {

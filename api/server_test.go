@@ -14,10 +14,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/pin"
 )
 
 // A bench is a server on connections that lie in memory and have no buffers, so that it can run in simulated time.

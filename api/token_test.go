@@ -8,8 +8,8 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 // A controller runs two commands in one second, and a bit of the message flips between

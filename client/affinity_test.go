@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 // prompt is how long an honest gateway takes while the ledger is well.

@@ -9,9 +9,9 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // A spy is a gateway that serves honestly, and notes the key in each caller's token by procedure.

@@ -8,8 +8,8 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // Two processes share a profile. One gateway passes off a true old committee.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // A fetch of a committee that lost its race may end after the Ledger is closed.

@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // stuckAt is a gateway that passes off the true committee of an epoch as the one that sits.

@@ -11,16 +11,16 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/attest"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/attest"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // positionsOf runs a stream to its end, and calls each, if set, with every position.

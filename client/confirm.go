@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // confirm has the sitting dealers confirm a verified header, if it is of an epoch before since.

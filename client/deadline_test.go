@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // Time is simulated, and a split takes none of it. So no save may return late at all, and no trade may be split late.

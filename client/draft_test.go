@@ -12,12 +12,12 @@ import (
 	"unicode"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/share/sharetest"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 func TestAGatewayCannotWriteOnTheTerminal(t *testing.T) {

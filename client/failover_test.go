@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 const usual = 300 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // A narrowSite is a World whose gateways all reach the member over one link, in simulated time.

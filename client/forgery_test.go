@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // forgeRefusals has the bad gateway deny a trade in every dealer's name, with the

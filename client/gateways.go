@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/random"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 const (

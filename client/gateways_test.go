@@ -10,7 +10,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // withGateways returns the unsigned roster that follows the one in force, and lists these gateways.

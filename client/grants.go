@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // grants is what one key may read, by the registry that a verified header names.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // A line holds back a member's trades while one of them is crowded out: every

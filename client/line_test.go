@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 // Trades stand back, give up and end at random. One that was left waiting with

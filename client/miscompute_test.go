@@ -1,9 +1,9 @@
 package client
 
 import (
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // SpoilVaultTable damages the table by which the Ledger encrypts trades, as a flipped bit would.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // restart opens the outbox as a controller that remembers nothing else.

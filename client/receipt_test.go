@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // savedInEpoch3 returns a receipt whose proof has a certificate and two steps.

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // registry gets the registry, without its pools, from one gateway and proves it

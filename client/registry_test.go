@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // A registryGateway serves one proof, whatever it is asked.

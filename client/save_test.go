@@ -14,11 +14,11 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 const (

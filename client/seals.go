@@ -5,8 +5,8 @@ import (
 	"context"
 	"sync"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // The dealers in reach may have voted for the last block and missed its seal. If they are fewer than a

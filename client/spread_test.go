@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/random"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 // Each of 1,200 controllers has a Ledger of its own, and trades every two seconds on average.

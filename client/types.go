@@ -1,13 +1,13 @@
 package client
 
 import (
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 type (

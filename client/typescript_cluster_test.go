@@ -26,8 +26,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // newCluster lays out real processes, and does not start them.

@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 func TestTypeScriptMovesToTheGatewaysInForce(t *testing.T) {

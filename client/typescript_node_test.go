@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // runScenarios runs scenarios of test/scenarios.ts on real processes. Each must exit with 0.

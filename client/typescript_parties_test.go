@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 func TestTypeScriptSendsToTheKeysInForce(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 func TestTypeScriptPutsAFailedQuestionAgainWithItsSeal(t *testing.T) {

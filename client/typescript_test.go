@@ -26,18 +26,18 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/read/readtest"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/share/sharetest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 const typescriptDir = "../clients/typescript"
@@ -264,7 +264,7 @@ func TestTypeScriptForgedColumnRoots(t *testing.T) {
 	}
 }
 
-// Every reader must reach the verdict that Go's does: see TestCheatingAuthors in internal/read.
+// Every reader must reach the verdict that Go's does: see TestCheatingAuthors in internal/protocol/read.
 func TestTypeScriptCheatingAuthors(t *testing.T) {
 	s, ts := scripted(t, 4)
 	verdict := func(want code.Code, split *share.Split, down quorum.Seats, lie func(*readtest.Block) readtest.Liar) {

@@ -12,13 +12,13 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // robbed returns a site in epoch 4, and the profile of a member that has traded there. The thief is its only gateway.

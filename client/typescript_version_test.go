@@ -5,8 +5,8 @@ package client_test
 import (
 	"testing"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 func TestTypeScriptStopsOnlyForAProvenVersion(t *testing.T) {

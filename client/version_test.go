@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // claimsANewerVersion is a gateway that tells members, with no proof, that they are too old.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // The end is proven beside the walk, and so may come just after the walk has found that it is not done.

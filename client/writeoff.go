@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // A rebuildJob is a job, and what the attempts of one call have failed to do about it.

@@ -9,11 +9,11 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/read/readtest"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 func TestAGapIsNamedOnlyOnProofAndAfterAFailedRead(t *testing.T) {

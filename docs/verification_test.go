@@ -11,11 +11,11 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // watch.py has a parser of its own for the files of secrets. If that falls behind

@@ -25,7 +25,7 @@ import (
 	"unicode/utf8"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
 )
 
 // Limits on a Trade. Together they keep its Value within an int64.

@@ -13,8 +13,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/genesis"
 )
 
 type vector struct {

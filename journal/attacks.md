@@ -64,6 +64,6 @@ but the clause costs nothing and is back (4403ca1). The first version caught nei
 
 ## Not done
 
-The vector code in `internal/group/lanes`, the store's recovery, the throttle's statistics and the TypeScript client were not reviewed, nor was anything after 9c3c074.
+The vector code in `internal/crypto/group/lanes`, the store's recovery, the throttle's statistics and the TypeScript client were not reviewed, nor was anything after 9c3c074.
 The findings were mounted on 4 or 7 seats or on fake dealers, and not under load. The worst limit found was that the founders signed with keys that are never erased. It was
 closed later, by [founding keys](setup.md#founding-keys).

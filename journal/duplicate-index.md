@@ -3,7 +3,7 @@
 Figures are from a 32-core Xeon, shared with other work. They count the CPU time of the whole
 process, background work included.
 
-    go test ./internal/store -run '^$' -bench IDs -benchtime 1000000x -cpu 2
+    go test ./internal/storage/store -run '^$' -bench IDs -benchtime 1000000x -cpu 2
 
 ## The problem
 

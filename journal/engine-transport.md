@@ -3,7 +3,7 @@
 Figures are single runs of 64 engines in one process, with real signatures and fsyncs, 20 KB blocks and a 200 ms interval, on a 32-core
 Xeon shared with other work (load average 25 to 90, so CPU figures move by a fifth between runs). They are from 87f991f unless marked.
 
-    go test ./internal/order -run '^$' -bench Committee -benchtime 64x
+    go test ./internal/node/order -run '^$' -bench Committee -benchtime 64x
 
 ## The problem
 

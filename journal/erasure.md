@@ -23,7 +23,7 @@ af33c99 had that write leave the secrets out. The key shares stay on the disk fo
 
 That also removed the saved deadline, the rules for a clock that goes back, and one save in each handover. The draw share and the re-sharing key, which readers never needed, go 10 s sooner.
 
-Any write of a shared file needs a sync before its rename, and waits for the one before. So in the end each epoch got its own file (`internal/keyring`), which can be zeroed at once, by a goroutine that does nothing else.
+Any write of a shared file needs a sync before its rename, and waits for the one before. So in the end each epoch got its own file (`internal/storage/keyring`), which can be zeroed at once, by a goroutine that does nothing else.
 The files need no common step: each is as some earlier save left it, which is all that a crash ever promised.
 
 It costs this. A dealer that sits again saves two files at the close, so six syncs come before its first vote where three did. An older build cannot be gone back to. And a dealer that restarts within the grace serves no more key shares of the old epoch, and its readers take the vault road.

@@ -2,7 +2,7 @@
 
 Figures are single runs on one core of a 32-core Xeon with GFNI, shared with other work, for 64 seats and trades of 2 KB.
 
-    go test -run - -bench 'Encode|Fingerprints|Open|Rebuild' -benchmem -benchtime 300ms -cpu 1 ./internal/erasure ./internal/batch
+    go test -run - -bench 'Encode|Fingerprints|Open|Rebuild' -benchmem -benchtime 300ms -cpu 1 ./internal/crypto/erasure ./internal/protocol/batch
 
 ## The problem
 

@@ -22,7 +22,7 @@ The middle row flatters frames, since the slower run had fewer calls over which 
 | HTTP/1.1, or fasthttp | One call at a time on a connection, so a burst is a burst of handshakes. HTTP/1.1 had gained only [a tenth](admission.md#the-cost-of-a-call) |
 | DRPC | Also one call at a time on a connection. Not built |
 | yamux or smux under our own calls | They give streams and windows, and keep goroutines and a keep-alive for each idle connection. Calls, refusals and limits would still be ours. Not built |
-| The frames between nodes (`internal/peer`) | Made for a few known keys that ping every second, with a connection for each lane |
+| The frames between nodes (`internal/net/peer`) | Made for a few known keys that ping every second, with a connection for each lane |
 | Our own frames, as a transport of Connect | Chosen. Connect 2 lets a transport be replaced, so the generated client and handlers serve both ways, and a new procedure needs no code |
 
 - **The goroutine that reads a header runs the gate.** If the call is refused, it skips the body and reads on. If not, it reads the body, starts a new reader and becomes the handler. So a refusal costs no goroutine,

@@ -10,7 +10,7 @@ The epoch closes when the same 43 accept 22 re-sharings. Finding such a pair of 
 is a search for a biclique, and liars choose the input. So the ledger fixes the choice: the first 22 that stand.
 That leaves the question of how many to let onto the ledger. Each takes 5.7 KB, and every node checks it.
 
-`go test ./internal/handover -run AThird -v`, with 21 liars in each committee of 64, whose re-sharings land first:
+`go test ./internal/protocol/handover -run AThird -v`, with 21 liars in each committee of 64, whose re-sharings land first:
 
 | Liars | Only 22 ever stand (d2ef91b) | 22, and all after a strike (6636a64) |
 |---|---|---|
@@ -62,7 +62,7 @@ comparison, eight tests fail.
 
 ## What it costs
 
-`go test ./internal/handover ./internal/vault -run - -bench .` at 6636a64, one run, with a load average of about 20:
+`go test ./internal/protocol/handover ./internal/crypto/vault -run - -bench .` at 6636a64, one run, with a load average of about 20:
 
 | | |
 |---|---|
@@ -78,7 +78,7 @@ product of 1,012 points.
 
 ## Do the tests bite?
 
-`go test ./internal/handover -run 'Storms$' -seeds 2000` runs 2,000 seeds among 4 seats, 1,000 among 7 and 20 among 64,
+`go test ./internal/protocol/handover -run 'Storms$' -seeds 2000` runs 2,000 seeds among 4 seats, 1,000 among 7 and 20 among 64,
 with loss, delay, crashes on both sides of a save, lost and rolled-back disks, outages, lying clocks and seven kinds of liar.
 All passed at 30582d1, in 6.9 CPU-minutes. The simulator's ledger is ideal: it does not stop when too few dealers can vote.
 

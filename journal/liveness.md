@@ -13,7 +13,7 @@ What we changed, and why, is [below](#where-we-departed-from-the-six-rules). The
 
 The longest wait of a batch, in seconds of simulated time, at 64 seats with 21 faulty and four of those in a row. One seed each, and a block interval of 100 ms.
 
-    go test ./internal/order -run Scenario -v -scenario '[{"Seats":64,"Seed":1,"Attack":"hoard","Row":4,"Seconds":4}]'
+    go test ./internal/node/order -run Scenario -v -scenario '[{"Seats":64,"Seed":1,"Attack":"hoard","Row":4,"Seconds":4}]'
 
 | The faulty seats | Old rules (bd432d4) | First cure (b5cbab6) | **Chosen** (c0492e1) |
 |---|---|---|---|
@@ -149,7 +149,7 @@ where to end each height. By a rough estimate that gains them a factor of three,
 
 Five lockers make every honest vote necessary, so a machine with five times more work than cores is outside the bounds from which the 2 s follow.
 
-    go test ./internal/order -run Scenario -v -scenario '[{"Seats":16,"Seed":1,"Attack":"locker","NoiseMs":80,"Heavy":20,"Jitter":true,"Seconds":40}]'
+    go test ./internal/node/order -run Scenario -v -scenario '[{"Seats":16,"Seed":1,"Attack":"locker","NoiseMs":80,"Heavy":20,"Jitter":true,"Seconds":40}]'
 
 **Held.** No run had a fork, a double vote or a vote against a lock. These were checked by reading only: records of an earlier height in the reused log are dropped by their height, wherever they lie;
 a stale spare cannot match the lock's ID, which covers the height; a height keeps one early proposal a seat, 42 MB from 21 liars, and a relayed block only if it has a quorum;

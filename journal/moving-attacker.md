@@ -28,7 +28,7 @@ The lab was that of cd8dc09 for the first, and of d28dc9c for the second.
 ```
 go build -o bin/ ./cmd/sealed-lab
 bin/sealed-lab run --workload workloads/moving_attacker.json --dealers 64 --nodes 128
-# Then the same, after replacing newKey(rand) by new(*f.Key) in File.Rekey, in internal/ratchet/file.go.
+# Then the same, after replacing newKey(rand) by new(*f.Key) in File.Rekey, in internal/protocol/ratchet/file.go.
 ```
 
 | | With the ratchet | Without |

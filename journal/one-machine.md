@@ -41,7 +41,7 @@ and Go: only the macros differ, with a product made of three 5×5 products of 26
 | 66 fixed bases | 896 µs | 397 µs |
 | Multi-scalar sum of 22 / 500 / 2,000, a point | 8.3 / 4.8 / 3.6 µs | 12.7 / 3.6 / 2.3 µs |
 
-    go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run - -bench . -cpu 1 ./internal/group ./internal/sign
+    go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run - -bench . -cpu 1 ./internal/crypto/group ./internal/crypto/sign
 
 **Signatures on the lanes** (9d19fd3). Every dealer checks 43 for each batch and 86 for each block. On the Xeon 43 take 0.30 ms in place of 0.89, and 1,024
 authors' take 5.5 ms in place of 21. With AVX2 it is 0.69 against 0.74 ms, which is next to nothing, and 8.8 against 15.4. A batch that fails goes to

@@ -1,7 +1,7 @@
 # One rule for readers
 
 Independent reviews of 55a26c1 attacked what a reader believes, and what it gives away. Figures marked "review" are theirs. Ours are from `BenchmarkRead`
-and `BenchmarkBesideLiars` in `internal/read`: 64 seats, 2 KB trades, one core of an EPYC with IFMA that was shared with other work. Runs differed by up to 40%, so
+and `BenchmarkBesideLiars` in `internal/protocol/read`: 64 seats, 2 KB trades, one core of an EPYC with IFMA that was shared with other work. Runs differed by up to 40%, so
 trust the ratios. "Before" is 55a26c1, run beside each. None of this was measured on a cluster under load.
 
 ## A refusal that the author could forge

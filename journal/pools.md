@@ -1,6 +1,6 @@
 # Pools: the layout, and the chance of a bad committee
 
-All figures here are counts or probabilities, the same on any machine: `go test ./internal/draw -v`.
+All figures here are counts or probabilities, the same on any machine: `go test ./internal/protocol/draw -v`.
 
 ## The layout
 

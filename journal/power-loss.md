@@ -53,7 +53,7 @@ no sync is missing altogether. It is weak evidence against a sync that merely co
 
 ## What it does not model
 
-- Unsynced bytes all vanish. Torn and partly kept writes are left to the tests of `internal/store/segment` and `internal/store`.
+- Unsynced bytes all vanish. Torn and partly kept writes are left to the tests of `internal/storage/store/segment` and `internal/storage/store`.
 - The engine's logs are created and removed outside the wrapper, so a removed one never comes back.
 - The journal grows for as long as the node is tracked, and holds overwritten bytes, erased secrets among them. It lies outside the node's
   folder, and is for lab clusters only.

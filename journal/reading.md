@@ -4,7 +4,7 @@ Figures are for 64 dealers and 2 KB trades, on one core of a 32-core Xeon that w
 to 50, so they are on the high side). To take them again:
 
 ```
-go test ./internal/read -run xxx -bench Read -cpu 1
+go test ./internal/protocol/read -run xxx -bench Read -cpu 1
 ```
 
 ## The problem

@@ -42,7 +42,7 @@ A node that is no founder could destroy its key at once, but waits for epoch 1 l
 | the change (chosen) | 647 bytes | one card |
 
 Each holder works out the next roster from its own copy, in 65 ms, and signs that
-(`go test ./internal/authority -run xxx -bench .`). So nothing can ride along unseen, and signatures do not carry over to a
+(`go test ./internal/ops/authority -run xxx -bench .`). So nothing can ride along unseen, and signatures do not carry over to a
 rival roster of the same number. For the same reason a proposal has no prose, and names are escaped before they reach a terminal.
 
 A decree needs the next number and a sign that it took effect, and any one node may lie about both. Replaying the ledger
@@ -57,7 +57,7 @@ There was none: `cmd/sealed/testdata/newcomers.txt` passed at its first run, wit
 ## An audit's memory (bc3f17e)
 
 Finding duplicates takes every ID ever saved, and a day at peak has 1.7 billion.
-`go test ./internal/audit -run xxx -bench IDs/disk -benchtime 10000000x`, and the same with `IDs/map`:
+`go test ./internal/ops/audit -run xxx -bench IDs/disk -benchtime 10000000x`, and the same with `IDs/map`:
 
 | | 2 million IDs | 10 million IDs | For each ID |
 |---|---|---|---|

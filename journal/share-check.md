@@ -3,7 +3,7 @@
 Figures are from one core of a 32-core Xeon, shared with other work, for 64 seats and trades of 2 KB. They are medians of
 three runs at c484f86, where the group was portable library code, unless another commit is named.
 
-    go test -run - -bench 'Trade|ShareCheck|Build|Prepare' -benchtime 500ms -count 3 -cpu 1 ./internal/share ./internal/batch
+    go test -run - -bench 'Trade|ShareCheck|Build|Prepare' -benchtime 500ms -count 3 -cpu 1 ./internal/crypto/share ./internal/protocol/batch
 
 ## The problem
 
@@ -12,7 +12,7 @@ and each byte of a share is 10 Mbit/s.
 
 ## Feldman or hashes
 
-Both are built on the same group code; Feldman's lives in `internal/batch/bench_test.go`.
+Both are built on the same group code; Feldman's lives in `internal/protocol/batch/bench_test.go`.
 
 | Check of one share | Alone | In a batch of 256 |
 |---|---|---|

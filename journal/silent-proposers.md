@@ -5,7 +5,7 @@ The rules chosen here let liars stop ordering, and have been [replaced](liveness
 Figures are single runs of 64 engines in one process with a 200 ms block interval, so a gap of about 205 ms is perfect, on a 32-core Xeon
 shared with other work (load average 20 to 90). The fault strikes after eight healthy blocks, and the gaps include noticing it.
 
-    go test ./internal/order -run '^$' -bench 'Committee/(1_|21_)' -benchtime 64x
+    go test ./internal/node/order -run '^$' -bench 'Committee/(1_|21_)' -benchtime 64x
 
 ## The problem
 

@@ -12,8 +12,8 @@ one point in each lane, and no lane ever looks at another.
 Figures are from a 32-core Xeon (2.8 GHz as measured, AVX-512 IFMA and SHA-NI), shared with other work. Most are the best
 of several short runs on one core, and repeat to about 10%. Commits are named by subject: `git log --grep`.
 
-    go test -run - -bench . ./internal/group/... ./internal/digest    # the library and the lanes, side by side
-    go test -run - -bench . -cpu 1 ./internal/share ./internal/batch
+    go test -run - -bench . ./internal/crypto/group/... ./internal/crypto/digest    # the library and the lanes, side by side
+    go test -run - -bench . -cpu 1 ./internal/crypto/share ./internal/protocol/batch
 
 ## Results
 | 64 seats, 2 KB trades | Before | After |

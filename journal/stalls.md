@@ -83,7 +83,7 @@ In every halt that the reviews of 55a26c1 mounted, no node logged a warning. The
 and needed trades to be inside a gateway, which one without a quorum does not let in.
 
 The alert now asks only whether trades were offered and none was saved. We did not add a warning to each place that can wait: those are many, and the next halt
-would be in one that we forgot. Each process instead describes, once a second, the oldest thing that it holds and cannot finish (`internal/stall`).
+would be in one that we forgot. Each process instead describes, once a second, the oldest thing that it holds and cannot finish (`internal/base/stall`).
 A wait belongs to that item and not to the height, so blocks that leave the item out do not end it.
 
 Our first gateway reported only its oldest batch. In the test, a batch that never got its acks then hid a later one that was certified and not ordered, so it now reports both.

@@ -14,7 +14,7 @@ on one machine at the peak, each microsecond a trade costs 1.3 cores.
 Both are in `BenchmarkRecords` (954fecd): two million trades in batches of 250, with a sync every
 16 batches. Pebble had a 16 MB memtable, a 64 MB cache and no compression.
 
-    go test ./internal/store -run '^$' -bench Records -benchtime 2000000x -cpu 2
+    go test ./internal/storage/store -run '^$' -bench Records -benchtime 2000000x -cpu 2
 
 | | CPU a trade | Bytes written a trade |
 |---|---|---|

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/ratchet"
+	"tidewater.example/sealed/internal/protocol/ratchet"
 )
 
 // clusters bounds how many run at once, each of up to ten processes.

@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/puppet"
+	"tidewater.example/sealed/internal/net/follow"
 )
 
 type nodeCommand struct {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // No node of genesis runs, so the seed is the console's only way to the ledger.

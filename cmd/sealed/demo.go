@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"tidewater.example/sealed/internal/demo"
+	"tidewater.example/sealed/internal/ops/demo"
 )
 
 type demoCommand struct {

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 func TestDemoLeavesNothingBehind(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/config"
 )
 
 func TestExampleConfigsLoad(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 type devCommands struct {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/evidence"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/status"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/ops/status"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/evidence"
 )
 
 type evidenceCommand struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // unsaved GATEWAY PROFILE TO FILE submits a trade through one gateway of genesis alone, and demands

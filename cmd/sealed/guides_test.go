@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/setup"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/ops/setup"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 func readFile(t *testing.T, parts ...string) string {

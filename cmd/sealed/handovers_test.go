@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // The node that is asked holds no stolen key. It only says that epoch 1 is the latest.

@@ -9,9 +9,9 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // hide VARIABLE PROFILE MEMBER saves a sale of 5,000 kWh to a member, under its true

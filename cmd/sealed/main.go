@@ -6,8 +6,8 @@ import (
 	"context"
 	"os"
 
-	"tidewater.example/sealed/internal/cli"
-	"tidewater.example/sealed/internal/daemon"
+	"tidewater.example/sealed/internal/ops/cli"
+	"tidewater.example/sealed/internal/ops/daemon"
 )
 
 type commands struct {

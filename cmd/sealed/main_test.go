@@ -14,7 +14,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 func TestMain(m *testing.M) {

@@ -7,10 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 type memberCommands struct {

@@ -7,15 +7,15 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/setup"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/ops/setup"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 type operatorCommands struct {

@@ -9,9 +9,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"tidewater.example/sealed/internal/draw"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/protocol/draw"
+	"tidewater.example/sealed/internal/protocol/genesis"
 )
 
 type riskCommand struct {

@@ -13,10 +13,10 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/cli"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/settle"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/ops/cli"
+	"tidewater.example/sealed/internal/ops/settle"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 type streamFlags struct {

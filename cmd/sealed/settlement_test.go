@@ -14,7 +14,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/member"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // These commands serve the transcripts settlement.txt and damaged-files.txt.

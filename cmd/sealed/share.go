@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/config"
+	"tidewater.example/sealed/internal/storage/config"
 )
 
 type shareCommands struct {

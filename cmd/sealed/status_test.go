@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/daemon"
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/cable"
+	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // Four honest dealers are split two and two. The gateway and the operator still reach them all.

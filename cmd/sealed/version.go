@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewater.example/sealed/internal/committee"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 type versionFlag bool

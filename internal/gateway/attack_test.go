@@ -13,11 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // The calls pass the gate but no connection. Under the race detector, carrying all these answers

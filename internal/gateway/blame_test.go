@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // An outrunDealer answers a look-up, and the question is withdrawn when it is asked for the committee.

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // committees holds what a gateway's answers about committees share.

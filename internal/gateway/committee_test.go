@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 func TestCommitteesCostTheDealersLittle(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // Strangers make calls and never read the answers, until their room is full.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"testing"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // sheddingDealers is dealers that take and order batches, but shed look-ups, as busy ones do.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/gateway/admission"
-	"tidewater.example/sealed/internal/share"
 )
 
 // idleDoor returns a door with no gateway behind it, and a way to make each member's token.

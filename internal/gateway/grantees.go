@@ -5,15 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // grantsInterval is how often a gateway sees whether the ledger's grants have changed.

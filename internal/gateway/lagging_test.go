@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/gateway/admission"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // A slowSeat is dealers of whom one checks so many trades a second, one batch after another.

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/gateway/pipeline"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // metrics name seats and outcomes, and never a member.

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/gateway/admission"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // The dealers are all within reach, and save nothing.

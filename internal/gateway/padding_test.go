@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // paddingDealers is dealers of whom the first f answer every query at once with so much junk. The others take a moment.

@@ -11,12 +11,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/gateway/admission"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // A squatter is a call that holds its places until it is made to give way.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 func TestListedReadsGetTheirOwnAnswers(t *testing.T) {

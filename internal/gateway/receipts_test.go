@@ -19,11 +19,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/pin"
 )
 
 // Sixteen members send good trades in padded requests, and leave the receipts untaken for two

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // Bounds on what is remembered: 13 seconds of the grid's peak.

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 // outOfRoom returns an error for members if dealers' full disks leave no quorum to take a trade, and otherwise nil.

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/stall"
+	"tidewater.example/sealed/internal/base/stall"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 func TestARemovedGatewayIsNotReady(t *testing.T) {

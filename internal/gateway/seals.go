@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // forgerPause is how long a member's seals are ignored after one that fails its check. No honest member shows

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // sealCounter is dealers that keep the seals which they are sent.

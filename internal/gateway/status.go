@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 // Status implements api.GatewayServiceHandler.

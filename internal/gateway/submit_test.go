@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 func TestTradesTakeDistinctPositionsAndNameNoMember(t *testing.T) {

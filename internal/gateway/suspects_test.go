@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/gateway/throttle"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // framed has one lying dealer refuse just the trades of member 0, until the comparison convicts it.

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/attest"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/protocol/attest"
 )
 
 // challengeInterval bounds how often a gateway puts its members' challenges to the

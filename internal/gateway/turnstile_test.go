@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 type endlessCallers struct{ net.Listener }

@@ -3,8 +3,8 @@ package gateway
 import (
 	"fmt"
 
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/stall"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/stall"
 )
 
 // waits returns all that the gateway needs from others at this moment, for its log.

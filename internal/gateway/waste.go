@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/gateway/admission"
 )
 

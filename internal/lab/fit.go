@@ -4,7 +4,7 @@ import (
 	"math"
 	"syscall"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/load"
 	"tidewater.example/sealed/internal/lab/workload"
 )

@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/check"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/secrecy"
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // tappedTrades is about how many trades of a run have their traffic kept.

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/meter"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 const longestProfile = 20 * time.Second

@@ -9,10 +9,10 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/meter"
-	"tidewater.example/sealed/internal/share"
 )
 
 const recordFormat = "sealed-lab record 4"

@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/attest"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/attest"
 )
 
 var attestSeats = flag.Int("attest-seats", 7, "the committee's size in TestStreamsAndLookUpsSucceedBesideLiars")

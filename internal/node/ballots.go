@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"tidewater.example/sealed/internal/order"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/node/order"
 )
 
 // ballot hands a message to its epoch's engine.

@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // An encodedCommittee is a ledger.ProvenCommittee, ready to send.

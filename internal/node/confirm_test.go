@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // The draft is saved in one epoch and again in the next, so its receipt has to be confirmed.

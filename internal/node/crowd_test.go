@@ -9,17 +9,17 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/store"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 // A crowd is a ledger of 16 seats whose tip orders a batch, and the first dealer's history.

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A directory says who is who. It changes only with a note or an epoch.

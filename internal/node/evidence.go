@@ -3,8 +3,8 @@ package node
 import (
 	"encoding/hex"
 
-	"tidewater.example/sealed/internal/evidence"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/storage/evidence"
 )
 
 // keepEvidence stores the proof that a dealer signed twice, and tells the operator. If the

@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // -full-block shows a stream passing 239 full batches, which took 3.3 s and without its fix never ended. It is off

@@ -16,17 +16,17 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/disk/disktest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/lab/vigil"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // A retiree is a dealer, and what it holds of the epoch that is about to end.

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 var impostorStarts = flag.Int("impostor-starts", 3, "how often a dealer starts beside a stranger that states a gateway's ID")

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
 )
 
 // A second node with another folder and port would take the seat, lock the first out, and write over its watermark.

@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/catchup"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/random"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A lookout shares the node's catchup.Lookout among its goroutines.

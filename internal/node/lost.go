@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/scrub"
-	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/scrub"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 // A batch is lost if fewer than f+1 of its columns are left anywhere. No node can tell that

@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/handover"
 )
 
 type metrics struct {

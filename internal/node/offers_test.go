@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 func TestOneGatewayCannotUseUpAnothersOffers(t *testing.T) {

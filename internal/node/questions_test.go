@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 func TestQuestionsBeyondTheSlotsAreShed(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // A countingIndex counts the trades that are looked up.

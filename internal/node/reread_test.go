@@ -15,13 +15,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/store/segment"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/store/segment"
 )
 
 // A hiccupDisk is a disk that fails one read of a manifest: the first that is made while a block

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/follow"
 )
 
 // All nodes keep the same history, so disks of one size fill on the same day, and a failed write

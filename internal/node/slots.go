@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 // slots bounds the batches being unsealed, or the calls being answered. A

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/crypto/sign"
 )
 
 func TestAGatewaysBacklogDoesNotHoldUpAnother(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // A meddler sees each request that its node gets or makes, and may fail it.

@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // spareReview is the time between two looks at which spare columns may stay.

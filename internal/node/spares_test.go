@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/disk/disktest"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
 )
 
 // One dealer of four is down, so each of the others is needed. The first cannot write its

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 func (w *mesh) callRound() {

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // In these tests liars sit on the requests for which a vote waits. All times are simulated.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // await waits until done holds, which it must come to do along with a raise of s.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // askSuccessorsEvery is how often a node that is too old asks whether it is still needed.

@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/order"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // The engine ends a check when a later round needs the App, and waits for it before it composes or

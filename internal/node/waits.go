@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/stall"
 	"tidewater.example/sealed/internal/node/catchup"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/stall"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/handover"
 )
 
 // waits returns all that the node needs from others at this moment, for its log.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 type sharedLog struct {

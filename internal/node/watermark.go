@@ -3,13 +3,13 @@ package node
 import (
 	"errors"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/order"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/watermark"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // A node's data folder may come back old or empty, and nothing in it would show that. So the node

@@ -34,4 +34,4 @@ An independent tester found no fork, halt or spinning rounds. On real processes,
 After a shifting partition it took **12.5 s** in one of five trials, and the logs showed a wait for precommits in a dead proposer's round. A build with tracing showed why that happens: while only some dealers are locked, their prevotes split, so there is no polka for no block, and a gone proposer's round still costs V.
 
 The tester also ran 110 simulated cases with the rule and without, with slow links and with liars whose links were down, half down or flapping. With it, 44 were over a second faster and 13 over a second slower. Two of those passed 10 s only with it: 15 s in place of 8.4 s with dealers unlinked in pairs, and 14 s in place of 6.9 s after an outage of 180 s.
-The new tests passed 30 times with `-race`. But the package's tests also passed if a gone proposer's round skipped the wait for precommits without a polka for no block, if the next proposal was due early, or if the driver never called `noteVoters`. Tests in `internal/order/gone_test.go` now fail under each of these changes, and without either call alone.
+The new tests passed 30 times with `-race`. But the package's tests also passed if a gone proposer's round skipped the wait for precommits without a polka for no block, if the next proposal was due early, or if the driver never called `noteVoters`. Tests in `internal/node/order/gone_test.go` now fail under each of these changes, and without either call alone.

@@ -17,4 +17,4 @@ That transcript's forgery of bug 18 is now refused outright. So it gains a write
 
 **Attempts to break it.** An independent tester reran the three forgeries on real processes at 458558a, and `sign` refused each. It tried 26 more, for a node and for a gateway: a missing or empty descriptor, a namesake's, entries swapped or added, a process of the other role, and repeated JSON fields. `show` and `sign` refused 25. The last was a gateway that a namesake's own descriptor lists, and the holders were warned, as they were for such a node under the name of an operator of genesis. Honest proposals drew no warning, and copies that were signed apart could be applied.
 
-The tester judged `operator-key.txt` as strict as before. It failed with each of four planted flaws: the operator key not shown, no warning, the descriptor's signatures not checked, and the newcomer not compared. A fifth, a warning that looks at the operator's name alone, passes it and the tests of `internal/authority`. The old transcript had that gap too, since its operator is not in genesis.
+The tester judged `operator-key.txt` as strict as before. It failed with each of four planted flaws: the operator key not shown, no warning, the descriptor's signatures not checked, and the newcomer not compared. A fifth, a warning that looks at the operator's name alone, passes it and the tests of `internal/ops/authority`. The old transcript had that gap too, since its operator is not in genesis.

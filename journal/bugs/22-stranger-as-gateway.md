@@ -6,7 +6,7 @@
 
 **How it showed.** A review flooded a starting dealer over eight links that stated a gateway's ID and proved no key. Within 11 starts, the dealer took a delivery from that stranger as the gateway's.
 
-**Cause.** Until a node has said how parties stand, `judge` in `internal/peer` sorts links by the ID that each states, so that they do not evict each other. It also returned that ID as the caller's. `serve` undid that if the node was still starting, but looked only after `judge` had returned, and `judge` can wait for a lock. A request that crossed the end of the start was served under any ID.
+**Cause.** Until a node has said how parties stand, `judge` in `internal/net/peer` sorts links by the ID that each states, so that they do not evict each other. It also returned that ID as the caller's. `serve` undid that if the node was still starting, but looked only after `judge` had returned, and `judge` can wait for a lock. A request that crossed the end of the start was served under any ID.
 
 **Fix.** `judge` looks once whether the node has started, and itself returns a stranger if it has not. No unproven ID leaves it, whoever calls it.
 

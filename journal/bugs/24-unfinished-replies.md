@@ -8,7 +8,7 @@
 
 **Cause.** A link's reader made room for a reply on its header's word, up to 12 MB, and held it until the last byte came, however long ago the call had ended. Any byte kept the link alive. Gateways call nodes through the same code.
 
-**Fix.** The room belongs to the call, and not to the reader, which copies each TLS record into it. When the call ends the room is let go at once, and the rest of the reply is discarded as it comes. This is in `internal/peer`, so it holds for gateways and commands too. A link that falls silent within a reply is given up after 4 s, and one that nobody has used for five minutes is closed whatever its peer sends. A node also limits a reply of columns to what the batch's manifest allows, which bounds what the calls that are still open hold.
+**Fix.** The room belongs to the call, and not to the reader, which copies each TLS record into it. When the call ends the room is let go at once, and the rest of the reply is discarded as it comes. This is in `internal/net/peer`, so it holds for gateways and commands too. A link that falls silent within a reply is given up after 4 s, and one that nobody has used for five minutes is closed whatever its peer sends. A node also limits a reply of columns to what the batch's manifest allows, which bounds what the calls that are still open hold.
 
 The review's fix closed a link whose reply was unfinished a second after its call. That was not taken, because on a narrow link honest replies often outlast their calls, and the other calls on that link would fail with it.
 

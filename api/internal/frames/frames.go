@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // Protocol is the name by which both ends choose frames in the TLS handshake.

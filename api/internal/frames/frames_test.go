@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 const testLimit = 128 << 10

@@ -9,7 +9,7 @@ import { CommitteeRequestSchema, CommitteeResponseSchema, LookupResponseSchema }
 import { Member, PendingError } from "../src/member.js";
 import { type Bytes, unhex } from "../src/wire.js";
 
-const vectors = JSON.parse(readFileSync(new URL("../../../../internal/ledger/testdata/receipts.json", import.meta.url), "utf8"));
+const vectors = JSON.parse(readFileSync(new URL("../../../../internal/protocol/ledger/testdata/receipts.json", import.meta.url), "utf8"));
 const genesis = JSON.stringify({ id: vectors.ledger, ...vectors.genesis });
 const [valid] = vectors.receipts;
 const options = { timeoutMs: 600_000 };

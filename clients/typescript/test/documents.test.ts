@@ -13,7 +13,7 @@ import { type Address, Keys } from "../src/share.js";
 import { H, hex, type SealedError, unhex, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) =>
-  JSON.parse(readFileSync(new URL(`../../../../internal/member/testdata/${name}.json`, import.meta.url), "utf8"));
+  JSON.parse(readFileSync(new URL(`../../../../internal/storage/member/testdata/${name}.json`, import.meta.url), "utf8"));
 const [geneses, rosters] = [vectors("genesis"), vectors("rosters")];
 const genesis = parseGenesis(geneses[0].text);
 const roster = new Roster(genesis, rosters[0].text);

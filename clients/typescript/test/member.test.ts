@@ -7,7 +7,7 @@ import { runInNewContext } from "node:vm";
 import { Member } from "../src/member.js";
 import type { Bytes } from "../src/wire.js";
 
-const vectors = JSON.parse(readFileSync(new URL("../../../../internal/ledger/testdata/receipts.json", import.meta.url), "utf8"));
+const vectors = JSON.parse(readFileSync(new URL("../../../../internal/protocol/ledger/testdata/receipts.json", import.meta.url), "utf8"));
 const genesis = JSON.stringify({ id: vectors.ledger, ...vectors.genesis });
 const route = () => ({ url: "http://g0", fetch: () => Promise.reject(new Error("no network")) });
 const open = (seed: unknown = new Uint8Array(32)) => new Member({ seed: seed as Bytes, genesis, route });

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { verifyReceipt } from "../src/member.js";
 
-const vectors = JSON.parse(readFileSync(new URL("../../../../internal/ledger/testdata/receipts.json", import.meta.url), "utf8"));
+const vectors = JSON.parse(readFileSync(new URL("../../../../internal/protocol/ledger/testdata/receipts.json", import.meta.url), "utf8"));
 const genesis = JSON.stringify({ id: vectors.ledger, ...vectors.genesis });
 const { position } = vectors.file;
 const showing = (text: string) => JSON.stringify(vectors.file).replace(`"position":${position},`, `"position":${text},`);

@@ -35,11 +35,11 @@ function everyByteMatters(data: Bytes, code: string | RegExp, check: (changed: B
   for (const at of data.keys()) assert.throws(() => check(data.with(at, data[at] ^ 1)), { code }, `byte ${at} of ${data.length}`);
 }
 
-for (const v of vectors("sign", "signatures")) {
+for (const v of vectors("crypto/sign", "signatures")) {
   test(`signature: ${v.name}`, () => assert.equal(verify(unhex(v.key), unhex(v.message), unhex(v.signature)), v.valid));
 }
 
-for (const { name, in: given, out } of vectors("share", "splits")) {
+for (const { name, in: given, out } of vectors("crypto/share", "splits")) {
   test(`split: ${name}`, () => {
     const [author, counterparty] = [given.author_seed, given.counterparty_seed].map((seed) => new Keys(unhex(seed)));
     const scope = scopeOf(given.scope);
@@ -62,7 +62,7 @@ for (const { name, in: given, out } of vectors("share", "splits")) {
 }
 
 test("no two splits of a draft share a nonce or a blinding polynomial", () => {
-  const [{ in: given, out }] = vectors("share", "splits");
+  const [{ in: given, out }] = vectors("crypto/share", "splits");
   const [scope, buffer] = [scopeOf(given.scope), unhex(out.draft)];
   const draft = parseDraft(scope.ledger, buffer);
   const parts = (salt?: Bytes) => {
@@ -82,7 +82,7 @@ test("no two splits of a draft share a nonce or a blinding polynomial", () => {
   assert.notEqual(parts(salt).nonce, before.nonce);
 });
 
-for (const { name, code, failure, share } of vectors("share", "shares")) {
+for (const { name, code, failure, share } of vectors("crypto/share", "shares")) {
   test(`share: ${name}`, () => {
     const check = () => checkShare(JSON.stringify(share));
     code ? assert.throws(check, { code, message: new RegExp(failure) }) : check();
@@ -90,7 +90,7 @@ for (const { name, code, failure, share } of vectors("share", "shares")) {
   });
 }
 
-for (const v of vectors("share", "openings")) {
+for (const v of vectors("crypto/share", "openings")) {
   test(`opening: ${v.name}`, () => {
     const [X, c] = [parseKey(unhex(v.vault))!, v.commitment];
     const front = { birth: c.birth, sizeClass: c.class, R: unhex(c.r), tags: c.readers.map(unhex), binding: unhex(c.binding) };
@@ -101,7 +101,7 @@ for (const v of vectors("share", "openings")) {
   });
 }
 
-for (const v of vectors("read", "answers")) {
+for (const v of vectors("protocol/read", "answers")) {
   test(`answer: ${v.name}`, () => {
     const [p, e] = [v.reader_secret, v.ephemeral_secret].map((s) => parseScalar(unhex(s))!);
     const plain = unseal(p, e, parseKey(unhex(v.delivery))!, H("query", unhex(v.ledger), unhex(v.query)), v.seat, unhex(v.answer));
@@ -110,7 +110,7 @@ for (const v of vectors("read", "answers")) {
 }
 
 test("batch", () => {
-  const [v] = vectors("batch", "batches");
+  const [v] = vectors("protocol/batch", "batches");
   const [scope, header, certificate] = [
     scopeOf(v.scope),
     decode(unhex(v.header), readBatchHeader),
@@ -141,11 +141,11 @@ test("batch", () => {
 });
 
 test("seal", () => {
-  const v = vectors("seal", "seal");
+  const v = vectors("protocol/seal", "seal");
   checkSeal(unhex(v.ledger), v.epoch, v.keys.map(unhex), v.height, unhex(v.header), decode(unhex(v.seal), readSeal));
 });
 
-const ledger = vectors("ledger", "receipts");
+const ledger = vectors("protocol/ledger", "receipts");
 const genesis = JSON.stringify({ id: ledger.ledger, ...ledger.genesis });
 
 const verifier = new Verifier(parseGenesis(genesis));
@@ -191,7 +191,7 @@ test("a retired committee cannot issue receipts", () => {
   assert.throws(() => closingBefore(proof.header.height).receipt(proof), { code: "bad_receipt", message: /closed before/ });
 });
 
-const committees = vectors("ledger", "committees");
+const committees = vectors("protocol/ledger", "committees");
 const founded = parseGenesis(JSON.stringify({ id: committees.ledger, ...committees.genesis }));
 
 for (const { name, pin, committee, epoch, refusal } of committees.proofs) {

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"tidewater.example/sealed/internal/random"
+	"tidewater.example/sealed/internal/base/random"
 )
 
 const (

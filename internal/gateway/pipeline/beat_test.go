@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/share/sharetest"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // Each instant at which certificates leave sets off a block. There must be one for each

@@ -3,8 +3,8 @@ package pipeline
 import (
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // A Timing is when a batch's beat came, when it was built, and when a quorum had answered.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/share/sharetest"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 func TestTheReserveIsCalledUpOnlyWhenNeeded(t *testing.T) {

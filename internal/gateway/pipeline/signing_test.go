@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/share/sharetest"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // signingRate fills each beat with a batch that is worth a first trip.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 // A Trade is one trade of a batch, with the dealers' verdicts on it.

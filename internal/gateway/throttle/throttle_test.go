@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 const (

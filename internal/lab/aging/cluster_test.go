@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // patience bounds the wait for anything that must happen. It is no test of speed.

@@ -20,11 +20,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/node/recovery"
-	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 var handovers = flag.Int("handovers", 8, "how many real handovers to run; `make test-flat` uses 1,000")

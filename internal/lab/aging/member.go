@@ -6,17 +6,17 @@ import (
 	"os"
 	"path/filepath"
 
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/node/recovery"
-	"tidewater.example/sealed/internal/order"
-	"tidewater.example/sealed/internal/store"
-	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/store"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // A member is one node's files, and its side of the handovers.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // Genesis then names nobody who could tell a newcomer of the ledger.

@@ -19,7 +19,7 @@ var allPaths = flag.Bool("paths", false, "run the arithmetic's tests once on eac
 const root = "../../.."
 
 // packages hold the arithmetic, or are the first to use it.
-var packages = []string{"./internal/group/...", "./internal/sign", "./internal/digest", "./internal/erasure", "./internal/share", "./internal/batch"}
+var packages = []string{"./internal/crypto/group/...", "./internal/crypto/sign", "./internal/crypto/digest", "./internal/crypto/erasure", "./internal/crypto/share", "./internal/protocol/batch"}
 
 // A path is one way in which the arithmetic may be built and run.
 type path struct {
@@ -69,7 +69,7 @@ func TestEveryPath(t *testing.T) {
 			}
 			// A misspelt setting would test one path twice, and pass.
 			const witness = "TestABadEncodingSpoilsOnlyItsOwnLane"
-			out, _ = p.goTest(t, "-v", "-run", witness, "./internal/group")
+			out, _ = p.goTest(t, "-v", "-run", witness, "./internal/crypto/group")
 			for _, engine := range []string{"library", "IFMA", "AVX2"} {
 				ran := strings.Contains(out, "--- PASS: "+witness+"/"+engine)
 				if ran != (engine == "library" || engine == p.engine) {

@@ -23,7 +23,7 @@ type bug struct {
 	right, wrong string
 }
 
-const lanes = "internal/group/lanes/"
+const lanes = "internal/crypto/group/lanes/"
 
 var bugs = []bug{
 	{"a lost carry in reduce", ifma, lanes + "ifma_amd64.s", "RIPPLE(Z2, Z3); RIPPLE(Z3, Z4)", "RIPPLE(Z2, Z3)"},
@@ -36,13 +36,13 @@ var bugs = []bug{
 		"VPSRLQ $10, Y4, Y4; VMOVDQU BIAS, Y5; VPSRLQ $10, Y5, Y5", "VPSRLQ $11, Y4, Y4; VMOVDQU BIAS, Y5; VPSRLQ $11, Y5, Y5"},
 	{"a read past a table", ifma, lanes + "ifma_amd64.s", "\tCMPQ DX, $960\n\tJEQ  next\n", ""},
 	{"a short stack frame", avx2, lanes + "avx2_amd64.s", "TEXT ·mulAVX2(SB), 0, $544-24", "TEXT ·mulAVX2(SB), 0, $528-24"},
-	{"a read past a message", ifma, "internal/digest/each_amd64.s", "KMOVW BUSY, K2; VPXORD", "KMOVW K3, K2; VPXORD"},
-	{"a 16-bit length in the padding", ifma, "internal/digest/each_amd64.go",
+	{"a read past a message", ifma, "internal/crypto/digest/each_amd64.s", "KMOVW BUSY, K2; VPXORD", "KMOVW K3, K2; VPXORD"},
+	{"a 16-bit length in the padding", ifma, "internal/crypto/digest/each_amd64.go",
 		"PutUint64(padded[len(padded)-8:], 8*uint64(size))", "PutUint16(padded[len(padded)-2:], 8*uint16(size))"},
 	{"encodings need not be canonical", avx2, lanes + "encoding_amd64.go", "canonical := s.bytes(lane) == some[lane]", "canonical := some[lane][31] < 0x80"},
 	{"points need not be on the curve", avx2, lanes + "edwards_amd64.go", "return plus | minus", "return plus | minus | 0xff"},
-	{"24-bit weights for signatures", avx2, "internal/sign/batch_amd64.go", "copy(weight[:16],", "copy(weight[:3],"},
-	{"24-bit weights for Schnorr claims", pureGo, "internal/batch/schnorr.go", "copy(wide[:16],", "copy(wide[:3],"},
+	{"24-bit weights for signatures", avx2, "internal/crypto/sign/batch_amd64.go", "copy(weight[:16],", "copy(weight[:3],"},
+	{"24-bit weights for Schnorr claims", pureGo, "internal/protocol/batch/schnorr.go", "copy(wide[:16],", "copy(wide[:3],"},
 }
 
 // overlay writes the edited source, and returns the file that tells the compiler of it.
@@ -82,7 +82,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 		t.Run(b.name, func(t *testing.T) {
 			b.path.skipIfImpossible(t)
 			t.Parallel()
-			out, err := b.path.goTest(t, "-overlay", b.overlay(t), "./"+filepath.Dir(b.file), "./internal/group")
+			out, err := b.path.goTest(t, "-overlay", b.overlay(t), "./"+filepath.Dir(b.file), "./internal/crypto/group")
 			var caughtBy []string
 			for _, match := range catcher.FindAllStringSubmatch(out, -1) {
 				caughtBy = append(caughtBy, match[1]+match[2])

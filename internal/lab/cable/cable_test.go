@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 // pair returns both ends of a connection that was dialled through a panel.

@@ -12,15 +12,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/crypto/vault"
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/store"
-	"tidewater.example/sealed/internal/vault"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 const (

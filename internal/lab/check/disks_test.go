@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 func TestOnlyASealInADealersLifeExcusesItsLostKeys(t *testing.T) {

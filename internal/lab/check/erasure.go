@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/vigil"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/lab/vigil"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // life returns a look for each second of a life: s if the node sits in epoch 0, k if

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // An ordering is a batch that the ledger lists, once or more.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 const (

@@ -9,19 +9,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ratchet"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ratchet"
 )
 
 const (

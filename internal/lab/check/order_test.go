@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // blank is a network whose nodes have lost every block, and do not know it.

@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/genesis"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/seal"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/seal"
 )
 
 // This file counts signatures as docs/spec describes them, with the standard

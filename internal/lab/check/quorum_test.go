@@ -7,12 +7,12 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/seal"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/seal"
 )
 
 // A lying dealer can sign with an R that ZIP-215 allows and crypto/ed25519 refuses: the

@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/read"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 const (

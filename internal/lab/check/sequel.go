@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A sequel knows when each epoch closed and how far each node has rekeyed, and reads on past

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/remote/remotetest"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/net/remote/remotetest"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 func TestOnlyItsClosingBlockRetiresAnEpoch(t *testing.T) {

@@ -16,14 +16,14 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/thief"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // handoverPatience outlasts both of the waits after which a handover lapses.

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // Check returns an error if w asks for more than the cluster has. Nothing is

@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/clone"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // A node only appends to its segments and its index's tables. So for the large ones

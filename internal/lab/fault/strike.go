@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/puppet"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // obeyPatience is how long a process may take to show that it has obeyed.

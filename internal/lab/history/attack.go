@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/digest"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/quorum"
 )
 
 // A Fault is what became of one of a workload's faults.

@@ -14,7 +14,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // A History is the record of one part of a load, or of several merged. All its

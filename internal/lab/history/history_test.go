@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 func TestBodies(t *testing.T) {

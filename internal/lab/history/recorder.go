@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // A Recorder collects a History from many goroutines. Each method takes the

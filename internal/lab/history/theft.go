@@ -1,9 +1,9 @@
 package history
 
 import (
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // A Theft is what a moving attacker did, and all that it got.

@@ -7,16 +7,16 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/order"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // noteIn returns the handover's note in a message, or nil.

@@ -7,16 +7,16 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 const plotEvery = 250 * time.Millisecond

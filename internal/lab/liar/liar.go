@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A Name is a kind of liar. The empty one is no liar.

@@ -3,13 +3,13 @@ package liar
 import (
 	"context"
 
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ratchet"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ratchet"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // spendRekeys posts one rekey after another, which uses up each allowance as soon as it is

@@ -5,17 +5,17 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/sealed/internal/attest"
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/attest"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // A forger serves wrong shares, pieces, columns, blocks, manifests, registries and receipts,

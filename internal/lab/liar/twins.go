@@ -15,17 +15,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/seal"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/watermark"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/seal"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // twins runs a second node with the same keys, on a copy of the disk (Bano and

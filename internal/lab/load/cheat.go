@@ -10,13 +10,13 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/group"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/wire"
 )
 
 // cheaters are the workload's bad clients. They have connections and a view of

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 func TestACrewWaitsOnlyAtItsLimit(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/net/follow"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/puppet"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 const (

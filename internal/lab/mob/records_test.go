@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/pin/pintest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/net/pin/pintest"
 )
 
 // Each standby introduces itself on its eight links, and then begins a TLS handshake message that it never

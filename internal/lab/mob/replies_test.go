@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // trickle is TCP whose accepted connections send 9.5 MiB, and then a byte every 300 ms.

@@ -11,18 +11,18 @@ type bug struct {
 
 var bugs = []bug{
 	{"ack before key shares are synced", []edit{
-		{"internal/store/keyshares.go", "return k.log.Sync()", "return nil"},
+		{"internal/storage/store/keyshares.go", "return k.log.Sync()", "return nil"},
 	}, []string{"P2: an ack is not backed"}},
 
 	{"one ack short of a quorum", []edit{
-		{"internal/batch/certificate.go", "len(t.Acks) < n.Quorum()", "len(t.Acks) < n.Quorum()-1"},
-		{"internal/batch/certificate.go", "len(t.Acks) - n.Quorum()", "len(t.Acks) - n.Quorum() + 1"},
-		{"internal/batch/tally.go", "t.acked.Len() >= t.scope.Size.Quorum()", "t.acked.Len() >= t.scope.Size.Quorum()-1"},
-		{"internal/batch/tally.go", "t.refusers[i]).Len() >= t.scope.Size.Quorum()", "t.refusers[i]).Len() >= t.scope.Size.Quorum()-1"},
+		{"internal/protocol/batch/certificate.go", "len(t.Acks) < n.Quorum()", "len(t.Acks) < n.Quorum()-1"},
+		{"internal/protocol/batch/certificate.go", "len(t.Acks) - n.Quorum()", "len(t.Acks) - n.Quorum() + 1"},
+		{"internal/protocol/batch/tally.go", "t.acked.Len() >= t.scope.Size.Quorum()", "t.acked.Len() >= t.scope.Size.Quorum()-1"},
+		{"internal/protocol/batch/tally.go", "t.refusers[i]).Len() >= t.scope.Size.Quorum()", "t.refusers[i]).Len() >= t.scope.Size.Quorum()-1"},
 	}, []string{"P2: a saved trade has too few acks"}},
 
 	{"one signer short of a quorum", []edit{
-		{"internal/seal/seal.go", "s.Seats.Len() < n.Quorum()", "s.Seats.Len() < n.Quorum()-1"},
+		{"internal/protocol/seal/seal.go", "s.Seats.Len() < n.Quorum()", "s.Seats.Len() < n.Quorum()-1"},
 		{"internal/node/vote.go", "b.Seal = d.Seal", `b.Seal = d.Seal
 			for seat := range b.Seal.Seats.Each() {
 				if b.Seal.Seats.Len() >= t.scope.Size.Quorum() {
@@ -33,40 +33,40 @@ var bugs = []bug{
 	}, []string{"P1: a block has too few signers"}},
 
 	{"shares are not checked", []edit{
-		{"internal/batch/delivery.go", "bindings[i] != m.At(i).Binding ||", "len(bindings) == 0 ||"},
+		{"internal/protocol/batch/delivery.go", "bindings[i] != m.At(i).Binding ||", "len(bindings) == 0 ||"},
 	}, []string{"P9: an invalid share is stored", "P9: an honest dealer accepted"}},
 
 	{"old secrets are not erased", []edit{
-		{"internal/handover/participant.go", "k.Epoch < s.sitting.Epoch", "false"},
-		{"internal/custody/custody.go", "k.ring.Retire(first)", "nil"},
+		{"internal/protocol/handover/participant.go", "k.Epoch < s.sitting.Epoch", "false"},
+		{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
 	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
 
 	{"old secrets are erased late", []edit{
-		{"internal/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 20_000"},
-		{"internal/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
-		{"internal/custody/custody.go", "k.ring.Retire(first)", "nil"},
+		{"internal/protocol/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 20_000"},
+		{"internal/protocol/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
+		{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"old key shares are not removed", []edit{
-		{"internal/store/keyshares.go", "ok && err == nil && !keep(epoch)", "ok && err == nil && !keep(epoch) && false"},
-		{"internal/store/keyshares.go", "k.fs.RemoveAll(k.dir), ", ""},
+		{"internal/storage/store/keyshares.go", "ok && err == nil && !keep(epoch)", "ok && err == nil && !keep(epoch) && false"},
+		{"internal/storage/store/keyshares.go", "k.fs.RemoveAll(k.dir), ", ""},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"founding keys are kept", []edit{
-		{"internal/custody/files.go", "disk.Shred(k.KeyFS, k.FoundingKey)", `disk.Shred(k.KeyFS, "")`},
+		{"internal/node/custody/files.go", "disk.Shred(k.KeyFS, k.FoundingKey)", `disk.Shred(k.KeyFS, "")`},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"a replaced node key stays in the key file", []edit{
-		{"internal/ratchet/file.go", "return Current, true", "return Current, false"},
+		{"internal/protocol/ratchet/file.go", "return Current, true", "return Current, false"},
 	}, []string{"P29: a node key that was replaced is still there"}},
 
 	{"a restart locks a node out", []edit{
-		{"internal/ratchet/file.go", "f.Note.Code(c)", ""},
+		{"internal/protocol/ratchet/file.go", "f.Note.Code(c)", ""},
 	}, []string{"P29: an honest node is locked out", "P29: a node raised the alarm with no cause"}},
 
 	{"duplicates are not looked for", []edit{
-		{"internal/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},
-		{"internal/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},
+		{"internal/protocol/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},
+		{"internal/protocol/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},
 	}, []string{"P5: a trade has two positions"}},
 
 	{"a trade is called saved before it is ordered", []edit{
@@ -97,7 +97,7 @@ var bugs = []bug{
 	}, []string{"P6: unknown_id followed a receipt"}},
 
 	{"a handover loses the old trades", []edit{
-		{"internal/read/respond.go", "h.Vault != nil", "h.Vault != nil && q.Epoch == h.Manifest.Epoch"},
+		{"internal/protocol/read/respond.go", "h.Vault != nil", "h.Vault != nil && q.Epoch == h.Manifest.Epoch"},
 	}, []string{"P3: a saved trade cannot be rebuilt"}},
 
 	{"a reader gets the wrong body", []edit{
@@ -105,19 +105,19 @@ var bugs = []bug{
 	}, []string{"P7: a read gave the wrong trade", "P7: settlement gave the wrong trade"}},
 
 	{"anyone may read", []edit{
-		{"internal/read/respond.go", "h.Manifest.At(index).Admits(q.Reader)", "true"},
+		{"internal/protocol/read/respond.go", "h.Manifest.At(index).Admits(q.Reader)", "true"},
 	}, []string{"P8: a stranger read a trade"}},
 
 	{"a trade's polynomial is a degree short", []edit{
-		{"internal/share/split.go", "d.F.AtSeats(d.KeyShares)", "d.F[t-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
+		{"internal/crypto/share/split.go", "d.F.AtSeats(d.KeyShares)", "d.F[t-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
 	}, []string{"P10: too few dealers opened a trade"}},
 
 	{"a re-sharing is a degree short", []edit{
-		{"internal/handover/reshare.go", "f.AtSeats(values)", "f[len(f)-1] = group.Scalar{}; f.AtSeats(values)"},
+		{"internal/protocol/handover/reshare.go", "f.AtSeats(values)", "f[len(f)-1] = group.Scalar{}; f.AtSeats(values)"},
 	}, []string{"P10: too few dealers opened a trade"}},
 
 	{"key shares travel unsealed", []edit{
-		{"internal/share/split.go", "return pads", "clear(pads); return pads"},
+		{"internal/crypto/share/split.go", "return pads", "clear(pads); return pads"},
 	}, []string{"P10: a secret lies in the open: a key share"}},
 
 	{"a dealer logs a key share", []edit{
@@ -125,12 +125,12 @@ var bugs = []bug{
 	}, []string{"P10: a secret lies in the open: a key share, in the log"}},
 
 	{"an author always reads with one key", []edit{
-		{"internal/share/keys.go", "digest.AuthorKey, k.seed[:], r[:]", "digest.AuthorKey, k.seed[:]"},
+		{"internal/crypto/share/keys.go", "digest.AuthorKey, k.seed[:], r[:]", "digest.AuthorKey, k.seed[:]"},
 	}, []string{"P11: two trades of one member can be linked"}},
 
 	{"a query carries its member's key", []edit{
-		{"internal/read/query.go", "type Query struct {", "type Query struct {\nMember [16]byte"},
-		{"internal/read/query.go", "q.Ephemeral.Code(c)", "q.Ephemeral.Code(c); c.Fixed(q.Member[:])"},
+		{"internal/protocol/read/query.go", "type Query struct {", "type Query struct {\nMember [16]byte"},
+		{"internal/protocol/read/query.go", "q.Ephemeral.Code(c)", "q.Ephemeral.Code(c); c.Fixed(q.Member[:])"},
 		{"client/read.go", "list, err := r.gateway.api.Read(", `key := r.member.Address().Sign
 			copy(q.Member[:], key[:])
 			list, err := r.gateway.api.Read(`},
@@ -151,22 +151,22 @@ var longGrace = bug{"the grace is too long", []edit{
 
 // So do keys that stay on the disk for a part of the grace.
 var keysInGrace = bug{"old secrets outlast the closing block", []edit{
-	{"internal/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 8_000"},
-	{"internal/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
-	{"internal/custody/custody.go", "k.ring.Retire(first)", "nil"},
+	{"internal/protocol/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 8_000"},
+	{"internal/protocol/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
+	{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
 }, []string{"P12: a retired epoch's secrets outlived"}}
 
 // idleStandbys shows best in that trial too, where no refresh comes to ask for more offers.
 var idleStandbys = bug{"a node rekeys only when it offers", []edit{
-	{"internal/handover/nodekey.go", "e.Draws < s.drawsEnded()", "false"},
+	{"internal/protocol/handover/nodekey.go", "e.Draws < s.drawsEnded()", "false"},
 }, []string{"P29: an honest node is overdue"}}
 
 // noRatchet needs a thief. Each rekey names the same key again, so a copy is good for ever.
 var noRatchet = bug{"the ratchet is taken out", []edit{
-	{"internal/ratchet/file.go", "Note: note, Key: newKey(rand)}", "Note: note, Key: new(*f.Key)}"},
+	{"internal/protocol/ratchet/file.go", "Note: note, Key: newKey(rand)}", "Note: note, Key: new(*f.Key)}"},
 }, []string{"P29: the ledger took a rekey from an old copy", "P29: a moving attacker opened the vault"}}
 
 // earlyErasure needs one with no handover, after which the secrets would be rightly gone.
 var earlyErasure = bug{"a sitting dealer's secrets are erased", []edit{
-	{"internal/custody/custody.go", "k.ring.Retire(first)", "k.ring.Retire(first + 1)"},
+	{"internal/node/custody/custody.go", "k.ring.Retire(first)", "k.ring.Retire(first + 1)"},
 }, []string{"P2: an ack is not backed"}}

@@ -18,128 +18,128 @@ type flaw struct {
 }
 
 const (
-	tableGo       = "internal/ratchet/table.go"
-	fileGo        = "internal/ratchet/file.go"
-	noteGo        = "internal/ratchet/ratchet.go"
-	nodekeyGo     = "internal/handover/nodekey.go"
-	rekeyGo       = "internal/handover/rekey.go"
-	dutiesGo      = "internal/handover/duties.go"
-	participantGo = "internal/handover/participant.go"
-	offerGo       = "internal/handover/note.go"
+	tableGo       = "internal/protocol/ratchet/table.go"
+	fileGo        = "internal/protocol/ratchet/file.go"
+	noteGo        = "internal/protocol/ratchet/ratchet.go"
+	nodekeyGo     = "internal/protocol/handover/nodekey.go"
+	rekeyGo       = "internal/protocol/handover/rekey.go"
+	dutiesGo      = "internal/protocol/handover/duties.go"
+	participantGo = "internal/protocol/handover/participant.go"
+	offerGo       = "internal/protocol/handover/note.go"
 
-	heists = " handover.TestHeists"
+	heists = " protocol/handover.TestHeists"
 )
 
 var flaws = []flaw{
 	{"K1 a key never changes", []edit{
 		{fileGo, "Pending{Note: note, Key: newKey(rand)}", "Pending{Note: note, Key: new(*f.Key)}"},
-	}, "handover.TestOldCopiesWinNoShares" + heists},
+	}, "protocol/handover.TestOldCopiesWinNoShares" + heists},
 	{"K1 a late offer is refused with its rekey", []edit{
 		{rekeyGo, "|| s.phase == Closed {", "|| s.phase == Closed || r.Offer() != nil && s.phase != Keying {"},
-	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+	}, "protocol/handover.TestLateWinnersAndSilentLiars" + heists},
 	{"K1 a rekey need not bear the next count", []edit{
 		{tableGo, "!n.IsReset() && n.Position != Position{e.Generation, e.Count + 1}", "false"},
-	}, "ratchet.TestRefusals"},
+	}, "protocol/ratchet.TestRefusals"},
 	{"K1 no allowance", []edit{
 		{tableGo, "!n.IsReset() && e.rekeys >= Allowance", "false"},
-	}, "ratchet.TestAllowances handover.TestAFloodOfRekeysIsBoundedAndDelaysNothing" + heists},
+	}, "protocol/ratchet.TestAllowances protocol/handover.TestAFloodOfRekeysIsBoundedAndDelaysNothing" + heists},
 	{"K1 an allowance of three", []edit{
 		{tableGo, "!n.IsReset() && e.rekeys >= Allowance", "!n.IsReset() && e.rekeys >= 3"},
-	}, "handover.TestTheAllowanceIsEnough"},
+	}, "protocol/handover.TestTheAllowanceIsEnough"},
 	{"K1 the next key need not sign", []edit{
 		{noteGo, " && n.Next.Verify(possession(hash), n.Possession)", ""},
-	}, "ratchet.TestTheNextKeyMustSignAndBeSound"},
+	}, "protocol/ratchet.TestTheNextKeyMustSignAndBeSound"},
 	{"K1 the next key may be of small order", []edit{
 		{noteGo, " && n.Next.Sound()", ""},
-	}, "ratchet.TestTheNextKeyMustSignAndBeSound"},
+	}, "protocol/ratchet.TestTheNextKeyMustSignAndBeSound"},
 	{"K1 a decree names a node by its current key", []edit{
 		{tableGo, "next, err := t.List(node)\n", "next, err := t.List(node)\nif t.Entry(old).Key != old { err = code.BadNote.Errorf(\"no such node\") }\n"},
-	}, "ledger.TestRekeysDoNotThwartDecrees"},
+	}, "protocol/ledger.TestRekeysDoNotThwartDecrees"},
 
 	{"K2 only winners rekey", []edit{
 		{nodekeyGo, "p.mayRekey() && e.Draws < s.drawsEnded()", "false"},
-	}, "handover.TestOldCopiesWinNoShares" + heists},
+	}, "protocol/handover.TestOldCopiesWinNoShares" + heists},
 	{"K2 a rekey is sent before it is saved", []edit{
 		{nodekeyGo, "offer, p.rand)\n\tp.keyDirty = true", "offer, p.rand)"},
-	}, "handover.TestStorms" + heists},
+	}, "protocol/handover.TestStorms" + heists},
 	{"K2 the keeper sends before it saves", []edit{
-		{"internal/custody/custody.go", "if !out.NewlySeated {\n", "k.send(host, s, out)\nif !out.NewlySeated {\n"},
-	}, "custody.TestARekeyIsDurableBeforeItIsSent"},
+		{"internal/node/custody/custody.go", "if !out.NewlySeated {\n", "k.send(host, s, out)\nif !out.NewlySeated {\n"},
+	}, "node/custody.TestARekeyIsDurableBeforeItIsSent"},
 	{"K2 the key file may lie in the data folder", []edit{
-		{"internal/config/config.go", "inside(n.Dir, n.Key)", "false"},
-	}, "config.TestTheKeyFileLiesOutsideTheDataFolder"},
+		{"internal/storage/config/config.go", "inside(n.Dir, n.Key)", "false"},
+	}, "storage/config.TestTheKeyFileLiesOutsideTheDataFolder"},
 	{"K2 an offer is sent before its keys are saved", []edit{
 		{dutiesGo, "p.saved.Secrets, p.dirty = append(p.saved.Secrets, k), true", "p.saved.Secrets = append(p.saved.Secrets, k)"},
-	}, "handover.TestStorms" + heists},
+	}, "protocol/handover.TestStorms" + heists},
 	{"K2 a refused offer is repeated", []edit{
 		{dutiesGo, "k != nil && k.Position != p.key.Position", "false"},
-	}, "handover.TestARefusedOfferDoesNotStopTheRatchet"},
+	}, "protocol/handover.TestARefusedOfferDoesNotStopTheRatchet"},
 	{"K2 the keeper sends before it saves the key file", []edit{
-		{"internal/custody/custody.go", "\tif !out.NewlySeated {\n", "k.send(host, s, out)\nif out.KeyFile != nil { time.Sleep(20 * time.Millisecond) }\nif !out.NewlySeated {\n"},
+		{"internal/node/custody/custody.go", "\tif !out.NewlySeated {\n", "k.send(host, s, out)\nif out.KeyFile != nil { time.Sleep(20 * time.Millisecond) }\nif !out.NewlySeated {\n"},
 	}, "lab/theft.TestPowerFailsAtEveryWriteOfARekey"},
 
 	{"K3 no alarm", []edit{
 		{fileGo, ">= 0:\n\t\treturn LockedOut, false", ">= 0:\n\t\treturn Behind, false"},
-	}, "ratchet.TestVerdicts" + heists},
+	}, "protocol/ratchet.TestVerdicts" + heists},
 	{"K3 rekeys are told apart by their next key alone", []edit{
 		{fileGo, " && e.Note == f.Pending.Note.Hash(ledger)", ""},
-	}, "ratchet.TestVerdicts handover.TestAThiefCannotHideBehindThePendingKey" + heists},
+	}, "protocol/ratchet.TestVerdicts protocol/handover.TestAThiefCannotHideBehindThePendingKey" + heists},
 	{"K3 a node that is behind raises the alarm", []edit{
 		{fileGo, "\t}\n\treturn Behind, false", "\t}\n\treturn LockedOut, false"},
-	}, "ratchet.TestVerdicts handover.TestANodeReturnsByItselfAfterManyRounds" + heists},
+	}, "protocol/ratchet.TestVerdicts protocol/handover.TestANodeReturnsByItselfAfterManyRounds" + heists},
 
 	{"K4 no reset", []edit{
 		{tableGo, "n.IsReset() && n.Generation <= e.Generation", "n.IsReset()"},
-	}, "handover.TestAResetEvictsAThiefWhoRekeysAsFastAsItCan" + heists},
+	}, "protocol/handover.TestAResetEvictsAThiefWhoRekeysAsFastAsItCan" + heists},
 	{"K4 a reset must bear the next generation", []edit{
 		{tableGo, "n.IsReset() && n.Generation <= e.Generation", "n.IsReset() && n.Generation != e.Generation+1"},
-	}, "handover.TestAResetEvictsAThiefWhoRekeysAsFastAsItCan" + heists},
+	}, "protocol/handover.TestAResetEvictsAThiefWhoRekeysAsFastAsItCan" + heists},
 	{"K4 a reset can be replayed", []edit{
 		{tableGo, "n.IsReset() && n.Generation <= e.Generation", "false"},
-	}, "ratchet.TestRefusals handover.TestAnUnusedResetLastsUntilALaterOne" + heists},
+	}, "protocol/ratchet.TestRefusals protocol/handover.TestAnUnusedResetLastsUntilALaterOne" + heists},
 	{"K4 resets share the allowance of rekeys", []edit{
 		{tableGo, "n.IsReset() && e.resets >= Allowance", "n.IsReset() && e.resets+e.rekeys >= Allowance"},
-	}, "ratchet.TestAllowances"},
+	}, "protocol/ratchet.TestAllowances"},
 	{"K4 a node takes up any reset", []edit{
 		{nodekeyGo, "!p.WantsReset() || e == nil", "e == nil"},
-	}, "handover.TestAResetKeepsALateWinnersVote"},
+	}, "protocol/handover.TestAResetKeepsALateWinnersVote"},
 	{"K4 the tool goes by its clock alone", []edit{
-		{"internal/setup/reset.go", "max(generation, binary.BigEndian.Uint64(last)+1)", "max(generation)"},
-	}, "setup.TestAResetMadeByAFastClockDiesWithTheNext"},
+		{"internal/ops/setup/reset.go", "max(generation, binary.BigEndian.Uint64(last)+1)", "max(generation)"},
+	}, "ops/setup.TestAResetMadeByAFastClockDiesWithTheNext"},
 	{"K4 keys from before a reset are kept", []edit{
 		{dutiesGo, "return k.Attempt == s.number })", "return false })"},
-	}, "handover.TestResetsDoNotCrowdOutTheVotingKey"},
+	}, "protocol/handover.TestResetsDoNotCrowdOutTheVotingKey"},
 	{"K4 a dealer that is reset keeps keys that a thief may have", []edit{
 		{dutiesGo, " || t.secrets != nil && t.secrets.Generation < p.key.Generation", ""},
-	}, "handover.TestADealerThatIsResetReplacesItsSeatKeys"},
+	}, "protocol/handover.TestADealerThatIsResetReplacesItsSeatKeys"},
 
 	{"K5 the first key signs for a seat", []edit{
-		{"internal/handover/apply.go", "\tcase kind == kindAsk:\n", "\tcase kind == kindAsk, n.Sender == s.author(n).Key:\n"},
-	}, "handover.TestACopiedNodeKeyForgesNoAccept" + heists},
+		{"internal/protocol/handover/apply.go", "\tcase kind == kindAsk:\n", "\tcase kind == kindAsk, n.Sender == s.author(n).Key:\n"},
+	}, "protocol/handover.TestACopiedNodeKeyForgesNoAccept" + heists},
 	{"K5 the current node key signs for a seat", []edit{
-		{"internal/handover/apply.go", "\tcase kind == kindAsk:\n", "\tcase kind == kindAsk, n.Sender == s.NodeKey(s.author(n).Key):\n"},
-	}, "handover.TestACopiedNodeKeyForgesNoAccept"},
+		{"internal/protocol/handover/apply.go", "\tcase kind == kindAsk:\n", "\tcase kind == kindAsk, n.Sender == s.NodeKey(s.author(n).Key):\n"},
+	}, "protocol/handover.TestACopiedNodeKeyForgesNoAccept"},
 	{"K5 a late winner votes with its first key", []edit{
-		{"internal/handover/state.go", "return s.NodeKey(s.winners[seat].Key)", "return s.winners[seat].Key"},
-	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+		{"internal/protocol/handover/state.go", "return s.NodeKey(s.winners[seat].Key)", "return s.winners[seat].Key"},
+	}, "protocol/handover.TestLateWinnersAndSilentLiars" + heists},
 	{"K5 a late winner has no vote", []edit{
 		{participantGo, "p.voteWithNodeKey(t, seat.Signing)", ""},
-	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+	}, "protocol/handover.TestLateWinnersAndSilentLiars" + heists},
 	{"K5 a rekey destroys a late winner's vote", []edit{
 		{nodekeyGo, "if changed {\n", "if changed {\np.destroy(func(k *Secrets) bool { return k.Late })\n"},
-	}, "handover.TestLateWinnersAndSilentLiars" + heists},
+	}, "protocol/handover.TestLateWinnersAndSilentLiars" + heists},
 
 	{"K6 erasure waits for the next committee", []edit{
 		{participantGo, "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && (p.tenure == nil || s.progress > p.tenure.began)"},
 		{participantGo, "&tenure{epoch: s.sitting.Epoch}", "&tenure{epoch: s.sitting.Epoch, began: s.progress}"},
 		{participantGo, "type tenure struct {\n", "type tenure struct {\nbegan uint64\n"},
-	}, "handover.TestCutOffExDealersHoldNothingOrAreOverdue handover.TestOldSecretsAreDestroyed handover.TestNoClockOrRestartDelaysAnErasure" + heists},
+	}, "protocol/handover.TestCutOffExDealersHoldNothingOrAreOverdue protocol/handover.TestOldSecretsAreDestroyed protocol/handover.TestNoClockOrRestartDelaysAnErasure" + heists},
 
 	{"K7 a node's first key keeps its standing", []edit{
 		{"internal/node/directory.go", "d.outsiders[p.ID]; listed && p.Holds(key)", "d.outsiders[p.ID]; listed && (p.Holds(key) || p.Holds(p.ID))"},
 	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect"},
 	{"K7 strangers displace links that have standing", []edit{
-		{"internal/peer/guest.go", "return o.is(Caller{}) && known", "return o.caller.Load() != nil && known"},
+		{"internal/net/peer/guest.go", "return o.is(Caller{}) && known", "return o.caller.Load() != nil && known"},
 	}, "lab/theft.TestRetiredKeysFloodLinksToNoEffect lab/theft.TestHundredsOfStrangersKeepOutNoRekeyOrReset"},
 	{"K7 a height counts under any key", []edit{
 		{"internal/node/catchup.go", "case proven && !s.Behind:", "case !s.Behind:"},
@@ -156,7 +156,7 @@ var flaws = []flaw{
 	{"an offer may use another's delivery key", []edit{{rekeyGo, " || o.uses(other.Delivery)", ""}}, copiedKeys},
 }
 
-const copiedKeys = "handover.TestCopiedKeysAreRefused"
+const copiedKeys = "protocol/handover.TestCopiedKeysAreRefused"
 
 func TestEveryFlawHasItsPlace(t *testing.T) {
 	for _, f := range flaws {

@@ -15,7 +15,7 @@ var searchSeeds = flag.String("search-seeds", "1-3000", "the seeds among which t
 // quarry holds the bugs that package search must find. Each wants the checks that may report it.
 var quarry = []bug{
 	{"a fork", []edit{ // a fetched block's seal is not checked
-		{"internal/ledger/chain.go", "return b.Verify(c.Ledger, c.Committee)", "return nil"},
+		{"internal/protocol/ledger/chain.go", "return b.Verify(c.Ledger, c.Committee)", "return nil"},
 	}, []string{"fork"}},
 
 	{"a lost trade", []edit{ // a new committee votes before it holds the last one's batches
@@ -51,7 +51,7 @@ var stormQuarry = []struct {
 
 	{bug{"refreshes lose a trade", []edit{ // bug 5
 		{"internal/node/columns.go", "v.dealer && v.Committee.Epoch > 0", "false"},
-		{"internal/handover/duties.go", "!(working && vouched)", "!(working && (vouched || true))"},
+		{"internal/protocol/handover/duties.go", "!(working && vouched)", "!(working && (vouched || true))"},
 	}, []string{"handover", "settlement", "read"}},
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","no repairs"]}`},
 
@@ -67,7 +67,7 @@ var stormQuarry = []struct {
 // and the search ends at a fixed time, so the next one begins from the top.
 func searchInPublicOrder(priority, firstWait, limit string) edit {
 	const place = "w, call = f.withCopies(w, call)"
-	return edit{"internal/fetch/fetcher.go", place, place + `
+	return edit{"internal/net/fetch/fetcher.go", place, place + `
 		if w.Priority == ` + priority + ` {
 			ctx, cancel := context.WithTimeout(ctx, ` + limit + `)
 			defer cancel()

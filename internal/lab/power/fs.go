@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // An FS is the real file system, with a journal. An append adds nothing to the

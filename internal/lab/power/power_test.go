@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/order"
+	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 var _ order.SyncObserver = (*FS)(nil)

@@ -15,16 +15,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/daemon"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/genesis"
 	"tidewater.example/sealed/internal/lab/cable"
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/config"
 )
 
 // Poll is how often a process looks for new orders and reports their effect.

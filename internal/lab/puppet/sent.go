@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/net/follow"
 )
 
 const (

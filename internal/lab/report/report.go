@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/meter"
 	"tidewater.example/sealed/internal/lab/workload"

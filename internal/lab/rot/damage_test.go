@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/store/segment"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/store/segment"
 )
 
 // files returns the paths in a node's directory that match a pattern, sorted.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // backUp copies a folder of a stopped node, and returns what puts the copy back.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/config"
 )
 
 // A node has no second copy of its genesis file. So it must refuse to start, name the

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // Each loss leaves no copy of something that the ledger needs. The controls, in which one copy is

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A stream has passed over positions 3 to 5 when new grants cover 3, 4 and 6.

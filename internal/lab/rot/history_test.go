@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/order"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // blackout kills every process once each node has every trade. The gateway is

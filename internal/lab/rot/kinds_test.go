@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A fate is what must become of a kind of file after some files were damaged.

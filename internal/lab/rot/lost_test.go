@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // loseBatch rots the oldest batch's column in every pool but the last, on stopped nodes. It

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/daemon"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/disk/disktest"
+	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
 )
 
 // failingReadsFlag, as the first argument of this test binary, makes it a node whose

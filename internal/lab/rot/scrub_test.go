@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // fastScrub makes every node begin a pass of its scrub each second.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // secretsFiles returns the paths of all copies of a dealer's secrets of the sitting epoch.

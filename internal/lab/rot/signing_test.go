@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // watchSigningRecords fails the test if a dealer among the nodes forgets what it has

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/random"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // events holds what can happen, by name. Each returns once it is over, and takes its choices from r.

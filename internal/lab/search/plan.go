@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/lab/liar"
-	"tidewater.example/sealed/internal/quorum"
 )
 
 // A Plan is all that a seed decides. It is plain data, so that it can be printed, edited and shrunk.

@@ -13,9 +13,9 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // Bound is how long each step may take on a timely network, beside the liars. It is what

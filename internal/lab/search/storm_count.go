@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/handover"
 )
 
 // A cohort is a committee, or the winners of an attempt, with those of its members that count among the f.

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/random"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // A mood decides what is done to each message for a while.

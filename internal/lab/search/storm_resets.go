@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/ratchet"
+	"tidewater.example/sealed/internal/protocol/ratchet"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // loseKeys takes one node's key file, and then plays its operator. The node is not counted as faulty, since

@@ -10,15 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/disk/disktest"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/ledger"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/random"
-	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // A host is a process, and what the trial does to it.

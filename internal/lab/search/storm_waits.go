@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
 )
 
 // requireTrade requires a trade to be saved within [Bound] in a calm. A longer wait is put down to

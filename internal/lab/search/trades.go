@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // A saved is a trade whose receipt the SDK has verified.

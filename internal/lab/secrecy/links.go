@@ -6,11 +6,11 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // A mark is eight bytes that nodes saw as part of one trade.

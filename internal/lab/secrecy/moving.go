@@ -3,11 +3,11 @@ package secrecy
 import (
 	"slices"
 
-	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/lab/check"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/handover"
 )
 
 const (

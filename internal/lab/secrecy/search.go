@@ -12,14 +12,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/keyring"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/lab/check"
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 const (

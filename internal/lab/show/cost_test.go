@@ -14,9 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/workload"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 var many = flag.Int("many", 600, "nodes in TestManyNodes")

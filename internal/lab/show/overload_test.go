@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/devnet"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 var (

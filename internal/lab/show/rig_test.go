@@ -26,14 +26,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/lab"
 	"tidewater.example/sealed/internal/lab/fault"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 var (

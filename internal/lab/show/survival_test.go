@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
 	"tidewater.example/sealed/internal/lab/fault"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 func TestKillEveryProcess(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // mustServe stops every node but these, and reads the last trade.

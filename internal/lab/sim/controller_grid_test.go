@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/share"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // -overloads runs the cases that first showed bugs 29, 30 and 63, with thousands of clients. The gain was not

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/quorum"
 )
 
 // saveTogether saves so many trades of 2 KB at once, which makes one batch.

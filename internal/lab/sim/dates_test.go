@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/net/peer"
 )
 
 // Nobody is faulty and every clock is right. Six proposals are lost, which raises the timeouts,

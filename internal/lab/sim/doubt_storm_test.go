@@ -12,10 +12,10 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // A muteDealer does all else honestly, but leaves deliveries unanswered.

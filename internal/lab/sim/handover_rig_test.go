@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // A handoverRig is a founded cluster, and the trades that it has saved.

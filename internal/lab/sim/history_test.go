@@ -14,14 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/disk/disktest"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/store"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 // startAndSave starts every process, and returns a member once it has saved a trade that every node holds.

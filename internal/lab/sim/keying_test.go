@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A censorship is what the liars have agreed on.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/disk"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A dealer is killed as it begins the signing record of a new epoch, with the record's name only in the

@@ -10,16 +10,16 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/ratchet"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ratchet"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // refreshFor has a dealer ask for a refresh, and waits until it has seen the epoch close.

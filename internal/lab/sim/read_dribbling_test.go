@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // Just t honest dealers are up, and not all of them were given key shares. For as long as the reader asks

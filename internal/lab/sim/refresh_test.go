@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // withSlowRepairs runs dealers whose requests for columns can be held up.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
 )
 
 // One dealer of four is cut off, perhaps through a draw, and another then dies. Once the cut

@@ -12,16 +12,16 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/member"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/read"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/share"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // A gatewayRoute is the gateways by which one trade, or one reader's query, reached a dealer, in order.

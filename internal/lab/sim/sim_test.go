@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/bubble"
-	"tidewater.example/sealed/internal/disk"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 func TestAStreamIsDelayedHeldBackAndReset(t *testing.T) {

@@ -14,17 +14,17 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/disk/disktest"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/pin"
-	"tidewater.example/sealed/internal/ratchet"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ratchet"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
 )
 
 // keepDoing repeats an act, with a pause, until the test ends.

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/watermark"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // A fuse blows at one of the writes of a round's rekeys: those of the offer's secrets, and

@@ -16,15 +16,15 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/config"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/ratchet"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ratchet"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // A stock is a cluster of processes that run the unmodified program.

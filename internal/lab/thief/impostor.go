@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/ratchet"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ratchet"
 )
 
 // postTimeout bounds the wait for one dealer, and is the time between repeats.

@@ -21,11 +21,11 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/follow"
-	"tidewater.example/sealed/internal/handover"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 const (

@@ -15,12 +15,12 @@ const root = "../../.."
 // note, the stamp. So the older build cannot even decode a block of version 2, and the
 // newer one refuses a block of either version that follows the other's rule.
 var version2 = []struct{ file, old, new string }{
-	{"internal/committee/version.go", "const Version = 1", "const Version = 2"},
-	{"internal/ledger/version.go", "type blockRules struct {", "type blockRules struct {\nstamped bool"},
-	{"internal/ledger/version.go", "]blockRules{", `]blockRules{
+	{"internal/protocol/committee/version.go", "const Version = 1", "const Version = 2"},
+	{"internal/protocol/ledger/version.go", "type blockRules struct {", "type blockRules struct {\nstamped bool"},
+	{"internal/protocol/ledger/version.go", "]blockRules{", `]blockRules{
 		2: {stamped: true, entries: MaxEntries, entryBytes: MaxEntryBytes, listed: MaxListed, notes: MaxNotes, noteBytes: MaxNoteBytes},`},
-	{"internal/ledger/note.go", "type Note struct {", "type Note struct {\nStamp bool"},
-	{"internal/ledger/note.go", "func (n *Note) Code(c *wire.Codec) {\n\tc.Version(1)", `func (n *Note) Code(c *wire.Codec) {
+	{"internal/protocol/ledger/note.go", "type Note struct {", "type Note struct {\nStamp bool"},
+	{"internal/protocol/ledger/note.go", "func (n *Note) Code(c *wire.Codec) {\n\tc.Version(1)", `func (n *Note) Code(c *wire.Codec) {
 		format := uint8(1)
 		if n.Stamp {
 			format = 2
@@ -32,13 +32,13 @@ var version2 = []struct{ file, old, new string }{
 		if n.Stamp {
 			return
 		}`},
-	{"internal/ledger/state.go", "func (d *draft) apply(n *Note) error {", `func (d *draft) apply(n *Note) error {
+	{"internal/protocol/ledger/state.go", "func (d *draft) apply(n *Note) error {", `func (d *draft) apply(n *Note) error {
 		if n.Stamp && !rulesByVersion[d.Committee.Version].stamped {
 			return fmt.Errorf("a stamp in version %d", d.Committee.Version)
 		} else if n.Stamp {
 			return nil
 		}`},
-	{"internal/ledger/compose.go", "room := rules.noteBytes", `room := rules.noteBytes
+	{"internal/protocol/ledger/compose.go", "room := rules.noteBytes", `room := rules.noteBytes
 		if rules.stamped && (len(p.Notes) == 0 || !p.Notes[0].Stamp) {
 			p.Notes = append([]Note{{Stamp: true}}, p.Notes...)
 		}`},

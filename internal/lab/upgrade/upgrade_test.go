@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/devnet"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/remote"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // patience bounds the whole test. It is no test of speed.

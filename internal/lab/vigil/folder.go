@@ -11,11 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/handover"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // The layout of the files is that of docs/spec/storage.md.

@@ -17,8 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/follow"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 const (

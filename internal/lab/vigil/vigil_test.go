@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/disk"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/keyring"
-	"tidewater.example/sealed/internal/ledger"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/store"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 func must(t *testing.T, err error) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 // Bounds that keep a mistyped number from exhausting the machine.

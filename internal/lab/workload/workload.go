@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/code"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // A Workload is a load, the faults to apply beneath it, and what is expected.

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 func TestAFloodDoesNotCrowdOutAnotherGateway(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/handover"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/ledger/ledgertest"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
 // datedAhead returns a ledger and a clock that is a year behind its last block.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/batch"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 func at(ms int) time.Time { return time.UnixMilli(int64(1e6 + ms)) }

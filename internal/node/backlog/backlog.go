@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 const (

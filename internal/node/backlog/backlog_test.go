@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 func TestALostColumnIsSoughtEverLessOftenUnlessAVoteWaits(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/fetch"
-	"tidewater.example/sealed/internal/knownbug"
-	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // This file gives the world's blocks their manifests and columns, and its nodes a disk. It asks

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // returnFromAfar is the case of bug 115 on real nodes. A standby has missed 4.5 MB in small batches, and

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/fetch"
+	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/node/catchup"
 )
 

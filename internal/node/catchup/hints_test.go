@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // A shortener serves true blocks in full and in time, but says that it has only one more.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/peer"
+	"tidewater.example/sealed/internal/net/peer"
 )
 
 // A link is shared evenly by the replies on it, even those that nobody waits for now.

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/catchup"
-	"tidewater.example/sealed/internal/remote"
-	"tidewater.example/sealed/internal/sign"
-	"tidewater.example/sealed/internal/wire"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // A lookoutBench is the first of 600 nodes. The next 42 are the honest dealers of a committee that it has missed.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/knownbug"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // returnOverANarrowLink is `make test-narrow` in the simulator. A node has missed 20 s at 500 trades a second, and

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 var seeds = flag.Uint64("seeds", 200, "storms to simulate among 4 seats; as many among 7, and one in 100 among 64")

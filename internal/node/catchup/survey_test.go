@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/sign"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 func TestANodeThatKnowsOfItsLossDoesNotCountItself(t *testing.T) {

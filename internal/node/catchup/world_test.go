@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/fetch"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/node/catchup"
-	"tidewater.example/sealed/internal/peer"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 const (

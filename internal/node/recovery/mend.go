@@ -1,13 +1,13 @@
 package recovery
 
 import (
-	"tidewater.example/sealed/internal/code"
-	"tidewater.example/sealed/internal/committee"
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/genesis"
-	"tidewater.example/sealed/internal/ledger"
-	"tidewater.example/sealed/internal/random"
-	"tidewater.example/sealed/internal/store"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 // holesPerCall bounds the suspects from which one call of Mend starts.

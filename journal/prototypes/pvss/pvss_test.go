@@ -12,11 +12,11 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/digest"
-	"tidewater.example/sealed/internal/erasure"
-	"tidewater.example/sealed/internal/group"
-	"tidewater.example/sealed/internal/merkle"
-	"tidewater.example/sealed/internal/quorum"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/erasure"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/merkle"
 )
 
 const n, threshold, free, sent = 64, 22, threshold - 1, n - free

@@ -1,0 +1,109 @@
+// Package code gives every refusal a stable name that programs can branch on.
+package code
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"tidewater.example/sealed/internal/base/wire"
+)
+
+// A Code is the stable name of a refusal. It is an error, so that
+// errors.Is(err, code.UnknownID) works.
+type Code string
+
+const (
+	Malformed       Code = "malformed"       // not a well-formed message
+	TooLarge        Code = "too_large"       // over a size limit
+	Unauthenticated Code = "unauthenticated" // the sender is not who may send this
+	Replayed        Code = "replayed"        // already seen, or meant for another time
+	BadShare        Code = "bad_share"       // a share or proof fails its commitment
+	BadBatch        Code = "bad_batch"       // a batch, column or certificate fails its checks
+	BadBlock        Code = "bad_block"       // a block or its seal fails its checks
+	BadCommittee    Code = "bad_committee"   // the proof of a committee fails its checks
+	BadNote         Code = "bad_note"        // a handover message or decree fails its checks
+	ExpiredDecree   Code = "expired_decree"  // a decree's expiry has passed
+	ForeignDecree   Code = "foreign_decree"  // a decree was made for another ledger, or another history of decrees
+	BadReceipt      Code = "bad_receipt"     // a receipt does not prove what it says
+	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
+	MalformedTrade  Code = "malformed_trade" // saved, but its author did not make it by the rules
+	WrittenOff      Code = "written_off"     // saved, but it cannot be rebuilt, and the authority has declared it lost
+	UnknownID       Code = "unknown_id"      // no saved trade has this ID
+	UnknownMember   Code = "unknown_member"  // not on the roster
+	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant
+	Unconfirmed     Code = "unconfirmed"     // too few dealers answer to rule out a new grant or a later block
+	GrantExtended   Code = "grant_extended"  // a new grant covers a position that a stream has gone past
+	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
+	StaleCommittee  Code = "stale_committee" // a committee is genuine, but older than the one that the client is pinned to
+	StaleRoster     Code = "stale_roster"    // the roster at hand is too old to judge a trade
+	TooOld          Code = "too_old"         // the ledger is proven to run a version of the protocol that this build lacks
+	Throttled       Code = "throttled"       // the member sent bad shares
+	Overloaded      Code = "overloaded"      // try again after the given time
+	NoRoom          Code = "no_room"         // a dealer's disk is nearly full; a gateway tells its members Unavailable
+	Unavailable     Code = "unavailable"     // cannot be served here or now
+	Internal        Code = "internal"        // anything else
+)
+
+func (c Code) Error() string { return string(c) }
+
+// An Error is a Code with a message for people. It never holds a secret.
+type Error struct {
+	Code       Code
+	Message    string
+	RetryAfter time.Duration // zero unless waiting will help
+}
+
+// Errorf returns an Error with this code.
+func (c Code) Errorf(format string, args ...any) error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, args...)}
+}
+
+// After returns an Error that asks the caller to come back later.
+func (c Code) After(wait time.Duration, format string, args ...any) error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, args...), RetryAfter: wait}
+}
+
+// Received returns the Error that another process sent, made safe to show. TooOld becomes
+// Unavailable, because it stops whoever sees it, and so must never rest on another's word.
+func Received(code, message string, wait time.Duration) error {
+	if Code(Sanitize(code)) == TooOld {
+		code = string(Unavailable)
+	}
+	return &Error{Code: Code(Sanitize(code)), Message: Sanitize(message), RetryAfter: wait}
+}
+
+// maxText bounds the characters that Sanitize keeps.
+const maxText = 512
+
+// Sanitize makes text from another process safe for a terminal or a log. It shortens
+// the text, and puts a question mark for each character that could move the cursor,
+// begin a new line or reorder what is shown. Call it where the text arrives.
+func Sanitize(text string) string {
+	printable := func(c rune) rune {
+		if unicode.IsPrint(c) {
+			return c
+		}
+		return '?'
+	}
+	return strings.Map(printable, fmt.Sprintf("%.*s", maxText, text))
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+func (e *Error) Unwrap() error { return e.Code }
+
+// Of returns the code of err, which is empty for nil.
+func Of(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if c, ok := errors.AsType[Code](err); ok {
+		return c
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		return Malformed
+	}
+	return Internal
+}

@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+// internal/crypto/group/engine_other.go says what the build tag purego gains, why it is off, and when to turn it on.
+
+package digest
+
+func (*stage) sumTogether([]Hash) bool { return false }

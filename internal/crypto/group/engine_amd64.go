@@ -1,0 +1,81 @@
+//go:build !purego
+
+package group
+
+import (
+	"unsafe"
+
+	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"tidewater.example/sealed/internal/crypto/group/lanes"
+)
+
+var wide = lanes.Wide()
+
+var fastest = func() engine {
+	if lanes.Supported() && sameLayout() {
+		return eightLanes{}
+	}
+	return library{}
+}()
+
+// coordinates looks inside the library's point, which offers no other way to them
+// than an encoding, at the price of a square root each way.
+func coordinates(p *curve.RistrettoPoint) *lanes.Point { return (*lanes.Point)(unsafe.Pointer(p)) }
+
+// sameLayout guards coordinates against another version or build of the library.
+func sameLayout() bool {
+	if unsafe.Sizeof(curve.RistrettoPoint{}) != unsafe.Sizeof(lanes.Point{}) {
+		return false
+	}
+	generator := coordinates(curve.RISTRETTO_BASEPOINT_POINT)
+	return generator[0][0] == 0x62d608f25d51a && generator[1][0] == 0x6666666666658 && generator[2] == [5]uint64{1}
+}
+
+// eightLanes is the engine for processors with AVX-512 IFMA or AVX2.
+type eightLanes struct{}
+
+func (eightLanes) decodeEach(in []Encoded, out []Point, ok []bool) {
+	lanes.Decode(in, func(i int) *lanes.Point {
+		out[i].set = true
+		return coordinates(&out[i].v)
+	}, ok)
+}
+
+func (e eightLanes) mulEach(s *Scalar, points []Point, out []Encoded) {
+	e.combineEach([]Scalar{*s}, [][]Point{points}, out)
+}
+
+func (eightLanes) multiMul(scalars []Scalar, points []Point) Point {
+	p := Point{set: true}
+	*coordinates(&p.v) = lanes.MultiMul(len(points),
+		func(i int) *edwards25519.Scalar { return &scalars[i].v },
+		func(i int) *lanes.Point { return coordinates(points[i].get()) })
+	return p
+}
+
+func (eightLanes) combineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
+	lanes.Combine(len(rows),
+		func(j int) *edwards25519.Scalar { return &scalars[j].v },
+		func(j, i int) *lanes.Point { return coordinates(rows[j][i].get()) }, out)
+}
+
+func (eightLanes) newBases(points []Point) *Bases {
+	count := len(points)
+	tables := lanes.NewTables(count, func(i int) *lanes.Point { return coordinates(points[i].get()) })
+	return &Bases{func(s *Scalar, out []Encoded) { lanes.MulTables(&s.v, tables, out[:count]) }}
+}
+
+func (eightLanes) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
+	lanes.MulPairs(
+		func(i int) *edwards25519.Scalar { return &scalars[i].v },
+		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
+}
+
+func (eightLanes) newBase(base *Point) *Base {
+	table := lanes.NewTable(coordinates(base.get()))
+	return &Base{func(scalars []Scalar, out []Encoded) {
+		lanes.MulTable(func(i int) *edwards25519.Scalar { return &scalars[i].v }, table, out)
+	}}
+}

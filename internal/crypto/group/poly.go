@@ -1,0 +1,151 @@
+package group
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"tidewater.example/sealed/internal/base/quorum"
+)
+
+// A Poly is a polynomial's coefficients, the constant first. Seat i's share is
+// its value at i+1.
+type Poly []Scalar
+
+// At returns the value at x, which must not be negative.
+func (f Poly) At(x int) (y Scalar) {
+	at := ScalarOf(uint64(x))
+	for i := range slices.Backward(f) {
+		y.MulAdd(&y, &at, &f[i])
+	}
+	return y
+}
+
+// Within these limits a value is below 2^252 · 64^21 · 1.02 < 2^379, so it can be
+// summed in six words and reduced once.
+const (
+	maxSmallTerms = 22
+	maxSmallX     = 64
+)
+
+// AtSeats sets out[i] to the value at i+1.
+func (f Poly) AtSeats(out []Scalar) {
+	f.eachValue(len(out), func(i int, value [32]byte) { must(out[i].v.SetCanonicalBytes(value[:])) })
+}
+
+// EncodedAtSeats sets out[i] to the encoding of the value at i+1. It is for values that are only
+// hashed or sent, and saves converting each to a Scalar and back.
+func (f Poly) EncodedAtSeats(out [][32]byte) {
+	f.eachValue(len(out), func(i int, value [32]byte) { out[i] = value })
+}
+
+// eachValue passes on the encoded value at i+1, for each i below count.
+func (f Poly) eachValue(count int, use func(i int, value [32]byte)) {
+	if len(f) > maxSmallTerms || count > maxSmallX {
+		for i := range count {
+			y := f.At(i + 1)
+			use(i, y.Bytes())
+		}
+		return
+	}
+	var terms [maxSmallTerms][4]uint64
+	for i := range f {
+		b := f[i].Bytes()
+		for k := range terms[i] {
+			terms[i][k] = binary.LittleEndian.Uint64(b[8*k:])
+		}
+	}
+	for i := range count {
+		use(i, reduce(horner(terms[:len(f)], uint64(i+1))))
+	}
+}
+
+// horner evaluates over the integers.
+func horner(terms [][4]uint64, x uint64) [6]uint64 {
+	var w0, w1, w2, w3, w4, w5, carry uint64
+	for i := len(terms) - 1; i >= 0; i-- {
+		c := &terms[i]
+		carry, w0 = mulAdd(w0, x, c[0], 0)
+		carry, w1 = mulAdd(w1, x, c[1], carry)
+		carry, w2 = mulAdd(w2, x, c[2], carry)
+		carry, w3 = mulAdd(w3, x, c[3], carry)
+		carry, w4 = mulAdd(w4, x, 0, carry)
+		w5 = w5*x + carry
+	}
+	return [6]uint64{w0, w1, w2, w3, w4, w5}
+}
+
+// mulAdd returns a·b + c + d, which always fits.
+func mulAdd(a, b, c, d uint64) (hi, lo uint64) {
+	hi, lo = bits.Mul64(a, b)
+	lo, c = bits.Add64(lo, c, 0)
+	hi, _ = bits.Add64(hi, 0, c)
+	lo, d = bits.Add64(lo, d, 0)
+	hi, _ = bits.Add64(hi, 0, d)
+	return hi, lo
+}
+
+// reduce encodes a number below 2^379 as a scalar. The order is 2^252 + δ with δ < 2^125, so
+// high·2^252 + low is low - high·δ, to which the order is added at most once.
+func reduce(w [6]uint64) (b [32]byte) {
+	order := [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
+	high0, high1 := w[3]>>60|w[4]<<4, w[4]>>60|w[5]<<4
+	w[3] &= 1<<60 - 1
+
+	var excess [4]uint64
+	var carry, borrow uint64
+	carry, excess[0] = bits.Mul64(high0, order[0])
+	excess[2], excess[1] = mulAdd(high0, order[1], 0, carry)
+	carry, excess[1] = mulAdd(high1, order[0], excess[1], 0)
+	excess[3], excess[2] = mulAdd(high1, order[1], excess[2], carry)
+	for k := range excess {
+		w[k], borrow = bits.Sub64(w[k], excess[k], borrow)
+	}
+	carry = 0
+	for k := range order {
+		w[k], carry = bits.Add64(w[k], order[k]&-borrow, carry)
+		binary.LittleEndian.PutUint64(b[8*k:], w[k])
+	}
+	return b
+}
+
+// inverses holds 1/k for k up to the last seat's x.
+var inverses = sync.OnceValue(func() (table [quorum.MaxSeats + 1]Scalar) {
+	for k := range table {
+		table[k].Invert(new(ScalarOf(uint64(k))))
+	}
+	return table
+})
+
+// Lagrange returns the weights, in seat order, that take the seats' shares to
+// the value at 0. Its time depends on the seats.
+func Lagrange(seats quorum.Seats) []Scalar {
+	over, product := inverses(), ScalarOf(1)
+	for i := range seats.Each() {
+		product.Mul(&product, new(ScalarOf(uint64(i+1))))
+	}
+	weights := make([]Scalar, 0, seats.Len())
+	for i := range seats.Each() {
+		var w Scalar
+		w.Mul(&product, &over[i+1])
+		for j := range seats.Each() {
+			switch {
+			case j > i:
+				w.Mul(&w, &over[j-i])
+			case j < i:
+				w.Mul(w.Neg(&w), &over[i-j])
+			}
+		}
+		weights = append(weights, w)
+	}
+	return weights
+}
+
+// Dot returns the sum of a[i]·b[i].
+func Dot(a, b []Scalar) (sum Scalar) {
+	for i := range a {
+		sum.MulAdd(&a[i], &b[i], &sum)
+	}
+	return sum
+}

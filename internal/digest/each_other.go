@@ -1,7 +1,0 @@
-//go:build !amd64 || purego
-
-// internal/group/engine_other.go says what the build tag purego gains, why it is off, and when to turn it on.
-
-package digest
-
-func (*stage) sumTogether([]Hash) bool { return false }

@@ -1,0 +1,568 @@
+package fetch
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/committee"
+)
+
+// Timeout is how long the driver keeps a request open, beyond its want's Wait.
+const Timeout = 10 * time.Second
+
+// copyPatience outlasts four losses of one packet, which TCP sends again after 0.2 s and then ever later.
+const copyPatience = 4 * time.Second
+
+// warmWeight is how much likelier background work is to ask a peer that has lately served it. A new
+// link costs a handshake, which on a full link makes its first request late.
+const warmWeight = 256
+
+// A Scheduler decides which requests a process makes. Its driver calls Step after every other
+// call, and at the time that Step names. It is not safe for concurrent use.
+type Scheduler struct {
+	self     sign.PublicKey
+	random   *rand.Rand
+	dealers  *committee.Committee
+	window   window
+	bypass   bypass
+	peers    map[sign.PublicKey]*peer
+	timings  map[sign.PublicKey]timing
+	searches []*Search  // by priority and height
+	timely   []*Request // open and not yet late: these fill the window
+	heard    time.Time  // when the last answer arrived
+	inFlight [2]int     // their bytes, by class
+}
+
+// A Search is a want on its way to being met.
+type Search struct {
+	Want
+	preferred []*peer
+	tiers     [][]*peer // those not asked yet, filled in when first needed; the sources, the fallback and the last resort
+	asked     map[*peer]bool
+	parts     int      // received
+	open      int      // requests that are the first to their peers; only these keep the search going
+	late      int      // of those
+	timely    int      // open requests of any kind that are not late
+	copying   int      // of those, the ones to preferred peers
+	copy      *Request // the latest to a preferred peer, while it is open
+	waves     int      // how often its latest requests have become late
+	over      bool
+
+	failed   []failure // of a persistent search, oldest first
+	repeated bool      // its last request was not the first to that peer
+}
+
+// A failure is a source's request that ended with no answer.
+type failure struct {
+	peer *peer
+	at   time.Time
+}
+
+// A Request asks one peer for a search's piece. The driver reports Done for each.
+type Request struct {
+	Search *Search
+	From   committee.Node
+	Bytes  int // the size to ask for, if the want names none
+
+	charge    int // what it counts for in the window
+	peer      *peer
+	began     time.Time
+	arrived   time.Time
+	dialling  time.Duration
+	window    int // when it began
+	capacity  int // of its flow, then
+	wave      int
+	late      bool
+	repeat    bool // the search has asked this peer before
+	preferred bool
+	pressing  bool // the window was well used, so a larger one might be
+}
+
+// Output is what the driver should do now.
+type Output struct {
+	Requests  []*Request
+	Exhausted []*Search // these have ended without their pieces
+	Next      time.Time // when to step again, or zero
+}
+
+// NewScheduler returns a scheduler that never asks self.
+func NewScheduler(self sign.PublicKey, random *rand.Rand) *Scheduler {
+	return &Scheduler{self: self, random: random, window: window{bytes: minWindow}, peers: make(map[sign.PublicKey]*peer), timings: make(map[sign.PublicKey]timing)}
+}
+
+// SetCommittee names the dealers, whose speed is taken as evidence about this node's link.
+// It also forgets the peers that have long been idle, which may have left the ledger.
+func (s *Scheduler) SetCommittee(now time.Time, c *committee.Committee) {
+	if c == s.dealers {
+		return
+	}
+	s.dealers = c
+	for key, p := range s.peers {
+		if now.Sub(p.used) > liarPenalty && p.inGoodStanding(now) {
+			delete(s.peers, key)
+		}
+	}
+}
+
+// Window returns how many bytes may be in flight.
+func (s *Scheduler) Window() int { return s.window.bytes }
+
+// Transit returns how many bytes must be under way to keep up the recent rate: the link's bandwidth-delay product.
+// That rate is seconds old, so a link that is proven long takes the whole window, unless it has lately been full.
+func (s *Scheduler) Transit() int {
+	if s.Far() && s.heard.Sub(s.window.filled) > sampleLife {
+		return s.window.bytes
+	}
+	return int(s.window.rate * s.window.trip.Seconds())
+}
+
+// Refute notes that an answer which was taken unchecked has turned out to be false.
+func (s *Scheduler) Refute(now time.Time, from committee.Node) {
+	p := s.peer(from)
+	p.avoid(now, liarPenalty)
+	p.lied, p.skipped = true, now.Add(maxPenalty)
+}
+
+func (s *Scheduler) peer(n committee.Node) *peer {
+	p := s.peers[n.Key]
+	if p == nil {
+		p = new(peer)
+		s.peers[n.Key] = p
+	}
+	p.Node = n
+	return p
+}
+
+// Add begins a search. The want's lists are not changed, so wants may share them.
+func (s *Scheduler) Add(w Want) *Search {
+	search := &Search{Want: w, asked: make(map[*peer]bool)}
+	search.preferred = s.candidates(search, w.Preferred)
+	at, _ := slices.BinarySearchFunc(s.searches, search, func(a, b *Search) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Height, b.Height), -1)
+	})
+	s.searches = slices.Insert(s.searches, at, search)
+	return search
+}
+
+// Drop ends a search. Its open requests run their course.
+func (s *Scheduler) Drop(search *Search) { search.over = true }
+
+// class is 0 for live wants, and 1 for background ones.
+func (w *Want) class() int { return min(int(w.Priority), 1) }
+
+// Step notes the requests that have become late, and starts those that there is room for.
+func (s *Scheduler) Step(now time.Time) (out Output) {
+	s.window.refresh(now)
+	s.expire(now)
+	out.Requests = s.headStart(now)
+	for _, search := range s.searches {
+		if search.over { // it was dropped or met, so its caller has gone and must not hear of it again
+			continue
+		}
+		stuck := search.Wait > 0 && search.waves > 0
+		for !stuck && search.timely < search.width() && s.inFlight[search.class()] < s.limit(search) {
+			p := s.choose(now, search)
+			stuck = p == nil
+			if !stuck && search.timely < search.width() { // the choice may have narrowed it
+				out.Requests = append(out.Requests, s.start(now, search, p))
+			}
+		}
+		if stuck && search.exhausted() {
+			search.over = true
+			out.Exhausted = append(out.Exhausted, search)
+		} else if stuck {
+			out.Next = now.Add(probeEvery)
+		}
+	}
+	s.searches = slices.DeleteFunc(s.searches, func(search *Search) bool { return search.over })
+	s.bypass.step(now, slices.ContainsFunc(s.searches, (*Search).waits))
+	for _, r := range s.timely {
+		if due := s.deadline(r); r.arrived.IsZero() && (out.Next.IsZero() || due.Before(out.Next)) {
+			out.Next = due
+		}
+	}
+	return out
+}
+
+// limit is the window that applies to a search. What background work does to a narrow link must not hold up votes.
+func (s *Scheduler) limit(search *Search) int {
+	if search.Priority == Live {
+		return max(s.window.bytes, minWindow)
+	}
+	return s.window.bytes
+}
+
+// deadline is when a request becomes late. That of a live one depends on nothing that peers have done before.
+func (s *Scheduler) deadline(r *Request) time.Time {
+	patience := s.window.patience()
+	if r.Search.Priority == Live {
+		patience = livePatience
+		for range min(r.wave, 8) {
+			patience += patience / 2
+		}
+	}
+	return r.began.Add(r.Search.Wait + patience)
+}
+
+func (s *Scheduler) expire(now time.Time) {
+	silence := false
+	s.timely = slices.DeleteFunc(s.timely, func(r *Request) bool {
+		if !r.arrived.IsZero() || now.Before(s.deadline(r)) {
+			return false
+		}
+		s.leaveWindow(r)
+		r.late = true
+		r.peer.late++
+		if !r.repeat {
+			r.Search.late++
+		}
+		r.Search.waves = max(r.Search.waves, r.wave+1)
+		silence = silence || r.Search.Priority != Live && r.began.After(s.heard)
+		return true
+	})
+	if silence {
+		s.window.silence()
+	}
+}
+
+func (s *Scheduler) leaveWindow(r *Request) {
+	s.inFlight[r.Search.class()] -= r.charge
+	r.peer.flow(r.Search).timely -= r.charge
+	r.Search.timely--
+	if r.preferred {
+		r.Search.copying--
+	}
+}
+
+// width is how many timely requests a search may have. From the second wave of late ones on, the
+// surplus doubles, or else each of hundreds of peers that stall would cost a whole wait.
+func (search *Search) width() int {
+	lacking := 1
+	if search.Brief {
+		return lacking
+	}
+	if len(search.tiers) > 0 && search.copying == 0 {
+		lacking = max(1, search.Parts-search.parts)
+	}
+	return lacking + 1<<min(max(search.waves-1, 0), 10) - 1
+}
+
+func (search *Search) exhausted() bool {
+	if search.timely > 0 || len(search.tiers) == 0 && search.Wait == 0 {
+		return false
+	}
+	if search.Patient && search.Wait == 0 && search.punctualPeersLeft() { // one that waits asks nobody after a late request
+		return false
+	}
+	return search.Brief || search.open == 0 && !search.peersLeft(len(search.tiers))
+}
+
+// punctualPeersLeft reports whether a peer that has not been asked has no late request.
+func (search *Search) punctualPeersLeft() bool {
+	return slices.ContainsFunc(search.tiers, func(tier []*peer) bool {
+		return slices.ContainsFunc(tier, func(p *peer) bool { return p.late == 0 })
+	})
+}
+
+// peersLeft reports whether the first few tiers hold a peer that has not been asked.
+func (search *Search) peersLeft(tiers int) bool {
+	return slices.ContainsFunc(search.tiers[:tiers], func(tier []*peer) bool { return len(tier) > 0 })
+}
+
+// awaited reports whether a late request for a copy is still worth more than a rebuild. It is so
+// for longer if its peer answers others in time, since then the link has likely lost its packets.
+func (r *Request) awaited(now time.Time, w *window) bool {
+	waited := now.Sub(r.began)
+	return waited < maxPatience || waited < copyPatience && r.peer.serves(now, w)
+}
+
+// choose returns the peer to ask next, or nil if there is none now.
+func (s *Scheduler) choose(now time.Time, search *Search) *peer {
+	// A preferred peer that was passed over is asked as soon as it recovers, which may spare a rebuild.
+	waiting := search.copying > 0
+	for _, p := range search.preferred {
+		if !search.asked[p] && s.prefers(now, search, p) {
+			if s.hasRoom(now, search, p) {
+				return p
+			}
+			waiting = true
+		}
+	}
+	// A copy that is a little late will mostly still come. One part meanwhile shows how slow dealers are.
+	probing := search.Parts > 1 && search.parts+search.timely > 0 && search.copy != nil && search.copy.awaited(now, &s.window)
+	if waiting || probing {
+		return nil
+	}
+	if len(search.tiers) == 0 {
+		search.waves /= 2 // the preferred peers' lateness says less of the sources
+	}
+	busy := false // some source in good standing has a full share, and will soon have room
+	for tier := range search.Sources {
+		p, others := s.draw(now, search, tier, true)
+		if p != nil {
+			return p
+		}
+		busy = busy || others
+	}
+	if busy {
+		return nil
+	}
+	for tier := range search.Sources {
+		if p, _ := s.draw(now, search, tier, false); p != nil {
+			return p
+		}
+	}
+	// Failed sources and the fallback take turns, so that neither keeps the search from the other.
+	again := s.drawFailed(now, search)
+	if again != nil && !search.repeated {
+		return again
+	}
+	p := s.drawAny(now, search, len(search.Sources))
+	if !search.peersLeft(len(search.Sources) + 1) {
+		p = s.drawAny(now, search, len(search.Sources)+1)
+	}
+	return cmp.Or(p, again)
+}
+
+// drawAny picks a peer of a tier, and one in bad standing only if no other is left there.
+func (s *Scheduler) drawAny(now time.Time, search *Search, tier int) *peer {
+	p, busy := s.draw(now, search, tier, true)
+	if p == nil && !busy {
+		p, _ = s.draw(now, search, tier, false)
+	}
+	return p
+}
+
+// drawFailed returns the source that failed a search longest ago, if it is time to ask that one again.
+func (s *Scheduler) drawFailed(now time.Time, search *Search) *peer {
+	if search.late == 0 { // the search will soon end, and its caller can begin another
+		return nil
+	}
+	for _, f := range search.failed {
+		if now.Sub(f.at) >= probeEvery && f.peer.late == 0 && s.hasRoom(now, search, f.peer) {
+			return f.peer
+		}
+	}
+	return nil
+}
+
+func (search *Search) hasSource(p *peer) bool {
+	return slices.ContainsFunc(search.Sources, func(tier []committee.Node) bool {
+		return slices.ContainsFunc(tier, func(n committee.Node) bool { return n.Key == p.Key })
+	})
+}
+
+// draw picks at random among a tier's peers of one standing that have room. It also reports
+// whether there are any of that standing at all.
+func (s *Scheduler) draw(now time.Time, search *Search, tier int, good bool) (drawn *peer, some bool) {
+	if tier == len(search.tiers) {
+		nodes := search.LastResort
+		if tier < len(search.Sources) {
+			nodes = search.Sources[tier]
+		} else if tier == len(search.Sources) {
+			nodes = search.Fallback
+		}
+		search.tiers = append(search.tiers, s.candidates(search, nodes))
+	}
+	total := 0
+	for _, p := range search.tiers[tier] {
+		if search.favours(now, p) != good {
+			continue
+		}
+		some = true
+		if s.hasRoom(now, search, p) {
+			weight := 1
+			if search.Priority != Live && now.Sub(p.served) < sampleLife && !s.mayDawdle(search, p) {
+				weight = warmWeight
+			}
+			total += weight
+			if s.random.IntN(total) < weight {
+				drawn = p
+			}
+		}
+	}
+	return drawn, some
+}
+
+// mayDawdle reports whether a search for blocks should look beyond a peer that has served it, because
+// its slow answer may well be its own doing. That is so while the link carries next to nothing. A very slow answer is
+// also suspect on a link that is not narrow, and on one that seems long, since all who were timed may be liars.
+// On a narrow link it may be a lost packet, unless the peer is never quicker and most dealers timed are as slow.
+func (s *Scheduler) mayDawdle(search *Search, p *peer) bool {
+	w := &s.window
+	switch {
+	case search.Priority != Blocks || search.Wait > 0:
+		return false
+	case w.rate > 0 && w.rate <= minWindow:
+		return p.took > minPatience
+	case w.rate == 0 || w.rate > narrowRate || w.distance() > 0: // at 0 it has yet to be measured
+		return p.took > overflowDelay
+	}
+	return min(p.took, p.quickest, w.median) > overflowDelay
+}
+
+// favours reports whether a search takes a peer to be in good standing. A live one overlooks past
+// lateness, or liars could be prompt until a vote waits on them, and would then all come first.
+func (search *Search) favours(now time.Time, p *peer) bool {
+	return p.inGoodStanding(now) || search.Priority == Live && p.late == 0 && !p.lied
+}
+
+func (s *Scheduler) candidates(search *Search, nodes []committee.Node) []*peer {
+	peers := make([]*peer, 0, len(nodes))
+	for _, n := range nodes {
+		if p := s.peer(n); n.Key != s.self && !search.asked[p] {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+func (search *Search) strikeOff(p *peer) {
+	search.asked[p] = true
+	for i, tier := range search.tiers {
+		search.tiers[i] = slices.DeleteFunc(tier, func(other *peer) bool { return other == p })
+	}
+}
+
+func (s *Scheduler) start(now time.Time, search *Search, p *peer) *Request {
+	r := &Request{Search: search, From: p.Node, Bytes: max(search.Bytes, minCharge), peer: p, began: now, window: s.window.bytes, wave: search.waves}
+	if search.Bytes == 0 && (!p.lied || p.inGoodStanding(now)) {
+		r.Bytes = s.Size()
+	}
+	r.charge = r.Bytes
+	if search.Wait > 0 { // on an idle ledger it would hold its room for good
+		r.charge = minCharge
+	}
+	flow := p.flow(search)
+	r.capacity, flow.timely = flow.capacity(now), flow.timely+r.charge
+	class := search.class()
+	s.timely, s.inFlight[class] = append(s.timely, r), s.inFlight[class]+r.charge
+	r.pressing = search.Bytes == 0 || s.inFlight[class] >= s.window.bytes/4
+	p.held[class], p.used = load{p.held[class].requests + 1, p.held[class].bytes + r.charge}, now
+	failures := len(search.failed)
+	search.failed = slices.DeleteFunc(search.failed, func(f failure) bool { return f.peer == p })
+	r.repeat = len(search.failed) < failures
+	search.repeated = r.repeat
+	if !r.repeat {
+		search.open++
+	}
+	search.timely++
+	r.preferred = !r.repeat && slices.Contains(search.preferred, p) && s.prefers(now, search, p)
+	if r.preferred {
+		search.copying++
+		search.copy = r
+	}
+	search.strikeOff(p)
+	return r
+}
+
+// Size returns how much to ask for where the answer can be cut to any size. Replies share the
+// link evenly, so one that is far larger than the others in flight would always be late.
+func (s *Scheduler) Size() int {
+	others, bytes := 0, 0
+	for _, search := range s.searches {
+		if search.Priority > Blocks && bytes < s.window.bytes {
+			others, bytes = others+1, bytes+max(search.Bytes, minCharge)
+		}
+	}
+	return min(maxSize, s.window.bytes/2, 2*s.window.bytes/(others+1))
+}
+
+// Arrived reports that an answer is here. Until it has been checked it keeps its place in the
+// window, and cannot become late. So a node that is short of CPU asks for less, and not for more.
+func (s *Scheduler) Arrived(now time.Time, r *Request) { r.arrived, s.heard = now, now }
+
+// Done reports what a request brought, and returns whether that ended its search.
+func (s *Scheduler) Done(now time.Time, r *Request, outcome Outcome) (ended bool) {
+	search, p, class := r.Search, r.peer, r.Search.class()
+	if r.late {
+		p.late--
+	} else {
+		s.timely = slices.DeleteFunc(s.timely, func(other *Request) bool { return other == r })
+		s.leaveWindow(r)
+	}
+	p.held[class] = load{p.held[class].requests - 1, p.held[class].bytes - r.charge}
+	if !r.repeat {
+		search.open--
+		if r.late {
+			search.late--
+		}
+	}
+	if search.Persistent && outcome == Failed && r.arrived.IsZero() && now.Sub(r.began) < Timeout && search.hasSource(p) {
+		search.failed = append(search.failed, failure{p, now})
+	}
+	if search.copy == r {
+		search.copy = nil
+	}
+	s.judge(now, r, outcome)
+	if outcome == Part {
+		search.parts++
+	}
+	ended = !search.over && outcome.ends()
+	search.over = search.over || ended
+	return ended
+}
+
+// judge learns from a request about the link and about the peer.
+func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
+	p, w, answered := r.peer, &s.window, !r.arrived.IsZero()
+	full := outcome == Part || outcome == Whole
+	took := w.timeOf(now, r, full)
+	s.bypass.note(now, r, outcome, took)
+	if answered && full {
+		p.flow(r.Search).deliver(now, r.Bytes)
+	}
+	if answered && (full || outcome == Last && r.Search.Wait == 0) {
+		if s.isDealer(p.Key) {
+			w.sample(sample{p.Key, r.began, took})
+		}
+		if took < w.proven { // one prompt dealer ends the proof
+			s.Timed(now, p.Key, took)
+		}
+		if took <= w.measuredPatience() {
+			w.backOff = 0
+		}
+	}
+	switch {
+	case answered && full:
+		w.adjust(r, took)
+	case answered && outcome != False && r.Search.Bytes > 0 && w.overflowed(took):
+		w.shrink(r) // on a link that drops packets, most slow answers come after another peer's
+	}
+	if answered && r.late && r.pressing && outcome != False && r.Search.Wait == 0 && r.Search.Priority != Live {
+		w.overflow(r, took)
+	}
+	switch waited := took - r.Search.Wait; {
+	case outcome == False:
+		s.Refute(now, r.From)
+	case outcome == Failed && waited >= Timeout:
+		p.strike(now, waited)
+		// Otherwise searches for lost pieces would wait for this peer one after another.
+		for _, search := range s.searches {
+			search.strikeOff(p)
+		}
+	case outcome == Failed: // a prompt refusal costs nothing, and a partition should leave no long grudge
+		if waited > w.patience() {
+			p.avoid(now, waited)
+		}
+	case outcome == Short:
+		p.avoid(now, shortPenalty)
+	case waited > w.tolerance() && r.preferred && answered && p.serves(now, w): // the link may have lost a packet
+	case waited > w.tolerance():
+		p.strike(now, waited)
+	case answered:
+		p.earned, p.strikes, p.served = p.earned+1, max(p.strikes-1, 0), now
+		p.lied, p.took = p.lied && !full, waited
+	}
+}
+
+func (s *Scheduler) isDealer(key sign.PublicKey) bool {
+	if s.dealers == nil {
+		return false
+	}
+	_, seated := s.dealers.SeatOf(key)
+	return seated
+}

@@ -1,0 +1,220 @@
+package follow
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+const (
+	tailWidth  = 3 // dealers polled at once, so that one that stalls delays nothing
+	tailWait   = time.Second
+	tailLosses = 8 // replies in a row that brought nothing new, before a dealer is swapped
+	scoutEvery = 200 * time.Millisecond
+	retryPause = 100 * time.Millisecond
+	// jumpDistance is how far behind a follower may be and still fetch every block.
+	jumpDistance = remote.MaxBlocks
+	locateEvery  = time.Second // at most, while there is doubt about the tip
+	askTimeout   = 3 * time.Second
+)
+
+// A Follower is told of the order by Tail, one call at a time.
+type Follower struct {
+	// Block gets verified blocks in rising order, each with the committee that sealed it.
+	// By then the verifier has learned the committee that the block may name. Each block is
+	// the successor of the last, unless Tail had fallen far behind and has jumped to the tip.
+	Block func(b *ledger.Block, sealedBy *committee.Committee)
+	// CaughtUp is called once, when Block has had a tip that was shown to be recent.
+	CaughtUp func()
+}
+
+// Tail follows the order from its tip until ctx ends. It is for those who keep no
+// history. While too few dealers answer to show that a tip is recent, it follows
+// from the highest block that any node proves, and keeps asking. Seeds are as for FindTip.
+func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, f Follower, seeds ...string) {
+	t := &tail{network: network, genesis: g, seeds: seeds, verifier: v, log: log, Follower: f}
+	pause := retryPause
+	for !t.locate(ctx) {
+		if !Sleep(ctx, 2*retryPause) {
+			return
+		}
+	}
+	var polls sync.WaitGroup
+	for range tailWidth {
+		polls.Go(func() { t.poll(ctx) })
+	}
+	polls.Go(func() {
+		for ; Sleep(ctx, pause); pause = min(2*pause, locateEvery) {
+			if t.inDoubt() {
+				t.locate(ctx)
+			}
+		}
+	})
+	// A liar that is quick for a while can gather all the polls, and then keep them
+	// with a trickle of old blocks. So a dealer drawn afresh is asked as well.
+	for Sleep(ctx, scoutEvery) {
+		polls.Go(func() { t.scout(ctx) })
+	}
+	polls.Wait()
+}
+
+type tail struct {
+	Follower
+	network  peer.Network
+	genesis  *genesis.Genesis
+	seeds    []string
+	verifier *ledger.Verifier
+	log      *slog.Logger
+
+	mu       sync.Mutex
+	height   uint64 // the block after this one is wanted next
+	recent   uint64 // the height of the first tip that was shown to be recent, or zero
+	caughtUp bool
+	farAhead bool // some node has claimed, without proof, a tip that is worth a jump
+}
+
+// locate finds the tip, and jumps to it unless it is near.
+func (t *tail) locate(ctx context.Context) (found bool) {
+	tip, err := FindTip(ctx, t.network, t.genesis, t.verifier, t.seeds...)
+	if err != nil {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.farAhead = false
+	if height := tip.Header.Height; t.height == 0 || height > t.height+jumpDistance {
+		t.height = height - 1
+	}
+	if tip.Recent && t.recent == 0 {
+		t.recent = tip.Header.Height
+	}
+	t.noteCaughtUp()
+	return true
+}
+
+func (t *tail) inDoubt() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.recent == 0 || t.farAhead
+}
+
+// noteCaughtUp tells the follower when it has a recent tip. The caller holds t.mu.
+func (t *tail) noteCaughtUp() {
+	if !t.caughtUp && t.recent > 0 && t.height >= t.recent {
+		t.caughtUp = true
+		t.CaughtUp()
+	}
+}
+
+func (t *tail) next() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.height + 1
+}
+
+func (t *tail) poll(ctx context.Context) {
+	for failures := 0; ctx.Err() == nil; {
+		// The dealers that we know of may all have gone while we were cut off.
+		sitting := t.verifier.Latest()
+		from := t.pick(sitting, failures%8 == 7)
+		for losses := 0; losses < tailLosses; losses++ {
+			wait, cancel := context.WithTimeout(ctx, 2*tailWait)
+			asked := t.next()
+			reply, err := from.Blocks(wait, remote.BlocksRequest{Height: asked, WaitMs: int(tailWait.Milliseconds())})
+			cancel()
+			if err != nil || len(reply.Blocks) == 0 {
+				if failures++; failures > 3 {
+					Sleep(ctx, retryPause/4)
+				}
+				break
+			}
+			fresh, err := t.take(ctx, from, asked, reply)
+			if err != nil {
+				t.log.Warn("refused a block", "sender", from.Name, "error", err)
+				Sleep(ctx, retryPause/4)
+				break
+			}
+			if failures = 0; t.verifier.Latest() != sitting {
+				break
+			} else if fresh {
+				losses = 0
+			}
+		}
+	}
+}
+
+// scout asks any dealer for what it has now.
+func (t *tail) scout(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*tailWait)
+	defer cancel()
+	from := t.pick(t.verifier.Latest(), false)
+	asked := t.next()
+	reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: asked})
+	if err != nil {
+		return
+	}
+	if _, err := t.take(ctx, from, asked, reply); err != nil {
+		t.log.Warn("refused a block", "sender", from.Name, "error", err)
+	}
+}
+
+// take passes on the new blocks of a reply to a request for the height asked.
+func (t *tail) take(ctx context.Context, from remote.Node, asked uint64, reply *remote.BlocksReply) (fresh bool, err error) {
+	if err := reply.CheckHeights(asked); err != nil {
+		return false, err
+	}
+	err = Checking(ctx, from, t.verifier, func() error {
+		some, err := t.pass(reply)
+		fresh = fresh || some
+		return err
+	})
+	return fresh, err
+}
+
+func (t *tail) pass(reply *remote.BlocksReply) (fresh bool, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.farAhead = t.farAhead || reply.Tip > t.height+jumpDistance
+	for i := range reply.Blocks {
+		b := &reply.Blocks[i]
+		if b.Header.Height != t.height+1 {
+			continue // another reply brought it first, or the follower has jumped
+		}
+		if t.verifier.Supported() != nil {
+			break // the block cannot be judged, and the follower is about to stop
+		}
+		sealedBy, err := t.verifier.Committee(b.Header.Epoch)
+		if err != nil {
+			return fresh, err
+		}
+		if err := t.verifier.Block(b); err != nil {
+			return fresh, err
+		}
+		t.height, fresh = b.Header.Height, true
+		t.Block(wire.Clone(b), sealedBy.Committee)
+		t.noteCaughtUp()
+	}
+	return fresh, nil
+}
+
+// pick returns a dealer of c at random, or else any seed or node of genesis.
+func (t *tail) pick(c *committee.Committee, anyNode bool) remote.Node {
+	seat := random.Shared.IntN(len(c.Seats))
+	pool := t.genesis.Pools[seat]
+	switch {
+	case !anyNode:
+		return remote.At(t.network, c.Seats[seat].Node)
+	case len(t.seeds) > 0 && random.Shared.IntN(2) == 0:
+		return Shuffled(remote.Seeds(t.network, t.seeds))[0]
+	}
+	return remote.At(t.network, pool[random.Shared.IntN(len(pool))])
+}

@@ -1,0 +1,367 @@
+// Package custody is the one owner of a node's secrets: its node keys, its founding key,
+// and its keys and shares for each epoch.
+//
+// A [handover.Participant] decides when each of them is made, used and erased. A [Keeper]
+// connects that state machine to the disk, the network and the clock. Nothing else writes
+// or erases a secret on the disk. The node gets a copy of the sitting epoch's keys, which it
+// keeps in memory alone.
+package custody
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
+)
+
+const (
+	stepEvery = 250 * time.Millisecond
+	// mendEvery is how long damage to a secret's file can go unnoticed by a running
+	// node, which can mend it from memory.
+	mendEvery = 5 * time.Second
+)
+
+// Files says where a node's secrets lie.
+type Files struct {
+	FS  disk.FS // of Dir
+	Dir string  // the node's data folder, which holds each epoch's secrets
+
+	// These lie outside Dir, so that a node whose data is lost can return by itself.
+	KeyFS       disk.FS
+	Key         string
+	FoundingKey string // empty for a node that is not in genesis
+}
+
+// Config is what a Keeper needs.
+type Config struct {
+	Genesis *genesis.Genesis
+	ID      sign.PublicKey
+	Files
+	Network peer.Network
+	Log     *slog.Logger
+	// ResetCommand is what the alarm tells the operator to run.
+	ResetCommand string
+	// Dial connects to a gateway, to post a reset. Nil means TCP.
+	Dial pin.Dialer
+}
+
+// A Host is the node, as its Keeper sees it. State, Sitting and Changed must not wait for a disk.
+// The rest are called by one goroutine, and an error from any of them stops the Keeper.
+type Host interface {
+	// State returns the ledger as of the last block that is durable on the node's disk.
+	State() *ledger.State
+	// Sitting returns the first epoch whose secrets may still be needed. That is State's, or
+	// the next if its committee is proven to have sealed a block, and so to hold the closing one.
+	Sitting() uint64
+	// Changed returns a channel that is closed when State, Sitting or the node's readiness next changes.
+	Changed() <-chan struct{}
+	// Readiness reports whether the node has caught up, and whether it holds its columns too.
+	Readiness() (caughtUp, ready bool)
+	// Crammed reports whether the dealer has refused a batch of an epoch because its gateway has too many that are not ordered.
+	Crammed(epoch uint64) bool
+	// WaitingRekeys returns, by seat, the hashes of the rekeys on the node's agenda from winners that have yet to offer.
+	WaitingRekeys(*ledger.State) map[int]digest.Hash
+
+	// BeginRecord durably begins the record of what the dealer signs in the sitting epoch.
+	BeginRecord(*ledger.State) error
+	// Seat gives the host its keys for the sitting epoch, or nil if it has none. It is called
+	// for each epoch, and again when the keys change. The host erases its copy.
+	Seat(*ledger.State, *handover.Keys) error
+	// Stepped follows every step, and comes before its notes are sent.
+	Stepped() error
+	// Post offers a note to the node's own agenda.
+	Post(*ledger.Note)
+	// Blame reports a dealer's false late opening.
+	Blame(id sign.PublicKey, err error)
+}
+
+// A Keeper keeps the secrets of one node.
+type Keeper struct {
+	Config
+	ring        *keyring.Ring
+	participant *handover.Participant // only drive touches it, and the fields below
+	keyFile     []byte                // what the key file should contain; nil if it is lost
+	spare       []byte                // what the spare should contain; nil if there is none yet
+	seated      uint64                // one more than the epoch that the host was last told of
+	alarm       alarm
+
+	lockedOut  atomic.Bool
+	whispers   chan whisper                  // has room for every seat's
+	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
+	resets     chan reset
+}
+
+// Open loads a node's secrets, and shows its keys on the network. s is the ledger as the
+// node's own disk has it. A node whose key file is lost opens all the same, locked out. One
+// whose secrets of an epoch are lost gets new ones by a refresh.
+func Open(c Config, s *ledger.State) (*Keeper, error) {
+	k := &Keeper{
+		Config: c, ring: keyring.New(c.FS, c.Dir),
+		whispers: make(chan whisper, whispersPerSeat*quorum.MaxSeats), resets: make(chan reset, 1),
+	}
+	k.ring.Unerased = func(path string, err error) {
+		k.Log.Error("could not erase a file of old secrets, so it is only removed; change this disk, and destroy it", "file", path, "error", err)
+	}
+	key, err := k.loadKeyFile()
+	if err != nil {
+		return nil, err
+	}
+	if err := k.eraseSpentReset(key); err != nil {
+		return nil, err
+	}
+	saved, lost, err := k.ring.Load(s.Committee.Epoch)
+	defer clear(saved)
+	if err != nil {
+		return nil, err
+	}
+	if len(lost) > 0 {
+		k.Log.Error("both copies of a secrets file are damaged, so this node may have no keys until a refresh; "+
+			"leave the files where they are", "files", lost)
+	}
+	k.participant, err = handover.NewParticipant(ledger.Rules(c.Genesis), key, saved, rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	k.spare, _ = disk.Read(c.FS, k.sparePath()) // a bad one is made again; Load has synced the folder
+	k.participant.LoadSpare(k.spare)
+	k.participant.Found(k.loadFoundingKey(s.Committee))
+	k.lockedOut.Store(k.participant.LockedOut())
+	k.show()
+	return k, nil
+}
+
+// LockedOut reports whether the node's key is not the one that the ledger lists.
+func (k *Keeper) LockedOut() bool { return k.lockedOut.Load() }
+
+// LastSeated returns the last epoch in which the node is known to have sat, or 0. Call it before Run.
+func (k *Keeper) LastSeated() uint64 { return k.participant.LastSeated() }
+
+// Run works until ctx ends, which is no error, or until the disk is in doubt.
+func (k *Keeper) Run(ctx context.Context, host Host) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return k.drive(ctx, host) })
+	tasks.Go(func() error { return k.retire(ctx, host) })
+	tasks.Go(func() error { return k.sendResets(ctx) })
+	return tasks.Wait()
+}
+
+// retire erases each epoch's secrets from the disk once its closing block is durable. It
+// runs beside drive, because on a slow disk that may be waiting for a sync. So may the last
+// erasure, which the next therefore does not wait for.
+func (k *Keeper) retire(ctx context.Context, host Host) error {
+	erasures, ctx := errgroup.WithContext(ctx)
+	turn := make(chan struct{}, 1) // of two shreddings of one file at once, one would fail
+	destroyFoundingKey := func() error {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return k.destroyFoundingKey()
+	}
+	erase := func(first uint64) error {
+		if err := errors.Join(k.ring.Retire(first), destroyFoundingKey()); err != nil {
+			return fmt.Errorf("erasing old secrets: %w", err)
+		}
+		return nil
+	}
+	for first := uint64(0); ; {
+		changed := host.Changed()
+		if sitting := host.Sitting(); sitting > first {
+			first = sitting
+			erasures.Go(func() error { return erase(sitting) })
+		}
+		select {
+		case <-ctx.Done():
+			return erasures.Wait()
+		case <-changed:
+		}
+	}
+}
+
+// drive steps the participant after every block and a few times a second. For a standby between
+// handovers it is once a second, since waking up is a large part of what a standby costs.
+func (k *Keeper) drive(ctx context.Context, host Host) error {
+	seconds := time.NewTicker(time.Second)
+	defer seconds.Stop()
+	var mended time.Time
+	for {
+		changed := host.Changed()
+		in := handover.Input{NowMs: uint64(time.Now().UnixMilli())}
+		in.CaughtUp, _ = host.Readiness() // before the state, which is then one that has caught up
+		s := host.State()
+		_, ready := host.Readiness() // after the state, so that an offer vouches for all its earlier epochs
+		in.Ready = in.CaughtUp && ready
+		in.Crammed = host.Crammed(s.Committee.Epoch)
+		in.Rekeys = host.WaitingRekeys(s)
+		in.UnansweredMs = k.unanswered(s.Committee)
+		err := k.step(host, s, in)
+		if err == nil && time.Since(mended) >= mendEvery {
+			mended, err = time.Now(), k.mend()
+		}
+		if err != nil {
+			return err
+		}
+		tick := seconds.C
+		if _, seated := s.Committee.SeatOf(k.ID); seated || s.Handover.Status().Phase != handover.Idle {
+			tick = time.After(stepEvery)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		case <-tick:
+		case w := <-k.whispers:
+			if err := k.receive(host, s, w); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// unanswered returns how long each other dealer has left this one without an answer. It probes them
+// only while a seat is keyless. Whoever listens at a dealer's address counts, since one that has lost
+// its voting key can still offer.
+func (k *Keeper) unanswered(c *committee.Committee) (ms [quorum.MaxSeats]uint64) {
+	own, seated := c.SeatOf(k.ID)
+	if !seated || c.Epoch == 0 || !slices.ContainsFunc(c.Seats, func(s committee.Seat) bool { return s.Keyless() }) {
+		return ms
+	}
+	for seat, dealer := range c.Seats {
+		if seat != own {
+			ms[seat] = uint64(k.Network.Unanswered(remote.At(k.Network, dealer.Node).Addr).Milliseconds())
+		}
+	}
+	return ms
+}
+
+func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
+	in.TipMs = s.Tip.TimeMs
+	tookReset := k.takeReset(s)
+	if err := k.act(host, s, k.participant.Step(s.Handover, in)); err != nil {
+		return err
+	}
+	k.raiseAlarm(s)
+	if tookReset {
+		return disk.Shred(k.KeyFS, k.Key+keyring.ResetSuffix)
+	}
+	return nil
+}
+
+func (k *Keeper) receive(host Host, s *ledger.State, w whisper) error {
+	k.whispering[w.seat].Add(-1)
+	out, err := k.participant.Receive(s.Handover, w.from, w.message)
+	if err != nil && !errors.Is(err, code.Replayed) && !errors.Is(err, code.Unavailable) {
+		host.Blame(w.from, err)
+	}
+	return k.act(host, s, out)
+}
+
+// act carries out the participant's output. Secrets reach the disk before anything that
+// depends on them leaves.
+func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
+	defer clear(out.Save)
+	if out.NewlySeated {
+		if err := host.BeginRecord(s); err != nil {
+			return err
+		}
+	}
+	if out.Save != nil {
+		if err := k.ring.Save(out.Save); err != nil {
+			return err
+		}
+	}
+	// The spare and the key file are written at once, so that an offer waits no longer on a slow disk.
+	var spare errgroup.Group
+	defer spare.Wait()
+	if out.Spare != nil && !bytes.Equal(out.Spare, k.spare) {
+		k.spare = out.Spare
+		spare.Go(k.saveSpare)
+	}
+	// Only a newly seated node's first vote can depend on the key file. Other votes do not wait for it.
+	if out.NewlySeated {
+		if err := k.saveKeyFile(out.KeyFile); err != nil {
+			return err
+		}
+	}
+	if epoch := s.Committee.Epoch; out.KeysChanged || k.seated != epoch+1 {
+		k.seated = epoch + 1
+		if err := host.Seat(s, k.participant.Keys(epoch)); err != nil {
+			return err
+		}
+	}
+	if err := host.Stepped(); err != nil {
+		return err
+	}
+	if !out.NewlySeated {
+		if err := k.saveKeyFile(out.KeyFile); err != nil {
+			return err
+		}
+	}
+	if err := spare.Wait(); err != nil {
+		return err
+	}
+	if out.KeysChanged || out.Save != nil || out.KeyFile != nil {
+		k.show()
+	}
+	k.send(host, s, out)
+	return nil
+}
+
+// saveKeyFile takes over content, and does nothing if that is nil.
+func (k *Keeper) saveKeyFile(content []byte) error {
+	if content == nil {
+		return nil
+	}
+	clear(k.keyFile)
+	k.keyFile = content
+	return keyring.SaveKeyFile(k.KeyFS, k.Key, content)
+}
+
+func (k *Keeper) sparePath() string { return k.FS.PathJoin(k.Dir, keyring.SpareName) }
+
+func (k *Keeper) saveSpare() error { return disk.Replace(k.FS, k.sparePath(), k.spare) }
+
+func (k *Keeper) show() {
+	keys := k.participant.Shown()
+	k.Network.Show(k.ID, keys...)
+	for _, key := range keys {
+		clear(key[:])
+	}
+}
+
+// mend writes again from memory any file that is damaged or missing.
+func (k *Keeper) mend() error {
+	mended, err := k.ring.Mend()
+	if err == nil && !k.keyFileIsWhole() {
+		mended, err = append(mended, k.Key), keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile)
+	}
+	if err == nil && k.spare != nil && disk.Verify(k.FS, k.sparePath()) != nil {
+		mended, err = append(mended, keyring.SpareName), k.saveSpare()
+	}
+	if err != nil {
+		return fmt.Errorf("mending the files of secrets: %w", err)
+	}
+	if len(mended) > 0 {
+		k.Log.Warn("wrote secrets files again from a good copy", "files", mended)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package audit
+
+import (
+	"context"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// Handovers visits every committee that one node knows, from epoch 1 on, and fetches no block.
+// It checks that each was named by the seal of the one before, so its result does not rest on
+// the secrecy of the chain key, as the proof of a single committee does.
+func Handovers(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(*ledger.ProvenCommittee) error) error {
+	// The end has a verifier of its own, so that the walk's knows only what the walk has shown.
+	var last *ledger.ProvenCommittee
+	err := follow.Persist(ctx, func() (err error) {
+		last, err = follow.Latest(ctx, from, ledger.NewVerifier(g))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	v := ledger.NewVerifier(g)
+	for epoch := uint64(1); epoch <= last.Epoch; epoch++ {
+		// The verifier is pinned to the committee before, and refuses a step from any other.
+		var c *ledger.ProvenCommittee
+		err := follow.Persist(ctx, func() (err error) {
+			c, err = follow.Learn(ctx, from, v, epoch)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err := visit(c); err != nil {
+			return err
+		}
+	}
+	if v.Pin() != last.Summary() {
+		return code.BadCommittee.Errorf("the handovers do not lead to the committee that the node gives for epoch %d", last.Epoch)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/member"
+)
+
+// amend returns the roster that follows before, which is nil for the first. Each
+// holder works it out anew, so a proposal cannot slip in a member unseen.
+func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Roster, error) {
+	if before == nil {
+		before = new(member.Roster)
+	}
+	if p.Roster != before.Number+1 {
+		return nil, fmt.Errorf("roster: it makes number %d, but the one given is number %d; give --roster the one before, or propose again", p.Roster, before.Number)
+	}
+	r := &member.Roster{
+		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways, Removed: before.Removed,
+		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Endorsements: p.RosterEndorsements,
+	}
+	if before.Number > 0 {
+		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())
+	}
+	gateways := slices.Clone(before.GatewaysOf(g))
+	switch p.Act {
+	case AdmitMembers:
+		return r, admit(r, p.Cards)
+	case RemoveMembers:
+		return r, retire(r, p.Names)
+	case AdmitGateway:
+		if slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Gateway.Key || g.Name == p.Gateway.Name }) {
+			return nil, errors.New("gateway: its name or key is listed already; make a new gateway")
+		}
+		r.SetGateways(g, append(gateways, p.Gateway))
+	case RemoveGateway:
+		r.SetGateways(g, slices.DeleteFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Old }))
+		if len(r.Gateways) == len(gateways) {
+			return nil, errors.New("old: no gateway has this key; `sealed status` lists the gateways")
+		}
+		if len(r.Gateways) == 0 {
+			return nil, errors.New("old: this is the last gateway, and no trade is saved or read without one; admit another first")
+		}
+	}
+	return r, nil
+}
+
+// movePin pins the new roster to the proposal's committee. Each holder checks its proof, as
+// a member with the old roster would, because a false pin would stop every member from trading.
+func (plan *Plan) movePin() (err error) {
+	if plan.Roster == nil {
+		return errors.New("pin: this act makes no roster; propose again")
+	}
+	v := ledger.NewVerifier(plan.genesis)
+	v.PinTo(plan.Roster.Pin)
+	plan.pinned, err = v.Advance(plan.proposal.Pin)
+	if err != nil {
+		return fmt.Errorf("pin: %w; propose again", err)
+	}
+	// A pin that stays keeps its time, since the chain key alone can put any time into another proof of it.
+	if r, pin := plan.Roster, v.Pin(); r.Pin == nil || *r.Pin != pin {
+		r.Pin, r.PinTimeMs = &pin, plan.pinned.Proof.Last().Header.TimeMs
+	}
+	return nil
+}
+
+// admit adds cards to r. This is the one place where their proofs are checked.
+func admit(r *member.Roster, cards []member.SignedCard) error {
+	if len(cards) == 0 || len(r.Cards)+len(cards) > member.MaxCards {
+		return fmt.Errorf("cards: give at least one, and keep the roster within %d", member.MaxCards)
+	}
+	since := r.Number
+	if since == 1 {
+		since = 0
+	}
+	for i, c := range cards {
+		if err := c.Verify(r.Ledger); err != nil {
+			return fmt.Errorf("cards[%d].%w", i, err)
+		}
+		r.Cards = append(r.Cards, member.Card{Name: c.Name, Address: c.Address, Since: since})
+	}
+	if err := r.CheckCards(); err != nil {
+		return fmt.Errorf("cards: %w", err)
+	}
+	return nil
+}
+
+// retire ends the present cards of these members. The cards stay on the roster.
+func retire(r *member.Roster, names []string) error {
+	leaving := make(map[string]bool)
+	for _, name := range names {
+		leaving[name] = true
+	}
+	for i := range r.Cards {
+		if c := &r.Cards[i]; leaving[c.Name] && !c.Retired() {
+			c.Until = r.Number
+			delete(leaving, c.Name)
+		}
+	}
+	for i, name := range names {
+		if leaving[name] {
+			return fmt.Errorf("names[%d]: %q is not on the roster; check its spelling", i, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+// Package daemon runs a node or a gateway as a process: from a config file,
+// with logs, metrics and health checks.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/gateway"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/scrub"
+)
+
+// Options hold what a config file cannot say.
+type Options struct {
+	Log io.Writer
+
+	// These, if set, stand between the process and its disk, its peers and a
+	// gateway's members. They let a test make it fail or lie with no such code
+	// in the product.
+	FS      disk.FS
+	Sockets peer.Sockets
+	Network func(peer.Network) peer.Network
+	Service func(api.GatewayServiceHandler) api.GatewayServiceHandler
+}
+
+// RunNode runs the node of a config file until ctx ends, which is no error, or
+// until it cannot go on.
+func RunNode(ctx context.Context, path string, o Options) error {
+	c, err := config.LoadNode(path)
+	if err != nil {
+		return err
+	}
+	// The node shows its own keys as soon as it has read them.
+	p, err := open(&c.Process, c.ID, sign.NewKey(), c.Listen, o)
+	if err != nil {
+		return err
+	}
+	defer p.links.Close()
+	if o.FS == nil {
+		o.FS = disk.OS
+	}
+	paceCollector(nodeHeadroom)
+	relaxTimers()
+	return p.run(ctx, p.nodeReady, func() error {
+		return node.Run(ctx, node.Config{
+			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
+			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds,
+			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
+			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
+		})
+	})
+}
+
+// resetCommand is what resets the node of a config file.
+func resetCommand(path string) string {
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute
+	}
+	return "sealed operator reset --dir OPERATOR_FOLDER --config " + path
+}
+
+// RunGateway is RunNode for a gateway.
+func RunGateway(ctx context.Context, path string, o Options) error {
+	c, err := config.LoadGateway(path)
+	if err != nil {
+		return err
+	}
+	key, err := config.LoadKey(c.Key)
+	if err != nil {
+		return err
+	}
+	p, err := open(&c.Process, key.Public(), key, "", o) // nodes never dial a gateway
+	if err != nil {
+		return err
+	}
+	defer p.links.Close()
+	if err := p.checkGatewayKey(c.Roster); err != nil {
+		return err
+	}
+	paceCollector(gatewayHeadroom)
+	relaxTimers()
+	var browsers *gateway.Browsers
+	if b := c.Browsers; b != nil {
+		browsers = &gateway.Browsers{Listen: b.Listen, Certificate: b.TLS, Origins: b.Origins}
+	}
+	return p.run(ctx, p.gatewayReady, func() error {
+		return gateway.Run(ctx, gateway.Config{
+			Genesis: p.genesis, Key: key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
+			Sockets: o.Sockets, Service: o.Service, Browsers: browsers, Seeds: c.Seeds, MachineBusy: machineBusy(),
+		})
+	})
+}
+
+// A process is what nodes and gateways both stand on.
+type process struct {
+	config  *config.Process
+	genesis *genesis.Genesis
+	id      sign.PublicKey
+	log     *slog.Logger
+	metrics *prometheus.Registry
+	links   *peer.Links
+	network peer.Network
+}
+
+func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen string, o Options) (p *process, err error) {
+	p = &process{
+		config:  c,
+		id:      id,
+		log:     slog.New(slog.NewJSONHandler(o.Log, &slog.HandlerOptions{Level: c.Level()})),
+		metrics: prometheus.NewRegistry(),
+	}
+	p.metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	supported := prometheus.NewGauge(prometheus.GaugeOpts{Name: "sealed_protocol_supported", Help: "The highest version of the protocol that this build supports."})
+	supported.Set(committee.Version)
+	p.metrics.MustRegister(supported)
+	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
+		return nil, err
+	}
+	p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets})
+	if err != nil {
+		return nil, code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
+	}
+	if p.network = p.links; o.Network != nil {
+		p.network = o.Network(p.links)
+	}
+	return p, nil
+}
+
+func (p *process) run(ctx context.Context, ready func(context.Context) error, serve func() error) error {
+	if p.config.Monitor != "" {
+		server, err := startMonitor(p.config.Monitor, p.metrics, ready, p.log)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	p.log.Info("starting", "ledger", p.genesis.ID(), "key", p.id, "listen", p.config.Listen)
+	if err := serve(); err != nil && !(ctx.Err() != nil && errors.Is(err, ctx.Err())) {
+		p.log.Error("stopped", "error", err)
+		return err
+	}
+	p.log.Info("stopped")
+	return nil
+}
+
+// checkGatewayKey refuses a key that no member would dial. Such a gateway would
+// follow the ledger and look ready.
+func (p *process) checkGatewayKey(rosterPath string) error {
+	key := p.id
+	if _, ok := p.genesis.Gateway(key); ok {
+		return nil
+	}
+	roster, err := member.LoadRoster(rosterPath, p.genesis)
+	if err == nil && !slices.ContainsFunc(roster.Gateways, func(g genesis.Gateway) bool { return g.Key == key }) {
+		err = code.BadConfig.Errorf("key: %v is no gateway's in genesis or in roster %d; check the key file, or get the roster that admits it", key, roster.Number)
+	}
+	return err
+}
+
+// nodeReady asks the node as a peer would, so it also shows that peers can.
+func (p *process) nodeReady(ctx context.Context) error {
+	self := remote.Node{Network: p.links, Addr: peer.Addr{Key: p.id, Address: p.links.Address()}}
+	status, err := self.Status(ctx, remote.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	if status.Protocol > status.Supports {
+		return fmt.Errorf("too old: install a release that supports version %d of the protocol", status.Protocol)
+	}
+	if !status.CaughtUp {
+		return fmt.Errorf("catching up, at block %d", status.Height)
+	}
+	if status.Damaged > 0 || status.Stuck.Count > 0 {
+		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
+	}
+	return nil
+}
+
+// gatewayReady asks the gateway as a member would.
+func (p *process) gatewayReady(ctx context.Context) error {
+	self := api.NewClient(api.Audience{Ledger: p.genesis.ID(), Gateway: p.id}, p.config.Listen)
+	defer self.Close()
+	status, err := self.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.Ready {
+		return errors.New("not in touch with a committee that takes its trades")
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/sealed/internal/ops/devnet"
+)
+
+func TestMonitor(t *testing.T) {
+	const here, elsewhere = "127.0.0.1:1", "192.0.2.1:1"
+	for _, c := range []struct {
+		path, from string
+		unready    error
+		want       int
+	}{
+		{"/metrics", elsewhere, nil, http.StatusOK},
+		{"/healthz", elsewhere, errors.New("behind"), http.StatusOK},
+		{"/readyz", elsewhere, nil, http.StatusOK},
+		{"/readyz", elsewhere, errors.New("behind"), http.StatusServiceUnavailable},
+		{"/debug/pprof/goroutine", here, nil, http.StatusOK},
+		{"/debug/pprof/goroutine", elsewhere, nil, http.StatusForbidden},
+		{"/debug/pprof/profile", elsewhere, nil, http.StatusForbidden},
+		{"/debug/pprof/trace", elsewhere, nil, http.StatusForbidden},
+	} {
+		request, response := httptest.NewRequest("GET", c.path, nil), httptest.NewRecorder()
+		request.RemoteAddr = c.from
+		monitor(prometheus.NewRegistry(), func(context.Context) error { return c.unready }).ServeHTTP(response, request)
+		if response.Code != c.want {
+			t.Errorf("%s from %s: got %d, want %d", c.path, c.from, response.Code, c.want)
+		}
+	}
+}
+
+func TestIdleConnectionsToTheMonitorAreClosedAndHideNothing(t *testing.T) {
+	const crowd, most = 300, 64
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ports, release, err := devnet.ReservePorts(1)
+	must(err)
+	defer release()
+	address := fmt.Sprint("127.0.0.1:", ports[0])
+	server, err := startMonitor(address, prometheus.NewRegistry(), nil, slog.New(slog.DiscardHandler))
+	must(err)
+	defer server.Close()
+
+	closed := make(chan bool, crowd)
+	for range crowd {
+		conn, err := net.Dial("tcp", address)
+		must(err)
+		defer conn.Close()
+		fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+		must(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+		go func() {
+			_, err := io.Copy(io.Discard, conn)
+			closed <- !errors.Is(err, os.ErrDeadlineExceeded)
+		}()
+	}
+	for n := range crowd - most {
+		if !<-closed {
+			t.Fatalf("the monitor keeps %d idle connections", crowd-n)
+		}
+	}
+	response, err := (&http.Client{Timeout: time.Minute}).Get("http://" + address + "/healthz")
+	must(err)
+	response.Body.Close()
+}

@@ -1,0 +1,147 @@
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/member"
+)
+
+// Settlement names the member whose grant covers every trade.
+const Settlement = "settlement"
+
+const (
+	profiles                          = 8 // how many members get a folder
+	authorityKeys, authorityThreshold = 3, 2
+)
+
+// MemberName returns the name of the i-th member.
+func MemberName(i int) string { return fmt.Sprint("m", i) }
+
+// A Seed gives the keys of all of a cluster's members, so that 40,000 of them
+// need no more than one file.
+type Seed [32]byte
+
+// Seed reads the cluster's seed.
+func (c *Cluster) Seed() (Seed, error) {
+	key, err := config.LoadKey(c.path("members", "seed"))
+	if err != nil {
+		return Seed{}, err
+	}
+	return key.Seed(), nil
+}
+
+// Derive returns the secret for a member's name, or for another purpose.
+func (s Seed) Derive(name string) [32]byte {
+	return digest.Sum(digest.DevnetSecret, s[:], []byte(name))
+}
+
+// Keys returns a member's keys.
+func (s Seed) Keys(name string) *share.Keys { return share.NewKeys(s.Derive(name)) }
+
+// Members returns the keys of the first n members.
+func (s Seed) Members(n int) []*share.Keys {
+	keys, workers := make([]*share.Keys, n), runtime.GOMAXPROCS(0)
+	var wg sync.WaitGroup
+	for w := range workers {
+		wg.Go(func() {
+			for i := w; i < n; i += workers {
+				keys[i] = s.Keys(MemberName(i))
+			}
+		})
+	}
+	wg.Wait()
+	return keys
+}
+
+// makeSeed also puts settlement's grant in genesis.
+func (c *Cluster) makeSeed() error {
+	if err := os.MkdirAll(c.path("members"), 0o700); err != nil {
+		return err
+	}
+	key, err := config.NewKey(c.path("members", "seed"))
+	if err != nil {
+		return err
+	}
+	_, grant := Seed(key.Seed()).Keys(Settlement).GrantKey()
+	c.Genesis.Grants = []genesis.Grant{{Key: grant, From: 1}}
+	return nil
+}
+
+// enrol writes the roster and the profiles.
+func (c *Cluster) enrol() error {
+	seed, err := c.Seed()
+	if err != nil {
+		return err
+	}
+	roster := &member.Roster{Ledger: c.Genesis.ID(), Number: 1}
+	roster.Cards = append(roster.Cards, member.Card{Name: Settlement, Address: seed.Keys(Settlement).Address()})
+	for i, keys := range seed.Members(c.Members) {
+		roster.Cards = append(roster.Cards, member.Card{Name: MemberName(i), Address: keys.Address()})
+	}
+	for _, card := range roster.Cards[:1+profiles] {
+		if _, err := member.CreateProfile(c.ProfileDir(card.Name), seed.Derive(card.Name), "../../genesis.json", "../../roster.json"); err != nil {
+			return err
+		}
+	}
+	if roster.Endorsements, err = c.Endorse(roster.Digest()); err != nil {
+		return err
+	}
+	return roster.Save(c.RosterPath())
+}
+
+// enactFirstRoster returns the proof of a block that names a roster. Until there
+// is one, it offers the decree for the roster that enrol wrote, and fails.
+func (c *Cluster) enactFirstRoster(ctx context.Context) (*ledger.RegistryProof, error) {
+	proof, err := c.registryAfter(ctx, 0)
+	if err != nil || proof.Header.Roster.Number > 0 {
+		return proof, err
+	}
+	roster, err := member.LoadRoster(c.RosterPath(), c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	err = c.Decree(ctx, ledger.Decree{Number: proof.Record.Decrees + 1, Act: ledger.ChangeMembers, Roster: roster.Ref()})
+	return nil, cmp.Or(err, errors.New("the first roster is not on the ledger"))
+}
+
+func (c *Cluster) authorityKey(i int) string { return c.path("authority", fmt.Sprint("key", i)) }
+
+func (c *Cluster) makeAuthority() error {
+	if err := os.MkdirAll(c.path("authority"), 0o700); err != nil {
+		return err
+	}
+	a := &c.Genesis.Authority
+	a.Threshold = authorityThreshold
+	for i := range authorityKeys {
+		key, err := config.NewKey(c.authorityKey(i))
+		if err != nil {
+			return err
+		}
+		a.Keys = append(a.Keys, key.Public())
+	}
+	return nil
+}
+
+// Endorse signs h with as many of the authority's keys as it takes.
+func (c *Cluster) Endorse(h digest.Hash) ([]genesis.Endorsement, error) {
+	var endorsements []genesis.Endorsement
+	for i := range c.Genesis.Authority.Threshold {
+		key, err := config.LoadKey(c.authorityKey(i))
+		if err != nil {
+			return nil, err
+		}
+		endorsements = append(endorsements, genesis.Endorse(key, h))
+	}
+	return endorsements, nil
+}

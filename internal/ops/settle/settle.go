@@ -1,0 +1,172 @@
+// Package settle writes rebuilt trades and their verdicts one to a line, as JSON or CSV.
+//
+// A file of such lines is its own bookmark: its last whole line says where to go
+// on, and each line counts the trades so far, which shows the positions that were left
+// out. So there is no second file to fall out of step with it in a crash. Each line
+// ends in a checksum of the rest of the line.
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/crypto/group"
+)
+
+// A Format is a way to write a trade on one line.
+type Format string
+
+const (
+	JSON Format = "json"
+	CSV  Format = "csv"
+)
+
+// The columns from seller to end are filled for energy trades only.
+const csvHeader = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,refusal,data,count,checksum\n"
+
+// A Writer writes each line with one call, and keeps nothing back.
+type Writer struct {
+	out    io.Writer
+	format Format
+	count  uint64 // of the trades in the output
+}
+
+// NewWriter starts a new output.
+func NewWriter(out io.Writer, format Format) (w *Writer, err error) {
+	if format == CSV {
+		_, err = io.WriteString(out, csvHeader)
+	}
+	return &Writer{out: out, format: format}, err
+}
+
+// A record is what both formats say of a trade.
+type record struct {
+	Position uint64           `json:"position"`
+	ID       client.ID        `json:"id"`
+	Time     time.Time        `json:"time"`
+	Kind     energy.Kind      `json:"kind"`
+	Refusal  client.Refusal   `json:"refusal,omitempty"`
+	Author   client.PublicKey `json:"author,omitzero"`
+	To       client.PublicKey `json:"to,omitzero"`
+	ToRead   group.Encoded    `json:"to_read,omitzero"`
+
+	AuthorName string `json:"author_name,omitempty"`
+	ToName     string `json:"to_name,omitempty"`
+	*sale
+
+	Data      []byte `json:"data"`
+	Malformed bool   `json:"malformed,omitempty"` // its author encrypted junk
+
+	Count uint64 `json:"count"` // of the trades in the output, up to this one
+}
+
+// A sale is the part of a record that only an energy trade has.
+type sale struct {
+	Seller   string    `json:"seller"`
+	Buyer    string    `json:"buyer"`
+	Price    int64     `json:"price_millionths_per_kwh"`
+	AmountWh uint64    `json:"amount_wh"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+}
+
+// Write adds one trade, with the verdict that energy.Judge gave it.
+func (w *Writer) Write(t *client.Trade, v energy.Verdict) error {
+	r := record{
+		Position: t.Position, ID: t.ID, Time: t.Time.UTC(), Kind: v.Kind, Refusal: v.Refusal,
+		Author: t.Author, To: t.To.Sign, ToRead: t.To.Read, AuthorName: v.Author, ToName: v.To,
+		Data: t.Body, Malformed: t.Malformed, Count: w.count + 1,
+	}
+	if e := v.Trade; e != nil {
+		r.sale = &sale{v.Seller, v.Buyer, e.Price, e.AmountWh, e.Start, e.End}
+	}
+	if r.Data == nil {
+		r.Data = []byte{} // so that data is always base64, and never null
+	}
+	fields, err := w.format.fields(&r)
+	if err != nil {
+		return err
+	}
+	if _, err := w.out.Write(append(fields, w.format.ending(fields)...)); err != nil {
+		return err
+	}
+	w.count++
+	return nil
+}
+
+// fields returns a line without its ending.
+func (f Format) fields(r *record) ([]byte, error) {
+	if f == JSON {
+		line, err := json.Marshal(r)
+		return bytes.TrimSuffix(line, []byte("}")), err
+	}
+	parties, terms := make([]string, 2), make([]string, 6)
+	if !r.Malformed && r.Kind != energy.KindWrittenOff {
+		parties = []string{cmp.Or(r.AuthorName, r.Author.String()), cmp.Or(r.ToName, r.To.String())}
+	}
+	if s := r.sale; s != nil {
+		terms = []string{s.Seller, s.Buyer, fmt.Sprint(s.Price), fmt.Sprint(s.AmountWh), s.Start.Format(time.RFC3339), s.End.Format(time.RFC3339)}
+	}
+	// No field can hold a comma, a quote or a line break, so none needs quoting.
+	line := fmt.Appendf(nil, "%d,%v,%s,%s,%s,%s,%s,", r.Position, r.ID, r.Time.Format(time.RFC3339Nano),
+		strings.Join(parties, ","), r.Kind, strings.Join(terms, ","), r.Refusal)
+	return fmt.Appendf(base64.StdEncoding.AppendEncode(line, r.Data), ",%d", r.Count), nil
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ending returns what follows a line's fields: their CRC-32C, and a line break. Its
+// length depends on the format alone.
+func (f Format) ending(fields []byte) string {
+	layout := ",%08x\n"
+	if f == JSON {
+		layout = `,"checksum":"%08x"}` + "\n"
+	}
+	return fmt.Sprintf(layout, crc32.Checksum(fields, castagnoli))
+}
+
+// intact reports whether a whole line ends in its checksum.
+func (f Format) intact(line []byte) bool {
+	split := len(line) - len(f.ending(nil))
+	return split > 0 && string(line[split:]) == f.ending(line[:split])
+}
+
+// A mark is what a later run needs to know of a line.
+type mark struct {
+	Position uint64    `json:"position"`
+	ID       client.ID `json:"id"`
+	Count    uint64    `json:"count"`
+
+	start, end int64 // offsets in the file
+}
+
+// parse returns the mark of a whole line that starts at an offset, if it is a settled trade.
+func (f Format) parse(line []byte, start int64) (m mark, ok bool) {
+	if !f.intact(line) {
+		return m, false
+	}
+	m.start, m.end = start, start+int64(len(line))
+	if f == JSON {
+		err := json.Unmarshal(line, &m)
+		return m, err == nil
+	}
+	fields := strings.Split(string(line), ",")
+	if len(fields) != strings.Count(csvHeader, ",")+1 {
+		return m, false
+	}
+	var badPosition, badCount error
+	m.Position, badPosition = strconv.ParseUint(fields[0], 10, 64)
+	m.Count, badCount = strconv.ParseUint(fields[len(fields)-2], 10, 64)
+	return m, errors.Join(badPosition, badCount, m.ID.UnmarshalText([]byte(fields[1]))) == nil
+}

@@ -1,0 +1,184 @@
+package settle_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/ops/settle"
+)
+
+func trades(bodies ...string) (list []*client.Trade) {
+	for i, body := range bodies {
+		entry := client.Entry{Position: uint64(i + 1), ID: client.ID{byte(i)}}
+		list = append(list, &client.Trade{Entry: entry, Body: []byte(body), Malformed: body == ""})
+	}
+	return list
+}
+
+// resume writes the trades that the file lacks, and returns all that it then holds.
+func resume(t *testing.T, path string, format settle.Format, list []*client.Trade) []byte {
+	f, err := settle.Open(path, format, math.MaxInt64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, trade := range list[f.Last.Position:] {
+		err = errors.Join(err, f.Write(trade, energy.Verdict{Kind: energy.KindOther}))
+	}
+	err = errors.Join(err, f.Close())
+	text, _ := os.ReadFile(path)
+	if err != nil || bytes.Count(text, []byte("\n")) < len(list) {
+		t.Fatalf("%v: %s", err, text)
+	}
+	return text
+}
+
+func TestAFileCutAnywhereIsFinishedTheSame(t *testing.T) {
+	largest := string(make([]byte, client.MaxBody))
+	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
+		for stride, list := range map[int][]*client.Trade{1: trades("a,\"b\"\n", ""), 9001: trades(largest, largest, largest, largest, largest)} {
+			path := filepath.Join(t.TempDir(), "out")
+			want := resume(t, path, format, list)
+			for cut := len(want); cut >= 0; cut -= stride {
+				if err := os.Truncate(path, int64(cut)); err != nil {
+					t.Fatal(err)
+				}
+				if got := resume(t, path, format, list); !bytes.Equal(got, want) {
+					t.Fatalf("%s cut at %d became %.300q", format, cut, got)
+				}
+			}
+		}
+	}
+}
+
+func TestOtherFilesAreLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	for format, other := range map[settle.Format]settle.Format{settle.JSON: settle.CSV, settle.CSV: settle.JSON} {
+		path := filepath.Join(dir, string(other))
+		for _, text := range []string{string(resume(t, path, other, trades("a"))), "a note", "a note\nand more", "{}\n", "\n"} {
+			os.WriteFile(path, []byte(text), 0o600)
+			_, err := settle.Open(path, format, math.MaxInt64)
+			if after, _ := os.ReadFile(path); !errors.Is(err, client.ErrBadConfig) || string(after) != text {
+				t.Errorf("as %s, %q became %q: %v", format, text, after, err)
+			}
+		}
+	}
+}
+
+func TestOneWriterAtATime(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "out")
+	first, err := settle.Open(path, settle.JSON, math.MaxInt64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if _, err := settle.Open(path, settle.JSON, math.MaxInt64); !errors.Is(err, client.ErrBadConfig) {
+		t.Error(err)
+	}
+}
+
+func TestJunkHasEmptyData(t *testing.T) {
+	var out bytes.Buffer
+	w, _ := settle.NewWriter(&out, settle.JSON)
+	if err := w.Write(&client.Trade{Malformed: true}, energy.Verdict{Kind: energy.KindMalformed}); err != nil || !bytes.Contains(out.Bytes(), []byte(`"data":"","malformed":true`)) {
+		t.Errorf("%s, %v", &out, err)
+	}
+}
+
+// A flipped bit is refused, unless it only makes the last line look cut short, and
+// then that line is written again.
+func TestNoFlippedBitSurvivesAResumption(t *testing.T) {
+	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
+		path, list := filepath.Join(t.TempDir(), "out"), trades("a", "", "c")
+		good := resume(t, path, format, list)
+		for bit := range 8 * len(good) {
+			damaged := bytes.Clone(good)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			os.WriteFile(path, damaged, 0o600)
+			f, err := settle.Open(path, format, math.MaxInt64)
+			if err == nil {
+				f.Close()
+				if !bytes.Equal(resume(t, path, format, list), good) {
+					t.Fatalf("%s: bit %d went unnoticed", format, bit)
+				}
+			} else if after, _ := os.ReadFile(path); !strings.Contains(err.Error(), path) || !bytes.Equal(after, damaged) {
+				t.Fatalf("%s: bit %d: %v", format, bit, err)
+			}
+		}
+	}
+}
+
+func TestRunsWithASmallBudgetComeRoundToEveryLine(t *testing.T) {
+	const budget = 2000
+	path := filepath.Join(t.TempDir(), "out")
+	good := resume(t, path, settle.JSON, trades(slices.Repeat([]string{"body"}, 40)...))
+	refused := func() bool {
+		f, err := settle.Open(path, settle.JSON, budget)
+		if err == nil {
+			f.Close()
+		}
+		return err != nil
+	}
+	runs, mostRuns := len(good)/budget+1, 0
+	for range 2 * runs {
+		if refused() {
+			t.Fatal("a good file is refused")
+		}
+	}
+	for at := 0; at < len(good)-1; at += 97 {
+		damaged := bytes.Clone(good)
+		damaged[at] ^= 1
+		os.WriteFile(path, damaged, 0o600)
+		run := 1
+		for ; !refused(); run++ {
+			if run == runs {
+				t.Fatalf("%d runs missed byte %d", runs, at)
+			}
+		}
+		if !refused() {
+			t.Fatalf("running again passed over byte %d", at)
+		}
+		mostRuns = max(mostRuns, run)
+	}
+	if mostRuns == 1 {
+		t.Error("every run read the whole file")
+	}
+}
+
+func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range 60 {
+		format, path := []settle.Format{settle.JSON, settle.CSV}[round%2], filepath.Join(t.TempDir(), "out")
+		var skipped []client.Span
+		var position uint64
+		for range 4 {
+			f, err := settle.Open(path, format, math.MaxInt64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if f.Last.Position != position || !slices.Equal(f.Skipped, skipped) {
+				t.Fatalf("%s: up to %d it lacks %v, but says %v up to %d", format, position, skipped, f.Skipped, f.Last.Position)
+			}
+			for range random.IntN(30) {
+				if random.IntN(8) == 0 {
+					skipped = append(skipped, client.Span{First: position + 1, Last: position + 1 + random.Uint64N(3)})
+					position = skipped[len(skipped)-1].Last
+				}
+				position++
+				body := make([]byte, []int{0, 100, client.MaxBody}[random.IntN(3)])
+				err = errors.Join(err, f.Write(&client.Trade{Entry: client.Entry{Position: position}, Body: body}, energy.Verdict{Kind: energy.KindOther}))
+			}
+			if err := errors.Join(err, f.Close()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}

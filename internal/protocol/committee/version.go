@@ -1,0 +1,26 @@
+package committee
+
+import "tidewater.example/sealed/internal/base/code"
+
+// FirstVersion is the version of the protocol at which every ledger is founded. It does not
+// depend on the build, so that all builds derive the same founders from one genesis.
+const FirstVersion = 1
+
+// Version is the highest version of the protocol that this build supports. A build supports
+// every earlier one too, because a new node checks each old block by the rules of its time.
+const Version = 1
+
+// Supported returns code.TooOld if this build lacks the rules of the summary's epoch.
+// The caller has verified s, since anyone can claim a version.
+func (s *Summary) Supported() error { return supported(s.Version, s.Epoch) }
+
+// Supported is [Summary.Supported] for a whole committee.
+func (c *Committee) Supported() error { return supported(c.Version, c.Epoch) }
+
+func supported(version uint32, epoch uint64) error {
+	if version <= Version {
+		return nil
+	}
+	return code.TooOld.Errorf("the ledger runs version %d of the protocol in epoch %d, and this build supports versions up to %d; "+
+		"install a release of sealed that supports version %[1]d, and keep all files as they are", version, epoch, Version)
+}

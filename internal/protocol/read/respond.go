@@ -1,0 +1,174 @@
+package read
+
+import (
+	"crypto/rand"
+	"iter"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/erasure"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/vault"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// A Holding is what a dealer has that bears on one query.
+type Holding struct {
+	Ledger   digest.Hash
+	Seat     int
+	Delivery *group.Multiplier // by the secret of the query's epoch
+	Vault    *vault.Share      // of the query's epoch, or nil
+
+	Allotment *ledger.Allotment // of the query's entry
+	Manifest  *batch.Manifest   // of its batch
+	Columns   []batch.Column    // nil if lacking; needed only if text is asked for
+
+	// KeyShares are the batch's, but for those in Refused. They are nil if
+	// lacking, and needed only if asked for.
+	KeyShares []group.Scalar
+	Refused   batch.Bitmap
+
+	// Granted reports whether a grant in force covers a position.
+	Granted func(key group.Encoded, position uint64) bool
+
+	// Behind is set unless the dealer votes in the query's epoch, that epoch still
+	// sits, and Granted reflects every block that the dealer had voted for when
+	// the query came. Only then can it deny.
+	Behind bool
+}
+
+// Disclose decides what the reader of q may be told. One with no right is told
+// so, and nothing else.
+func Disclose(q *Query, h *Holding) (*Disclosure, error) {
+	if err := h.check(q); err != nil {
+		return nil, err
+	}
+	d := &Disclosure{Parts: make([]Part, len(q.Trades))}
+	allowed := false
+	for k, index := range q.Trades {
+		if h.Granted(q.Reader, h.Allotment.Position(index)) || h.Manifest.At(index).Admits(q.Reader) {
+			d.Parts[k].Verdict, allowed = Allowed, true
+		} else if h.Behind {
+			d.Parts[k].Verdict = Unsure
+		}
+	}
+	if !allowed {
+		return d, nil
+	}
+
+	switch {
+	case q.Secret == KeyShares && q.Epoch == h.Manifest.Epoch && len(h.KeyShares) == h.Manifest.Len():
+		for k, index := range q.Trades {
+			if d.Parts[k].Verdict == Allowed && !h.Refused.Has(index) {
+				d.Parts[k] = Part{Given, h.KeyShares[index].Bytes()}
+			}
+		}
+	case q.Secret >= VaultShares && h.Vault != nil:
+		d.addVaultShares(q, h)
+	}
+
+	switch {
+	case len(h.Columns) == 0:
+	case q.Text == Pieces || q.Text == ProvenPieces:
+		d.Pieces = q.fitting(h.Manifest.Size(), h.pieces(q))
+		if q.Text == Pieces && len(d.Pieces) < len(h.Columns) {
+			d.Pieces = h.ownPiece(q)
+		}
+	case q.Text == Columns:
+		d.Columns = []batch.Column{h.columnsBeside(q.Held)[0]}
+	}
+	return d, nil
+}
+
+// pieces yields the trade's piece of each column that the reader lacks.
+func (h *Holding) pieces(q *Query) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		columns := h.columnsBeside(q.Held)
+		for i := range columns {
+			column := &columns[i]
+			p := Piece{Seat: column.Seat}
+			if q.Text == Pieces {
+				p.Bare = h.Manifest.Piece(column, q.Trades[0])
+			} else {
+				// Neighbouring pieces go along. They are ciphertext, which every node keeps.
+				p.Run = new(h.Manifest.Run(column, h.Manifest.ColumnTree(column), q.Trades[0]))
+			}
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// ownPiece works out this seat's piece from those of the threshold of columns that it keeps instead of its own. It
+// matches no root, but a bare piece need not. Unlike a few of the others', it is one that no other honest dealer gives.
+func (h *Holding) ownPiece(q *Query) []Piece {
+	n := h.Manifest.Size()
+	others := make([][]byte, n)
+	for p := range h.pieces(q) {
+		others[p.Seat] = p.Bare
+	}
+	all, err := erasure.Recover(n, others, 1<<h.Seat)
+	if err != nil {
+		return nil
+	}
+	return []Piece{{Seat: h.Seat, Bare: all[h.Seat]}}
+}
+
+// columnsBeside returns the dealer's columns that the reader lacks, or else its first. The order is
+// random, so that dealers who keep the same columns and have room for few give different ones.
+func (h *Holding) columnsBeside(held quorum.Seats) []batch.Column {
+	if len(h.Columns) == 1 {
+		return h.Columns
+	}
+	lacking := slices.DeleteFunc(slices.Clone(h.Columns), func(c batch.Column) bool { return held.Has(c.Seat) })
+	if len(lacking) == 0 {
+		return h.Columns[:1]
+	}
+	random.Shared.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
+	return lacking
+}
+
+// check sees that every trade of q counts at its entry. That is what makes it
+// safe to apply the vault share to R: a quorum checked that whoever named the
+// readers knew r, so R is not another trade's in disguise.
+func (h *Holding) check(q *Query) error {
+	if q.Height != h.Allotment.Height || q.Entry != h.Allotment.Entry {
+		return code.UnknownID.Errorf("block %d has no entry %d", q.Height, q.Entry)
+	}
+	if len(q.Trades) == 0 || len(q.Trades) > 1 && (q.Text == Pieces || q.Text == ProvenPieces) {
+		return code.Malformed.Errorf("a query names at least one trade, and only one if it asks for pieces")
+	}
+	for k, index := range q.Trades {
+		if k > 0 && index <= q.Trades[k-1] {
+			return code.Malformed.Errorf("the trades of a query must rise")
+		}
+		if index >= h.Manifest.Len() || !h.Allotment.Counted.Has(index) {
+			return code.UnknownID.Errorf("trade %d does not count at entry %d of block %d", index, q.Entry, q.Height)
+		}
+	}
+	return nil
+}
+
+func (d *Disclosure) addVaultShares(q *Query, h *Holding) {
+	var bases []group.Encoded
+	for k, index := range q.Trades {
+		if d.Parts[k].Verdict == Allowed {
+			bases = append(bases, h.Manifest.At(index).R)
+		}
+	}
+	points := decodeAll(bases)
+	partials := h.Vault.Apply(points)
+	if q.Secret == ProvenVaultShares {
+		d.Proof = new(h.Vault.ProveHedged(q.Digest(h.Ledger), points, partials, rand.Reader))
+	}
+	for k := range d.Parts {
+		if d.Parts[k].Verdict == Allowed {
+			d.Parts[k], partials = Part{Given, partials[0]}, partials[1:]
+		}
+	}
+}

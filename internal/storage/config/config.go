@@ -1,0 +1,184 @@
+// Package config reads the one file that sets up a node or a gateway, and the
+// files that hold keys.
+//
+// A relative path in a file counts from the folder that holds the file.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+)
+
+// Process holds the settings that nodes and gateways share.
+type Process struct {
+	Genesis string `toml:"genesis" comment:"The ledger's genesis file."`
+	Key     string `toml:"key" comment:"The file of this process's key, off the data disk. Back up a gateway's. Never back up a node's: the node replaces it in every round, so its folder must be writable."`
+	Listen  string `toml:"listen" comment:"The host:port to listen on. Others dial the address that the ledger lists for this key."`
+
+	// Monitor lets an operator watch the process, and restart it when it is unhealthy. The gain was not measured.
+	// It is off because it has no password. Set it in any deployment, on a private network. See
+	// journal/bugs/75-idle-monitor-connections.md.
+	Monitor  string `toml:"monitor,omitempty" comment:"The host:port of /metrics, /healthz and /readyz, and of /debug/pprof for callers on this machine. Optional."`
+	LogLevel string `toml:"log_level,omitempty" comment:"debug, info, warn or error. Logs go to standard error, as JSON lines. Optional."`
+
+	// Seeds are a way in once the nodes of genesis have been replaced. The gain was not measured. There are none
+	// by default, because genesis is enough until then, and a seed that 600 nodes share sends about 1 MB/s while
+	// the ledger is idle. Name a few once most nodes of genesis are gone. See journal/committee-proofs.md and
+	// journal/bugs/04-forsaken-winner.md.
+	Seeds []string `toml:"seeds,omitempty" comment:"The host:port of a few running nodes, to start from if the nodes of genesis have been replaced. They are not trusted. Optional."`
+}
+
+// Node is the file of a ledger node.
+type Node struct {
+	Process
+	ID  sign.PublicKey `toml:"id" comment:"The node's ID, which is its first key, as its operator's descriptor lists it."`
+	Dir string         `toml:"dir" comment:"The folder of the node's data. Never back it up or restore it: an empty one is refilled from the other nodes."`
+
+	FoundingKey string `toml:"founding_key,omitempty" comment:"The file of the key that may found the ledger. The node destroys it afterwards, so it must be able to, and there must be no copy. Optional for a node that is not in genesis."`
+	SegmentKiB  int    `toml:"segment_kib,omitempty" comment:"The size of each file of the history, from 64 to 262144, which is the default. A start reads about one such file again. Optional."`
+
+	ScrubMBPerSecond  uint16 `toml:"scrub_mb_per_second,omitempty" comment:"The most that the scrub reads from the disk. The default is 50, which checks 130 TB in 30 days. Optional."`
+	ScrubEverySeconds uint32 `toml:"scrub_every_seconds,omitempty" comment:"The least time from the start of one pass of the scrub to the next. The default is a week. Optional."`
+}
+
+// The bounds of Node.SegmentKiB.
+const minSegmentKiB, maxSegmentKiB = 64, 256 << 10
+
+// Gateway is the file of a gateway.
+type Gateway struct {
+	Process
+	Roster string `toml:"roster" comment:"The list of members that the authority signed."`
+
+	// Browsers lets members trade from a web page, which cannot pin the gateway's key. The gain was not measured.
+	// It is off because it opens a second port, and needs a certificate whose forger would get members' tokens.
+	// Set it if members use browsers. See journal/typescript.md, "Reaching a gateway".
+	Browsers *Browsers `toml:"browsers,omitempty" comment:"A second listener, for members in a browser. Optional."`
+}
+
+// LoadNode reads and checks a node's file.
+func LoadNode(path string) (*Node, error) {
+	n := new(Node)
+	err := load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
+	if n.FoundingKey != "" && !filepath.IsAbs(n.FoundingKey) {
+		n.FoundingKey = filepath.Join(filepath.Dir(path), n.FoundingKey)
+	}
+	if err == nil && n.ID == (sign.PublicKey{}) {
+		err = code.BadConfig.Errorf("%s: id: is missing; give the node's key from its operator's descriptor", path)
+	}
+	if err == nil && inside(n.Dir, n.Key) {
+		err = code.BadConfig.Errorf("%s: key: lies inside dir, so emptying that would lock the node out; move the key file elsewhere", path)
+	}
+	if err == nil && filepath.Clean(n.FoundingKey) == filepath.Clean(n.Key) {
+		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
+	}
+	if err == nil && n.SegmentKiB != 0 && (n.SegmentKiB < minSegmentKiB || n.SegmentKiB > maxSegmentKiB) {
+		err = code.BadConfig.Errorf("%s: segment_kib: is %d; choose from %d to %d, or leave it out", path, n.SegmentKiB, minSegmentKiB, maxSegmentKiB)
+	}
+	return n, err
+}
+
+// inside reports whether path lies under dir. Either may be relative to the working directory.
+func inside(dir, path string) bool {
+	dir, badDir := filepath.Abs(dir)
+	path, badPath := filepath.Abs(path)
+	rest, err := filepath.Rel(dir, path)
+	return errors.Join(badDir, badPath, err) == nil && filepath.IsLocal(rest)
+}
+
+// LoadGateway reads and checks a gateway's file.
+func LoadGateway(path string) (*Gateway, error) {
+	g := new(Gateway)
+	err := load(path, g, &g.Process, pathField{"roster", &g.Roster, "name the roster that the authority signed"})
+	if err == nil && g.Browsers != nil {
+		if err := g.Browsers.load(filepath.Dir(path)); err != nil {
+			return g, code.BadConfig.Errorf("%s: browsers.%v", path, err)
+		}
+	}
+	return g, err
+}
+
+// Write creates the file of a Node or a Gateway, with each field explained.
+func Write[T Node | Gateway](path string, settings T) error {
+	data, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return Create(path, data, 0o644)
+}
+
+// Level returns the least level that is logged.
+func (p *Process) Level() slog.Level { return levels[p.LogLevel] }
+
+var levels = map[string]slog.Level{
+	"": slog.LevelInfo, "debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError,
+}
+
+// A pathField is a required path, and what to do if it is missing.
+type pathField struct {
+	name   string
+	value  *string
+	advice string
+}
+
+func load(path string, settings any, p *Process, own pathField) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return code.BadConfig.Errorf("%v; give the path of a config file", err)
+	}
+	err = decode(data, settings)
+	if err == nil {
+		err = p.resolve(filepath.Dir(path), own)
+	}
+	if err != nil {
+		return code.BadConfig.Errorf("%s: %v", path, err)
+	}
+	return nil
+}
+
+func decode(data []byte, settings any) error {
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(settings)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("%s: no such setting; remove it or correct its spelling", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w; write each setting as name = \"value\"", line, err)
+	}
+	return err
+}
+
+func (p *Process) resolve(base string, own pathField) error {
+	for _, f := range []pathField{
+		{"genesis", &p.Genesis, "name the ledger's genesis file"},
+		{"key", &p.Key, "name the file of this process's key"},
+		own,
+	} {
+		if *f.value == "" {
+			return fmt.Errorf("%s: is missing; %s", f.name, f.advice)
+		}
+		if !filepath.IsAbs(*f.value) {
+			*f.value = filepath.Join(base, *f.value)
+		}
+	}
+	if _, _, err := net.SplitHostPort(p.Listen); err != nil {
+		return fmt.Errorf("listen: is %q; give host:port, such as \"0.0.0.0:7400\"", p.Listen)
+	}
+	if _, _, err := net.SplitHostPort(p.Monitor); err != nil && p.Monitor != "" {
+		return fmt.Errorf("monitor: is %q; give host:port, such as \"127.0.0.1:7401\", or leave it out", p.Monitor)
+	}
+	if _, ok := levels[p.LogLevel]; !ok {
+		return fmt.Errorf("log_level: is %q; choose debug, info, warn or error", p.LogLevel)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package keyring
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/protocol/ratchet"
+	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+// A node's key file holds a [ratchet.File] twice, each copy with its own checksum, so that
+// rot in one place does not lock the node out. The copies share a file because the file is
+// the unit that an operator moves, and that a rename replaces at one stroke.
+
+// ResetSuffix ends the name of the file in which an operator hands a node a reset.
+const ResetSuffix = ".reset"
+
+// SpareName names the file in a node's data folder that holds its keys, encrypted to its operator's key.
+const SpareName = "spare"
+
+const checksumSize = 8
+
+func twice(content []byte) []byte {
+	sum := digest.Sum(digest.KeyFile, content)
+	return slices.Concat(content, sum[:checksumSize], content, sum[:checksumSize])
+}
+
+// CreateKeyFile writes a new key file. It never replaces one.
+func CreateKeyFile(path string, f *ratchet.File) error {
+	content := f.Marshal()
+	defer clear(content)
+	data := twice(content)
+	defer clear(data)
+	return config.Create(path, data, 0o600)
+}
+
+// SaveKeyFile durably replaces a key file with an encoded [ratchet.File], and overwrites the old bytes.
+func SaveKeyFile(fsys disk.FS, path string, content []byte) error {
+	data := twice(content)
+	defer clear(data)
+	return disk.ReplaceRaw(fsys, path, data)
+}
+
+// ReadKeyFile returns what a key file holds, and whether both its copies are good. If neither
+// is, the error wraps disk.ErrCorrupt.
+func ReadKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, err error) {
+	file, err := fsys.Open(path)
+	if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	defer clear(data)
+	if err != nil {
+		return nil, false, fmt.Errorf("reading %s: %w", path, err)
+	}
+	first, second := data[:len(data)/2], data[len(data)/2:]
+	for _, half := range [][]byte{first, second} {
+		if len(half) < checksumSize {
+			break
+		}
+		content, checksum := half[:len(half)-checksumSize], half[len(half)-checksumSize:]
+		sum, f := digest.Sum(digest.KeyFile, content), new(ratchet.File)
+		if bytes.Equal(checksum, sum[:checksumSize]) && wire.Unmarshal(content, f) == nil {
+			return f, bytes.Equal(first, second), nil
+		}
+	}
+	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
+		return nil, false, fmt.Errorf("%s: %w", path, disk.ErrBlank)
+	}
+	return nil, false, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
+}
+
+// Gone reports whether an error of ReadKeyFile says that the key is lost. Any other may pass.
+func Gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) }

@@ -1,0 +1,367 @@
+// Package keyring keeps a node's secrets on its disk, in two files for each epoch.
+//
+// A vault share cannot be recomputed, so the keyring never erases one on suspicion.
+// Each file has a twin with the same contents, and a damaged one is written again
+// from its twin or from memory. If both are damaged they stay as they are, for an
+// operator to salvage, until their epoch retires.
+//
+// Replacing a file takes three syncs, and a slow disk takes seconds over each. Files
+// of its own let an epoch be erased by writes in place, which wait for no other
+// write and cannot harm the secrets that are still needed.
+//
+// Every file holds a [handover.Saved]. They need not be saved together: each says
+// how far the ledger had come when it was written, and the furthest counts.
+package keyring
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+const (
+	// Prefix begins the name of every file. Alone, it names the file for what belongs
+	// to no epoch, which holds no secret.
+	Prefix = "secrets"
+	// TwinSuffix ends the name of each file's second copy.
+	TwinSuffix = ".copy"
+)
+
+// noEpoch stands for the file that belongs to no epoch, and is never retired.
+const noEpoch = math.MaxUint64
+
+func nameOf(epoch uint64) string {
+	if epoch == noEpoch {
+		return Prefix
+	}
+	return fmt.Sprint(Prefix, "-", epoch)
+}
+
+func namesOf(epoch uint64) []string { return []string{nameOf(epoch), nameOf(epoch) + TwinSuffix} }
+
+// EpochOf reports whether a name is that of a keyring's file or its draft, and whose.
+func EpochOf(name string) (epoch uint64, ours bool) {
+	name = strings.TrimSuffix(strings.TrimSuffix(name, disk.DraftSuffix), TwinSuffix)
+	epoch, err := strconv.ParseUint(strings.TrimPrefix(name, Prefix+"-"), 10, 64)
+	if err != nil {
+		epoch = noEpoch
+	}
+	return epoch, name == nameOf(epoch)
+}
+
+// A Ring is the secrets in one directory. It is safe for concurrent use. After an
+// error, what is on the disk is in doubt.
+type Ring struct {
+	// Unerased is told of a file that the disk will not overwrite, just before that is removed as it is.
+	// If it is nil, the file stays and the erasure fails. Set it before the first call.
+	Unerased func(path string, err error)
+
+	fs    disk.FS
+	dir   string
+	first atomic.Uint64 // the epochs before it are retired
+
+	saving sync.Mutex
+	held   map[uint64][]byte // what each epoch's files should contain
+	lost   map[uint64]bool   // epochs whose files are both damaged, and are left alone
+	stale  map[string]bool   // files that Load found to differ from their good twin
+}
+
+// New returns the keyring in dir.
+func New(fsys disk.FS, dir string) *Ring {
+	return &Ring{fs: fsys, dir: dir, held: make(map[uint64][]byte), lost: make(map[uint64]bool), stale: make(map[string]bool)}
+}
+
+// Load returns what was last saved, for the caller to clear, or nil. It leaves a file
+// with a good twin for [Ring.Mend], so that a start does not wait for a slow disk.
+// It names the files that are beyond mending and keeps them, unless their epoch is
+// before first and so is over: a thief could still read most of such a file.
+//
+// If a read error leaves an epoch that is not over with no good copy, Load fails and
+// changes nothing, because the error may pass.
+func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	pairs, err := r.readAll(first)
+	parts := partsOf(pairs)
+	defer erase(parts)
+	if err != nil {
+		return nil, nil, err
+	}
+	// What is returned must not be undone by a later loss of power.
+	if err := disk.SyncDir(r.fs, r.dir); err != nil {
+		return nil, nil, err
+	}
+	for _, p := range pairs {
+		switch {
+		case p.part != nil:
+			r.held[p.epoch] = p.part.Marshal()
+			for _, name := range p.bad {
+				r.stale[name] = true
+			}
+		case p.damaged && p.epoch >= first && p.epoch != noEpoch:
+			r.lost[p.epoch] = true
+			lost = append(lost, p.bad...)
+		}
+	}
+	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
+		return nil, nil, err
+	}
+	return join(parts), lost, nil
+}
+
+// Peek is Load for onlookers. It changes nothing, and leaves out what it cannot read.
+func (r *Ring) Peek() []byte {
+	pairs, _ := r.readAll(0)
+	parts := partsOf(pairs)
+	defer erase(parts)
+	return join(parts)
+}
+
+// A pair is what was found in an epoch's two files.
+type pair struct {
+	epoch   uint64
+	part    *handover.Saved // nil if neither file is good
+	bad     []string        // the names of the files that do not hold part
+	damaged bool            // some file fails its checksum, and was not merely erased
+}
+
+func partsOf(pairs []pair) map[uint64]*handover.Saved {
+	parts := make(map[uint64]*handover.Saved)
+	for _, p := range pairs {
+		if p.part != nil {
+			parts[p.epoch] = p.part
+		}
+	}
+	return parts
+}
+
+// readAll returns what it could read, even with an error. That the device cannot read
+// an epoch before first is none.
+func (r *Ring) readAll(first uint64) ([]pair, error) {
+	epochs, err := r.epochs()
+	var pairs []pair
+	var owner *handover.Saved
+	for _, epoch := range epochs {
+		p, failure := r.read(epoch)
+		if epoch < first && errors.Is(failure, syscall.EIO) {
+			failure = nil
+		}
+		pairs, err = append(pairs, p), errors.Join(err, failure)
+		switch {
+		case p.part == nil:
+		case owner == nil:
+			owner = p.part
+		case !sameOwner(p.part, owner):
+			err = errors.Join(err, r.mixed())
+		}
+	}
+	return pairs, err
+}
+
+func (r *Ring) mixed() error {
+	return code.BadConfig.Errorf("the secrets files in %s belong to different ledgers or nodes", r.dir)
+}
+
+// read takes the later of an epoch's good copies. They differ only if a crash cut a
+// Save short, in which case nothing depends on the difference.
+func (r *Ring) read(epoch uint64) (pair, error) {
+	p := pair{epoch: epoch}
+	var contents [2][]byte
+	defer func() { clear(contents[0]); clear(contents[1]) }()
+	var best []byte
+	var unread error
+	for i, name := range namesOf(epoch) {
+		data, err := disk.Read(r.fs, r.path(name))
+		contents[i] = data
+		switch {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrBlank):
+			continue
+		case errors.Is(err, disk.ErrCorrupt):
+			p.damaged = true
+			continue
+		case err != nil:
+			unread = err
+			continue
+		}
+		part := new(handover.Saved)
+		if wire.Unmarshal(data, part) != nil || !belongsIn(part, epoch) {
+			return p, code.Malformed.Errorf("%s is not a secrets file of this version and epoch", r.path(name))
+		}
+		part.Reshared = slices.Clone(part.Reshared) // it aliases data
+		if p.part != nil && !sameOwner(part, p.part) {
+			return p, r.mixed()
+		}
+		if p.part == nil || part.Progress > p.part.Progress {
+			p.part, part, best = part, p.part, data
+		}
+		erasePart(part)
+	}
+	for i, name := range namesOf(epoch) {
+		if best == nil || !bytes.Equal(contents[i], best) {
+			p.bad = append(p.bad, name)
+		}
+	}
+	if p.part == nil {
+		return p, unread
+	}
+	return p, nil
+}
+
+// Mend reads every file from the device, and writes again from memory those that are
+// damaged, missing or unreadable. It returns their names.
+func (r *Ring) Mend() (mended []string, err error) {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	for _, epoch := range slices.Sorted(maps.Keys(r.held)) {
+		for _, name := range namesOf(epoch) {
+			good := disk.Verify(r.fs, r.path(name)) == nil && !r.stale[name]
+			if good || epoch < r.first.Load() {
+				continue
+			}
+			if err := disk.Replace(r.fs, r.path(name), r.held[epoch]); err != nil {
+				return mended, err
+			}
+			delete(r.stale, name)
+			mended = append(mended, name)
+		}
+	}
+	return mended, nil
+}
+
+// Save durably replaces what the keyring holds, but never brings back a retired epoch.
+func (r *Ring) Save(saved []byte) error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	parts, err := split(saved)
+	if err != nil {
+		return err
+	}
+	defer erase(parts)
+	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
+		return err
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(parts)) {
+		if epoch < r.first.Load() || unchanged(parts[epoch], r.held[epoch]) {
+			continue
+		}
+		// A node makes new secrets only for an epoch that has not begun. So if this
+		// overwrites damaged files, those held no share.
+		delete(r.lost, epoch)
+		clear(r.held[epoch])
+		r.held[epoch] = parts[epoch].Marshal()
+		if err := r.write(namesOf(epoch), r.held[epoch]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// write replaces the files at the same time, so that a twin adds little to a handover.
+func (r *Ring) write(names []string, data []byte) error {
+	var writes errgroup.Group
+	for _, name := range names {
+		writes.Go(func() error { return disk.Replace(r.fs, r.path(name), data) })
+	}
+	return writes.Wait()
+}
+
+// Retire durably erases the epochs before first, damaged or not. Their bytes are
+// overwritten before it waits for any sync, or for a Save.
+func (r *Ring) Retire(first uint64) error {
+	for was := r.first.Load(); was < first && !r.first.CompareAndSwap(was, first); {
+		was = r.first.Load()
+	}
+	retired := func(epoch uint64) bool { return epoch < first }
+	for !r.saving.TryLock() {
+		// More than once, since that Save may yet write a draft.
+		if _, err := r.blank(retired); err != nil {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	defer r.saving.Unlock()
+	return r.remove(retired)
+}
+
+// remove erases some epochs' files. The caller holds r.saving.
+func (r *Ring) remove(doomed func(epoch uint64) bool) error {
+	paths, err := r.blank(doomed)
+	for epoch, data := range r.held {
+		if doomed(epoch) {
+			clear(data)
+			delete(r.held, epoch)
+		}
+	}
+	maps.DeleteFunc(r.lost, func(epoch uint64, _ bool) bool { return doomed(epoch) })
+	for _, path := range paths {
+		err = errors.Join(err, r.shred(path))
+	}
+	return err
+}
+
+// shred erases a file as well as the disk allows. To stop the node would erase no more of it.
+func (r *Ring) shred(path string) error {
+	err := disk.Shred(r.fs, path)
+	if errors.Is(err, disk.ErrNotErased) {
+		err = disk.Shred(r.fs, path) // once the file is removed there is no other chance
+	}
+	if !errors.Is(err, disk.ErrNotErased) || r.Unerased == nil {
+		return err
+	}
+	r.Unerased(path, err)
+	if err := r.fs.Remove(path); err != nil {
+		return err
+	}
+	return disk.SyncDir(r.fs, r.dir)
+}
+
+// blank overwrites some epochs' files, with no sync. It leaves it to shred to deal with a bad sector.
+func (r *Ring) blank(doomed func(epoch uint64) bool) (paths []string, err error) {
+	epochs, err := r.epochs()
+	for _, epoch := range epochs {
+		if !doomed(epoch) {
+			continue
+		}
+		for _, name := range namesOf(epoch) {
+			// The draft first, or a rename could slip between the two.
+			paths = append(paths, r.path(name)+disk.DraftSuffix, r.path(name))
+		}
+	}
+	for _, path := range paths {
+		if failure := disk.Blank(r.fs, path); !errors.Is(failure, disk.ErrNotErased) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return paths, err
+}
+
+// epochs returns, in rising order, those that have a file or a draft.
+func (r *Ring) epochs() (epochs []uint64, err error) {
+	names, err := r.fs.List(r.dir)
+	for _, name := range names {
+		if epoch, ours := EpochOf(name); ours {
+			epochs = append(epochs, epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs), err
+}
+
+func (r *Ring) path(name string) string { return r.fs.PathJoin(r.dir, name) }

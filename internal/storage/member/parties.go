@@ -1,0 +1,80 @@
+package member
+
+import (
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// A Refusal is the stable name of a reason why a saved trade binds nobody.
+type Refusal string
+
+// The refusals that concern a trade's parties, in the order in which they are tried.
+const (
+	UnknownAuthor       Refusal = "unknown_author"       // the author's key had not been admitted
+	RetiredAuthor       Refusal = "retired_author"       // the author's key had been retired
+	UnknownCounterparty Refusal = "unknown_counterparty" // the counterparty's signing key had not been admitted
+	RetiredCounterparty Refusal = "retired_counterparty" // the counterparty's keys had been retired
+	WrongReadKey        Refusal = "wrong_read_key"       // the read key is not the counterparty's, who so cannot find the trade
+)
+
+// Parties names the members on the two sides of a trade. A side that is not
+// proven has no name, and then Refusal says why.
+type Parties struct {
+	Author, To string
+	Refusal    Refusal
+}
+
+// Ref returns how decrees and block headers name the roster.
+func (r *Roster) Ref() ledger.RosterRef {
+	return ledger.RosterRef{Number: r.Number, Digest: r.Digest()}
+}
+
+// Covers reports whether r is verified and tells who held which keys under a roster
+// that a block names. It must be that very roster, or descend from it and so keep all
+// its cards. Under number 0 nobody held any key, which every roster can tell.
+func (r *Roster) Covers(inForce ledger.RosterRef) bool {
+	if r == nil || r.byKey == nil {
+		return false
+	}
+	switch n := inForce.Number; {
+	case n == 0:
+		return true
+	case n == r.Number:
+		return r.digest == inForce.Digest
+	default:
+		return n < r.Number && n <= uint64(len(r.Earlier)) && r.Earlier[n-1] == inForce.Digest
+	}
+}
+
+// Parties judges a trade's author and counterparty by the roster that was in force
+// at the trade's block. Every roster that covers that one gives the same answer, and
+// any other gives the error StaleRoster.
+func (r *Roster) Parties(author sign.PublicKey, to share.Address, inForce ledger.RosterRef) (Parties, error) {
+	if !r.Covers(inForce) {
+		return Parties{}, code.StaleRoster.Errorf("the trade was saved under the ledger's roster %d; get that roster or a later one", max(inForce.Number, 1))
+	}
+	from, authorRefusal := r.holder(author, inForce.Number, UnknownAuthor, RetiredAuthor)
+	counterparty, refusal := r.holder(to.Sign, inForce.Number, UnknownCounterparty, RetiredCounterparty)
+	if refusal == "" && counterparty.Address != to {
+		counterparty, refusal = Card{}, WrongReadKey
+	}
+	if authorRefusal != "" {
+		refusal = authorRefusal
+	}
+	return Parties{Author: from.Name, To: counterparty.Name, Refusal: refusal}, nil
+}
+
+// holder returns the card with this key if it held under the roster of this number,
+// and otherwise one of the two refusals.
+func (r *Roster) holder(key sign.PublicKey, number uint64, unknown, retired Refusal) (Card, Refusal) {
+	card, listed := r.ByKey(key)
+	switch {
+	case !listed || number == 0 || card.Since > number:
+		return Card{}, unknown
+	case card.Retired() && card.Until <= number:
+		return Card{}, retired
+	}
+	return card, ""
+}

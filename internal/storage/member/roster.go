@@ -1,0 +1,324 @@
+// Package member is who may trade: the roster that the authority signs, and the
+// profile in which one member keeps its key.
+//
+// The roster goes to gateways and members only. Nodes see only its digest, so nothing
+// that they hold can be matched against a list of members.
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/strictjson"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+// rosterVersion is the format of a roster file.
+const rosterVersion = 4
+
+// MaxCards bounds a roster, retired cards included.
+const MaxCards = 1 << 20
+
+// maxEarlier bounds how many rosters can come before one.
+const maxEarlier = 1 << 20
+
+// MaxRosterBytes bounds a roster in wire form. A card takes at most 148 bytes.
+const MaxRosterBytes = 150*MaxCards + len(digest.Hash{})*maxEarlier
+
+// A Roster lists every card that one ledger has ever admitted, oldest first. One
+// with a higher Number replaces it.
+//
+// Earlier holds the digests of the rosters that it was made from, starting with number 1.
+// The authority also signs rosters that the ledger never orders, so a higher number alone
+// does not show that a roster keeps what the ledger's own rosters said.
+//
+// Members send trades to no committee that is older than Pin, or of another history. So keys
+// that were retired before the roster was made cannot lead a new member astray. Nor can old
+// shares of the chain key, while PinTimeMs shows that the pin is recent: see PinVerifier.
+type Roster struct {
+	Ledger       digest.Hash           `json:"ledger"`
+	Number       uint64                `json:"number"`
+	Earlier      []digest.Hash         `json:"earlier,omitempty"`
+	Cards        []Card                `json:"cards"`
+	Gateways     []genesis.Gateway     `json:"gateways"`                   // if any, they replace those of genesis
+	Removed      []RemovedGateway      `json:"removed_gateways,omitempty"` // the last that were removed, oldest first
+	Pin          *committee.Summary    `json:"pin,omitempty"`              // a committee that had sat when the roster was made
+	PinTimeMs    uint64                `json:"pin_time_ms,omitempty"`      // when it took its seats
+	Endorsements []genesis.Endorsement `json:"endorsements"`
+
+	// Verify sets these.
+	digest digest.Hash
+	byName map[string]int // each name's last card
+	byKey  map[sign.PublicKey]int
+}
+
+// A RemovedGateway stays on a roster as a retired card does. The ledger may never order its removal,
+// and a member that is served only this roster has no other way to learn its address.
+type RemovedGateway struct {
+	genesis.Gateway
+	Until uint64 `json:"until"` // the number of the roster that removed it
+}
+
+func (g *RemovedGateway) Code(c *wire.Codec) {
+	g.Gateway.Code(c)
+	c.U64(&g.Until)
+}
+
+type rosterFile struct {
+	Version uint64 `json:"version"`
+	*Roster
+}
+
+// LoadRoster reads a roster and verifies it.
+func LoadRoster(path string, g *genesis.Genesis) (*Roster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("roster: %v; give the path of the roster that the authority signed", err)
+	}
+	return DecodeRoster(path, data, g)
+}
+
+// DecodeRoster is LoadRoster for the content of a file.
+func DecodeRoster(path string, data []byte, g *genesis.Genesis) (*Roster, error) {
+	r, err := parseRoster(data)
+	if err == nil {
+		err = r.verify(g)
+	}
+	if err != nil {
+		return nil, code.BadConfig.Errorf("roster %s: %v", path, err)
+	}
+	return r, nil
+}
+
+// parseRoster decodes a roster file. Its errors, like those of verify, begin with the
+// name of the rule that is broken, as docs/spec/members.md lists them.
+func parseRoster(data []byte) (*Roster, error) {
+	file := rosterFile{Roster: new(Roster)}
+	err := strictjson.Unmarshal(data, &file)
+	largest := max(file.Version, file.Number, file.PinTimeMs)
+	for _, c := range file.Cards {
+		largest = max(largest, c.Since, c.Until)
+	}
+	for _, g := range file.Removed {
+		largest = max(largest, g.Until)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("form: it is damaged, or of another kind (%v); get a fresh copy", err)
+	case largest > strictjson.MaxNumber:
+		return nil, errors.New("form: a number is not below 2^53; get a fresh copy")
+	case file.Pin == nil && file.PinTimeMs != 0:
+		return nil, errors.New("form: it has a pin's time and no pin; get a fresh copy")
+	case file.Version != rosterVersion:
+		return nil, fmt.Errorf("version: is %d, but this build reads %d; use a matching build", file.Version, rosterVersion)
+	}
+	return file.Roster, nil
+}
+
+// JSON returns the content of a roster file.
+func (r *Roster) JSON() []byte {
+	data, err := json.MarshalIndent(rosterFile{rosterVersion, r}, "", " ")
+	if err != nil {
+		panic(err)
+	}
+	return append(data, '\n')
+}
+
+// Save replaces the file in one step, since a gateway may be reading it.
+func (r *Roster) Save(path string) error {
+	if err := disk.ReplacePlain(path, r.JSON()); err != nil {
+		return fmt.Errorf("saving the roster: %w", err)
+	}
+	return nil
+}
+
+// Digest returns what the authority endorses.
+func (r *Roster) Digest() digest.Hash {
+	const usualCardBytes = 100
+	return digest.Sum(digest.Roster, wire.Append(make([]byte, 0, usualCardBytes*len(r.Cards)), (*content)(r)))
+}
+
+// content is a roster without its endorsements.
+type content Roster
+
+func (r *content) Code(c *wire.Codec) {
+	r.Ledger.Code(c)
+	c.U64(&r.Number)
+	wire.List(c, &r.Earlier, maxEarlier)
+	wire.List(c, &r.Cards, MaxCards)
+	wire.List(c, &r.Gateways, genesis.MaxGateways)
+	wire.List(c, &r.Removed, genesis.MaxGateways)
+	wire.Optional(c, &r.Pin)
+	if r.Pin != nil {
+		c.U64(&r.PinTimeMs)
+	}
+}
+
+// Code is the form in which a gateway sends a roster.
+func (r *Roster) Code(c *wire.Codec) {
+	(*content)(r).Code(c)
+	wire.List(c, &r.Endorsements, genesis.MaxAuthorityKeys)
+}
+
+// Verify checks that r is valid and that the ledger's authority endorsed it. Until
+// it has passed, r finds nobody; afterwards it is safe for concurrent use.
+func (r *Roster) Verify(g *genesis.Genesis) error {
+	if err := r.verify(g); err != nil {
+		return code.BadConfig.Errorf("roster: %v", err)
+	}
+	return nil
+}
+
+func (r *Roster) verify(g *genesis.Genesis) error {
+	if r.Ledger != g.ID() {
+		return fmt.Errorf("ledger: is not that of this genesis; get the roster of %q", g.Name)
+	}
+	long := func(g genesis.Gateway) bool { return max(len(g.Name), len(g.Address)) > committee.MaxText }
+	if len(r.Cards) > MaxCards || len(r.Earlier) > maxEarlier || max(len(r.Gateways), len(r.Removed)) > genesis.MaxGateways ||
+		slices.ContainsFunc(r.Gateways, long) || slices.ContainsFunc(r.Removed, func(g RemovedGateway) bool { return long(g.Gateway) }) {
+		return fmt.Errorf("size: list at most %d cards, %d earlier rosters and %d gateways, with texts of at most %d bytes",
+			MaxCards, maxEarlier, genesis.MaxGateways, committee.MaxText)
+	}
+	// The endorsements come before the cards, so that damage is not taken for a mistake of the authority.
+	signed := r.Digest()
+	if err := g.Authority.Verify(signed, r.Endorsements); err != nil {
+		return fmt.Errorf("endorsements: it is damaged, or the authority did not sign it (%v); get a fresh copy", err)
+	}
+	byName, byKey, err := r.index()
+	if err != nil {
+		return err
+	}
+	r.digest, r.byName, r.byKey = signed, byName, byKey
+	return nil
+}
+
+// CheckCards applies the rules for cards to a roster that is yet to be signed.
+func (r *Roster) CheckCards() error {
+	_, _, err := r.index()
+	return err
+}
+
+// index checks that no key is on two cards, and that no name has two cards at once.
+func (r *Roster) index() (byName map[string]int, byKey map[sign.PublicKey]int, err error) {
+	byName, byKey = make(map[string]int, len(r.Cards)), make(map[sign.PublicKey]int, len(r.Cards))
+	readKeys := make(map[group.Encoded]bool, len(r.Cards))
+	for i, c := range r.Cards {
+		if err := committee.CheckName(c.Name); err != nil {
+			return nil, nil, fmt.Errorf("name: that of cards[%d] %w", i, err)
+		}
+		before, named := byName[c.Name]
+		_, listed := byKey[c.Sign]
+		switch {
+		case c.Since > r.Number || c.Retired() && (c.Until <= c.Since || c.Until > r.Number):
+			return nil, nil, fmt.Errorf("period: a card of %s cannot hold from roster %d until roster %d", c.Name, c.Since, c.Until)
+		case named && (!r.Cards[before].Retired() || r.Cards[before].Until > c.Since):
+			return nil, nil, fmt.Errorf("name: %s would have two cards at once; remove that member first", c.Name)
+		case listed || readKeys[c.Read]:
+			return nil, nil, fmt.Errorf("key: a key of %s is on an earlier card, and no key is admitted twice; ask for a card from a new profile", c.Name)
+		}
+		byName[c.Name], byKey[c.Sign], readKeys[c.Read] = i, i, true
+	}
+	return byName, byKey, nil
+}
+
+// Members counts the cards that are not retired.
+func (r *Roster) Members() (count int) {
+	for i := range r.Cards {
+		if !r.Cards[i].Retired() {
+			count++
+		}
+	}
+	return count
+}
+
+// GatewaysOf returns the gateways that members should use. The roster may be nil.
+func (r *Roster) GatewaysOf(g *genesis.Genesis) []genesis.Gateway {
+	if r == nil || len(r.Gateways) == 0 {
+		return g.Gateways
+	}
+	return r.Gateways
+}
+
+// GatewaysSince returns the gateways of r and of the rosters that it descends from, back to the one of this number.
+func (r *Roster) GatewaysSince(g *genesis.Genesis, number uint64) []genesis.Gateway {
+	gateways := slices.Clone(r.GatewaysOf(g))
+	for _, removed := range r.Removed {
+		if removed.Until > number {
+			gateways = append(gateways, removed.Gateway)
+		}
+	}
+	return gateways
+}
+
+// SetGateways changes the gateways of a roster that is yet to be signed, and notes those that it removes.
+func (r *Roster) SetGateways(g *genesis.Genesis, gateways []genesis.Gateway) {
+	removed := slices.Clone(r.Removed)
+	for _, old := range r.GatewaysOf(g) {
+		if !slices.Contains(gateways, old) {
+			removed = append(removed, RemovedGateway{old, r.Number})
+		}
+	}
+	r.Gateways, r.Removed = gateways, removed[max(len(removed)-genesis.MaxGateways, 0):]
+}
+
+// ByName finds a member's present card. A nil roster has none.
+func (r *Roster) ByName(name string) (Card, bool) {
+	if r == nil {
+		return Card{}, false
+	}
+	if i, ok := r.byName[name]; ok && !r.Cards[i].Retired() {
+		return r.Cards[i], true
+	}
+	return Card{}, false
+}
+
+// Holder finds the card that a name has under the roster of this number, which r must cover.
+// Under number 0 that is its card on the first roster. A nil roster has none.
+func (r *Roster) Holder(name string, number uint64) (Card, bool) {
+	if r == nil {
+		return Card{}, false
+	}
+	last, ok := r.byName[name]
+	for i := last; ok && i >= 0; i-- {
+		if c := r.Cards[i]; c.Name == name && c.Since <= number {
+			return c, !c.Retired() || number < c.Until
+		}
+	}
+	return Card{}, false
+}
+
+// AddressesOf returns every address that a name has had. A nil roster has none.
+func (r *Roster) AddressesOf(name string) (addresses []share.Address) {
+	if r == nil {
+		return nil
+	}
+	for i := range r.Cards {
+		if r.Cards[i].Name == name {
+			addresses = append(addresses, r.Cards[i].Address)
+		}
+	}
+	return addresses
+}
+
+// ByKey finds the card with this signing key, which may be retired. A nil roster
+// has none. To judge a saved trade, use Parties.
+func (r *Roster) ByKey(key sign.PublicKey) (Card, bool) {
+	if r == nil {
+		return Card{}, false
+	}
+	if i, ok := r.byKey[key]; ok {
+		return r.Cards[i], true
+	}
+	return Card{}, false
+}

@@ -1,0 +1,204 @@
+// Package scrub reads a node's whole history in the background, again and again, so that
+// damage to cold data is found while the other nodes still have good copies.
+//
+// A pass goes through the blocks by height, with their batches, and then through the files
+// of the index. The scrub only finds damage. The store marks what failed, and the node
+// mends that as it would after any failed read.
+//
+// Two limits keep the scrub out of the way of trades: a rate in bytes, and a share of the
+// time. Under the second, a busy disk or processor slows the scrub down by itself.
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+// Defaults. At this rate, 130 TB take 30 days.
+const (
+	DefaultBytesPerSecond = 50e6
+	DefaultEvery          = 7 * 24 * time.Hour
+)
+
+const (
+	saveEvery  = time.Minute // a crash repeats at most this much work
+	retryPause = 10 * time.Second
+)
+
+// Options are what an operator may set. Zero means the default.
+type Options struct {
+	BytesPerSecond int
+	Every          time.Duration // the least time from the start of one pass to the next
+}
+
+// A Checker reads parts of the history from the device. The checks return the damage
+// that they found. Their error means that the part could not be checked just now.
+type Checker interface {
+	Height() uint64
+	CheckHeight(height uint64) (found []error, err error)
+	// Tables returns the numbers of the index's files in order. A new file has a higher number.
+	Tables() ([]uint64, error)
+	CheckTable(number uint64) (found []error, err error)
+	// Sync makes the store's record of the damage durable.
+	Sync() error
+}
+
+// Config is what a Scrub needs.
+type Config struct {
+	Options
+	// NewChecker is called for each pass. The Checker calls pace with the size of each read.
+	NewChecker func(pace func(bytes int) error) Checker
+	FS         disk.FS
+	Path       string // of the file that keeps the scrub's place
+	Log        *slog.Logger
+}
+
+// A place says how far the scrub has come. It is all that a restart needs.
+type place struct {
+	beganMs    uint64 // when the latest pass began
+	finishedMs uint64 // when the last full pass ended, or else when the first began
+	running    bool   // the latest pass is unfinished
+
+	height, lastHeight uint64 // the last that was checked, and the tip when the pass began
+	table              uint64 // the last that was checked
+}
+
+func (p *place) Code(c *wire.Codec) {
+	c.Version(1)
+	for _, n := range []*uint64{&p.beganMs, &p.finishedMs, &p.height, &p.lastHeight, &p.table} {
+		c.U64(n)
+	}
+	c.Bool(&p.running)
+}
+
+// A Scrub checks one history. Its metrics may be read while it runs.
+type Scrub struct {
+	config  Config
+	metrics metrics
+	saved   time.Time
+
+	checker  Checker // of the latest pass
+	unsynced bool    // it has found damage since the place was last saved
+
+	mu    sync.Mutex // Run alone writes place, and holds mu to do so
+	place place
+}
+
+// New returns a Scrub that goes on where the last one stopped. If the record of that is
+// missing or damaged, a pass is due at once.
+func New(c Config) *Scrub {
+	c.BytesPerSecond = cmp.Or(c.BytesPerSecond, DefaultBytesPerSecond)
+	c.Every = cmp.Or(c.Every, DefaultEvery)
+	s := &Scrub{config: c, saved: time.Now()}
+	data, err := disk.Read(c.FS, c.Path)
+	// A time in the future comes from a wrong clock, and would put off the next pass.
+	if err != nil || wire.Unmarshal(data, &s.place) != nil || max(s.place.beganMs, s.place.finishedMs) > nowMs() {
+		s.place = place{finishedMs: nowMs()}
+	}
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// Run scrubs until ctx ends.
+func (s *Scrub) Run(ctx context.Context) {
+	for {
+		due := time.UnixMilli(int64(s.place.beganMs)).Add(s.config.Every)
+		if !s.place.running && sleep(ctx, time.Until(due)) != nil {
+			return
+		}
+		err := s.pass(ctx)
+		s.save()
+		s.checker = nil // with its buffers
+		if err != nil && ctx.Err() == nil {
+			s.config.Log.Warn("the scrub is held up, and will try again", "error", err)
+			sleep(ctx, retryPause)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// pass finishes the pass that is under way, or else makes a whole one.
+func (s *Scrub) pass(ctx context.Context) error {
+	pacer := pacer{bytesPerSecond: s.config.BytesPerSecond, woke: time.Now()}
+	pace := func(bytes int) error {
+		s.metrics.bytes.Add(float64(bytes))
+		return pacer.pace(ctx, bytes)
+	}
+	checker := s.config.NewChecker(pace)
+	s.checker = checker
+	if !s.place.running {
+		s.move(func(p *place) {
+			*p = place{beganMs: nowMs(), finishedMs: p.finishedMs, running: true, lastHeight: checker.Height()}
+		})
+	}
+	// The tip may have fallen since the pass began. What lies above it is fetched anew.
+	for s.place.height < min(s.place.lastHeight, checker.Height()) {
+		if err := errors.Join(s.report(checker.CheckHeight(s.place.height+1)), pace(0)); err != nil {
+			return err
+		}
+		s.move(func(p *place) { p.height++ })
+	}
+	tables, err := checker.Tables()
+	if err != nil {
+		return err
+	}
+	for _, number := range tables {
+		if number <= s.place.table {
+			continue
+		}
+		if err := s.report(checker.CheckTable(number)); err != nil {
+			return err
+		}
+		s.move(func(p *place) { p.table = number })
+	}
+	s.move(func(p *place) { p.running, p.finishedMs = false, nowMs() })
+	s.metrics.passes.Inc()
+	return nil
+}
+
+// report counts and logs what a check found, and returns the check's error.
+func (s *Scrub) report(found []error, err error) error {
+	if len(found) > 0 {
+		s.unsynced = true
+		s.metrics.found.Add(float64(len(found)))
+		s.config.Log.Warn("the scrub found damage", "records", len(found), "first", found[0])
+	}
+	return err
+}
+
+func (s *Scrub) move(change func(*place)) {
+	s.mu.Lock()
+	change(&s.place)
+	s.mu.Unlock()
+	if time.Since(s.saved) >= saveEvery {
+		s.save()
+	}
+}
+
+// save records the place. What was found before it becomes durable first, or a restart would
+// forget the damage until the next pass. A failure costs only repeated work.
+func (s *Scrub) save() {
+	s.saved = time.Now()
+	var err error
+	if s.unsynced {
+		err = s.checker.Sync()
+	}
+	if err == nil {
+		s.unsynced = false
+		err = disk.Replace(s.config.FS, s.config.Path, wire.Marshal(&s.place))
+	}
+	if err != nil {
+		s.config.Log.Warn("the scrub could not record its place", "error", err)
+	}
+}
+
+func nowMs() uint64 { return uint64(time.Now().UnixMilli()) }

@@ -1,0 +1,322 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater.example/sealed/internal/crypto/share"
+)
+
+// ids maps the ID of each saved trade to its position.
+//
+// An ID starts with the time of its birth, and nearly all IDs that are saved or
+// checked were born seconds ago. So each birth has a bucket in memory. If the
+// index has no ID of that birth, which one search shows, the bucket alone can
+// say that an ID is new. After one whole interval between checkpoints, a bucket
+// is sorted and handed to the index, and dropped unless it is still growing.
+//
+// A birth is only the author's claim: an odd one costs a lookup in the index,
+// never a wrong answer.
+type ids struct {
+	extraKept atomic.Int64 // what heavy traffic adds to leastKept
+
+	index *index
+	seed  maphash.Seed // authors can grind their IDs, but cannot know this
+	link  tableLink    // used only by the running checkpoint
+
+	mu         sync.Mutex
+	buckets    map[uint32]*bucket
+	generation int // checkpoints begun so far
+}
+
+const (
+	// bucketWork is a bucket's own size, counted in trades. Charging it brings
+	// checkpoints sooner when every trade claims a different birth.
+	bucketWork = 8
+	// Lookups make buckets too, to remember that a birth is new, up to this many.
+	maxLookupBuckets = 1024
+	// leastKept bounds the IDs that stay in memory although the index has them, until traffic is heavy.
+	leastKept = 1 << 21
+)
+
+// A tail is what follows the birth in an ID.
+type tail = [len(share.ID{}) - 4]byte
+
+type idEntry struct {
+	tail     tail
+	position uint64
+}
+
+// A bucket is an open-addressed hash table with no pointers in it.
+type bucket struct {
+	entries []idEntry // only appended to
+	// Zero, or an index into entries plus one in as many low bits as it takes to
+	// number the slots. The bits above are the hash's, so that a probe for a new ID
+	// seldom touches entries.
+	slots          []uint32
+	asked, partial bool // see ids.complete
+	generation     int  // that of ids when the bucket was made
+	handed         int  // how many of the entries the index has
+	seen           int  // how many there were at the last checkpoint
+}
+
+func newIDs(index *index) *ids {
+	return &ids{index: index, seed: maphash.MakeSeed(), buckets: map[uint32]*bucket{}}
+}
+
+// probe returns the slot that holds t, or the free one where it belongs, and the
+// high bits of a slot for t.
+func (b *bucket) probe(seed maphash.Seed, t *tail) (slot *uint32, tag uint32) {
+	hash, mask := maphash.Bytes(seed, t[:]), uint32(len(b.slots)-1)
+	tag = uint32(hash>>32) &^ mask
+	for i := uint32(hash); ; i++ {
+		slot = &b.slots[i&mask]
+		if *slot == 0 || *slot&^mask == tag && b.entries[*slot&mask-1].tail == *t {
+			return slot, tag
+		}
+	}
+}
+
+// position returns 0 for an ID that is not in the bucket.
+func (b *bucket) position(seed maphash.Seed, t *tail) uint64 {
+	if slot, _ := b.probe(seed, t); *slot != 0 {
+		return b.entries[*slot&uint32(len(b.slots)-1)-1].position
+	}
+	return 0
+}
+
+// add needs room for one more entry.
+func (b *bucket) add(seed maphash.Seed, e idEntry) {
+	if slot, tag := b.probe(seed, &e.tail); *slot == 0 {
+		b.entries = append(b.entries, e)
+		*slot = tag | uint32(len(b.entries))
+	}
+}
+
+// reserve makes room for n entries in all, with slots at most two thirds full.
+func (b *bucket) reserve(seed maphash.Seed, n int) {
+	b.entries = append(make([]idEntry, 0, n), b.entries...)
+	b.slots = make([]uint32, 1<<bits.Len(uint(n+n/2)))
+	for i := range b.entries {
+		slot, tag := b.probe(seed, &b.entries[i].tail)
+		*slot = tag | uint32(i+1)
+	}
+}
+
+// newBucket makes the bucket of a birth that has none. x.mu is held.
+func (x *ids) newBucket(birth uint32) *bucket {
+	b := &bucket{generation: x.generation}
+	b.reserve(x.seed, 1)
+	x.buckets[birth] = b
+	return b
+}
+
+// complete reports whether the index has no ID of a birth that its bucket lacks.
+// It asks the index once, and only when needed: no filter speeds up this search.
+func (x *ids) complete(b *bucket, birth uint32) (bool, error) {
+	if !b.asked {
+		lower := binary.BigEndian.AppendUint32(trades.start(), birth)
+		upper := append(slices.Clone(lower), bytes.Repeat([]byte{0xff}, len(tail{})+1)...)
+		err := x.index.each(lower, upper, func(_, _ []byte) bool {
+			b.partial = true
+			return false
+		})
+		if err != nil {
+			return false, err
+		}
+		b.asked = true
+	}
+	return !b.partial, nil
+}
+
+// add gives IDs the positions from first on, and returns the work that took.
+func (x *ids) add(ids []share.ID, first uint64) (work int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range ids {
+		id := &ids[i]
+		b := x.buckets[id.Birth()]
+		if b == nil {
+			b = x.newBucket(id.Birth())
+			work += bucketWork
+		}
+		if len(b.entries) == cap(b.entries) {
+			b.reserve(x.seed, max(2*len(b.entries), x.expected(id.Birth())))
+		}
+		b.add(x.seed, idEntry{tail(id[4:]), first + uint64(i)})
+	}
+	return work + len(ids)
+}
+
+// expected guesses the size of a birth's bucket from the one before, which saves
+// growing it step by step. x.mu is held.
+func (x *ids) expected(birth uint32) int {
+	if before := x.buckets[birth-1]; before != nil {
+		return len(before.entries) * 9 / 8
+	}
+	return 0
+}
+
+// find calls found with the number and position of each ID that has one.
+func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
+	// Memory comes first: a bucket leaves it only once the index has its IDs.
+	unsure, err := x.findInMemory(ids, found)
+	if err != nil {
+		return err
+	}
+	for _, i := range unsure {
+		value, err := x.index.get(append(trades.start(), ids[i][:]...))
+		if err == nil {
+			position, _ := binary.Uvarint(value)
+			found(i, position)
+		} else if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []int, err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range ids {
+		id := &ids[i]
+		b := x.buckets[id.Birth()]
+		if b == nil && len(x.buckets) < maxLookupBuckets {
+			b = x.newBucket(id.Birth())
+		}
+		if b == nil {
+			unsure = append(unsure, i)
+		} else if position := b.position(x.seed, (*tail)(id[4:])); position != 0 {
+			found(i, position)
+		} else if complete, err := x.complete(b, id.Birth()); err != nil {
+			return nil, err
+		} else if !complete {
+			unsure = append(unsure, i)
+		}
+	}
+	return unsure, nil
+}
+
+// A coldBucket is what a bucket held, and the index lacked, when a checkpoint began.
+type coldBucket struct {
+	birth   uint32
+	entries []idEntry
+	growing bool
+}
+
+// cold begins a checkpoint. It returns the buckets that were made before the
+// last one began, and so every ID added before then that the index lacks.
+func (x *ids) cold() (cold []coldBucket) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for birth, b := range x.buckets {
+		if len(b.entries) == 0 {
+			delete(x.buckets, birth)
+		} else if b.generation < x.generation {
+			cold = append(cold, coldBucket{birth, b.entries[b.handed:], len(b.entries) > b.seen})
+		}
+		b.seen = len(b.entries)
+	}
+	x.generation++
+	return cold
+}
+
+// retire moves what cold returned from memory to the index. IDs may be added
+// and found meanwhile.
+func (x *ids) retire(cold []coldBucket) error {
+	slices.SortFunc(cold, func(a, b coldBucket) int { return cmp.Compare(a.birth, b.birth) })
+	if err := x.hand(cold); err != nil {
+		return err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	kept, maxKept := 0, leastKept+int(x.extraKept.Load())
+	for _, c := range slices.Backward(cold) {
+		b := x.buckets[c.birth]
+		// Past 33,000 trades a second a birth outlasts a checkpoint. Without its
+		// bucket, each of its remaining trades would be looked for on disk.
+		if b.handed += len(c.entries); c.growing && kept+bucketWork+len(b.entries) <= maxKept {
+			kept += bucketWork + len(b.entries)
+			continue
+		}
+		delete(x.buckets, c.birth)
+		if late := b.entries[b.handed:]; len(late) > 0 {
+			b := &bucket{entries: late, generation: x.generation}
+			b.reserve(x.seed, len(late))
+			x.buckets[c.birth] = b
+		}
+	}
+	return nil
+}
+
+// hand gives the index one table with the IDs of the buckets, which are in the order of birth.
+//
+// Pebble merges only tables that overlap, so it would keep a table for each checkpoint for ever.
+// A table therefore starts by repeating the last entry of the one before.
+func (x *ids) hand(cold []coldBucket) error {
+	if !slices.ContainsFunc(cold, func(c coldBucket) bool { return len(c.entries) > 0 }) {
+		return nil
+	}
+	link := x.link
+	return x.index.ingest(func(yield func(key, value []byte) bool) {
+		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
+		var scratch []idEntry
+		for _, c := range cold {
+			prefix := binary.BigEndian.AppendUint32(key, c.birth)
+			scratch = sorted(scratch, c.entries)
+			for i := range scratch {
+				e := &scratch[i]
+				key, value := append(prefix, e.tail[:]...), binary.AppendUvarint(value, e.position)
+				if link.lastKey != nil && bytes.Compare(link.lastKey, key) < 0 && !yield(link.lastKey, link.lastValue) {
+					return
+				}
+				link.lastKey = nil
+				if !yield(key, value) {
+					return
+				}
+				if i == len(scratch)-1 {
+					x.link = tableLink{bytes.Clone(key), bytes.Clone(value)}
+				}
+			}
+		}
+	})
+}
+
+// A tableLink is the last entry of the latest table of IDs.
+type tableLink struct{ lastKey, lastValue []byte }
+
+// sorted copies the entries into dst in the order of their tails. Tails are
+// hashes, so dealing them out by their first bits leaves runs of one or two to
+// sort. Tails ground to collide make longer runs, at the usual n log n.
+func sorted(dst, entries []idEntry) []idEntry {
+	width := bits.Len(uint(len(entries) / 2))
+	run := func(i int) uint64 { return binary.BigEndian.Uint64(entries[i].tail[:]) >> (64 - width) }
+	next := make([]uint32, 1<<width+1)
+	for i := range entries {
+		next[run(i)+1]++
+	}
+	for r := range 1 << width {
+		next[r+1] += next[r]
+	}
+	dst = slices.Grow(dst[:0], len(entries))[:len(entries)]
+	for i := range entries {
+		dst[next[run(i)]] = entries[i]
+		next[run(i)]++
+	}
+	start := uint32(0)
+	for _, end := range next {
+		if end-start > 1 {
+			slices.SortFunc(dst[start:end], func(a, b idEntry) int { return bytes.Compare(a.tail[:], b.tail[:]) })
+		}
+		start = end
+	}
+	return dst
+}
