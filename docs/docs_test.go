@@ -22,7 +22,7 @@ var (
 	declared = regexp.MustCompile(`(?m)^func ((?:Test|Benchmark|Fuzz)\w+)`)
 
 	bugFile   = regexp.MustCompile(`^journal/bugs/0*(\d+)-`)
-	bugStatus = regexp.MustCompile(`(?m)^\*\*Status: (fixed|fixed in part|open)\.\*\*$`)
+	bugStatus = regexp.MustCompile(`(?m)^\*\*Status: (fixed|fixed in part|open|a limit)\.\*\*$`)
 	bugFinder = regexp.MustCompile(`(?m)^\*\*Status: .*\n\n\*\*Found by\.\*\* \S`)
 	bugTest   = regexp.MustCompile(`(?m)^\s*knownbug\.(?:Sometimes)?Fails\(t, (\d+),`)
 )
@@ -95,12 +95,18 @@ func TestEveryBugSaysWhoFoundIt(t *testing.T) {
 	}
 }
 
-// A bug is among the README's known issues, and has a test that is expected to
-// fail, exactly if its journal file says that it is not fixed.
+// section returns the text under a heading of the second level.
+func section(document, title string) string {
+	_, text, _ := strings.Cut(document, "\n## "+title+"\n")
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
+}
+
+// A bug has a test that is expected to fail exactly if its journal file says that it is not fixed.
+// The README then lists it: under its limits if no fix exists, and otherwise under its known issues.
 func TestOpenBugsAreListedAndTested(t *testing.T) {
 	documents := files(t, ".md")
-	_, issues, _ := strings.Cut(documents["README.md"], "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues, limits := section(documents["README.md"], "Known issues"), section(documents["README.md"], "Limits")
 	tested := make(map[string]bool)
 	for _, text := range files(t, "_test.go") {
 		for _, match := range bugTest.FindAllStringSubmatch(text, -1) {
@@ -113,11 +119,14 @@ func TestOpenBugsAreListedAndTested(t *testing.T) {
 		}
 		number, status := bugFile.FindStringSubmatch(name), bugStatus.FindAllStringSubmatch(text, -1)
 		if number == nil || len(status) != 1 {
-			t.Errorf("%s needs a number in its name, and one status: fixed, fixed in part or open", name)
+			t.Errorf("%s needs a number in its name, and one status: fixed, fixed in part, open or a limit", name)
 			continue
 		}
-		open := status[0][1] != "fixed"
-		if listed := strings.Contains(issues, "("+name+")"); listed != open {
+		open, limit := status[0][1] != "fixed", status[0][1] == "a limit"
+		if limit && !strings.Contains(limits, "("+name+")") {
+			t.Errorf("%s is a limit, and the README's limits do not link to it", name)
+		}
+		if listed := strings.Contains(issues, "("+name+")"); listed != (open && !limit) {
 			t.Errorf("%s is %s; linked from the README's known issues: %t", name, status[0][1], listed)
 		}
 		if tested[number[1]] != open {

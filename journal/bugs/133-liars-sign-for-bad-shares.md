@@ -1,6 +1,6 @@
 # 133. Liars sign for shares that are bad, or that they do not keep
 
-**Status: open.**
+**Status: a limit.**
 
 **Found by.** The independent check of the promises at 555d518, with seed 270114, whose reader noticed that its verdict rested on an exemption. The threat model had admitted it as a limit.
 

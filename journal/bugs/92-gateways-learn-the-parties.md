@@ -1,6 +1,6 @@
 # 92. One lying gateway can learn both parties of any trade, and tell the nodes
 
-**Status: open.**
+**Status: a limit.**
 
 **Found by.** The threat model of 1724c7b admitted it, but understated it. An independent review of secrecy showed its full reach there.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A call shows its member's key to the gateway, which keeps out strangers and throttles cheaters by it, and shows its network address too. A call that one gateway does not answer has to go to the others.
 
-**Fix.** None was attempted, because no change to the SDKs or gateways alone can work. A member cannot tell a delayed honest gateway from a silent liar, so if one honest gateway is to be enough, it must in the end try them all, the liar included. Anonymous tokens would hide the key, but would need a new way to throttle cheaters, and a controller's address would still name it. That takes a relay run by a further party, which is a new assumption of trust. Until then, admit no gateway whose operator must not know who trades with whom. A member can also use only gateways that it trusts, by `Options.Gateways` in Go or `route` in TypeScript.
+**Fix.** None is possible, because no change to the SDKs or gateways alone can work. A member cannot tell a delayed honest gateway from a silent liar, so if one honest gateway is to be enough, it must in the end try them all, the liar included. Anonymous tokens would hide the key, but would need a new way to throttle cheaters, and a controller's address would still name it. That takes a relay run by a further party, which is a new assumption of trust. Until then, admit no gateway whose operator must not know who trades with whom. A member can also use only gateways that it trusts, by `Options.Gateways` in Go or `route` in TypeScript.
 
 **Tests.** `TestAGatewayCannotLearnThePartiesOfOthersTrades` is expected to fail, with "the spy names both parties". `TestAGatewayLearnsNothingOfPromptCallsAtAnother` is its control.
 

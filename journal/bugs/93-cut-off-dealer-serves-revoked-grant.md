@@ -1,6 +1,6 @@
 # 93. 21 liars and one dealer that is cut off serve a revoked grant
 
-**Status: open.**
+**Status: a limit.**
 
 **Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of reading, settlement and the commands confirmed it by reading.
 

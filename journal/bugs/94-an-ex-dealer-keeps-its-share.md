@@ -1,6 +1,6 @@
 # 94. An ex-dealer that never sees its closing block keeps its share
 
-**Status: open.**
+**Status: a limit.**
 
 **Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of keys and the handover, and an independent review of secrecy, confirmed it by reading.
 

@@ -1,6 +1,6 @@
 # 97. A dealer whose whole machine is rolled back counts among the 21
 
-**Status: open.**
+**Status: a limit.**
 
 **Found by.** It is what remains of bugs 6 and 7, which an independent review of ordering and the check of the promises showed at 1724c7b. The threat model already counted such a dealer as faulty.
 
