@@ -71,6 +71,19 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	ts.saves(g.Genesis, inTime)
 }
 
+func TestTypeScriptFetchesTheRosterOfATradeThatItReads(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	reader := g.install(bob)
+	g.replaceKeys("ann", newAnn)
+	newcomer, _ := g.start(g.install(newAnn))
+	receipt, err := newcomer.Submit(within(t, ample), counterparty, body)
+	must(t, err)
+	if got := ts.expect("", request{Profile: reader, Verb: "parties", ID: receipt.ID}); got.Author != "ann" {
+		t.Errorf("the author is %q", got.Author)
+	}
+}
+
 func TestTypeScriptReadsWithAFormerKey(t *testing.T) {
 	s, ts := scripted(t, 4)
 	drafts, _ := s.Trade(1, 100)

@@ -76,7 +76,8 @@ export function decodeEnergy(body: Bytes): EnergyTrade {
 
 /**
  * Decodes a rebuilt trade, and judges it as the Go package energy does. The codes "malformed" and
- * "unknown_member" are verdicts. "stale_roster" is not: the trade may be a good one.
+ * "unknown_member" are verdicts. "stale_roster" is not: the trade may be a good one,
+ * and the roster from Member.rosterFor can always tell.
  * Only the author has signed: the ledger does not show that the other party agreed.
  */
 export function openEnergy(saved: Trade & { roster: RosterRef }, roster: Roster): EnergyTrade {

@@ -25,6 +25,9 @@ async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, i
       return { receipt: await member.lookup(id, options) };
     case "verify":
       return { receipt: member.verifyReceipt(JSON.stringify(receipt)) };
+    case "parties":
+      const saved = await member.read(id, options);
+      return (await member.rosterFor(saved, options)).parties(saved.author, saved.to, saved.roster);
     case "read":
       const trade = await member.read(id, options);
       return { receipt: trade.receipt, body: encode(trade.body), author: member.roster?.nameOf(trade.author) };
