@@ -14,6 +14,15 @@ import (
 // Alone runs t in a new process, with these further environment variables, and with this
 // process's flags apart from those of package testing. It returns all that the process printed.
 func Alone(t *testing.T, env ...string) ([]byte, error) {
+	cmd, err := Command(t, env...)
+	if err != nil {
+		return nil, err
+	}
+	return cmd.CombinedOutput()
+}
+
+// Command returns the process that Alone would run.
+func Command(t *testing.T, env ...string) (*exec.Cmd, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -33,7 +42,7 @@ func Alone(t *testing.T, env ...string) ([]byte, error) {
 	}
 	cmd := exec.CommandContext(t.Context(), program, args...)
 	cmd.Env = append(os.Environ(), env...)
-	return cmd.CombinedOutput()
+	return cmd, nil
 }
 
 // Passed reports whether the output of Alone shows that the named test ran and passed.
