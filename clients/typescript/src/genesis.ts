@@ -95,7 +95,7 @@ export const claim = (taken: Set<string>, value: string) => taken.size < taken.a
 
 /** Makes the checks of the Go package genesis, in the same order. */
 function check(g: GenesisFile, termsId: Bytes) {
-  rule(g.version === 3, "version", `is ${g.version}, but this build reads 3; use a matching build`);
+  rule(g.version === 3 || g.version === 4, "version", `is ${g.version}, but this build reads 3 to 4; use a matching build`);
   rule(fits(g.name), "name", "is empty or too long");
   rule(1 <= g.round_seconds && g.round_seconds <= MAX_ROUND_SECONDS, "round_seconds", "is not from a second to a year");
   const { threshold: needed, keys } = g.authority;

@@ -2,13 +2,12 @@ package committee
 
 import "tidewater.example/sealed/internal/base/code"
 
-// FirstVersion is the version of the protocol at which every ledger is founded. It does not
-// depend on the build, so that all builds derive the same founders from one genesis.
+// FirstVersion is the lowest version of the protocol. Genesis says at which one a ledger is founded.
 const FirstVersion = 1
 
 // Version is the highest version of the protocol that this build supports. A build supports
 // every earlier one too, because a new node checks each old block by the rules of its time.
-const Version = 1
+const Version = 2
 
 // Supported returns code.TooOld if this build lacks the rules of the summary's epoch.
 // The caller has verified s, since anyone can claim a version.

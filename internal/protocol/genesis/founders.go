@@ -70,7 +70,7 @@ func (g *Genesis) Founders() *committee.Committee {
 	for i := range g.Reveals {
 		parts = append(parts, g.Reveals[i].Value[:])
 	}
-	c := &committee.Committee{Version: committee.FirstVersion, First: 1, Seed: digest.Sum(digest.FoundingSeed, parts...)}
+	c := &committee.Committee{Version: foundingProtocol[g.Version], First: 1, Seed: digest.Sum(digest.FoundingSeed, parts...)}
 	for seat, pool := range g.Pools {
 		ticket := digest.Sum(digest.FoundingTicket, c.Seed[:], digest.U64(uint64(seat)))
 		i := binary.BigEndian.Uint64(ticket[:]) % uint64(len(pool))

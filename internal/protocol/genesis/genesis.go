@@ -19,8 +19,15 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 )
 
-// Version is the format of Genesis that this build reads and writes.
-const Version = 3
+// The formats of Genesis have one layout, and differ in the version of the protocol at which they found a ledger.
+const (
+	Version      = 4 // the format that this build writes
+	firstVersion = 3 // the oldest that it reads
+)
+
+// foundingProtocol gives the founders' version of the protocol for each format. It does not
+// depend on the build, so that all builds derive the same founders from one genesis.
+var foundingProtocol = map[int]uint32{firstVersion: committee.FirstVersion, Version: 2}
 
 // MaxRound is the longest that a committee may sit.
 const MaxRound = 366 * 24 * time.Hour
@@ -125,8 +132,8 @@ func (g *Genesis) CheckTerms() error {
 
 func (g *Genesis) check() error {
 	switch {
-	case g.Version != Version:
-		return fmt.Errorf("version: is %d, but this build reads %d; use a matching build", g.Version, Version)
+	case foundingProtocol[g.Version] == 0:
+		return fmt.Errorf("version: is %d, but this build reads %d to %d; use a matching build", g.Version, firstVersion, Version)
 	case g.Name == "" || len(g.Name) > committee.MaxText:
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
 	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):

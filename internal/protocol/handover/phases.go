@@ -236,7 +236,7 @@ func (s *State) openRetry(env Env) {
 }
 
 func (s *State) close(env Env) {
-	next := &committee.Committee{Version: s.nextVersion(), Epoch: s.sitting.Epoch + 1, Round: s.sitting.Round, First: env.Height + 1, Seed: s.seed}
+	next := &committee.Committee{Version: s.nextVersion(env), Epoch: s.sitting.Epoch + 1, Round: s.sitting.Round, First: env.Height + 1, Seed: s.seed}
 	for seat, node := range s.winners {
 		keys := committee.Seat{Node: node, Signing: s.IncomingKey(seat)}
 		if offer := s.offers[seat]; offer != nil {

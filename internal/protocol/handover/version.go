@@ -7,12 +7,24 @@ func (s *State) Allow(version uint32) {
 	s.progress++
 }
 
-// nextVersion returns the version of the protocol for the incoming committee: the highest that
-// the authority allows and every winner has offered to support, or else the one in force.
+// decreedVersion is the highest version that the authority's decree brings in without the winners' offers.
+// Builds of version 1 do not run beside later ones, so every dealer that still votes supports it.
+const decreedVersion = 2
+
+// nextVersion returns the version of the protocol for the incoming committee.
+func (s *State) nextVersion(env Env) uint32 {
+	if env.NeedsEveryOffer {
+		return s.offeredVersion()
+	}
+	return max(s.offeredVersion(), min(s.allowed, decreedVersion))
+}
+
+// offeredVersion returns the highest version that the authority allows and
+// every winner has offered to support, or else the one in force.
 //
 // No smaller number of offers will do: f of them may be by liars who then fall silent, and the
 // rest must be a quorum. The decree is needed because gateways and members make no offers.
-func (s *State) nextVersion() uint32 {
+func (s *State) offeredVersion() uint32 {
 	if s.offered != s.size().All() {
 		return s.sitting.Version
 	}

@@ -14,17 +14,20 @@ func TestTheVersionRisesOnlyByDecreeAndEveryOffer(t *testing.T) {
 		offers           offers
 		want             uint32
 	}{
-		"all offer it, with no decree":     {1, 1, offers{2: 64}, 1},
-		"a decree, and one offer too few":  {1, 2, offers{2: 63, 1: 1}, 1},
-		"a decree and a quorum":            {1, 2, offers{2: 43, 1: 21}, 1},
-		"a decree and every offer":         {1, 2, offers{2: 64}, 2},
-		"one winner is late":               {1, 2, offers{2: 63}, 1},
-		"late winners do not count":        {1, 2, offers{2: 42, 1: 1}, 1},
-		"liars claim a far higher one":     {1, 9, offers{9: 21, 1: 43}, 1},
-		"no further than the decree":       {1, 2, offers{3: 64}, 2},
+		"all offer it, with no decree":     {2, 2, offers{3: 64}, 2},
+		"a decree, and one offer too few":  {2, 3, offers{3: 63, 2: 1}, 2},
+		"a decree and a quorum":            {2, 3, offers{3: 43, 2: 21}, 2},
+		"a decree and every offer":         {2, 3, offers{3: 64}, 3},
+		"one winner is late":               {2, 3, offers{3: 63}, 2},
+		"late winners do not count":        {2, 3, offers{3: 42, 2: 1}, 2},
+		"liars claim a far higher one":     {2, 9, offers{9: 21, 2: 43}, 2},
+		"no further than the decree":       {2, 3, offers{4: 64}, 3},
 		"no further than the lowest offer": {1, 4, offers{4: 63, 3: 1}, 3},
 		"older offers do not lower it":     {2, 2, offers{0: 64}, 2},
 		"nor does a withdrawn decree":      {2, 1, offers{2: 64}, 2},
+		"version 2 needs its decree":       {1, 1, offers{2: 64}, 1},
+		"liars do not hold back version 2": {1, 2, offers{2: 43, 1: 21}, 2},
+		"nor do late winners":              {1, 3, offers{3: 43}, 2},
 	} {
 		s := newSim(t, 1, 64, 1, 0).head()
 		s.sitting.Version = c.sitting
@@ -36,28 +39,28 @@ func TestTheVersionRisesOnlyByDecreeAndEveryOffer(t *testing.T) {
 				s.offered.Add(seat)
 			}
 		}
-		if got := wire.Clone(s).nextVersion(); got != c.want {
+		if got := wire.Clone(s).nextVersion(Env{}); got != c.want {
 			t.Errorf("%s: got version %d, want %d", name, got, c.want)
 		}
 	}
 }
 
-// Liars offer version 2 and will then fall silent. The version may rise only if the honest
+// Liars offer version 3 and will then fall silent. The version may rise only if the honest
 // winners that support it are a quorum by themselves, or else the next committee seals nothing.
 func TestLiarsCannotRaiseTheVersionBeyondTheHonest(t *testing.T) {
 	const liars, quorum = 21, 43
 	for _, lagging := range []int{0, 1, 21} {
 		s := newSim(t, 1, 64, 1, 0).head()
-		s.Allow(2)
+		s.Allow(3)
 		for seat := range 64 {
-			s.offers[seat] = &Offer{Version: 2}
+			s.offers[seat] = &Offer{Version: 3}
 			if seat < lagging {
-				s.offers[seat].Version = 1
+				s.offers[seat].Version = 2
 			}
 			s.offered.Add(seat)
 		}
-		voters, version := 64-liars-lagging, s.nextVersion()
-		if (version == 2) != (voters >= quorum) {
+		voters, version := 64-liars-lagging, s.nextVersion(Env{})
+		if (version == 3) != (voters >= quorum) {
 			t.Errorf("with %d honest winners on the old build, the version becomes %d, in which %d honest dealers can vote", lagging, version, voters)
 		}
 	}

@@ -52,6 +52,10 @@ type Proposal struct {
 	// Exact says that the notes are those of another's block, which is bad if one is left out.
 	// The rest are then not looked at, since each may be costly to refuse.
 	Exact bool
+
+	// KeepsFirstVersion is that of a sealed block which an audit composes again. Proposers and
+	// voters leave it unset, so that nobody can hold back a rise that the authority has allowed.
+	KeepsFirstVersion bool
 }
 
 // An Index knows which trades have a position, up to the tip.
@@ -70,7 +74,7 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 		return nil, nil, err
 	}
 	d := s.draft(s.Tip.Height+1, p.TimeMs)
-	d.previous = s.Tip.Hash()
+	d.previous, d.keepsFirstVersion = s.Tip.Hash(), p.KeepsFirstVersion
 	b := &Block{Header: Header{
 		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: d.previous, Turn: p.Turn, First: s.Tip.End(),
 	}}

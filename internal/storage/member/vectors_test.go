@@ -34,7 +34,7 @@ type documentVector struct {
 func vectorGenesis() *genesis.Genesis {
 	key := func(i int) sign.PublicKey { return sign.KeyFromSeed([32]byte{0, byte(i)}).Public() }
 	_, grant := share.NewKeys([32]byte{9}).GrantKey()
-	g := &genesis.Genesis{Version: genesis.Version, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 2}}
+	g := &genesis.Genesis{Version: 3, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 2}}
 	for _, holder := range holders {
 		g.Authority.Keys = append(g.Authority.Keys, holder.Public())
 	}
@@ -204,7 +204,8 @@ func TestGenesisVectors(t *testing.T) {
 		g.Gateways[0].Key.UnmarshalText([]byte("f0" + strings.Repeat("ff", 30) + "7f"))
 		draw(g)
 	})
-	changed("another version", "version", func(g *document) { g.Version++ })
+	changed("a ledger founded at version 2", "", func(g *document) { g.Version = 4; draw(g) })
+	changed("another version", "version", func(g *document) { g.Version = genesis.Version + 1 })
 	changed("no name", "name", func(g *document) { g.Name = "" })
 	changed("rounds of no length", "round_seconds", func(g *document) { g.RoundSeconds = 0 })
 	changed("a threshold of zero", "authority", func(g *document) { g.Authority.Threshold = 0 })

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,13 +51,18 @@ func (x index) Saved(ids []share.ID, saved []bool) error {
 }
 
 // New returns a ledger in round 1, with two nodes for each seat.
-func New(t testing.TB, seats int) *Ledger {
+func New(t testing.TB, seats int) *Ledger { return found(t, seats, genesis.Version) }
+
+// AtFirstVersion is New for a ledger that is founded at version 1 of the protocol.
+func AtFirstVersion(t testing.TB, seats int) *Ledger { return found(t, seats, 3) }
+
+func found(t testing.TB, seats, format int) *Ledger {
 	l := &Ledger{
 		t: t, Operator: sign.NewKey(), Gateway: sign.NewKey(), Member: share.NewKeys([32]byte{1}), nowMs: 1_800_000_000_000,
 		Manifests: make(map[batch.ID]*batch.Manifest), saved: make(index),
 		participants: make(map[sign.PublicKey]*handover.Participant), files: make(map[sign.PublicKey]*files),
 	}
-	g := &genesis.Genesis{Version: genesis.Version, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 2}}
+	g := &genesis.Genesis{Version: format, Name: "test", RoundSeconds: 900, Authority: genesis.Authority{Threshold: 2}}
 	for range 3 {
 		key := sign.NewKey()
 		l.Authority, g.Authority.Keys = append(l.Authority, key), append(g.Authority.Keys, key.Public())
@@ -142,15 +148,24 @@ func (l *Ledger) Decree(d ledger.Decree) ledger.Note {
 }
 
 // Handover runs the next round's draw and handover.
-func (l *Ledger) Handover() {
+func (l *Ledger) Handover() { l.HandoverWithout() }
+
+// HandoverWithout is Handover while the pools of some seats are silent. It returns the state before the closing block.
+func (l *Ledger) HandoverWithout(seats ...int) *ledger.State {
 	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.CallRound})}})
-	l.finishHandover()
+	return l.finishHandover(seats...)
 }
 
-func (l *Ledger) finishHandover() {
+func (l *Ledger) finishHandover(silent ...int) (before *ledger.State) {
 	for epoch, began := l.State.Committee.Epoch, len(l.Blocks); ; {
 		var p ledger.Proposal
+		if tick, due := l.State.Due(l.nowMs); due && len(silent) > 0 {
+			p.Notes = append(p.Notes, tick)
+		}
 		for id, participant := range l.participants {
+			if _, seat, _ := l.Genesis.Node(id); slices.Contains(silent, seat) {
+				continue
+			}
 			in := handover.Input{NowMs: l.nowMs, CaughtUp: true, Ready: true}
 			out := participant.Step(l.State.Handover, in)
 			l.files[id].keep(out)
@@ -162,8 +177,9 @@ func (l *Ledger) finishHandover() {
 			}
 		}
 		if l.State.Committee.Epoch > epoch {
-			return
+			return before
 		}
+		before = l.State
 		l.Add(p)
 		if len(l.Blocks) > began+1000 {
 			l.t.Fatal("the handover does not end")

@@ -48,7 +48,7 @@ var Authority = sign.KeyFromSeed([32]byte{6})
 // A World is a ledger that has reached epoch 1. Its methods are safe for
 // concurrent use, and it is a read.Source.
 type World struct {
-	Protocol uint32 // the version of the committees that Handover makes, if not the first
+	Protocol uint32 // the version of the committees that Handover makes, if it is to rise
 
 	Genesis  *genesis.Genesis
 	Verifier *ledger.Verifier
@@ -151,7 +151,7 @@ func (w *World) HandoverAgo(age time.Duration) {
 	f.AtSeats(e.shares)
 	number := uint64(len(w.epochs))
 	next := &committee.Committee{
-		Version: max(w.Protocol, committee.FirstVersion), Epoch: number, Round: number, First: w.chain.Tip.Height + 2,
+		Version: max(w.Protocol, w.chain.Committee.Version), Epoch: number, Round: number, First: w.chain.Tip.Height + 2,
 		Vault: vault.Commit(f), Draw: vault.Commit(f), // one key serves as both
 	}
 	for _, pool := range w.Genesis.Pools {
