@@ -1,0 +1,133 @@
+package ibft
+
+// This file gets a dealer what it has missed. A block is sent unasked only in a proposal, and only once.
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/protocol/seal"
+)
+
+const (
+	// A missing block is asked of fetchFrom seats that signed for it, of which over half are honest. The gap before
+	// the next are asked doubles from firstGap to lastGap.
+	fetchFrom = 2
+	firstGap  = 20 * time.Millisecond
+	lastGap   = 2 * time.Second
+)
+
+// limits holds the times until which a seat causes no more of something. They begin afresh at each
+// height, or liars could use them up to keep an honest proposer behind for its turn.
+type limits struct {
+	status, follow, catchUp Time
+	answers                 [items]Time
+}
+
+// limit does something at most twice in each repeatEvery, so that it drops no honest repeat.
+func (m *Machine) limit(until *Time, do func()) {
+	if m.now >= *until {
+		*until = m.now + repeatEvery/2
+		do()
+	}
+}
+
+// follow reacts to a seat that claims to be at a later height.
+func (m *Machine) follow(seat int, height uint64) {
+	switch {
+	case height > m.h+1:
+		m.limit(&m.limits[seat].catchUp, func() { m.do(CatchUp{seat}) })
+	case m.deciding():
+		m.limit(&m.limits[seat].follow, func() { m.send(only(seat), &Request{Item: TheSeal}) })
+	}
+}
+
+// answer serves a request about this height or the one before.
+func (m *Machine) answer(from int, height uint64, r *Request) {
+	sealed, leads := m.sealed, m.leads()
+	if height < m.h {
+		sealed, leads = m.tip, false
+		if from == m.proposer(m.r) {
+			m.joinedAt = m.now
+		}
+	}
+	var p Payload
+	switch {
+	case r.Item == TheProposal && leads && m.proposal != nil:
+		p = m.proposal
+	case r.Item == ThePrepares && leads && m.prepares != nil:
+		p = m.prepares
+	case r.Item == TheSeal && sealed.Votes != nil:
+		p = sealed.Votes
+	case r.Item == ABlock && m.find(r.Block) != nil:
+		p = m.find(r.Block)
+	default:
+		return
+	}
+	m.limit(&m.limits[from].answers[r.Item], func() { m.sendAt(height, only(from), p) })
+}
+
+func (m *Machine) find(id seal.BlockID) *Block {
+	if m.proposal != nil && m.proposal.Block.ID() == id {
+		return m.proposal.Block
+	}
+	for _, held := range [][]*Block{{m.lock.Block, m.sealed.Block, m.tip.Block}, m.blocks[:m.n]} {
+		for _, b := range held {
+			if b != nil && b.ID() == id {
+				return b
+			}
+		}
+	}
+	return nil
+}
+
+// A fetch is the search for the block of a seal, or of a lock that the proposer must propose again.
+type fetch struct {
+	votes   *Votes       // nil if no block is wanted
+	holders quorum.Seats // those who signed them, and whoever showed them
+	asked   quorum.Seats // and have not answered
+	at, gap Time
+}
+
+func (m *Machine) want(v *Votes, source int) {
+	if old := m.fetch.votes; old == nil || old.Block != v.Block || old.Kind != v.Kind {
+		m.fetch = fetch{votes: v, holders: (v.Seats | only(source)) &^ only(m.cfg.Seat), asked: m.fetch.asked, gap: firstGap}
+	}
+}
+
+func (m *Machine) fetchBlock() {
+	f := &m.fetch
+	if f.votes == nil || !m.due(f.at) {
+		return
+	}
+	var to quorum.Seats
+	for range fetchFrom {
+		i := slices.IndexFunc(m.sources, f.holders.Has)
+		seat := m.sources[i]
+		m.sources = append(slices.Delete(m.sources, i, i+1), seat)
+		to.Add(seat)
+		// The holders may have closed the epoch, and then only their ledgers answer.
+		if f.votes.Kind == Commit && f.gap > repeatEvery/2 {
+			m.do(CatchUp{seat})
+		}
+	}
+	m.send(to, &Request{ABlock, f.votes.Block})
+	f.asked, f.at, f.gap = f.asked|to, m.now+f.gap, min(2*f.gap, lastGap)
+	m.due(f.at)
+}
+
+func (m *Machine) onBlock(from int, b *Block) {
+	asked := m.fetch.asked.Has(from)
+	m.fetch.asked.Remove(from)
+	if !asked || b.ID() != m.fetch.votes.Block {
+		return
+	}
+	i := slices.Index(m.sources, from)
+	m.sources = slices.Insert(slices.Delete(m.sources, i, i+1), 0, from)
+	if m.sealed.Votes != nil {
+		m.store(b)
+		return
+	}
+	m.blocks[m.cfg.Seat], m.fresh[Report], m.fetch = b, true, fetch{}
+}

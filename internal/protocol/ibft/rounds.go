@@ -1,0 +1,281 @@
+package ibft
+
+// This file moves the dealers from round to round together. A dealer that has had enough of a round only says so, and
+// goes on voting in it. It leaves when a quorum wishes to, or when f+1 seats have left. Safety needs none of this.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/base/quorum"
+)
+
+const (
+	// nudgeAfter is when a dealer tells a proposer that it is waiting. The proposer may be idle, or lack the last seal.
+	nudgeAfter = 40 * time.Millisecond
+	// While a round drags, a dealer repeats its last vote every repeatEvery, and its status to the proposer and to repeatTo
+	// other seats. That is less than it sends while blocks are made.
+	repeatEvery = 500 * time.Millisecond
+	repeatTo    = 16
+	// idleEvery is how often an idle dealer sends its status to one seat, which may know of a later block.
+	idleEvery = time.Second
+)
+
+// pace is what a dealer knows of everyone's rounds at one height.
+type pace struct {
+	active         bool
+	rounds, wishes [quorum.MaxSeats]int
+	news           bool   // in those two
+	told           Status // to all
+}
+
+// A clock times one round.
+type clock struct {
+	running       bool
+	start         Time
+	wait, syncing Time
+	joinedAt      Time // when this dealer came to the round, or its proposer last showed that it was a block behind
+	again         bool // the turn began at an earlier height
+	againAt       Time // when it came round again
+	outcome       Outcome
+	nudged        bool
+}
+
+// A schedule is what the timing of rounds carries from one height to the next.
+type schedule struct {
+	// begun is one more than the latest turn whose clock has run, and begunAt is when it started.
+	// When an old block is sealed, the turns since its own come round again, but get no more time.
+	begun   uint64
+	begunAt Time
+	open    uint64       // the first turn that the dealer has not given up
+	next    Time         // no new turn starts before this
+	silent  quorum.Seats // have missed a proposal, and sent nothing since
+	// lackedAt is when the dealer got the last seal, if it lacked that block. The next turn counts from then, or liars could
+	// lengthen their turns by keeping a dealer behind. At most f honest dealers lack a sealed block, too few to end a round.
+	lackedAt Time
+	// overrun is how long after its round's end the last seal came, up to a fifth of a wait. The next turn is so much shorter.
+	overrun Time
+
+	spokeAt  Time
+	lastTold int
+}
+
+// startClock makes the height active, and starts the round no later than at a given time.
+func (m *Machine) startClock(at Time) {
+	s, turn := &m.schedule, m.turn(m.r)
+	m.active = true
+	if !m.running {
+		m.running, m.start, m.joinedAt, m.again, s.spokeAt = true, at, m.now, turn < s.begun, at
+		if m.again {
+			m.start, m.againAt = s.begunAt, m.now
+		}
+	}
+	if !m.again {
+		m.start = min(m.start, at)
+		s.open, s.begun, s.begunAt = turn, turn+1, m.start
+	}
+}
+
+func (m *Machine) attempt() Attempt {
+	return Attempt{m.r, m.turn(m.r), m.proposer(m.r), max(0, m.now-max(m.start, m.joinedAt)), m.syncing}
+}
+
+func (m *Machine) present(seat int) bool {
+	return seat == m.cfg.Seat || !m.schedule.silent.Has(seat) && m.cfg.Env.Up(seat)
+}
+
+// worthWaiting returns the first round from r on whose proposer is present, and has not had that turn already.
+func (m *Machine) worthWaiting(r int) int {
+	if m.turn(r) < m.schedule.open {
+		r = int(m.schedule.open - m.firstTurn)
+	}
+	for !m.present(m.proposer(r)) {
+		r++
+	}
+	return r
+}
+
+// wish returns the first round that the dealer is content to be in.
+func (m *Machine) wish() int {
+	from := cmp.Or(m.schedule.lackedAt, m.now) - m.schedule.overrun
+	m.schedule.lackedAt, m.schedule.overrun = 0, 0
+	if !m.running && (m.active || m.cfg.Env.HasWork()) {
+		m.startClock(max(from, m.schedule.next))
+	}
+	if m.running && m.leads() && (m.abstaining() || m.spent()) {
+		m.passed = true
+	}
+	if !m.running || m.outcome != undecided {
+		return m.r
+	}
+	m.wait = m.cfg.Patience.Wait(m.attempt())
+	switch {
+	case m.passed || m.judged == Bad || m.worthWaiting(m.r) > m.r:
+		m.outcome = Skipped
+	case m.due(m.start + m.wait):
+		m.outcome = TimedOut
+		if m.proposal == nil && !m.again {
+			m.schedule.silent.Add(m.proposer(m.r))
+		}
+	default:
+		return m.r
+	}
+	m.schedule.open = max(m.schedule.open, m.turn(m.r+1))
+	return m.worthWaiting(m.r + 1)
+}
+
+// holdsBack delays a prepare in a turn that has had its time already, or liars could seal one block after another in
+// such turns. The prepare does come in the end, since dealers that have restarted wait for the turn as for any other.
+func (m *Machine) holdsBack() bool {
+	return m.again && m.outcome != undecided && !m.due(m.againAt+m.wait/2)
+}
+
+func (m *Machine) keepPace() {
+	for own := m.cfg.Seat; ; {
+		wish := m.wish()
+		if wish > m.wishes[own] || m.r > m.rounds[own] {
+			m.note(own, m.r, wish)
+		}
+		if !m.news {
+			return
+		}
+		m.news = false
+		m.enter(max(m.reachedBy(m.n.Quorum(), &m.wishes), m.reachedBy(m.n.Threshold(), &m.rounds)))
+	}
+}
+
+func (m *Machine) note(seat, round, wish int) {
+	m.rounds[seat], m.wishes[seat], m.news = max(m.rounds[seat], round), max(m.wishes[seat], wish), m.news || wish > m.r
+}
+
+func (m *Machine) waitingToLeave() (seats quorum.Seats) {
+	for seat := range int(m.n) {
+		if m.wishes[seat] > m.rounds[seat] {
+			seats.Add(seat)
+		}
+	}
+	return seats
+}
+
+// reachedBy returns the latest round that so many seats have named, or the current one.
+func (m *Machine) reachedBy(seats int, named *[quorum.MaxSeats]int) int {
+	later := make([]int, 0, quorum.MaxSeats)
+	for _, r := range named[:m.n] {
+		if r > m.r {
+			later = append(later, r)
+		}
+	}
+	if len(later) < seats {
+		return m.r
+	}
+	slices.Sort(later)
+	return later[len(later)-seats]
+}
+
+func (m *Machine) enter(r int) {
+	if r <= m.r {
+		return
+	}
+	if m.outcome == undecided {
+		m.outcome = TimedOut // for the others, who were less patient
+	}
+	if m.running && !m.again {
+		m.cfg.Patience.Ended(m.attempt(), m.outcome)
+	}
+	m.round, m.fetch, m.fresh[Report], m.active = round{r: r}, fetch{}, true, true
+}
+
+// endHeight notes that the height has a seal, from this round or from another.
+func (m *Machine) endHeight(thisRound bool) {
+	if thisRound && m.running && !m.again {
+		m.cfg.Patience.Ended(m.attempt(), Sealed)
+	}
+	if m.outcome == TimedOut {
+		m.schedule.overrun = min(m.now-m.start-m.wait, m.wait/5)
+	}
+	m.schedule.next, m.schedule.spokeAt = min(m.schedule.begunAt, m.now)+m.cfg.Interval, m.now
+}
+
+func (m *Machine) stage() Stage {
+	switch {
+	case m.passed:
+		return Passed
+	case m.proposal == nil:
+		return Waiting
+	case m.prepares == nil:
+		return Proposed
+	}
+	return Prepared
+}
+
+func (m *Machine) status() *Status {
+	s := &Status{Round: m.r, Wish: max(m.r, m.wishes[m.cfg.Seat]), Active: m.active}
+	if m.leads() {
+		s.Stage = m.stage()
+	}
+	return s
+}
+
+// announce sends the dealer's status to those who need it.
+func (m *Machine) announce() {
+	s := &m.schedule
+	switch {
+	case m.r != m.told.Round || m.wishes[m.cfg.Seat] != m.told.Wish || m.passed && m.leads() && m.told.Stage != Passed:
+		m.told, s.spokeAt = *m.status(), m.now
+		m.send(m.n.All(), m.status())
+	case !m.running:
+		if m.due(s.spokeAt + idleEvery) {
+			s.spokeAt = m.now
+			m.send(m.nextSeats(1), m.status())
+		}
+	case m.due(s.spokeAt + repeatEvery):
+		s.spokeAt = m.now
+		m.repeat()
+	}
+	if !m.running {
+		return
+	}
+	m.due(s.spokeAt + repeatEvery)
+	if m.told.Wish == 0 && m.proposal == nil && !m.nudged && m.due(m.start+nudgeAfter) {
+		m.nudged = true
+		m.send(only(m.proposer(m.r)), m.status())
+	}
+}
+
+// repeat makes up for messages that a broken link has lost. It sends no block and no quorum: links keep their order,
+// so a dealer can tell from the proposer's status that one was lost and is not merely slow.
+func (m *Machine) repeat() {
+	proposer := only(m.proposer(m.r))
+	if m.leads() {
+		m.send(m.n.All(), m.status())
+		return
+	}
+	m.send(proposer|m.nextSeats(repeatTo), m.status())
+	if m.lastVote != nil {
+		m.send(proposer, m.lastVote)
+	}
+}
+
+// nextSeats goes round the other seats.
+func (m *Machine) nextSeats(count int) (seats quorum.Seats) {
+	for s := &m.schedule; seats.Len() < min(count, int(m.n)-1); {
+		s.lastTold = (s.lastTold + 1) % int(m.n)
+		seats |= only(s.lastTold) &^ only(m.cfg.Seat)
+	}
+	return seats
+}
+
+func (m *Machine) onStatus(from int, s *Status) {
+	m.active = m.active || s.Active
+	m.note(from, s.Round, s.Wish)
+	switch {
+	case !m.deciding() || s.Stage == Waiting || s.Round != m.r || from != m.proposer(m.r):
+	case s.Stage == Passed:
+		m.passed = true
+	case m.proposal == nil:
+		m.limit(&m.limits[from].status, func() { m.send(only(from), &Request{Item: TheProposal}) })
+	case m.prepares == nil && s.Stage == Prepared:
+		m.limit(&m.limits[from].status, func() { m.send(only(from), &Request{Item: ThePrepares}) })
+	}
+}
