@@ -56,7 +56,7 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
-	return daemon.RunNode(ctx, c.Config, daemon.Options{Log: os.Stderr})
+	return daemon.Main(ctx, daemon.RunNode, c.Config)
 }
 
 type gatewayCommand struct {
@@ -64,5 +64,5 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	return daemon.RunGateway(ctx, c.Config, daemon.Options{Log: os.Stderr})
+	return daemon.Main(ctx, daemon.RunGateway, c.Config)
 }

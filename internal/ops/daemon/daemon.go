@@ -32,7 +32,7 @@ import (
 
 // Options hold what a config file cannot say.
 type Options struct {
-	Log io.Writer
+	Log io.Writer // if it is too slow, lines are dropped
 
 	// These, if set, stand between the process and its disk, its peers and a
 	// gateway's members. They let a test make it fail or lie with no such code
@@ -41,6 +41,8 @@ type Options struct {
 	Sockets peer.Sockets
 	Network func(peer.Network) peer.Network
 	Service func(api.GatewayServiceHandler) api.GatewayServiceHandler
+
+	alone bool // nothing else runs in this process
 }
 
 // RunNode runs the node of a config file until ctx ends, which is no error, or
@@ -55,7 +57,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
-	defer p.links.Close()
+	defer p.close()
 	if o.FS == nil {
 		o.FS = disk.OS
 	}
@@ -93,7 +95,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
-	defer p.links.Close()
+	defer p.close()
 	if err := p.checkGatewayKey(c.Roster); err != nil {
 		return err
 	}
@@ -102,6 +104,11 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	var browsers *gateway.Browsers
 	if b := c.Browsers; b != nil {
 		browsers = &gateway.Browsers{Listen: b.Listen, Certificate: b.TLS, Origins: b.Origins}
+		if b.TLS != nil {
+			watching, stop := context.WithCancel(ctx)
+			defer stop()
+			go watchCertificate(watching, b.TLS.Leaf.NotAfter, p.log)
+		}
 	}
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
@@ -117,33 +124,47 @@ type process struct {
 	genesis *genesis.Genesis
 	id      sign.PublicKey
 	log     *slog.Logger
+	queue   *logQueue
 	metrics *prometheus.Registry
 	links   *peer.Links
 	network peer.Network
 }
 
 func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen string, o Options) (p *process, err error) {
+	g, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	queue := newLogQueue(o.Log)
 	p = &process{
 		config:  c,
+		genesis: g,
 		id:      id,
-		log:     slog.New(slog.NewJSONHandler(o.Log, &slog.HandlerOptions{Level: c.Level()})),
+		queue:   queue,
+		log:     slog.New(slog.NewJSONHandler(queue, &slog.HandlerOptions{Level: c.Level()})),
 		metrics: prometheus.NewRegistry(),
+	}
+	if o.alone {
+		slog.SetDefault(p.log) // libraries log there, and would otherwise wait for standard error
 	}
 	p.metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	supported := prometheus.NewGauge(prometheus.GaugeOpts{Name: "sealed_protocol_supported", Help: "The highest version of the protocol that this build supports."})
 	supported.Set(committee.Version)
-	p.metrics.MustRegister(supported)
-	if p.genesis, err = genesis.Load(c.Genesis); err != nil {
-		return nil, err
-	}
+	p.metrics.MustRegister(supported, queue.dropped)
 	p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets})
 	if err != nil {
+		queue.close()
 		return nil, code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	if p.network = p.links; o.Network != nil {
 		p.network = o.Network(p.links)
 	}
 	return p, nil
+}
+
+func (p *process) close() {
+	p.links.Close()
+	p.queue.close()
 }
 
 func (p *process) run(ctx context.Context, ready func(context.Context) error, serve func() error) error {

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/ops/devnet"
+)
+
+// fullPipe returns the writing end of a pipe whose reader has stalled.
+func fullPipe(t *testing.T) *os.File {
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	t.Cleanup(func() { reader.Close(); writer.Close() })
+	fd := int(writer.Fd())
+	check(t, syscall.SetNonblock(fd, true))
+	for err == nil {
+		_, err = syscall.Write(fd, make([]byte, 512))
+	}
+	check(t, syscall.SetNonblock(fd, false))
+	return writer
+}
+
+func TestDealersWhoseLogsAreNotReadEraseTheirSecretsAndStop(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
+	check(t, err)
+	defer cluster.Close()
+	cluster.Command = []string{"sealed"}
+	check(t, cluster.Up(ctx))
+	defer cluster.Down()
+
+	gone, broken, err := os.Pipe()
+	check(t, err)
+	gone.Close()
+	defer broken.Close()
+	var dealers []*exec.Cmd
+	var secrets []string
+	for i, log := range []*os.File{fullPipe(t), broken} {
+		p := cluster.Nodes()[i]
+		secrets = append(secrets, filepath.Join(cluster.DataDir(p), "secrets-1"))
+		awaitFile(ctx, t, secrets[i], true)
+		check(t, cluster.Kill(p))
+		dealer := exec.CommandContext(ctx, "sealed", "node", "--config", cluster.ConfigPath(p))
+		dealer.Stderr = log
+		check(t, dealer.Start())
+		defer dealer.Process.Kill()
+		dealers = append(dealers, dealer)
+	}
+	if out, err := exec.CommandContext(ctx, "sealed", "dev", "handover", "--dir", cluster.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("no handover: %v: %s", err, out)
+	}
+	for _, path := range secrets {
+		awaitFile(ctx, t, path, false)
+	}
+	for _, dealer := range dealers {
+		check(t, dealer.Process.Signal(syscall.SIGTERM))
+		check(t, dealer.Wait())
+	}
+}
+
+func awaitFile(ctx context.Context, t *testing.T, path string, present bool) {
+	t.Helper()
+	for follow.Sleep(ctx, 20*time.Millisecond) {
+		if _, err := os.Stat(path); (err == nil) == present {
+			return
+		}
+	}
+	t.Fatalf("%s never came to be present: %v", path, present)
+}
+
+func TestADaemonThatFailsExitsThoughItsLogIsNotRead(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	gateway := exec.CommandContext(ctx, "sealed", "gateway", "--config", "missing.toml")
+	gateway.Stderr = fullPipe(t)
+	err := gateway.Run()
+	if gateway.ProcessState.ExitCode() != 1 {
+		t.Errorf("it ended with %v", err)
+	}
+}

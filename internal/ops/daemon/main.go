@@ -1,0 +1,21 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+// Main calls RunNode or RunGateway as the whole work of this process, which must exit when
+// it returns. The log goes to standard error, whose reader can neither end the process nor keep it alive.
+func Main(ctx context.Context, run func(context.Context, string, Options) error, path string) error {
+	signal.Ignore(syscall.SIGPIPE)
+	err := run(ctx, path, Options{Log: os.Stderr, alone: true})
+	if err != nil {
+		// The caller prints the error, which may block. Nothing restarts a process that has not exited.
+		time.AfterFunc(logPatience, func() { os.Exit(1) })
+	}
+	return err
+}
