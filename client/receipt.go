@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -179,6 +180,7 @@ func (b *binaryReceipt) verify(v *ledger.Verifier) (*Receipt, error) {
 }
 
 func verifyJSON(v *ledger.Verifier, data []byte) (*Receipt, error) {
+	data = text.Decode(data)
 	var f receiptFile
 	if err := json.Unmarshal(data, &f); err != nil {
 		return nil, code.BadReceipt.Errorf("not in the form of a receipt: %v", err)

@@ -84,7 +84,7 @@ func (c *memberGrantKey) Run() error {
 	p, err := member.LoadProfile(c.Profile)
 	if err == nil {
 		_, key := p.Keys.GrantKey()
-		_, err = fmt.Printf("%x\n", key[:])
+		_, err = fmt.Println(genesis.GrantKey.Format(key))
 	}
 	return err
 }

@@ -156,14 +156,14 @@ type genesisCommands struct {
 }
 
 type genesisAssemble struct {
-	Name        string           `required:"" placeholder:"NAME" help:"The ledger's name."`
-	Dealers     int              `default:"64" help:"Seats on the committee."`
-	Round       time.Duration    `default:"15m" help:"How long a committee sits."`
-	Authority   []sign.PublicKey `required:"" placeholder:"KEY" help:"The public key of a holder of the authority. Repeat it for each."`
-	Threshold   int              `required:"" placeholder:"K" help:"How many holders must sign."`
-	Grant       []group.Encoded  `placeholder:"KEY" help:"A grant key that may read every trade, such as the settlement office's."`
-	Out         string           `required:"" placeholder:"FILE" help:"The file of terms to make."`
-	Descriptors []string         `arg:"" name:"descriptor" help:"One for each operator, in any order."`
+	Name        string        `required:"" placeholder:"NAME" help:"The ledger's name."`
+	Dealers     int           `default:"64" help:"Seats on the committee."`
+	Round       time.Duration `default:"15m" help:"How long a committee sits."`
+	Authority   []holderKey   `required:"" placeholder:"KEY" help:"The public key of a holder of the authority. Repeat it for each."`
+	Threshold   int           `required:"" placeholder:"K" help:"How many holders must sign."`
+	Grant       []grantKey    `placeholder:"KEY" help:"A grant key that may read every trade, such as the settlement office's."`
+	Out         string        `required:"" placeholder:"FILE" help:"The file of terms to make."`
+	Descriptors []string      `arg:"" name:"descriptor" help:"One for each operator, in any order."`
 }
 
 func (c *genesisAssemble) Run() error {
@@ -172,8 +172,8 @@ func (c *genesisAssemble) Run() error {
 		return err
 	}
 	terms, err := setup.Assemble(setup.Terms{
-		Name: c.Name, Seats: quorum.Size(c.Dealers), Round: c.Round, Grants: c.Grant,
-		Authority: genesis.Authority{Threshold: c.Threshold, Keys: c.Authority},
+		Name: c.Name, Seats: quorum.Size(c.Dealers), Round: c.Round, Grants: keysAs[group.Encoded](c.Grant),
+		Authority: genesis.Authority{Threshold: c.Threshold, Keys: keysAs[sign.PublicKey](c.Authority)},
 	}, descriptors)
 	if err != nil {
 		return err

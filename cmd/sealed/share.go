@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/strictjson"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 type shareCommands struct {
@@ -31,7 +33,7 @@ func (c *shareSplit) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := os.MkdirAll(c.Out, 0o700); err != nil {
+		if err := disk.MakeHome(disk.OS, c.Out); err != nil {
 			return err
 		}
 		for seat := range shares {
@@ -64,7 +66,7 @@ func (c *shareCheck) Run() error {
 			return fmt.Errorf("%s: %w", file, err)
 		}
 		var s client.Share
-		if err := json.Unmarshal(text, &s); err != nil {
+		if err := strictjson.Unmarshal(text, &s); err != nil {
 			return err
 		}
 		fmt.Printf("%s is seat %d's share of trade %v, commitment %v.\n", file, s.Seat, s.Commitment.ID(), s.Commitment.Digest(s.Scope))

@@ -1,9 +1,9 @@
 // Reading and writing a profile's checkpoint, which other processes share, in Go too (docs/spec/reading.md).
 
-import { randomUUID } from "node:crypto";
-import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { claimedEpoch, Committees } from "./committees.js";
+import { replaceFile, target } from "./files.js";
 import { parseGenesis } from "./genesis.js";
 import { type Bytes, SealedError } from "./wire.js";
 
@@ -21,15 +21,13 @@ export function readCheckpoint(path: string): Bytes | undefined {
 
 /** Replaces the checkpoint, unless another process has put a later committee there. It waits only if another is writing. */
 export async function writeCheckpoint(path: string, data: Bytes, genesis: string): Promise<void> {
-  const [lock, began] = [`${path}.lock`, performance.now()];
   try {
+    const [lock, began] = [`${target(path)}.lock`, performance.now()];
     while (!take(lock) && performance.now() - began < LOCK_PATIENCE_MS) await sleep(10);
     try {
       const kept = readCheckpoint(path);
       if (kept && provesLater(kept, claimedEpoch(data), genesis)) return;
-      const temporary = `${path}.${randomUUID()}`;
-      writeFileSync(temporary, data, { mode: 0o600 });
-      renameSync(temporary, path);
+      replaceFile(path, data);
     } finally {
       rmSync(lock, { recursive: true, force: true });
     }

@@ -9,9 +9,12 @@ function expect(holds: unknown, what: string): asserts holds {
   if (!holds) throw new Error(`expected ${what}`);
 }
 
+/** Drops the byte order mark that Node leaves in the text of a file. */
+export const unmarked = (text: string) => text.replace(/^\ufeff/, "");
+
 /** JSON.parse keeps the last of repeated fields and rounds numbers, so this goes over the tokens as well. */
 export function parseStrictly<T>(json: string, shape: Shape<T>): T {
-  const value = JSON.parse(json);
+  const value = JSON.parse(unmarked(json));
   const objects: Set<string>[] = [];
   for (const [token, text, colon] of json.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|[-\d][-+.\deE]*/g)) {
     if (token === "{") objects.push(new Set());

@@ -2,9 +2,10 @@
 // so that every parser, and every person, reads the same thing in them.
 //
 // It has one rule: a document must be the same JSON value as the one that this
-// program would write for what it has read. Only spacing, the order of fields and
-// the escapes in strings may differ. So a field that is repeated, unknown, missing
-// or in another case is refused, and so is a second spelling of a key or a number.
+// program would write for what it has read. Only the encoding that a byte order mark
+// names, spacing, the order of fields and the escapes in strings may differ. So a field
+// that is repeated, unknown, missing or in another case is refused, and so is a second
+// spelling of a key or a number.
 package strictjson
 
 import (
@@ -14,6 +15,8 @@ import (
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"tidewater.example/sealed/internal/base/text"
 )
 
 // MaxNumber is the largest integer that JavaScript reads exactly.
@@ -21,6 +24,7 @@ const MaxNumber = 1<<53 - 1
 
 // Unmarshal fills document, which must be a pointer to a zero value, from the whole of data.
 func Unmarshal(data []byte, document any) error {
+	data = text.Decode(data)
 	if err := jsonv2.Unmarshal(data, document, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return err
 	}

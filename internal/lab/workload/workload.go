@@ -3,15 +3,12 @@
 package workload
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
-	"io"
 	"os"
 	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/strictjson"
 )
 
 // A Workload is a load, the faults to apply beneath it, and what is expected.
@@ -174,14 +171,9 @@ func Load(path string) (*Workload, error) {
 }
 
 func parse(data []byte) (*Workload, error) {
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.DisallowUnknownFields()
 	w := new(Workload)
-	if err := d.Decode(w); err != nil {
+	if err := strictjson.UnmarshalHandwritten(data, w); err != nil {
 		return nil, err
-	}
-	if _, err := d.Token(); err != io.EOF {
-		return nil, errors.New("text follows the closing brace")
 	}
 	if err := w.check(); err != nil {
 		return nil, err

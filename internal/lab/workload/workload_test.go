@@ -9,12 +9,22 @@ import (
 	"time"
 )
 
-const minimal = `"name": "t", "controllers": 100, "sizes": [{"bytes": 10, "weight": 1}], "phases": [{"seconds": 10, "rate": 1000}]`
+// document returns the minimal workload, with the given fields added or replaced.
+func document(fields string) []byte {
+	for name, value := range map[string]string{
+		`"name"`: `"t"`, `"controllers"`: "100", `"sizes"`: `[{"bytes": 10, "weight": 1}]`, `"phases"`: `[{"seconds": 10, "rate": 1000}]`,
+	} {
+		if !strings.Contains(fields, name) {
+			fields = name + ": " + value + ", " + fields
+		}
+	}
+	return []byte("{" + fields + "}")
+}
 
-// with parses the minimal workload, with the given fields added or replaced.
+// with parses such a document.
 func with(t *testing.T, fields string) *Workload {
 	t.Helper()
-	w, err := parse([]byte("{" + minimal + "," + fields + "}"))
+	w, err := parse(document(fields))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,7 +73,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		`"expect": {"saved_fraction": 2}`:                             "expect.saved_fraction is 2",
 		`"seed": 1} {"seed": 2`:                                       "text follows",
 	} {
-		_, err := parse([]byte("{" + minimal + "," + fields + "}"))
+		_, err := parse(document(fields))
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", fields, err, want)
 		}
@@ -146,7 +156,7 @@ func TestReads(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add([]byte("{" + minimal + "}"))
+	f.Add(document(`"seed": 0`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w, err := parse(data)
 		if err != nil {

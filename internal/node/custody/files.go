@@ -27,7 +27,14 @@ const LockSuffix = ".lock"
 // Lock keeps other processes from running a node on a key file, until it is closed or this process
 // ends. It locks a file of its own, because the key file is replaced in every round.
 func Lock(fsys disk.FS, keyFile string) (io.Closer, error) {
-	lock, err := fsys.Lock(keyFile + LockSuffix)
+	target, err := disk.Target(fsys, keyFile)
+	if err != nil {
+		return nil, badKeyFolder(keyFile, err)
+	}
+	lock, err := fsys.Lock(target + LockSuffix)
+	if errors.Is(err, disk.ErrNoLocks) {
+		return nil, code.BadConfig.Errorf("key: %v", err)
+	}
 	if _, unwritable := errors.AsType[*fs.PathError](err); unwritable {
 		return nil, badKeyFolder(keyFile, err)
 	}
@@ -68,7 +75,11 @@ func (k *Keeper) loadKeyFile() (*ratchet.File, error) {
 // replaced. On the way it erases any draft that a crash left, and syncs the folder, so
 // that a loss of power cannot undo a file that this run is about to act on.
 func (k *Keeper) probeKeyFolder() error {
-	draft := k.Key + disk.DraftSuffix
+	target, err := disk.Target(k.KeyFS, k.Key)
+	if err != nil {
+		return err
+	}
+	draft := target + disk.DraftSuffix
 	if err := disk.Blank(k.KeyFS, draft); err != nil {
 		return err
 	}

@@ -140,21 +140,7 @@ func isLost(err error) bool { return errors.Is(err, disk.ErrCorrupt) || errors.I
 
 // replace durably puts a new file, full of r, in place of any old one.
 func (f recordFile) replace(r *record) error {
-	draft, err := f.fs.Create(f.path+disk.DraftSuffix, disk.Category)
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(f.encode(r, fileSize))
-	if err == nil {
-		err = draft.Sync()
-	}
-	if err := errors.Join(err, draft.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(f.path+disk.DraftSuffix, f.path); err != nil {
-		return err
-	}
-	return disk.SyncDir(f.fs, f.fs.PathDir(f.path))
+	return disk.WriteAnew(f.fs, f.path, f.encode(r, fileSize))
 }
 
 // CreateRecord durably begins the record of what a key signs in an epoch, in an engine's

@@ -90,7 +90,8 @@ func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
 }
 
 // checkFlags refuses what the parser takes in silence: a flag that is given twice, of which the
-// last would win, and an empty value, which is how a variable that is not set arrives.
+// last would win, an empty value, which is how a variable that is not set arrives, and a
+// path such as --dir=~/keys, which would make a folder named ~.
 func checkFlags(command *kong.Context) error {
 	given := make(map[*kong.Flag]bool)
 	for _, step := range command.Path {
@@ -109,6 +110,8 @@ func checkFlags(command *kong.Context) error {
 			return fmt.Errorf("--%s: is empty; give it a value, or leave it out", flag.Name)
 		case flag.IsCumulative() && strings.HasSuffix(last, ","):
 			return fmt.Errorf("--%s: has an empty item after its last comma", flag.Name)
+		case (flag.PlaceHolder == "FILE" || flag.PlaceHolder == "DIR") && strings.HasPrefix(flag.Target.String(), "~/"):
+			return fmt.Errorf("--%s: the shell did not expand the ~ in %q; write the path in full", flag.Name, flag.Target.String())
 		}
 	}
 	return nil

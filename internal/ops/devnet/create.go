@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // Options shape a new cluster. Every zero value has a default.
@@ -165,14 +166,14 @@ func (c *Cluster) write(o Options, ports []int) error {
 	if err := g.Check(); err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(c.GenesisPath(), g.JSON(), 0o644), c.enrol()); err != nil {
+	if err := errors.Join(config.Create(c.GenesisPath(), g.JSON(), 0o644), c.enrol()); err != nil {
 		return err
 	}
 	layout, err := json.MarshalIndent(c.Layout, "", "  ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.path(layoutFile), append(layout, '\n'), 0o644)
+	return config.Create(c.path(layoutFile), append(layout, '\n'), 0o644)
 }
 
 // add gives a new process its ports, its key and its config file. Paths in that
@@ -182,7 +183,7 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 		return net.JoinHostPort(host, strconv.Itoa(ports[2*len(c.Processes)+i]))
 	}
 	p := Process{Name: name, Seat: seat, Host: host, Address: at(host, 0), Monitor: at(host, 1)}
-	if err := os.MkdirAll(c.file(p, ""), 0o700); err != nil {
+	if err := disk.MakeDir(disk.OS, c.file(p, "")); err != nil {
 		return p, err
 	}
 	key, err := c.makeKey(p)

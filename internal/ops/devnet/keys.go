@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -22,7 +21,7 @@ func (c *Cluster) OperatorFolder(p Process) setup.Folder {
 
 func (c *Cluster) makeOperator(of Process) (*sign.PrivateKey, error) {
 	folder := c.OperatorFolder(of)
-	if err := os.MkdirAll(string(folder), 0o700); err != nil {
+	if err := disk.MakeDir(disk.OS, string(folder)); err != nil {
 		return nil, err
 	}
 	return config.NewKey(folder.KeyPath())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
 
@@ -14,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -66,7 +66,7 @@ func (s Seed) Members(n int) []*share.Keys {
 
 // makeSeed also puts settlement's grant in genesis.
 func (c *Cluster) makeSeed() error {
-	if err := os.MkdirAll(c.path("members"), 0o700); err != nil {
+	if err := disk.MakeDir(disk.OS, c.path("members")); err != nil {
 		return err
 	}
 	key, err := config.NewKey(c.path("members", "seed"))
@@ -118,7 +118,7 @@ func (c *Cluster) enactFirstRoster(ctx context.Context) (*ledger.RegistryProof, 
 func (c *Cluster) authorityKey(i int) string { return c.path("authority", fmt.Sprint("key", i)) }
 
 func (c *Cluster) makeAuthority() error {
-	if err := os.MkdirAll(c.path("authority"), 0o700); err != nil {
+	if err := disk.MakeDir(disk.OS, c.path("authority")); err != nil {
 		return err
 	}
 	a := &c.Genesis.Authority

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A process inherits a lock on its pid file, and so holds it for exactly as long
@@ -26,7 +28,8 @@ func (c *Cluster) PID(p Process) int {
 		return 0
 	}
 	defer f.Close()
-	if tryLock(f, syscall.LOCK_SH) {
+	err = syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
+	if err != syscall.EWOULDBLOCK {
 		return 0
 	}
 	text, _ := io.ReadAll(f)
@@ -36,8 +39,6 @@ func (c *Cluster) PID(p Process) int {
 
 // Running reports whether p is running on this machine.
 func (c *Cluster) Running(p Process) bool { return c.PID(p) > 0 }
-
-func tryLock(f *os.File, how int) bool { return syscall.Flock(int(f.Fd()), how|syscall.LOCK_NB) == nil }
 
 // Start starts those of the processes that are down, on whatever is left of
 // their disks. They outlive the caller.
@@ -60,7 +61,13 @@ func (c *Cluster) start(p Process) error {
 		return err
 	}
 	defer pid.Close()
-	for !tryLock(pid, syscall.LOCK_EX) {
+	for {
+		err := disk.TryLock(pid)
+		if err == nil {
+			break
+		} else if err != disk.ErrLocked {
+			return err
+		}
 		if c.Running(p) {
 			return nil
 		}

@@ -6,10 +6,7 @@ package setup
 
 import (
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
-	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
@@ -111,17 +108,10 @@ func (p Process) check(others []Process) error {
 	if slices.ContainsFunc(others, func(q Process) bool { return q.Name == p.Name }) {
 		return fmt.Errorf("name: %q is taken; choose another", p.Name)
 	}
-	if !dialable(p.Address) {
+	if !config.Dialable(p.Address) || len(p.Address) > committee.MaxText {
 		return fmt.Errorf("address: is %q; give the host:port that others dial, such as \"node1.example.org:7400\"", p.Address)
 	}
 	return nil
-}
-
-func dialable(address string) bool {
-	host, port, err := net.SplitHostPort(address)
-	number, _ := strconv.ParseUint(port, 10, 32)
-	return err == nil && host != "" && !net.ParseIP(host).IsUnspecified() && number > 0 && number < 1<<16 &&
-		len(address) <= committee.MaxText && !strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' })
 }
 
 // Node returns the named node as the ledger lists it.

@@ -43,7 +43,7 @@ func (f Folder) Init(operator string) (*Descriptor, error) {
 	if err := committee.CheckName(operator); err != nil {
 		return nil, code.BadConfig.Errorf("name: %v", err)
 	}
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+	if err := disk.MakeHome(disk.OS, string(f)); err != nil {
 		return nil, code.BadConfig.Errorf("dir: %v; choose a folder that you may write to", err)
 	}
 	key, err := config.NewKey(f.KeyPath())
@@ -73,12 +73,10 @@ func (f Folder) Add(role Role, s Settings) (Process, error) {
 		return p, code.BadConfig.Errorf("%v", err)
 	}
 	shared := config.Process{Genesis: "../genesis.json", Key: "key", Listen: cmp.Or(s.Listen, listenFor(s.Address)), Monitor: s.Monitor}
-	for field, address := range map[string]string{"listen": shared.Listen, "monitor": cmp.Or(s.Monitor, ":0")} {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return p, code.BadConfig.Errorf("%s: is %q; give host:port, or leave it out", field, address)
-		}
+	if err := cmp.Or(config.CheckAddresses("address", s.Address), shared.CheckNetwork()); err != nil {
+		return p, code.BadConfig.Errorf("%v", err)
 	}
-	if err := os.MkdirAll(f.path(p.Name), 0o700); err != nil {
+	if err := disk.MakeDir(disk.OS, f.path(p.Name)); err != nil {
 		return p, code.BadConfig.Errorf("name: %v; choose another", err)
 	}
 	var key *sign.PrivateKey

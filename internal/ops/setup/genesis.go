@@ -145,7 +145,7 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 	fmt.Fprintf(w, "pools\t%d nodes, %s\n", len(nodes), layout)
 	fmt.Fprintf(w, "authority\tany %d of these keys\n", g.Authority.Threshold)
 	for _, key := range g.Authority.Keys {
-		fmt.Fprintf(w, "\t%v\n", key)
+		fmt.Fprintf(w, "\t%s\n", genesis.HolderKey.Format(key))
 	}
 	for _, grant := range g.Grants {
 		fmt.Fprintf(w, "grant\t%v\n", grant)

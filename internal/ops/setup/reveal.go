@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A Reveal is what an operator publishes once it agrees to the terms.
@@ -87,6 +88,11 @@ func (f Folder) Reveal(terms *genesis.Genesis) (*Reveal, error) {
 	case !bytes.Equal(earlier, record):
 		return nil, code.Replayed.Errorf("this operator's random value is already revealed, for other terms (see %s); "+
 			"if all agree to start again, every operator runs `sealed operator recommit` and publishes its descriptor again", path)
+	default:
+		// The run that wrote the record may have been killed before it was durable.
+		if err := disk.ReplacePlain(path, record); err != nil {
+			return nil, err
+		}
 	}
 	return &Reveal{d.Operator, id, genesis.Reveal{Value: d.randomValue(operator), Signature: operator.Sign(id)}}, nil
 }

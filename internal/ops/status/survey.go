@@ -22,6 +22,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -52,6 +53,9 @@ type Observer struct {
 // Observe returns an Observer of the ledger of a genesis file. Seeds are the addresses
 // of nodes to start from, besides those of genesis.
 func Observe(genesisPath string, seeds ...string) (*Observer, error) {
+	if err := config.CheckAddresses("seed", seeds...); err != nil {
+		return nil, code.BadConfig.Errorf("%v", err)
+	}
 	g, err := genesis.Load(genesisPath)
 	if err != nil {
 		return nil, err

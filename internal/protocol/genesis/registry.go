@@ -48,9 +48,9 @@ func (g Gateway) String() string {
 
 func (g Grant) String() string {
 	if g.To == 0 {
-		return fmt.Sprintf("key %x reads every trade from position %d on", g.Key[:], g.From)
+		return fmt.Sprintf("key %s reads every trade from position %d on", GrantKey.Format(g.Key), g.From)
 	}
-	return fmt.Sprintf("key %x reads every trade from position %d to %d", g.Key[:], g.From, g.To)
+	return fmt.Sprintf("key %s reads every trade from position %d to %d", GrantKey.Format(g.Key), g.From, g.To)
 }
 
 // Size returns the number of seats.

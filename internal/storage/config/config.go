@@ -5,14 +5,10 @@
 package config
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -70,8 +66,8 @@ type Gateway struct {
 func LoadNode(path string) (*Node, error) {
 	n := new(Node)
 	err := load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
-	if n.FoundingKey != "" && !filepath.IsAbs(n.FoundingKey) {
-		n.FoundingKey = filepath.Join(filepath.Dir(path), n.FoundingKey)
+	if err == nil {
+		err = badFile(path, Locate("founding_key", &n.FoundingKey, filepath.Dir(path)))
 	}
 	if err == nil && n.ID == (sign.PublicKey{}) {
 		err = code.BadConfig.Errorf("%s: id: is missing; give the node's key from its operator's descriptor", path)
@@ -79,21 +75,13 @@ func LoadNode(path string) (*Node, error) {
 	if err == nil && inside(n.Dir, n.Key) {
 		err = code.BadConfig.Errorf("%s: key: lies inside dir, so emptying that would lock the node out; move the key file elsewhere", path)
 	}
-	if err == nil && filepath.Clean(n.FoundingKey) == filepath.Clean(n.Key) {
+	if err == nil && n.FoundingKey != "" && sameFile(n.FoundingKey, n.Key) {
 		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
 	}
 	if err == nil && n.SegmentKiB != 0 && (n.SegmentKiB < minSegmentKiB || n.SegmentKiB > maxSegmentKiB) {
 		err = code.BadConfig.Errorf("%s: segment_kib: is %d; choose from %d to %d, or leave it out", path, n.SegmentKiB, minSegmentKiB, maxSegmentKiB)
 	}
 	return n, err
-}
-
-// inside reports whether path lies under dir. Either may be relative to the working directory.
-func inside(dir, path string) bool {
-	dir, badDir := filepath.Abs(dir)
-	path, badPath := filepath.Abs(path)
-	rest, err := filepath.Rel(dir, path)
-	return errors.Join(badDir, badPath, err) == nil && filepath.IsLocal(rest)
 }
 
 // LoadGateway reads and checks a gateway's file.
@@ -136,26 +124,19 @@ func load(path string, settings any, p *Process, own pathField) error {
 	if err != nil {
 		return code.BadConfig.Errorf("%v; give the path of a config file", err)
 	}
-	err = decode(data, settings)
+	err = DecodeTOML(data, settings)
 	if err == nil {
 		err = p.resolve(filepath.Dir(path), own)
 	}
+	return badFile(path, err)
+}
+
+// badFile names the file in which err was found, unless that is nil.
+func badFile(path string, err error) error {
 	if err != nil {
 		return code.BadConfig.Errorf("%s: %v", path, err)
 	}
 	return nil
-}
-
-func decode(data []byte, settings any) error {
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(settings)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return fmt.Errorf("%s: no such setting; remove it or correct its spelling", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %w; write each setting as name = \"value\"", line, err)
-	}
-	return err
 }
 
 func (p *Process) resolve(base string, own pathField) error {
@@ -167,15 +148,12 @@ func (p *Process) resolve(base string, own pathField) error {
 		if *f.value == "" {
 			return fmt.Errorf("%s: is missing; %s", f.name, f.advice)
 		}
-		if !filepath.IsAbs(*f.value) {
-			*f.value = filepath.Join(base, *f.value)
+		if err := Locate(f.name, f.value, base); err != nil {
+			return err
 		}
 	}
-	if _, _, err := net.SplitHostPort(p.Listen); err != nil {
-		return fmt.Errorf("listen: is %q; give host:port, such as \"0.0.0.0:7400\"", p.Listen)
-	}
-	if _, _, err := net.SplitHostPort(p.Monitor); err != nil && p.Monitor != "" {
-		return fmt.Errorf("monitor: is %q; give host:port, such as \"127.0.0.1:7401\", or leave it out", p.Monitor)
+	if err := p.CheckNetwork(); err != nil {
+		return err
 	}
 	if _, ok := levels[p.LogLevel]; !ok {
 		return fmt.Errorf("log_level: is %q; choose debug, info, warn or error", p.LogLevel)

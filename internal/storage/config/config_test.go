@@ -122,5 +122,5 @@ func TestKeyFiles(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte("genesis = 'g'\n[table]\nx = 1"))
-	f.Fuzz(func(t *testing.T, data []byte) { _ = decode(data, new(Node)) })
+	f.Fuzz(func(t *testing.T, data []byte) { _ = DecodeTOML(data, new(Node)) })
 }

@@ -9,9 +9,11 @@ import (
 	"runtime"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A SeedKind is the prefix of the secret line in a key file. It names the seed's
@@ -35,38 +37,40 @@ func (kind SeedKind) Line(seed [32]byte) []byte {
 // LoadSeed reads a key file. It returns the seed and the text before the secret line.
 // It refuses a file that others can read, and its errors never quote the file.
 func LoadSeed(path string, kind SeedKind) (seed [32]byte, heading []byte, err error) {
-	text, err := os.ReadFile(path)
+	content, err := text.ReadFile(path)
 	if err != nil {
 		return seed, nil, code.BadConfig.Errorf("key: %v; check the path, or restore the file from its backup", err)
 	}
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
 		return seed, nil, code.BadConfig.Errorf("key: other users have access to %s; run chmod 600 on it", path)
 	}
-	heading, secret, _ := bytes.Cut(text, []byte(kind))
+	heading, secret, _ := bytes.Cut(content, []byte(kind))
 	digits, _, _ := bytes.Cut(secret, []byte("-"))
 	err = wire.FromHex(seed[:], digits)
-	if err != nil || !bytes.Equal(trimLine(text[len(heading):]), trimLine(kind.Line(seed))) {
+	if err != nil || !bytes.Equal(trimLine(content[len(heading):]), trimLine(kind.Line(seed))) {
 		return [32]byte{}, nil, code.BadConfig.Errorf("key: %s is damaged, or is not a key file of this kind; "+
 			"check the path, or move the file aside and restore it from its backup. Delete nothing: the data that belongs to the key is still good", path)
 	}
 	return seed, heading, nil
 }
 
-// trimLine drops a line's ending, which editors and stores of secrets may change.
-func trimLine(line []byte) []byte { return bytes.TrimRight(line, "\r\n") }
+// trimLine drops the white space around a line, which editors and stores of secrets may change.
+func trimLine(line []byte) []byte { return bytes.Trim(line, " \t\r\n") }
 
 const publicPrefix = "# public key: "
 
 func publicLine(key *sign.PrivateKey) string { return fmt.Sprint(publicPrefix, key.Public()) }
 
-// HoldsKey reports whether text is the file that NewKey made for this key, even if one of its two lines is damaged.
-func HoldsKey(text []byte, key sign.PublicKey) bool {
-	if bytes.HasPrefix(text, fmt.Append(nil, publicPrefix, key)) {
+// HoldsKey reports whether data is the file that NewKey made for this key, even if one of its two lines is damaged.
+func HoldsKey(data []byte, key sign.PublicKey) bool {
+	content := text.Decode(data)
+	defer clear(content)
+	if bytes.HasPrefix(content, fmt.Append(nil, publicPrefix, key)) {
 		return true
 	}
 	var seed [32]byte
 	defer clear(seed[:])
-	_, secret, _ := bytes.Cut(text, []byte(SigningSeed))
+	_, secret, _ := bytes.Cut(content, []byte(SigningSeed))
 	digits, _, _ := bytes.Cut(secret, []byte("-"))
 	if wire.FromHex(seed[:], digits) != nil {
 		return false
@@ -108,7 +112,7 @@ func Create(path string, data []byte, mode fs.FileMode) error {
 		return code.BadConfig.Errorf("%v; choose a folder that exists and that you may write to", err)
 	}
 	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(err, f.Sync(), f.Close(), disk.SyncName(path)); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

@@ -54,7 +54,8 @@ func (p private) Lock(name string) (io.Closer, error) {
 	if err := createPrivate(name); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	return p.FS.Lock(name)
+	lock, err := p.FS.Lock(name)
+	return lock, explainLock(name, err)
 }
 
 // createPrivate makes a new, empty file that is private from its first moment. A later
@@ -133,6 +134,7 @@ func MakeHome(fsys FS, dir string) error {
 // leaves the old contents or the new. The old bytes are then overwritten, which
 // is as near to erasing as a file system lets us come: a crash just before that
 // step, a copy-on-write file system or a flash drive may keep them in free space.
+// If path is a symbolic link, the file that it leads to is replaced.
 func Replace(fsys FS, path string, data []byte) error {
 	buf := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data))
 	buf = append(buf, data...)
@@ -149,18 +151,15 @@ func ReplaceRaw(fsys FS, path string, data []byte) error {
 }
 
 func replace(fsys FS, path string, data []byte) error {
+	path, err := Target(fsys, path)
+	if err != nil {
+		return err
+	}
 	draft := path + DraftSuffix
 	if err := Shred(fsys, draft); err != nil {
 		return err
 	}
-	f, err := fsys.Create(draft, Category)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(data); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
+	if err := writeDraft(fsys, draft, data); err != nil {
 		return err
 	}
 
@@ -178,6 +177,34 @@ func replace(fsys FS, path string, data []byte) error {
 		return err
 	}
 	return notErased(errors.Join(overwrite(old), old.Sync()))
+}
+
+// WriteAnew durably puts a new file at path, or where a symbolic link there leads.
+// Unlike ReplaceRaw, it touches no sector of the old one. It may change data.
+func WriteAnew(fsys FS, path string, data []byte) error {
+	path, err := Target(fsys, path)
+	if err != nil {
+		return err
+	}
+	if err := writeDraft(fsys, path+DraftSuffix, data); err != nil {
+		return err
+	}
+	if err := fsys.Rename(path+DraftSuffix, path); err != nil {
+		return err
+	}
+	return SyncDir(fsys, fsys.PathDir(path))
+}
+
+func writeDraft(fsys FS, draft string, data []byte) error {
+	f, err := fsys.Create(draft, Category)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }
 
 // Load returns what Replace last put in a file, or an error that wraps

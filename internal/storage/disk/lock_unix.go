@@ -27,7 +27,7 @@ func LockPlain(ctx context.Context, path string) (unlock func(), err error) {
 			return func() { f.Close() }, nil
 		}
 		f.Close()
-		if err == syscall.EWOULDBLOCK {
+		if err == ErrLocked {
 			select {
 			case <-time.After(lockRetry):
 			case <-ctx.Done():
@@ -39,10 +39,19 @@ func LockPlain(ctx context.Context, path string) (unlock func(), err error) {
 	}
 }
 
+// TryLock locks f until it is closed. It fails with ErrLocked only if another holder has the lock.
+func TryLock(f *os.File) error {
+	err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err == syscall.EWOULDBLOCK {
+		return ErrLocked
+	}
+	return explainLock(f.Name(), err)
+}
+
 // lockIfCurrent locks f, and reports whether its path still names it. An earlier
 // holder may have put another file there.
 func lockIfCurrent(f *os.File) (bool, error) {
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := TryLock(f); err != nil {
 		return false, err
 	}
 	locked, err := f.Stat()

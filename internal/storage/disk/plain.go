@@ -2,30 +2,68 @@ package disk
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // A plain file holds only the bytes given, on the real file system. People and
 // other programs read these; a node's own go through Replace.
 
-// CreatePlain makes a private file that appears whole or not at all, and fails
-// with fs.ErrExist rather than replace one. It is durable once its folder is synced.
-func CreatePlain(path string, data []byte) error { return place(path, data, os.Link) }
+// CreatePlain durably makes a private file that appears whole or not at all, and fails
+// with fs.ErrExist rather than replace one. It writes through a symbolic link.
+func CreatePlain(path string, data []byte) error {
+	return place(path, data, nil, func(from, to string) error { return moveToNewName(from, to, os.Link) })
+}
 
-// ReplacePlain sets the content of a private file. Other processes, which may be
-// replacing it too, see one whole version or another.
-func ReplacePlain(path string, data []byte) error { return place(path, data, os.Rename) }
+// ReplacePlain durably sets the content of a file. Other processes, which may be replacing it too,
+// see one whole version or another. It writes through a symbolic link. A new file is private, and
+// one that was there keeps its owner and mode, so that whoever read the old content can read the new.
+func ReplacePlain(path string, data []byte) error {
+	old, err := os.Stat(path)
+	if err == nil && !old.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	return place(path, data, old, os.Rename)
+}
 
-func place(path string, data []byte, move func(from, to string) error) error {
+// place writes a temporary file, with the access of old unless that is nil, and moves it to where path leads.
+func place(path string, data []byte, old fs.FileInfo, move func(from, to string) error) error {
+	path, err := Resolve(path)
+	if err != nil {
+		return err
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
+	if old != nil {
+		copyAccess(f, old)
+	}
 	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	err = errors.Join(err, f.Sync(), f.Close())
+	if err == nil {
+		err = move(f.Name(), path)
+	}
+	os.Remove(f.Name())
+	if err != nil {
 		return err
 	}
-	return move(f.Name(), path)
+	return SyncDir(OS, filepath.Dir(path))
+}
+
+// moveToNewName gives a file a name that must not exist. No one call does that
+// everywhere: FAT has no hard links, and NFS has no rename that refuses to replace.
+func moveToNewName(from, to string, link func(from, to string) error) error {
+	err := link(from, to)
+	if !errors.Is(err, syscall.EPERM) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	err = renameNoReplace(from, to)
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return fmt.Errorf("the file system of %s has neither hard links nor an exclusive rename (%w); use a folder on another", filepath.Dir(to), err)
+	}
+	return err
 }

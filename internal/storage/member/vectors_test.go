@@ -94,7 +94,8 @@ func formVectors(good, name, number, key string) []documentVector {
 		{"a number with an exponent", "form", edit(number, number+"e0")},
 		{"a negative number", "form", edit(`"version":`, `"version":-`)},
 		{"a number over 2^53", "form", edit(number, number+"0000000000000000")},
-		{"a byte order mark", "form", "\ufeff" + good},
+		{"a byte order mark", "", "\ufeff" + good},
+		{"two byte order marks", "form", "\ufeff\ufeff" + good},
 		{"followed by more", "form", good + "{}"},
 	}
 }

@@ -43,7 +43,10 @@ func (s *Store) load(fsys disk.FS, dir string) (err error) {
 	if err := disk.MakeDir(fsys, dir); err != nil {
 		return err
 	}
-	if s.lock, err = fsys.Lock(fsys.PathJoin(dir, "lock")); err != nil {
+	s.lock, err = fsys.Lock(fsys.PathJoin(dir, "lock"))
+	if errors.Is(err, disk.ErrNoLocks) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("is another process using it? %w", err)
 	}
 	if err = s.openLog(fsys, dir); err == nil {

@@ -46,7 +46,7 @@ func (b *blockFile) write(data []byte, wanted func() bool) error {
 	}
 	switch err = errors.Join(err, file.Close()); {
 	case errors.Is(err, syscall.EIO): // a bad sector would fail every later write in place too
-		err = writeAnew(b.fs, b.path, frame(data))
+		err = disk.WriteAnew(b.fs, b.path, frame(data))
 	case err == nil && isNew:
 		err = disk.SyncDir(b.fs, b.fs.PathDir(b.path))
 	}

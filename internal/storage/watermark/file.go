@@ -85,7 +85,7 @@ func read(fsys disk.FS, path string) (latest Mark, err error) {
 // replace durably puts a new file, full of the mark, in place of any old one. A sync of the old file
 // would not do: after a failed sync, the kernel may go on serving pages that it has given up writing.
 func (f *File) replace(m *Mark) error {
-	if err := writeAnew(f.fs, f.path, encode(m, pages*pageSize)); err != nil {
+	if err := disk.WriteAnew(f.fs, f.path, encode(m, pages*pageSize)); err != nil {
 		return err
 	}
 	file, err := f.fs.OpenReadWrite(f.path, disk.Category)
@@ -97,24 +97,6 @@ func (f *File) replace(m *Mark) error {
 	}
 	f.file = file
 	return nil
-}
-
-// writeAnew durably puts a new file at path, and touches no sector of the old one. It may change data.
-func writeAnew(fsys disk.FS, path string, data []byte) error {
-	draft, err := fsys.Create(path+disk.DraftSuffix, disk.Category)
-	if err != nil {
-		return err
-	}
-	if _, err = draft.Write(data); err == nil {
-		err = draft.Sync()
-	}
-	if err := errors.Join(err, draft.Close()); err != nil {
-		return err
-	}
-	if err := fsys.Rename(path+disk.DraftSuffix, path); err != nil {
-		return err
-	}
-	return disk.SyncDir(fsys, fsys.PathDir(path))
 }
 
 func (f *File) write(m *Mark, d durability) error {

@@ -1,0 +1,52 @@
+// A profile's files are taken as people save and link them.
+
+import assert from "node:assert/strict";
+import { lstatSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { replaceFile } from "../src/files.js";
+import { openProfile } from "../src/node.js";
+import { Keys } from "../src/share.js";
+import { H, hex, utf8 } from "../src/wire.js";
+
+const good = (name: string): string =>
+  JSON.parse(readFileSync(new URL(`../../../../internal/storage/member/testdata/${name}.json`, import.meta.url), "utf8"))[0].text;
+const [kind, seed] = ["SEALED-MEMBER-KEY-2-", H("seed")];
+const files = {
+  "profile.toml": 'version = 1\ngenesis = "genesis"\nroster = "roster"\n',
+  genesis: good("genesis"),
+  roster: good("rosters"),
+  key: `${kind}${hex(seed)}-${hex(H("key-file", utf8(kind), seed).subarray(0, 8))}\n`,
+};
+
+function profile(t: TestContext, save: (text: string) => string | Uint8Array = (text) => text): string {
+  const dir = mkdtempSync(join(tmpdir(), "profile"));
+  t.after(() => rmSync(dir, { recursive: true }));
+  for (const [name, text] of Object.entries(files)) writeFileSync(join(dir, name), save(text), { mode: 0o600 });
+  return dir;
+}
+
+for (const encoding of ["utf8", "utf16le"] as const) {
+  test(`a profile opens as Windows saves it in ${encoding}`, (t) => {
+    const dir = profile(t, (text) => Buffer.from(`\ufeff${text.replaceAll("\n", " \r\n")}`, encoding));
+    assert.deepEqual(openProfile(dir).address, new Keys(seed).address);
+  });
+}
+
+test("a setting in another case is not ignored", (t) => {
+  const dir = profile(t);
+  writeFileSync(join(dir, "profile.toml"), `${files["profile.toml"]}ROSTER = "newer"`);
+  assert.throws(() => openProfile(dir), /ROSTER: no such setting/);
+});
+
+test("a file is replaced through a symbolic link", (t) => {
+  const dir = profile(t);
+  for (const name of ["roster", "absent"]) {
+    const link = join(dir, `${name}.link`);
+    symlinkSync(name, link);
+    replaceFile(link, utf8("new"));
+    assert.ok(lstatSync(link).isSymbolicLink());
+    assert.equal(readFileSync(join(dir, name), "utf8"), "new");
+  }
+});

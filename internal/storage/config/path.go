@@ -1,0 +1,59 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+// Locate checks a path that was given for a setting, and makes a relative one count from base.
+// It leaves an empty one empty.
+func Locate(setting string, path *string, base string) error {
+	switch {
+	case strings.HasPrefix(*path, "~") || strings.HasPrefix(*path, "$"):
+		return fmt.Errorf("%s: is %q, but only a shell expands %c; write the path in full, or as %q if that is its true name", setting, *path, (*path)[0], "./"+*path)
+	case *path != strings.TrimSpace(*path):
+		return fmt.Errorf("%s: is %q; remove the white space around the path", setting, *path)
+	case *path != "" && !filepath.IsAbs(*path):
+		*path = filepath.Join(base, *path)
+	}
+	return nil
+}
+
+// inside reports whether emptying dir would take away the file at path, its name, or the files beside that name.
+func inside(dir, path string) bool {
+	for _, dir := range []string{absolute(dir), resolved(dir)} {
+		for _, path := range []string{absolute(path), resolved(filepath.Dir(path)), resolved(path)} {
+			if rest, err := filepath.Rel(dir, path); err == nil && filepath.IsLocal(rest) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sameFile reports whether two paths lead to one file, which need not exist yet.
+func sameFile(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second) || resolved(a) == resolved(b)
+}
+
+// resolved returns where a path leads. If that cannot be told, neither can the path be opened, which is reported then.
+func resolved(path string) string {
+	target, err := disk.Resolve(path)
+	if err != nil {
+		return absolute(path)
+	}
+	return target
+}
+
+func absolute(path string) string {
+	if full, err := filepath.Abs(path); err == nil {
+		return full
+	}
+	return path
+}
