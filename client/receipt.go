@@ -202,7 +202,7 @@ func verifyJSON(v *ledger.Verifier, data []byte) (*Receipt, error) {
 	said, want := fieldsOf(data), fieldsOf(proven)
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(said))) {
 		if value, ok := want[name]; !ok || !reflect.DeepEqual(said[name], value) {
-			return nil, code.BadReceipt.Errorf("the field %q does not agree with the proof", name)
+			return nil, code.BadReceipt.Errorf("the field %q does not agree with the proof; it must be spelt as it was issued, so get the original", name)
 		}
 	}
 	return r, nil

@@ -37,6 +37,14 @@ Following the link was not enough for the roster. The new file was private to wh
 A name in another case is still read if it stands alone, because such a file meant what it did. `~` is refused and not expanded: a node that ran with `dir = '~/data'` has its history in a folder
 named `~`, and expanding the path would have started it on an empty disk. An expired certificate stops a gateway's start, when somebody is likely to be watching. It never stops a running gateway, whose other members would all move at once.
 
-## A wrong guess
+## Files saved in other ways
+
+After the fixes, eleven kinds of input file were saved again in 278 ways: other encodings, line endings, spacings and spellings. None crashed a command or changed its result in silence.
+Three refusals hid their cause, and now name it: a no-break space in TOML was reported as `Â`, an empty profile asked for another build, and a receipt whose time was respelt seemed forged.
+Signed documents still take one spelling of a time or a number, as the specification demands.
+
+## Wrong guesses
 
 Trimming all white space from a key's line would have let one flipped bit through, since a newline is one bit from a vertical tab. Only spaces, tabs and line endings are trimmed.
+
+Nothing was thought to depend on a repeated field in a workload. Three of that package's tests did, to override a default.

@@ -38,6 +38,8 @@ func TestNoSettingIsMisreadInSilence(t *testing.T) {
 		{"data", "$STATE/data", "only a shell"},
 		{"data", "data ", "white space"},
 		{"", "founding_key = '~/founding.key'\n", "only a shell"},
+		{"dir = ", "dir =\u00a0", "line 4: has the character U+00A0"},
+		{"'data'", "“data”", "line 4: has the character U+201C"},
 		{"", "DIR = 'other'\n", "dir: is given twice"},
 		{"", "scrub_mb_per_second = 0\n", "scrub_mb_per_second: is 0"},
 	} {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -21,7 +23,11 @@ func DecodeTOML(data []byte, settings any) error {
 		return fmt.Errorf("%s: no such setting; remove it or correct its spelling", strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
+		line, column := bad.Position()
+		if stray := runeAt(data, line, column); stray > unicode.MaxASCII {
+			// The parser would name only its first byte, as if that were a letter.
+			return fmt.Errorf("line %d: has the character %#U in column %d, perhaps from a pasted page; type the line again", line, stray, column)
+		}
 		return fmt.Errorf("line %d: %w; write each setting as name = \"value\"", line, err)
 	}
 	if err != nil {
@@ -32,6 +38,16 @@ func DecodeTOML(data []byte, settings any) error {
 		return err
 	}
 	return checkTable(table)
+}
+
+// runeAt returns the character at a position that the parser reported, or 0.
+func runeAt(data []byte, line, column int) rune {
+	lines := bytes.Split(data, []byte("\n"))
+	if line < 1 || line > len(lines) || column < 1 || column > len(lines[line-1]) {
+		return 0
+	}
+	r, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return r
 }
 
 // checkTable refuses what decoding into a struct hides. The decoder ignores case, so of dir
