@@ -72,10 +72,10 @@ type settleCommand struct {
 	// settlement that is run again. See journal/setup.md, "Resuming settlement".
 	Out string `placeholder:"FILE" help:"Add to this file, from after the last trade that it holds."`
 
-	// CheckAll finds damage anywhere in the file in one run, where a plain run reads the last 64 MiB and the next
-	// 256 MiB of the rest. The gain was not measured. It is off because its cost grows with the file. Turn it on
-	// before billing from a larger file, and for one that grows by over 256 MiB between runs. See
-	// journal/rosters.md, "Checking settlement's file".
+	// CheckAll finds a damaged, doubled or missing line anywhere in the file in one run, where a plain run reads
+	// the last 64 MiB and the next 256 MiB of the rest. The gain was not measured. It is off because its cost grows
+	// with the file. Turn it on before billing from a larger file, and for one that grows by over 256 MiB between
+	// runs. See journal/rosters.md, "Checking settlement's file".
 	CheckAll bool `help:"Check every line of the --out file first. Otherwise each run checks the file's end and the next 256 MiB of the rest."`
 }
 

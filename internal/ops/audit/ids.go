@@ -9,32 +9,34 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 // ids is the set of trades that have a position. It is kept plain, and apart from
 // the nodes' own index, so that a fault in that one cannot hide from an audit.
 type ids struct {
 	dir string
-	db  *pebble.DB
+	db  *store.Scratch
 }
 
-func openIDs(scratch string) (*ids, error) {
+func openIDs(fsys disk.FS, scratch string) (*ids, error) {
 	dir, err := os.MkdirTemp(scratch, "sealed-audit-")
 	if err != nil {
-		return nil, code.BadConfig.Errorf("scratch: %v; choose a folder that you may write to", err)
+		return nil, badScratch(err)
 	}
-	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 64 << 20, Logger: quiet{pebble.DefaultLogger}}
+	options := &pebble.Options{MemTableSize: 16 << 20, CacheSize: 64 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(dir, options)
+	db, err := store.OpenScratch(fsys, dir, options)
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(dir))
+		return nil, errors.Join(badScratch(err), os.RemoveAll(dir))
 	}
 	return &ids{dir, db}, nil
 }
 
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}
+func badScratch(err error) error {
+	return code.BadConfig.Errorf("scratch: %v; choose a folder that you may write to, and that has room", err)
+}
 
 // Saved implements ledger.Index.
 func (s *ids) Saved(list []share.ID, saved []bool) error {
@@ -50,6 +52,9 @@ func (s *ids) Saved(list []share.ID, saved []bool) error {
 }
 
 func (s *ids) add(list []share.ID) error {
+	if err := s.db.Err(); err != nil {
+		return badScratch(err)
+	}
 	writes := s.db.NewBatch()
 	defer writes.Close()
 	for i := range list {

@@ -43,29 +43,58 @@ func (f *File) check(end, budget int64) error {
 	return disk.ReplacePlain(cursor, strconv.AppendInt(nil, to, 10))
 }
 
-// checkLines verifies each line that begins from one offset up to another.
+// checkLines verifies each line that begins from one offset up to another, and that it follows the one before.
+// It goes one line further, so that no pair of lines falls between this check and the next.
 func (f *File) checkLines(from, to, end int64) error {
 	// Reading from one byte earlier shows whether a line begins exactly at from.
 	at := max(from-1, 0)
 	lines := bufio.NewReaderSize(io.NewSectionReader(f.file, at, end-at), 2*maxLine)
-	for at < to {
+	for before := f.format.origin(); at < end && before.start < to; {
 		line, err := lines.ReadSlice('\n')
-		if err != nil && err != io.EOF && err != bufio.ErrBufferFull {
-			return fmt.Errorf("%w; keep the file, and run again once its disk can be read", err)
-		}
-		intact := f.format.intact(line)
-		if at == 0 && f.format == CSV {
-			intact = string(line) == csvHeader
-		}
-		if err != nil || !intact && at >= from {
+		switch {
+		case err == io.EOF || err == bufio.ErrBufferFull:
 			return f.damaged(at)
+		case err != nil:
+			return fmt.Errorf("%w; keep the file, and run again once its disk can be read", err)
+		case at < from: // This is the end of a line that the check before has covered.
+		case at == 0 && f.format == CSV:
+			if string(line) != csvHeader {
+				return f.damaged(at)
+			}
+		default:
+			m, ok := f.format.parse(line, at)
+			if !ok {
+				return f.damaged(at)
+			}
+			if before.end == at && !m.follows(before) {
+				return misplaced(before, m)
+			}
+			before = m
 		}
 		at += int64(len(line))
 	}
 	return nil
 }
 
+// follows reports whether a line could have been written next after another.
+func (m mark) follows(before mark) bool {
+	return m.Count == before.Count+1 && m.Position > before.Position
+}
+
+func misplaced(before, m mark) error {
+	what := "repeated or out of order"
+	if m.Count > before.Count+1 {
+		what = "missing or out of order"
+	}
+	return fmt.Errorf("trades are %s at byte %d, where position %d with count %d follows position %d with count %d. %s",
+		what, m.start, m.Position, m.Count, before.Position, before.Count, howToMend(m.start))
+}
+
 func (f *File) damaged(at int64) error {
-	return fmt.Errorf("the line at byte %d is damaged, or is not a settled trade as %s; check --format. "+
-		"To mend the file, keep it, copy its first %d bytes to a new file, and settle into that with --check-all", at, f.format, at)
+	return fmt.Errorf("the line at byte %d is damaged, or is not a settled trade as %s; check --format, "+
+		"and whether a spreadsheet or an editor has saved the file with its own line ends or byte order mark. %s", at, f.format, howToMend(at))
+}
+
+func howToMend(goodBytes int64) string {
+	return fmt.Sprintf("To mend the file, keep it, copy its first %d bytes to a new file, and settle into that with --check-all", goodBytes)
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // maxLine is well over the line of the largest trade.
@@ -23,17 +23,20 @@ type File struct {
 	Skipped []client.Span
 
 	file *os.File
+	size int64 // what the file's length should be
+	err  error // why nothing more may be added
 }
 
 // Open makes a file, or readies one that an earlier run left, by cutting off a
 // last line that is not whole. It leaves a damaged file, or any other kind, as it is.
-// It checks the lines' checksums first, and reads about checkBytes at most to do so.
+// It checks the lines' checksums and their order first, and reads about checkBytes at most to do so.
 func Open(path string, format Format, checkBytes int64) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("out: %v; choose a file that you may write to", err)
 	}
-	f := &File{Writer: &Writer{out: file, format: format}, file: file}
+	f := &File{file: file}
+	f.Writer = &Writer{out: (*appender)(f), format: format}
 	if err := f.resume(checkBytes); err != nil {
 		file.Close()
 		return nil, code.BadConfig.Errorf("out: %s: %v", path, err)
@@ -42,8 +45,15 @@ func Open(path string, format Format, checkBytes int64) (*File, error) {
 }
 
 func (f *File) resume(checkBytes int64) error {
-	if err := syscall.Flock(int(f.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	err := disk.TryLock(f.file)
+	if errors.Is(err, disk.ErrLocked) {
 		return errors.New("another run is writing to it; wait for that one, or stop it")
+	}
+	if err == nil {
+		err = disk.SyncName(f.file.Name())
+	}
+	if err != nil {
+		return err
 	}
 	info, err := f.file.Stat()
 	if err != nil {
@@ -56,8 +66,9 @@ func (f *File) resume(checkBytes int64) error {
 	}
 	whole := bytes.LastIndexByte(tail, '\n') + 1
 	if whole == 0 && offset == 0 && f.format.begins(tail) {
-		if err = f.file.Truncate(0); err == nil {
-			f.Writer, err = NewWriter(f.file, f.format)
+		err = f.file.Truncate(0)
+		if err == nil {
+			f.Writer, err = NewWriter(f.out, f.format)
 		}
 		return err
 	}
@@ -76,6 +87,7 @@ func (f *File) resume(checkBytes int64) error {
 		}
 		f.Last, f.count = client.Entry{Position: last.Position, ID: last.ID}, last.Count
 	}
+	f.size = end
 	return f.file.Truncate(end)
 }
 
@@ -88,5 +100,42 @@ func (f Format) begins(text []byte) bool {
 	return bytes.HasPrefix(start, text) || bytes.HasPrefix(text, start)
 }
 
-// Close makes the file durable.
-func (f *File) Close() error { return errors.Join(f.file.Sync(), f.file.Close()) }
+// An appender is a File as its Writer's output.
+type appender File
+
+func (a *appender) Write(line []byte) (n int, _ error) {
+	if a.err == nil {
+		a.err = (*File)(a).checkUntouched()
+	}
+	if a.err == nil {
+		n, a.err = a.file.Write(line)
+		a.size += int64(n)
+	}
+	return n, a.err
+}
+
+// checkUntouched fails if the file has lost its name or changed its length, as rotating or editing it does.
+// Writes would still succeed, but would reach no file, or one that lacks the lines before them.
+func (f *File) checkUntouched() error {
+	info, err := f.file.Stat()
+	if err == nil && info.Size() != f.size {
+		err = fmt.Errorf("%s: another program changed its length from %d to %d bytes while it was in use", f.file.Name(), f.size, info.Size())
+	}
+	if err == nil {
+		err = disk.Named(disk.OS, f.file.Name(), f.file)
+	}
+	if err != nil {
+		return code.BadConfig.Errorf("out: %v. Put the file back and run again, or go on in a new file "+
+			"with --from one above the last position that you have kept. Stop settle before you rotate or edit its file", err)
+	}
+	return nil
+}
+
+// Close makes the file durable, and fails if its path no longer holds all that was written.
+func (f *File) Close() error {
+	err := f.file.Sync()
+	if err == nil && f.err == nil {
+		err = f.checkUntouched()
+	}
+	return errors.Join(err, f.file.Close())
+}

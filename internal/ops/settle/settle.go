@@ -144,29 +144,32 @@ func (f Format) intact(line []byte) bool {
 
 // A mark is what a later run needs to know of a line.
 type mark struct {
-	Position uint64    `json:"position"`
-	ID       client.ID `json:"id"`
-	Count    uint64    `json:"count"`
+	Position uint64
+	ID       client.ID
+	Count    uint64
 
 	start, end int64 // offsets in the file
 }
 
 // parse returns the mark of a whole line that starts at an offset, if it is a settled trade.
+// The checksum shows that Write made the line, so its first two fields and its last are cut out, and the rest is not decoded.
 func (f Format) parse(line []byte, start int64) (m mark, ok bool) {
 	if !f.intact(line) {
 		return m, false
 	}
 	m.start, m.end = start, start+int64(len(line))
-	if f == JSON {
-		err := json.Unmarshal(line, &m)
-		return m, err == nil
-	}
-	fields := strings.Split(string(line), ",")
-	if len(fields) != strings.Count(csvHeader, ",")+1 {
-		return m, false
-	}
+	fields := line[:bytes.LastIndexByte(line, ',')]
+	position, rest, _ := bytes.Cut(fields, []byte(","))
+	id, rest, _ := bytes.Cut(rest, []byte(","))
+	count := rest[bytes.LastIndexByte(rest, ',')+1:]
+
 	var badPosition, badCount error
-	m.Position, badPosition = strconv.ParseUint(fields[0], 10, 64)
-	m.Count, badCount = strconv.ParseUint(fields[len(fields)-2], 10, 64)
-	return m, errors.Join(badPosition, badCount, m.ID.UnmarshalText([]byte(fields[1]))) == nil
+	m.Position, badPosition = strconv.ParseUint(string(valueOf(position)), 10, 64)
+	m.Count, badCount = strconv.ParseUint(string(valueOf(count)), 10, 64)
+	return m, errors.Join(badPosition, badCount, m.ID.UnmarshalText(valueOf(id))) == nil
+}
+
+// valueOf returns a field without the name and the quotes that it has in JSON.
+func valueOf(field []byte) []byte {
+	return bytes.Trim(field[bytes.IndexByte(field, ':')+1:], `"`)
 }

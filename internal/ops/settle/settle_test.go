@@ -3,6 +3,7 @@ package settle_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -178,6 +179,80 @@ func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
 			}
 			if err := errors.Join(err, f.Close()); err != nil {
 				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// Every run of lines is doubled, taken out, and swapped with the next line. A whole check must refuse the
+// file and name a prefix that mends it. Checks with a small budget must refuse it before they have come round.
+func TestLinesThatAreDoubledMissingOrMovedAreRefused(t *testing.T) {
+	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
+		path, list := filepath.Join(t.TempDir(), "out"), trades(slices.Repeat([]string{"body"}, 7)...)
+		good := resume(t, path, format, list)
+		lines := slices.Collect(bytes.Lines(good))
+		open := func(budget int64) error {
+			f, err := settle.Open(path, format, budget)
+			if err != nil {
+				return err
+			}
+			return f.Close()
+		}
+		for j := 1; j < len(lines); j++ {
+			for i := max(j-2, 0); i < j; i++ {
+				for how, edited := range map[string][][]byte{
+					"doubled": slices.Concat(lines[:j], lines[i:]),
+					"missing": slices.Concat(lines[:i], lines[j:]),
+					"moved":   slices.Concat(lines[:i], lines[j:j+1], lines[i:j], lines[j+1:]),
+				} {
+					text := bytes.Join(edited, nil)
+					os.WriteFile(path, text, 0o600)
+					var partial error
+					for run := 0; partial == nil && run <= 2*len(edited); run++ {
+						partial = open(int64(len(lines[1])))
+					}
+					whole := open(math.MaxInt64)
+					after, _ := os.ReadFile(path)
+					if whole == nil || partial == nil || !bytes.Equal(after, text) {
+						t.Fatalf("%s, with lines %d to %d %s: a whole check says %v, and partial ones %v", format, i+1, j, how, whole, partial)
+					}
+					var keep int64
+					fmt.Sscan(whole.Error()[strings.Index(whole.Error(), "its first ")+len("its first "):], &keep)
+					os.Truncate(path, keep)
+					if !bytes.Equal(resume(t, path, format, list), good) {
+						t.Fatalf("the advice does not mend the file: %v", whole)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAFileThatIsTouchedInUseStopsTheRun(t *testing.T) {
+	for how, touch := range map[string]func(path string, text []byte) error{
+		"removed":  func(path string, _ []byte) error { return os.Remove(path) },
+		"moved":    func(path string, _ []byte) error { return os.Rename(path, path+".1") },
+		"emptied":  func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"added to": func(path string, text []byte) error { return os.WriteFile(path, append(text, '\n'), 0o600) },
+		"replaced": func(path string, text []byte) error {
+			return errors.Join(os.WriteFile(path+".1", text, 0o600), os.Rename(path+".1", path))
+		},
+	} {
+		for _, next := range []string{"a trade", "the end"} {
+			path, list := filepath.Join(t.TempDir(), "out"), trades("a", "b")
+			text := resume(t, path, settle.CSV, list[:1])
+			f, err := settle.Open(path, settle.CSV, math.MaxInt64)
+			if err := errors.Join(err, touch(path, text)); err != nil {
+				t.Fatal(err)
+			}
+			if next == "a trade" {
+				err = f.Write(list[1], energy.Verdict{Kind: energy.KindOther})
+				f.Close()
+			} else {
+				err = f.Close()
+			}
+			if !errors.Is(err, client.ErrBadConfig) || !strings.Contains(err.Error(), path) {
+				t.Errorf("the file was %s, and %s gives %v", how, next, err)
 			}
 		}
 	}

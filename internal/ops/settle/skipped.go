@@ -21,8 +21,10 @@ func (f Format) origin() mark {
 func (f *File) findSkipped(low, high mark) error {
 	adjacent := low.end == high.start
 	switch {
-	case high.Position <= low.Position || high.Count <= low.Count || adjacent && high.Count != low.Count+1:
-		return fmt.Errorf("the lines before byte %d are not in the order in which they were written; keep the file, and choose a new one", high.end)
+	case adjacent && !high.follows(low):
+		return misplaced(low, high)
+	case high.Position <= low.Position || high.Count <= low.Count:
+		return fmt.Errorf("the lines before byte %d are not in the order in which they were written; --check-all finds the place", high.end)
 	case high.Position-low.Position == high.Count-low.Count:
 		return nil
 	case adjacent:

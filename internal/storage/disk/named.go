@@ -12,7 +12,7 @@ var ErrDisplaced = errors.New("it was removed, moved or replaced while in use")
 
 // Named returns nil if path still names the open file or folder f.
 // On a file system that has no inodes it notices only that the name is gone.
-func Named(fsys FS, path string, f File) error {
+func Named[Info fs.FileInfo](fsys FS, path string, f interface{ Stat() (Info, error) }) error {
 	was, err := f.Stat()
 	if err != nil {
 		return err

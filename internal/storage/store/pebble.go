@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/internal/storage/disk"
-	"tidewater.example/sealed/internal/storage/store/segment"
 )
 
 // On a failing disk Pebble exits, panics or tries again for ever, depending on
@@ -19,10 +18,21 @@ import (
 // indexFS is the disk as Pebble sees it.
 type indexFS struct {
 	disk.FS
-	log   *segment.Log
+	log   interface{ Sync() error }
 	fault *fault
 
 	closing <-chan struct{}
+}
+
+// guard sets the options by which Pebble uses this disk and outlives its failure.
+func (i indexFS) guard(o *pebble.Options) {
+	o.FS, o.DisableWAL, o.Logger = i, true, fatalOnly{i.fault}
+	// A stalled write waits for a flush, which on a failed disk never comes.
+	// So stall late: the fault stops our writes long before.
+	o.MemTableStopWritesThreshold, o.L0StopWritesThreshold = 64, 1000
+	// The usual scheduler wakes ten times a second to see if its limit has risen.
+	// Ours never does, and an idle node should sleep.
+	o.Experimental.CompactionScheduler = untilFault{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), i.fault}
 }
 
 // flushCategory is how Pebble marks the table that a flush writes.
