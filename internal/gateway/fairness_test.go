@@ -109,7 +109,7 @@ func sixMembersFlood(_ *testing.T, r *rig) {
 
 func TestATradeKeepsItsPlaceUntilItHasHadTimeForItsReceipt(t *testing.T) {
 	r, d, token := idleDoor(t)
-	d.trades.Resize(1)
+	d.trades.Resize(1, time.Second)
 	submit := func(member int) (*visit, error) {
 		return d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(member)}, time.Now())
 	}
@@ -124,7 +124,7 @@ func TestATradeKeepsItsPlaceUntilItHasHadTimeForItsReceipt(t *testing.T) {
 	_, err = submit(0)
 	r.want(code.Overloaded, err)
 
-	v.savedAt.Store(time.Now().Add(-2 * admission.Target).UnixNano())
+	v.savedAt.Store(time.Now().Add(-2 * admission.Patience).UnixNano())
 	_, err = submit(0)
 	r.must(err)
 }

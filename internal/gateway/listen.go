@@ -24,7 +24,6 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 	servers, ctx := errgroup.WithContext(ctx)
 	start := func(whom string, server *api.Server, listener net.Listener) {
 		server.Connections = g.connections
-		server.PaceHTTP = func(l net.Listener) net.Listener { return newTurnstile(l, &g.door.trades.Room) }
 		context.AfterFunc(ctx, func() { server.Close() })
 		g.Log.Info("serving "+whom, "address", listener.Addr().String())
 		servers.Go(func() error {

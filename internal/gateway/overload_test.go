@@ -45,8 +45,8 @@ func TestReadsDoNotYieldToALedgerWithoutAQuorum(t *testing.T) {
 	for quorate, want := range map[bool]int{true: admission.MinDesk, false: admission.MaxDesk} {
 		d, member := newDoor(nil), new(account)
 		d.trades.Enter(&member.trades, 1)
-		for range 4 * admission.Target / admission.Tick {
-			d.adjust(quorate, time.Now())
+		for range 4 * admission.Patience / admission.Tick {
+			d.adjust(quorate, 2*admission.Patience, time.Now())
 		}
 		taken := 0
 		for ; ; taken++ {

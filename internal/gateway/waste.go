@@ -27,8 +27,8 @@ func (d *door) bars(member *account, holds int, now time.Time) error {
 	if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
 		return &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
 	}
-	others := int64(member.trades.Held()-holds) + member.doubted.Load()
-	rationed := d.waste.Load() > toleratedWaste || d.doubtful.Taken() > toleratedWaste
+	others := int64(member.trades.Held()-holds) + member.dealt.Load()
+	rationed := d.waste.Load() > toleratedWaste || d.doubted.Load() > toleratedWaste
 	if rationed && others > member.credit.Load() {
 		return overloaded(barredRetry)
 	}
@@ -39,31 +39,20 @@ func (d *door) bars(member *account, holds int, now time.Time) error {
 	return nil
 }
 
-// A doubtfulCall is a visit in the room for doubt. It can always give way, because the pipeline
-// keeps little of a trade that has been dealt.
-type doubtfulCall struct{ *visit }
-
-// Preemptible implements admission.Call.
-func (doubtfulCall) Preemptible() bool { return true }
-
-// setAside moves a visit whose trade is in doubt out of the room for trades, and counts the
-// trade as wasted until it is saved. If there is no room the call ends, though its trade goes on.
-func (d *door) setAside(v *visit) {
-	v.member.doubted.Add(int64(v.places))
+// doubt lets the call of a trade in doubt give way, and counts the trade as wasted until it is saved.
+func (d *door) doubt(v *visit) {
+	v.doubted.Store(true)
+	d.doubted.Add(int64(v.places))
 	d.waste.Add(int64(v.places))
-	if !v.held.Release() {
-		return // the call has given way already
-	}
-	if held := d.doubtful.Admit(&v.member.doubtful, v.places, doubtfulCall{v}); held != nil {
-		v.held = held
-	} else {
+	if v.room == d.trades && v.held.Release() { // it found no room outside the window, and must not stay there
 		v.Preempt()
 	}
 }
 
-// endDoubt is for a visit that was set aside, when its trade ends.
+// endDoubt is for a trade that was in doubt, when it ends.
 func (d *door) endDoubt(v *visit, saved bool) {
-	v.member.doubted.Add(-int64(v.places))
+	v.doubted.Store(false)
+	d.doubted.Add(-int64(v.places))
 	if saved {
 		d.waste.Add(-int64(v.places))
 	} else {
@@ -91,6 +80,6 @@ func (a *account) earn(places int) {
 // halveCredit stops at half of what the member has in flight. One late batch can hold dozens of
 // a busy member's trades, and would otherwise leave it nothing.
 func (a *account) halveCredit() {
-	credit, flying := a.credit.Load(), int64(a.trades.Held())+a.doubted.Load()
+	credit, flying := a.credit.Load(), int64(a.trades.Held())+a.dealt.Load()
 	a.credit.Store(min(credit, max(credit, flying)/2))
 }

@@ -111,16 +111,16 @@ func TestATradeInDoubtIsStillSavedAndLeavesNothingHeld(t *testing.T) {
 		outcome := r.submit(r.client, 0, r.split(r.draft(0)))
 		time.Sleep(5 * time.Second)
 		d := r.gateway.Load().door
-		if d.trades.Taken() != 0 || d.doubtful.Taken() != 1 {
-			t.Errorf("the trade holds %d places of those for trades, and %d of those for doubt", d.trades.Taken(), d.doubtful.Taken())
+		if d.trades.Taken() != 0 || d.answered.Taken() != 1 {
+			t.Errorf("the trade holds %d places of those for trades, and %d of those for doubt", d.trades.Taken(), d.answered.Taken())
 		}
 		r.set(honest, 3)
 		r.saved(outcome)
 		synctest.Wait()
 		member := d.members.account(r.members[0].Signer().Public())
-		if d.doubtful.Taken() != 0 || member.doubted.Load() != 0 || d.waste.Load() > 0 || member.credit.Load() != 1 {
+		if d.answered.Taken() != 0 || member.dealt.Load() != 0 || d.waste.Load() > 0 || member.credit.Load() != 1 {
 			t.Errorf("%d places are held, %d are in doubt, %d are wasted and %d are earned",
-				d.doubtful.Taken(), member.doubted.Load(), d.waste.Load(), member.credit.Load())
+				d.answered.Taken(), member.dealt.Load(), d.waste.Load(), member.credit.Load())
 		}
 	})
 }

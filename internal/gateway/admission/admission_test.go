@@ -35,13 +35,13 @@ type result struct {
 
 func newRoom(places int) *Room {
 	r := new(Room)
-	r.Resize(places)
+	r.Resize(places, Patience)
 	return r
 }
 
 func newModel(capacity int, latency time.Duration) *model {
 	return &model{
-		capacity: capacity, latency: latency, now: start, room: newRoom(MaxWindow), shares: make([]Share, 40_001),
+		capacity: capacity, latency: latency, now: start, room: newRoom(openWindow), shares: make([]Share, 40_001),
 		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
 	}
 }
@@ -66,11 +66,15 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 				break
 			}
 			m.room.Leave(m.unsaved[0].member, 1)
-			m.window.Saved(1, delay)
+			m.window.Answered(1, delay)
 			m.unsaved, r.saved, r.worstDelay = m.unsaved[1:], r.saved+1, max(r.worstDelay, delay)
 		}
 		if m.now.Sub(start)%Tick == 0 {
-			m.room.Resize(m.window.Adjust(m.room.Taken()))
+			var oldest time.Duration
+			if len(m.unsaved) > 0 {
+				oldest = m.now.Sub(m.unsaved[0].at)
+			}
+			m.room.Resize(m.window.Adjust(m.room.Taken(), oldest), m.window.Target())
 		}
 	}
 	return r
@@ -91,7 +95,7 @@ func TestOverloadKeepsTheLedgerBusyAndTheBacklogShort(t *testing.T) {
 		r := m.run(5*capacity, time.Minute)
 		t.Logf("capacity %5d: at the onset %5d unsaved and %5v; then %3d%% saved, %5d unsaved and %v",
 			capacity, onset.mostUnsaved, onset.worstDelay, 100*r.saved/(60*capacity), r.mostUnsaved, r.worstDelay)
-		if r.saved < 60*capacity*95/100 || r.worstDelay > Target*5/4 || onset.mostUnsaved > MaxWindow {
+		if r.saved < 60*capacity*95/100 || r.worstDelay > Patience*5/4 || onset.mostUnsaved > MaxWindow {
 			t.Errorf("capacity %d: %+v, then %+v", capacity, onset, r)
 		}
 	}
@@ -101,8 +105,8 @@ func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
 	m := newModel(5000, 400*time.Millisecond)
 	m.run(25_000, 20*time.Second)
 	m.run(100, 10*time.Second)
-	if r := m.run(100*20_000, 10*time.Millisecond); r.shed > 0 {
-		t.Errorf("%d of a burst of 20,000 were shed", r.shed)
+	if r := m.run(100*40_000/6, 10*time.Millisecond); r.shed > 0 {
+		t.Errorf("%d trades were shed, of a sixth of a burst of 40,000", r.shed)
 	}
 }
 
@@ -157,28 +161,6 @@ func TestACrowdReturnsAsATrickle(t *testing.T) {
 	}
 }
 
-func TestNarrowingLeavesWhatTheLedgerHasBeenSaving(t *testing.T) {
-	for rate, want := range map[int]int{0: 3 * MinWindow, 5000: 15_000} {
-		m := newModel(20_000, 1200*time.Millisecond)
-		m.run(rate, 20*time.Second)
-		m.window.Narrow()
-		if got := int(m.window.places); got < want*9/10 || got > want*11/10 {
-			t.Errorf("at %d a second it left %d places, not about %d", rate, got, want)
-		}
-	}
-}
-
-func TestDealersThatAreBehindGetTwoFullBatchesForAWhile(t *testing.T) {
-	m := newModel(300, 400*time.Millisecond)
-	m.run(1500, time.Minute)
-	m.window.Narrow()
-	for _, want := range []int{2 * MinWindow, MinWindow} {
-		if m.run(1500, 9*time.Second); m.room.Places() != want {
-			t.Errorf("%d places, not %d", m.room.Places(), want)
-		}
-	}
-}
-
 func TestAClosedDeskCallsFewBack(t *testing.T) {
 	d := NewDesk()
 	d.Adjust(MinDesk)
@@ -190,5 +172,41 @@ func TestAClosedDeskCallsFewBack(t *testing.T) {
 	}
 	if soon == 0 || soon > turnover*MinDesk {
 		t.Errorf("%d are to return within a second", soon)
+	}
+}
+
+func TestARampToThePeakIsTakenWhole(t *testing.T) {
+	m := newModel(4000, 400*time.Millisecond)
+	for rate := 400; rate <= 3400; rate += 100 {
+		if r := m.run(rate, Tick); r.shed > 0 {
+			t.Fatalf("%d trades were shed at %d a second", r.shed, rate)
+		}
+	}
+}
+
+func TestTheWindowFollowsALinkThatLosesMostOfItsRate(t *testing.T) {
+	m := newModel(1000, 50*time.Millisecond)
+	m.run(700, 10*time.Second)
+	m.capacity = 100
+	if onset := m.run(700, 15*time.Second); onset.mostUnsaved > 700 {
+		t.Errorf("%d trades were let in before the window closed", onset.mostUnsaved)
+	}
+	if r := m.run(700, 30*time.Second); r.saved < 30*95 || r.worstDelay > Patience*5/4 {
+		t.Errorf("in the dip: %+v", r)
+	}
+	m.capacity = 1000
+	m.run(700, 3*time.Second)
+	if r := m.run(700, 10*time.Second); r.shed > 0 {
+		t.Errorf("%d trades were shed after the dip", r.shed)
+	}
+}
+
+func TestAnswersThatBecomeSlowAtAnyLoadDoNotKeepTheWindowClosed(t *testing.T) {
+	m := newModel(10_000, 100*time.Millisecond)
+	m.run(3000, 10*time.Second)
+	m.latency = 1500 * time.Millisecond
+	m.run(3000, 10*time.Second)
+	if r := m.run(3000, 10*time.Second); r.shed > 0 {
+		t.Errorf("%d trades were shed well after the latency rose", r.shed)
 	}
 }

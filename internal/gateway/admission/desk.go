@@ -153,8 +153,8 @@ func (d *Desk) remove(i int) {
 
 // NewDesk returns an open desk.
 func NewDesk() *Desk {
-	d := &Desk{window: newWindow(MinDesk, MaxDesk)}
-	d.Resize(MaxDesk)
+	d := &Desk{window: newWindow(MinDesk, MaxDesk, questionSlack)}
+	d.Resize(MaxDesk, Patience)
 	return d
 }
 
@@ -170,20 +170,15 @@ func (d *Desk) Answered(places int, delay time.Duration) {
 
 // Adjust ends a tick, given the Ceiling. Only one goroutine may call it.
 func (d *Desk) Adjust(ceiling int) {
+	var delay time.Duration
 	if places := d.answered.Swap(0); places > 0 {
-		d.window.Saved(int(places), time.Duration(d.waited.Swap(0)/places))
+		delay = time.Duration(d.waited.Swap(0) / places)
+		d.window.Answered(int(places), delay)
 	}
 	d.window.most = float64(min(max(ceiling, MinDesk), MaxDesk))
-	d.Resize(d.window.Adjust(d.Taken()))
+	d.Resize(d.window.Adjust(d.Taken(), delay), Patience)
 	d.callNext()
 }
 
-// Ceiling returns the most places that a Desk may have beside this room for
-// trades and its window. Slow trades alone are no strain, unless they are very
-// slow: dealers may just be far apart.
-func Ceiling(trades *Room, w *Window, now time.Time) int {
-	if w.Delay() > Target || w.Delay() > Target/2 && trades.Crowded(now) {
-		return min(trades.Places(), int(w.rate*Target.Seconds())) / tradesPerQuestion
-	}
-	return MaxDesk
-}
+// Ceiling returns the most places that a Desk may have while it yields to the trades of this window.
+func Ceiling(w *Window) int { return int(w.rate*Patience.Seconds()) / tradesPerQuestion }

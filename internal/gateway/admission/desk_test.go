@@ -10,7 +10,11 @@ func (m *model) beside(d *Desk, rate int, span time.Duration) int {
 	for range span / Tick {
 		m.run(rate, Tick)
 		d.Answered(1, 10*time.Millisecond)
-		d.Adjust(Ceiling(m.room, m.window, m.now))
+		if m.window.Congested() && m.room.Crowded(m.now) {
+			d.Adjust(Ceiling(m.window))
+		} else {
+			d.Adjust(MaxDesk)
+		}
 	}
 	return d.Places()
 }
@@ -41,7 +45,7 @@ func TestADeskClosesOnItsOwnDelay(t *testing.T) {
 		d.Answered(int(capacity*Tick.Seconds()), time.Duration(crowd)*time.Second/capacity)
 		d.Adjust(MaxDesk)
 	}
-	if delay := time.Duration(crowd) * time.Second / capacity; delay < Target/2 || delay > Target*5/4 {
+	if delay := time.Duration(crowd) * time.Second / capacity; delay < Patience/2 || delay > Patience*5/4 {
 		t.Errorf("%d questions at once, which take %v", crowd, delay)
 	}
 }

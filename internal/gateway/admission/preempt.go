@@ -53,7 +53,7 @@ type Hold struct {
 // NewPreemptiveRoom returns a room of so many places, which must not be resized to more.
 func NewPreemptiveRoom(places int) *PreemptiveRoom {
 	r := &PreemptiveRoom{table: make([]atomic.Pointer[Hold], 2*places), seed: random.Shared.Uint64()}
-	r.Resize(places)
+	r.Resize(places, Patience)
 	return r
 }
 
