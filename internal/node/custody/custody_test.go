@@ -12,10 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -58,10 +58,12 @@ func retiring(t *testing.T, step disktest.Step) (*Keeper, *disktest.Mem) {
 }
 
 // readable returns the epochs of which some copy is not blank.
-func readable(fsys disk.FS) (epochs []uint64) {
+func readable(fsys disk.FS) []uint64 { return readableIn(fsys, "/data") }
+
+func readableIn(fsys disk.FS, dir string) (epochs []uint64) {
 	for epoch := uint64(4); epoch <= 6; epoch++ {
 		for _, suffix := range []string{"", keyring.TwinSuffix} {
-			if _, err := disk.Read(fsys, fmt.Sprint("/data/secrets-", epoch, suffix)); err == nil || errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrBlank) {
+			if _, err := disk.Read(fsys, fmt.Sprint(dir, "/secrets-", epoch, suffix)); err == nil || errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrBlank) {
 				epochs = append(epochs, epoch)
 			}
 		}
@@ -121,45 +123,66 @@ func TestAFailedErasureStopsTheKeeper(t *testing.T) {
 	})
 }
 
+// plainReads hides the descriptors of the files that are opened for reading, so that every read calls ReadAt.
+type plainReads struct{ disk.FS }
+
+func (p plainReads) Open(path string, opts ...vfs.OpenOption) (disk.File, error) {
+	f, err := p.FS.Open(path, opts...)
+	return noDescriptor{f}, err
+}
+
+type noDescriptor struct{ disk.File }
+
+func (noDescriptor) Fd() uintptr { return vfs.InvalidFd }
+
 // On ext4 a read that bypasses the page cache holds up writes to its file until the device answers.
+// That lock is modelled here. The files are real, since one in memory cannot be mapped.
 func TestSecretsGoInTimeThoughTheirFileIsSlowToVerify(t *testing.T) {
-	knownbug.Fails(t, 178, `5 s into epoch 5 the disk has the secrets of \[4 5 6\]`, func(t *testing.T) {
-		bubble.Test(t, func(t *testing.T) {
-			const slow = "/data/secrets-4"
-			inode := make(chan struct{}, 1)
-			k, mem := retiring(t, func(_, _ string, do func() error) error { return do() })
-			var verifying atomic.Bool
-			k.ring = keyring.New(disktest.FailReads(disktest.Intercept(mem, func(op, path string, do func() error) error {
-				if op == "write" && path == slow {
-					inode <- struct{}{}
-					defer func() { <-inode }()
-				}
-				return do()
-			}), func(path string, _ int64, _ int) error {
-				if path == slow && verifying.Load() {
-					inode <- struct{}{}
-					time.Sleep(7 * time.Second)
-					<-inode
-				}
-				return nil
-			}), "/data")
-			if _, _, err := k.ring.Load(4); err != nil {
-				t.Fatal(err)
+	bubble.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		slow := dir + "/secrets-4"
+		inode := make(chan struct{}, 1)
+		k, mem := retiring(t, func(_, _ string, do func() error) error { return do() })
+		if _, err := vfs.Clone(mem, disk.OS, "/data", dir); err != nil {
+			t.Fatal(err)
+		}
+		var verifying atomic.Bool
+		k.ring = keyring.New(disktest.FailReads(disktest.Intercept(plainReads{disk.OS}, func(op, path string, do func() error) error {
+			if op == "write" && path == slow {
+				inode <- struct{}{}
+				defer func() { <-inode }()
 			}
-			verifying.Store(true)
-			host := &calendar{changed: make(chan struct{}, 1)}
-			ctx, stop := context.WithCancel(t.Context())
-			var work errgroup.Group
-			work.Go(func() error { _, err := k.ring.Mend(); return err })
-			work.Go(func() error { return k.retire(ctx, host) })
-			host.seat(5)
-			if got := readable(mem); !slices.Equal(got, []uint64{5, 6}) {
-				t.Errorf("5 s into epoch 5 the disk has the secrets of %v", got)
+			return do()
+		}), func(path string, _ int64, _ int) error {
+			if path == slow && verifying.Load() {
+				inode <- struct{}{}
+				time.Sleep(7 * time.Second)
+				<-inode
 			}
-			stop()
-			if err := work.Wait(); err != nil {
-				t.Error(err)
-			}
-		})
+			return nil
+		}), dir)
+		if _, _, err := k.ring.Load(4); err != nil {
+			t.Fatal(err)
+		}
+		verifying.Store(true)
+		host := &calendar{changed: make(chan struct{}, 1)}
+		ctx, stop := context.WithCancel(t.Context())
+		var work errgroup.Group
+		work.Go(func() error { _, err := k.ring.Mend(); return err })
+		work.Go(func() error { return k.retire(ctx, host) })
+		host.seat(5)
+		if got := readableIn(disk.OS, dir); !slices.Equal(got, []uint64{5, 6}) {
+			t.Errorf("5 s into epoch 5 the disk has the secrets of %v", got)
+		}
+		if len(inode) == 0 {
+			t.Error("no read was under way")
+		}
+		stop()
+		if err := work.Wait(); err != nil {
+			t.Error(err)
+		}
+		if got := readableIn(disk.OS, dir); !slices.Equal(got, []uint64{5, 6}) {
+			t.Errorf("after the read the disk has the secrets of %v", got)
+		}
 	})
 }

@@ -224,25 +224,43 @@ func (r *Ring) read(epoch uint64) (pair, error) {
 	return p, nil
 }
 
-// Mend reads every file from the device, and writes again from memory those that are
-// damaged, missing or unreadable. It returns their names.
+// Mend reads every file from the device, and writes again from memory those that are damaged,
+// missing or unreadable. It returns their names. A read can take seconds on a slow disk, so Mend
+// holds no lock meanwhile, and begins none for an epoch that has retired.
 func (r *Ring) Mend() (mended []string, err error) {
 	r.saving.Lock()
-	defer r.saving.Unlock()
-	for _, epoch := range slices.Sorted(maps.Keys(r.held)) {
+	epochs := slices.Sorted(maps.Keys(r.held))
+	r.saving.Unlock()
+	for _, epoch := range epochs {
 		for _, name := range namesOf(epoch) {
-			good := disk.Verify(r.fs, r.path(name)) == nil && !r.stale[name]
-			if good || epoch < r.first.Load() {
+			if epoch < r.first.Load() {
 				continue
 			}
-			if err := disk.Replace(r.fs, r.path(name), r.held[epoch]); err != nil {
+			intact := disk.Verify(r.fs, r.path(name)) == nil
+			rewritten, err := r.mendFile(epoch, name, intact)
+			if err != nil {
 				return mended, err
 			}
-			delete(r.stale, name)
-			mended = append(mended, name)
+			if rewritten {
+				mended = append(mended, name)
+			}
 		}
 	}
 	return mended, nil
+}
+
+// mendFile writes a file again if it is not intact or differs from its twin, unless its epoch has gone meanwhile.
+func (r *Ring) mendFile(epoch uint64, name string, intact bool) (rewritten bool, err error) {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	if intact && !r.stale[name] || epoch < r.first.Load() || r.held[epoch] == nil {
+		return false, nil
+	}
+	if err := disk.Replace(r.fs, r.path(name), r.held[epoch]); err != nil {
+		return false, err
+	}
+	delete(r.stale, name)
+	return true, nil
 }
 
 // Save durably replaces what the keyring holds, but never brings back a retired epoch.
@@ -283,7 +301,7 @@ func (r *Ring) write(names []string, data []byte) error {
 }
 
 // Retire durably erases the epochs before first, damaged or not. Their bytes are
-// overwritten before it waits for any sync, or for a Save.
+// overwritten before it waits for any sync, for a Save, or for a read by Mend.
 func (r *Ring) Retire(first uint64) error {
 	for was := r.first.Load(); was < first && !r.first.CompareAndSwap(was, first); {
 		was = r.first.Load()
@@ -319,10 +337,10 @@ func (r *Ring) remove(doomed func(epoch uint64) bool) error {
 // shred erases a file as well as the disk allows. To stop the node would erase no more of it.
 func (r *Ring) shred(path string) error {
 	err := disk.Shred(r.fs, path)
-	if errors.Is(err, disk.ErrNotErased) {
+	if notOverwritten(err) {
 		err = disk.Shred(r.fs, path) // once the file is removed there is no other chance
 	}
-	if !errors.Is(err, disk.ErrNotErased) || r.Unerased == nil {
+	if !notOverwritten(err) || r.Unerased == nil {
 		return err
 	}
 	r.Unerased(path, err)
@@ -332,24 +350,34 @@ func (r *Ring) shred(path string) error {
 	return disk.SyncDir(r.fs, r.dir)
 }
 
-// blank overwrites some epochs' files, with no sync. It leaves it to shred to deal with a bad sector.
+// notOverwritten reports whether the disk refused to overwrite a file. A full one does if it copies on write.
+func notOverwritten(err error) bool { return errors.Is(err, disk.ErrNotErased) || disk.NoRoom(err) }
+
+// blank overwrites some epochs' files with no sync, and all at once, so that none waits for another.
+// It leaves it to shred to deal with a file that the disk will not overwrite.
 func (r *Ring) blank(doomed func(epoch uint64) bool) (paths []string, err error) {
 	epochs, err := r.epochs()
+	var writes errgroup.Group
 	for _, epoch := range epochs {
 		if !doomed(epoch) {
 			continue
 		}
 		for _, name := range namesOf(epoch) {
-			// The draft first, or a rename could slip between the two.
-			paths = append(paths, r.path(name)+disk.DraftSuffix, r.path(name))
+			// The draft comes first, or a rename could slip between the two.
+			draft, path := r.path(name)+disk.DraftSuffix, r.path(name)
+			paths = append(paths, draft, path)
+			writes.Go(func() error { return errors.Join(r.blankFile(draft), r.blankFile(path)) })
 		}
 	}
-	for _, path := range paths {
-		if failure := disk.Blank(r.fs, path); !errors.Is(failure, disk.ErrNotErased) {
-			err = errors.Join(err, failure)
-		}
+	return paths, errors.Join(err, writes.Wait())
+}
+
+func (r *Ring) blankFile(path string) error {
+	disk.BlankMapped(r.fs, path)
+	if err := disk.Blank(r.fs, path); !notOverwritten(err) {
+		return err
 	}
-	return paths, err
+	return nil
 }
 
 // epochs returns, in rising order, those that have a file or a draft.
