@@ -19,7 +19,7 @@ import (
 // newScrub returns the scrub of the node's history, which is how cold damage comes to light.
 func (n *node) newScrub() *scrub.Scrub {
 	s := scrub.New(scrub.Config{
-		Options: n.Scrub, FS: n.FS, Path: n.FS.PathJoin(n.Dir, ScrubFile), Log: n.Log,
+		Options: n.Scrub, Stagger: scrub.StaggerOf(n.self), FS: n.FS, Path: n.FS.PathJoin(n.Dir, ScrubFile), Log: n.Log,
 		NewChecker: func(pace func(int) error) scrub.Checker { return n.store.NewChecker(pace) },
 	})
 	if n.Metrics != nil {

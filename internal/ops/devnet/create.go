@@ -29,7 +29,7 @@ type Options struct {
 	Round    time.Duration // 15 minutes
 
 	SegmentKiB        int    // the size of each file of a node's history
-	ScrubEverySeconds uint32 // the least time from one pass of a node's scrub to the next
+	ScrubEverySeconds uint32 // the time from one pass of a node's scrub to the next
 
 	// Hosts are the machines that the nodes are dealt out to in turn, and
 	// GatewayHosts likewise. The default is this machine's loopback for the

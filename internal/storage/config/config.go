@@ -45,7 +45,7 @@ type Node struct {
 	SegmentKiB  int    `toml:"segment_kib,omitempty" comment:"The size of each file of the history, from 64 to 262144, which is the default. A start reads about one such file again. Optional."`
 
 	ScrubMBPerSecond  uint16 `toml:"scrub_mb_per_second,omitempty" comment:"The most that the scrub reads from the disk. The default is 50, which checks 130 TB in 30 days. Optional."`
-	ScrubEverySeconds uint32 `toml:"scrub_every_seconds,omitempty" comment:"The least time from the start of one pass of the scrub to the next. The default is a week. Optional."`
+	ScrubEverySeconds uint32 `toml:"scrub_every_seconds,omitempty" comment:"The time from the start of one pass of the scrub to the next. The default is a week. Optional."`
 }
 
 // The bounds of Node.SegmentKiB.

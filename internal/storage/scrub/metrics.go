@@ -32,7 +32,7 @@ func (p place) progress() float64 {
 	if !p.running || p.lastHeight == 0 {
 		return 1
 	}
-	return float64(p.height) / float64(p.lastHeight)
+	return float64(p.checked) / float64(p.lastHeight)
 }
 
 // Register adds the scrub's metrics to a registry.

@@ -5,6 +5,9 @@
 // of the index. The scrub only finds damage. The store marks what failed, and the node
 // mends that as it would after any failed read.
 //
+// Each node begins its passes at a time and a height of its own, and wraps around at the tip.
+// So some node soon reads any record, and finds damage that many of them have in common.
+//
 // Two limits keep the scrub out of the way of trades: a rate in bytes, and a share of the
 // time. Under the second, a busy disk or processor slows the scrub down by itself.
 package scrub
@@ -14,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -35,7 +39,19 @@ const (
 // Options are what an operator may set. Zero means the default.
 type Options struct {
 	BytesPerSecond int
-	Every          time.Duration // the least time from the start of one pass to the next
+	Every          time.Duration // the time from the start of one pass to the next
+}
+
+// A Stagger sets one node's passes apart from the others'. Both fields are at least 0 and less than 1.
+type Stagger struct {
+	Time   float64 // how far into each period of the calendar a pass begins
+	Height float64 // how far into the history it begins
+}
+
+// StaggerOf returns the Stagger of a node. It follows from the ID, so neither a blackout nor lost files bring nodes into step.
+func StaggerOf(id [32]byte) Stagger {
+	r := rand.New(rand.NewChaCha8(id))
+	return Stagger{r.Float64(), r.Float64()}
 }
 
 // A Checker reads parts of the history from the device. The checks return the damage
@@ -53,6 +69,7 @@ type Checker interface {
 // Config is what a Scrub needs.
 type Config struct {
 	Options
+	Stagger Stagger
 	// NewChecker is called for each pass. The Checker calls pace with the size of each read.
 	NewChecker func(pace func(bytes int) error) Checker
 	FS         disk.FS
@@ -66,17 +83,30 @@ type place struct {
 	finishedMs uint64 // when the last full pass ended, or else when the first began
 	running    bool   // the latest pass is unfinished
 
-	height, lastHeight uint64 // the last that was checked, and the tip when the pass began
-	table              uint64 // the last that was checked
+	lastHeight uint64 // the tip when the pass began
+	skipped    uint64 // the heights up to this one come last
+	checked    uint64 // how many heights are done
+	table      uint64 // the last that was checked
 }
 
 func (p *place) Code(c *wire.Codec) {
-	c.Version(1)
-	for _, n := range []*uint64{&p.beganMs, &p.finishedMs, &p.height, &p.lastHeight, &p.table} {
+	version := uint8(2)
+	c.U8(&version)
+	for _, n := range []*uint64{&p.beganMs, &p.finishedMs, &p.checked, &p.lastHeight, &p.table} {
 		c.U64(n)
 	}
 	c.Bool(&p.running)
+	switch version {
+	case 1: // its passes began at the first block
+	case 2:
+		c.U64(&p.skipped)
+	default:
+		c.Fail("version %d", version)
+	}
 }
+
+// nextHeight is for a pass that has heights left.
+func (p *place) nextHeight() uint64 { return (p.skipped+p.checked)%p.lastHeight + 1 }
 
 // A Scrub checks one history. Its metrics may be read while it runs.
 type Scrub struct {
@@ -109,8 +139,7 @@ func New(c Config) *Scrub {
 // Run scrubs until ctx ends.
 func (s *Scrub) Run(ctx context.Context) {
 	for {
-		due := time.UnixMilli(int64(s.place.beganMs)).Add(s.config.Every)
-		if !s.place.running && sleep(ctx, time.Until(due)) != nil {
+		if !s.place.running && sleep(ctx, time.Until(s.due())) != nil {
 			return
 		}
 		err := s.pass(ctx)
@@ -126,6 +155,15 @@ func (s *Scrub) Run(ctx context.Context) {
 	}
 }
 
+// due returns the node's first turn since the latest pass began. A turn that follows closely on a pass
+// out of turn, as after a first start, is left out.
+func (s *Scrub) due() time.Time {
+	every := s.config.Every
+	offset := time.Duration(s.config.Stagger.Time * float64(every))
+	earliest := time.UnixMilli(int64(s.place.beganMs)).Add(every / 16)
+	return earliest.Add(-offset).Truncate(every).Add(every).Add(offset)
+}
+
 // pass finishes the pass that is under way, or else makes a whole one.
 func (s *Scrub) pass(ctx context.Context) error {
 	pacer := pacer{bytesPerSecond: s.config.BytesPerSecond, woke: time.Now()}
@@ -138,14 +176,17 @@ func (s *Scrub) pass(ctx context.Context) error {
 	if !s.place.running {
 		s.move(func(p *place) {
 			*p = place{beganMs: nowMs(), finishedMs: p.finishedMs, running: true, lastHeight: checker.Height()}
+			p.skipped = uint64(s.config.Stagger.Height * float64(p.lastHeight))
 		})
 	}
-	// The tip may have fallen since the pass began. What lies above it is fetched anew.
-	for s.place.height < min(s.place.lastHeight, checker.Height()) {
-		if err := errors.Join(s.report(checker.CheckHeight(s.place.height+1)), pace(0)); err != nil {
-			return err
+	for s.place.checked < s.place.lastHeight {
+		// The tip may have fallen since the pass began. What lies above it is fetched anew.
+		if height := s.place.nextHeight(); height <= checker.Height() {
+			if err := errors.Join(s.report(checker.CheckHeight(height)), pace(0)); err != nil {
+				return err
+			}
 		}
-		s.move(func(p *place) { p.height++ })
+		s.move(func(p *place) { p.checked++ })
 	}
 	tables, err := checker.Tables()
 	if err != nil {

@@ -18,6 +18,7 @@ type history struct {
 	delay   time.Duration // of each read
 	failAt  uint64        // the next check of this height fails
 	rotten  uint64        // each check of this height finds damage
+	stagger Stagger
 	checked []uint64
 	synced  int // how many checks came before the last Sync
 }
@@ -48,6 +49,7 @@ func (h *history) CheckHeight(n uint64) ([]error, error) {
 func (h *history) scrubFor(d time.Duration, fs *disktest.Mem) *Scrub {
 	s := New(Config{
 		Options: Options{BytesPerSecond: 1e6, Every: time.Hour}, FS: fs, Path: "/scrub", Log: slog.New(slog.DiscardHandler),
+		Stagger:    h.stagger,
 		NewChecker: func(pace func(int) error) Checker { h.pace = pace; return h },
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), d)
