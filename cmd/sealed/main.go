@@ -35,6 +35,7 @@ type commands struct {
 	Gateway  gatewayCommand   `cmd:"" group:"Operators" help:"Run a gateway."`
 	Operator operatorCommands `cmd:"" group:"Operators" help:"Make an operator's keys, config files and descriptor."`
 	Genesis  genesisCommands  `cmd:"" group:"Operators" help:"Assemble genesis, or check it."`
+	Mend     mendCommand      `cmd:"" group:"Operators" help:"Rebuild blocks and manifests that are damaged on every node."`
 
 	Authority authorityCommands `cmd:"" group:"The authority" help:"Propose, sign and apply the authority's decisions."`
 

@@ -243,15 +243,10 @@ func (s *Store) FirstCounted(id batch.ID) (height uint64, counted batch.Bitmap) 
 
 // Restore writes a block at or below the tip again, if its record is a suspect.
 func (s *Store) Restore(b *ledger.Block) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.leave()
 	if b.Header.Height > s.height() {
 		return fmt.Errorf("block %d cannot be restored: the tip is %d", b.Header.Height, s.height())
 	}
-	key := blocks.at(b.Header.Height)
-	return s.writeIfAbsent(key, encode(key, b, 0))
+	return s.PutSalvaged(b)
 }
 
 // HeightOf returns the height of the block that gave out a position.
