@@ -252,6 +252,44 @@ func TestACutOffDealerServesNoRevokedGrant(t *testing.T) {
 	})
 }
 
+// A dealer that is cut off gives a revoked key only what that key could already have read. A later
+// trade is in a later block, and a dealer takes no block before the one with the revocation.
+func TestARevokedKeyOpensNoTradeThatWasOrderedAfterItsRevocation(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	alone, rest := c.Nodes()[0], c.Nodes()[1:]
+	var cut atomic.Bool
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		return sieve{n, func(to peer.Addr, m peer.Method, _ []byte) bool {
+			delivers := m.ID == remote.Store.ID || m.ID == remote.Deliver.ID // so it holds the batch, and lacks only the blocks
+			return !cut.Load() || delivers || p.Key != alone.Key && to.Key != alone.Key
+		}}
+	}
+	c.up().quiet().save(1)
+	c.whole(c.Nodes()...)
+	holder, key := c.holder(devnet.Settlement)
+	gateway := c.gatewayInLeague()
+	cut.Store(true)
+	c.decree(ledger.RevokeGrant, key, rest...)
+	c.save(1)
+	if !gateway.servedOnceItAnswers(alone, key) {
+		t.Fatal("the dealer that is cut off does not serve the earlier trade, so the test shows nothing")
+	}
+
+	c.saved = c.saved[1:]
+	if served, _ := gateway.served(alone, key); served {
+		t.Error("the dealer that is cut off gave a share of the later trade")
+	}
+	if _, err := holder.ReadReceipt(c.ctx, c.saved[0].Receipt); !errors.Is(err, client.ErrNotAuthorized) {
+		t.Errorf("the holder's read of the later trade ended with %v", err)
+	}
+	cut.Store(false)
+	for _, p := range c.Nodes() {
+		if gateway.servedOnceItAnswers(p, key) {
+			t.Errorf("%s gave a share of the later trade as soon as it had its block", p.Name)
+		}
+	}
+}
+
 // The last committee has no vote on a revocation, and hears of it as late as any standby.
 // So it cannot know that a grant still stands, and must leave the holder to the sitting one.
 func TestExDealersServeNoGrant(t *testing.T) {
