@@ -11,7 +11,8 @@ import (
 // All nodes keep the same history, so disks of one size fill on the same day, and a failed write
 // stops a node. A node therefore keeps a reserve on its data folder's disk, and does less as it
 // uses that up. It never stops adding sealed blocks, because a node that serves readers must learn
-// of revocations and handovers. If the others go on without it, a write fails in the end.
+// of revocations and handovers. If the others go on without it, a write fails in the end,
+// and its next start is read-only (readonly.go).
 
 const (
 	// maxReserve is the reserve of a large disk. A small one keeps an eighth of its size.
@@ -68,7 +69,7 @@ func (n *node) watchRoom() {
 	}
 }
 
-// measureRoom changes nothing if the file system will not say how much is free.
+// measureRoom changes nothing if the file system will not say how much is free. An overlay never does.
 func (n *node) measureRoom() {
 	usage, err := n.FS.GetDiskUsage(n.Dir)
 	if err != nil {

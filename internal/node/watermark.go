@@ -48,7 +48,13 @@ func (n *node) openWatermark() (err error) {
 }
 
 // hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.
-func (n *node) hold(s *ledger.State) error { return n.mark.Hold(s.Tip.Height, s.Decrees) }
+func (n *node) hold(s *ledger.State) error {
+	if n.readOnly != nil {
+		n.noteDecrees(s.Decrees)
+		n.noteSealedIn(s.Tip.Epoch)
+	}
+	return n.mark.Hold(s.Tip.Height, s.Decrees)
+}
 
 // keepTip puts a block beside the watermark, if the node is a dealer in v. It comes before hold.
 func (n *node) keepTip(v *view, b *ledger.Block) error {
@@ -139,8 +145,11 @@ func (n *node) precommitting(height uint64, body []byte) error {
 	return n.mark.Precommit(height, revoked)
 }
 
-// revoking reports whether the dealer may have precommitted a block after v that revokes a key's grants.
+// revoking reports whether the dealer may have seen or precommitted a block after v that revokes a key's grants.
 func (n *node) revoking(v *view, key group.Encoded) bool {
+	if n.lacksDecrees(v) {
+		return true
+	}
 	m := n.mark.Mark()
 	if m.Revoking == v.Tip.Height+1 {
 		return m.Revoked == key || m.Revoked == everyKey

@@ -136,21 +136,27 @@ func TestFullDisk(t *testing.T) {
 	if err := os.WriteFile(ballast, make([]byte, 128<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("filling the disk: %v", err)
 	}
-	for _, when := range []string{"running", "started again"} {
-		r.must(r.Start(victim))
-		r.load(steady(200, 5))
-		r.await("the node has stopped", func() bool { return !r.Running(victim) })
-		log, err := os.ReadFile(r.LogPath(victim))
-		r.must(err)
-		_, last, _ := strings.Cut(r.Exited(victim).Error(), "says: ")
-		t.Logf("%s on a full disk, it stopped with: %s", when, strings.ReplaceAll(last, dir, "DIR"))
-		if !strings.Contains(last, syscall.ENOSPC.Error()) || bytes.Contains(log, []byte("\ngoroutine ")) {
-			t.Errorf("that was no clean stop:\n%s", log)
-		}
+	r.load(steady(200, 5))
+	r.await("the node has stopped", func() bool { return !r.Running(victim) })
+	log, err := os.ReadFile(r.LogPath(victim))
+	r.must(err)
+	_, last, _ := strings.Cut(r.Exited(victim).Error(), "says: ")
+	t.Logf("running on a full disk, it stopped with: %s", strings.ReplaceAll(last, dir, "DIR"))
+	if !strings.Contains(last, syscall.ENOSPC.Error()) || bytes.Contains(log, []byte("\ngoroutine ")) {
+		t.Errorf("that was no clean stop:\n%s", log)
 	}
+	r.must(r.Start(victim))
+	r.load(steady(200, 5))
+	r.await("the node runs read-only", func() bool {
+		s := r.Statuses(r.within(patience), r.Nodes()[:1])[0]
+		return s != nil && s.CaughtUp && s.Full && !s.Voting
+	})
 
 	r.must(os.Remove(ballast))
-	r.must(r.Start(victim))
+	r.await("the node votes again", func() bool {
+		s := r.Statuses(r.within(patience), r.Nodes()[:1])[0]
+		return s != nil && s.Voting
+	})
 	r.logsAgree()
 	// With these gone, no trade is saved without its ack and its vote.
 	r.must(r.Kill(r.Nodes()[1 : 1+r.size.Faulty()]...))

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -59,7 +58,7 @@ func TestTradesAreReadOnceFullDisksHaveRoom(t *testing.T) {
 
 func TestTradesAreReadWhileEveryDiskIsFull(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 44, `cannot be read since the disks filled`, func(t *testing.T) { readAfterTheDisksFill(t, false) })
+	readAfterTheDisksFill(t, false)
 }
 
 // leave sets the size of a node's disk so that a share of it is free. The reserve is an eighth.

@@ -64,6 +64,9 @@ type Config struct {
 	ResetCommand string
 	// Dial connects to a gateway, to post a reset. Nil means TCP.
 	Dial pin.Dialer
+	// Volatile says that what is written to Files will not outlast the Keeper, as on an overlay.
+	// The Keeper then makes no key and sends nothing, since the node could not stand by either.
+	Volatile bool
 }
 
 // A Host is the node, as its Keeper sees it. State, Sitting and Changed must not wait for a disk.
@@ -116,13 +119,7 @@ type Keeper struct {
 // node's own disk has it. A node whose key file is lost opens all the same, locked out. One
 // whose secrets of an epoch are lost gets new ones by a refresh.
 func Open(c Config, s *ledger.State) (*Keeper, error) {
-	k := &Keeper{
-		Config: c, ring: keyring.New(c.FS, c.Dir),
-		whispers: make(chan whisper, whispersPerSeat*quorum.MaxSeats), resets: make(chan reset, 1),
-	}
-	k.ring.Unerased = func(path string, err error) {
-		k.Log.Error("could not erase a file of old secrets, so it is only removed; change this disk, and destroy it", "file", path, "error", err)
-	}
+	k := newKeeper(c)
 	key, err := k.loadKeyFile()
 	if err != nil {
 		return nil, err
@@ -149,6 +146,30 @@ func Open(c Config, s *ledger.State) (*Keeper, error) {
 	k.lockedOut.Store(k.participant.LockedOut())
 	k.show()
 	return k, nil
+}
+
+func newKeeper(c Config) *Keeper {
+	k := &Keeper{
+		Config: c, ring: keyring.New(c.FS, c.Dir),
+		whispers: make(chan whisper, whispersPerSeat*quorum.MaxSeats), resets: make(chan reset, 1),
+	}
+	k.ring.Unerased = func(path string, err error) {
+		k.Log.Error("could not erase a file of old secrets, so it is only removed; change this disk, and destroy it", "file", path, "error", err)
+	}
+	return k
+}
+
+// Close erases the secrets from memory, since the process may go on. Run must have returned.
+func (k *Keeper) Close() {
+	k.participant.Erase()
+	k.ring.Close()
+	clear(k.keyFile)
+}
+
+// Erase durably erases the secrets of the epochs before sitting, which is at least 1, from files that no Keeper writes to.
+func Erase(c Config, sitting uint64) error {
+	k := newKeeper(c)
+	return errors.Join(k.ring.Retire(sitting), k.destroyFoundingKey())
 }
 
 // LockedOut reports whether the node's key is not the one that the ledger lists.
@@ -255,7 +276,13 @@ func (k *Keeper) unanswered(c *committee.Committee) (ms [quorum.MaxSeats]uint64)
 
 func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
 	in.TipMs = s.Tip.TimeMs
-	tookReset := k.takeReset(s)
+	tookReset := false
+	if k.Volatile {
+		in.CaughtUp, in.Ready = false, false
+		k.participant.Forget(host.Sitting()) // the state may never reach the closing block
+	} else {
+		tookReset = k.takeReset(s)
+	}
 	if err := k.act(host, s, k.participant.Step(s.Handover, in)); err != nil {
 		return err
 	}
@@ -322,7 +349,9 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 	if out.KeysChanged || out.Save != nil || out.KeyFile != nil {
 		k.show()
 	}
-	k.send(host, s, out)
+	if !k.Volatile {
+		k.send(host, s, out)
+	}
 	return nil
 }
 

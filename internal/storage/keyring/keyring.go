@@ -126,6 +126,16 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 	return join(parts), lost, nil
 }
 
+// Close erases the Ring's copies from memory, and leaves the files as they are.
+func (r *Ring) Close() {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	for _, data := range r.held {
+		clear(data)
+	}
+	clear(r.held)
+}
+
 // Peek is Load for onlookers. It changes nothing, and leaves out what it cannot read.
 func (r *Ring) Peek() []byte {
 	pairs, _ := r.readAll(0)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/overlay"
 	"tidewater.example/sealed/internal/storage/store/segment"
 )
 
@@ -73,6 +74,8 @@ func openIndex(fsys disk.FS, dir string, tableBytes int64, log *segment.Log, fau
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.condemn(info.Details) },
 		},
 	}
+	// Merged tables are too large for an overlay, which keeps them in memory.
+	_, x.options.DisableAutomaticCompactions = fsys.(*overlay.FS)
 	x.options.Experimental.FileCacheShards = 1
 	x.options.Experimental.ReadSamplingMultiplier = -1
 	// The usual scheduler wakes ten times a second to see if its limit has risen.
