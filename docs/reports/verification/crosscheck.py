@@ -153,8 +153,16 @@ def judge(work, timetable, report):
 
     # A round's handover lasts from when an honest node is first seen at it until one is in that round.
     views = [(s["t"], v) for m in machines for s in m for n, v in s["nodes"].items() if n in honest and "round" in v]
-    calls = sorted([f["began_ms"] / 1000 for f in lab.get("faults") or [] if f["kind"] == "handover"] + [d["began"] for d in members["decrees"] if d["act"] == "call-round"])
-    handovers = [(round(call, 1), min((t for t, v in views if v["round"] > i + 1), default=None)) for i, call in enumerate(calls)]
+    never = float("inf")
+    calls = sorted([(f["began_ms"] / 1000, never) for f in lab.get("faults") or [] if f["kind"] == "handover"] + [(d["began"], d.get("ended", never)) for d in members["decrees"] if d["act"] == "call-round"])
+    sat = lambda number: min((t for t, v in views if v["round"] >= number), default=None)
+    # Each call is owed a round of its own, unless it was confirmed while the call before it still waited for an earlier handover to end.
+    # Such calls make one draw, as docs/spec/handover.md says.
+    handovers, owed = [], 1
+    for call, confirmed in calls:
+        shares_a_draw = owed > 2 and confirmed < (sat(owed - 1) or 0)
+        owed += not shares_a_draw
+        handovers.append((round(call, 1), sat(owed)))
     hold("P13 handovers finish", all(end and end - call < 100 for call, end in handovers))
     handovers = [(min((t for t, v in views if call < t and not v["idle"]), default=call), end) for call, end in handovers]
     hold("P13 handovers finish", True, begun_and_closed=handovers, epochs=asked["status"]["epoch"])
