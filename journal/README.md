@@ -27,6 +27,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Disks** | |
 | [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |
 | [damaged-history](damaged-history.md) | Why damage once rolled the ledger back, and how a node now mends its history in place. |
+| [mending](mending.md) | Staggering the scrub, and rebuilding a record of which every copy is damaged. |
+| [read-only-start](read-only-start.md) | Serving reads from a full disk, without forgetting a revocation or keeping a secret. |
 | [bit-flips](bit-flips.md) | Flipping a bit in each kind of file on real processes, and a check of that test that could not fail. |
 | [duplicate-index](duplicate-index.md) | Asking all history about every trade's ID within half a microsecond. |
 | **Gateways** | |

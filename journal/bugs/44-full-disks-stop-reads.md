@@ -1,6 +1,6 @@
 # 44. Full disks on all nodes stop reads too
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of storage confirmed it there.
 
@@ -12,13 +12,13 @@
 
 At first a gateway gave up on a full dealer at once. With another dealer down, the batch then waited two minutes for that one, the member was told nothing, and room did not help. So the gateway repeats the delivery, and gives up on all seats only when no quorum is left.
 
-What stays open is a disk that something else fills at once, reserve and all. The node then stops as before, and cannot start until there is room. A start that writes only to memory was considered and not built: such a node would have to tell heights and take blocks that are not durable, and could not pass a closing block.
+Something else can fill a disk at once, reserve and all. The node then stops at its first failed write, and its next start is [read-only](../read-only-start.md).
 
 **Tests.** Without the reserve, `TestDisksThatTradesFillStopOnlySaving` printed `n3 stopped: syncing a batch: … no space left on device`, and `TestHandoversDoNotUseUpTheLastOfTheRoom` printed `the ledger has gone on from block 57 to 62`. `TestADealerThatIsShortOfRoomFollowsTheOrderOrStops` and `TestADealerVotesAgainWheneverItHasRoom` cover a single dealer. `TestEveryDiskFills`, of `make show`, ran seven real dealers on a tmpfs of 32 MB each. Saving stopped after 1,799 trades. All were rebuilt, also after every process was killed and started on the full disks, and saving resumed with no restart once the disks were enlarged.
 
-`TestTradesAreReadWhileEveryDiskIsFull` fills the disks at once, and is expected to fail with `a saved trade cannot be read since the disks filled`. Its control is `TestTradesAreReadOnceFullDisksHaveRoom`.
+`TestTradesAreReadWhileEveryDiskIsFull` fills the disks at once, and without the read-only start printed `a saved trade cannot be read since the disks filled`. Its control is `TestTradesAreReadOnceFullDisksHaveRoom`. `TestADealerOnAFullDiskNeverForgetsARevocation`, `TestADealerOnAFullDiskErasesItsSecretsAndReturns` and `TestFullDisksServeTheBlocksThatOnlySomeOfThemHold` cover the rest of that start.
 
-**Cost.** Saving stops 2 GiB sooner. Once more than 21 dealers are below half of the reserve, no decree or handover is ordered until there is room. A node that is short of room while the others go on saving still stops in the end.
+**Cost.** Saving stops 2 GiB sooner. Once more than 21 dealers are below half of the reserve, no decree or handover is ordered until there is room. A node that is short of room while the others go on saving still stops in the end, and serves again only once it is started.
 
 **Attempts to break it.** An independent review took every dealer's room away and gave it back every few seconds, under load, with crashes and a draw, among 4 and 7 seats at 60 to 235 ms from one another. In eight simulated runs the engines started about 1,750 times. No dealer was reported to sign twice or abstained, every trade was rebuilt, and saving resumed within 2.3 s. With no dealer voting, a trade of an earlier epoch was read by its receipt and by its ID, also after a blackout. Revocations were only read through: a dealer with no engine keeps its note of one that it has precommitted, and attests nothing.
 

@@ -14,7 +14,7 @@ The argument covers only a dealer that has no sign of the revocation. One that h
 
 It can also happen with no liar. An independent tester cut off f dealers and a gateway at 9bdd797, and had one more dealer crash just after it had precommitted the closing block and restart on their side. The next committee revoked a grant, and 20 s later these f + 1 served it, in 2 runs of 5. The same argument holds: they see what they would see had that block never been sealed and all the others died, and then they must serve. To withhold every grant after precommitting a closing block was considered. It would stop settlement whenever a quorum is lost at that moment, against B7, and one liar in that dealer's place would still open the trade. [Bug 142](142-ex-dealers-serve-a-revoked-grant.md) cured the cases in which the dealers or an honest gateway have seen the epoch close.
 
-**Tests.** `TestACutOffDealerServesNoRevokedGrant` is expected to fail, and prints `a dealer that is cut off serves a grant whose revocation is sealed`. `TestACutOffDealerHonoursARevokedGrantUntilItHears` has the controls: f + 1 dealers serve a grant that is in force, and a dealer stops once it has the revocation.
+**Tests.** `TestACutOffDealerServesNoRevokedGrant` is expected to fail, and prints `a dealer that is cut off serves a grant whose revocation is sealed`. `TestACutOffDealerHonoursARevokedGrantUntilItHears` has the controls: f + 1 dealers serve a grant that is in force, and a dealer stops once it has the revocation. `TestARevokedKeyOpensNoTradeThatWasOrderedAfterItsRevocation` bounds the harm: the key gets only trades that it could already have read.
 
 **Cost.** None.
 

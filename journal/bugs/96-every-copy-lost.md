@@ -1,6 +1,6 @@
 # 96. A block that rots on every node, or keys or signing records lost on 22 dealers, stop the ledger
 
-**Status: fixed in part.**
+**Status: a limit.**
 
 **Found by.** It was admitted as a limit in the documents of 1724c7b, and the record does not say who first saw it. An independent review of storage, and an independent review of ordering, confirmed it by reading.
 
@@ -17,14 +17,13 @@ and checks it like a fetched block. A last block that every log has lost without
 
 A signing record has a copy in the watermark too, so 22 lost `engine` folders no longer mean that the bytes are gone. Ordering still waits for [the operators' consent](../../docs/runbook.md#lost-signing-record), because one copy alone cannot show that it is not old. But a dealer whose watermark was neither lost nor restored then goes on from that copy, and risks no double vote.
 
-**What stays.** No fix exists where every copy has lost the same bytes, and more of them than can be guessed. Two other cases could be mended, and are not:
+An older block or a manifest whose copies hold all of it between them is rebuilt by `sealed mend`, and nodes stagger their scrubs ([the design](../mending.md)).
 
-- **An older block whose copies still hold all of it between them.** A prototype mended one copy in the files of eight stopped nodes, by taking stretches from the others or flipping single bits until its checksum held. The block had 1,002 bytes.
-  It succeeded with 32 bytes overwritten at another place on each node, and with the same bit flipped on each. The nodes then mended one another, every trade was read, and saving went on. It failed with the same 32 bytes overwritten on each. That was one run of each case.
-  The prototype is not kept. It was told where the records lay, did not try manifests, and trusted a checksum of 32 bits, which millions of trials on a large block could meet by chance. A tool would have to find the records, and check the seal before it writes. Until then the bytes stay in the logs, which are never rewritten.
-- **Lost voting keys.** The argument covers only what dealers can do among themselves. Each seat's operator could be allowed to name a new voting key with no block, but a stolen operator's key would then be a vote at once. That was not tried. Saved trades stay readable while 22 dealers have their shares.
+**The limit.** No fix exists where every copy has lost the same bytes, and more of them than can be guessed.
 
-**Damage that gives no sign** can also take every copy. A node learns of zeros in the middle of a file only by reading, and meanwhile counts among the faulty. [Bug 130](130-a-lost-end-of-the-log-lost-columns.md) follows up the signs that there are. A faster scrub shortens the wait, and nothing ends it. `TestDamageInTheMiddleOfAFileIsNoticedWithNoReader` is expected to fail, and prints `the store claims a column that it has lost`.
+**Lost voting keys.** The argument covers only what dealers can do among themselves. Each seat's operator could be allowed to name a new voting key with no block, but a stolen operator's key would then be a vote at once. That was not tried. Saved trades stay readable while 22 dealers have their shares.
+
+**Damage that gives no sign** can also take every copy. A node learns of zeros in the middle of a file only by reading, and meanwhile counts among the faulty. [Bug 130](130-a-lost-end-of-the-log-lost-columns.md) follows up the signs that there are. Staggered scrubs shorten the wait for shared damage about 85 times, and nothing ends it. `TestDamageInTheMiddleOfAFileIsNoticedWithNoReader` is expected to fail, and prints `the store claims a column that it has lost`.
 
 **Tests.** Without the fix, `TestALastBlockThatEveryLogHasDamagedIsMended` printed `n0 is not fit` after two minutes on real processes, and `TestADealerMendsItsLastBlockFromBesideItsWatermark` printed `the node has 4 blocks, want 5`.
 `TestNobodyDeniesALastBlockThatEveryNodeHasDamaged` needs a block with no copy left, so it now removes those beside the watermarks too. Its assertions are the same.
