@@ -177,10 +177,10 @@ func (n masked) Admit(admit func(peer.Party) peer.Standing) {
 	n.Network.Admit(admit)
 	if n.mask.self.Dir != "" {
 		select {
-	case <-n.mask.serving: // a node whose disk has room again starts anew on the same links
-	default:
-		close(n.mask.serving)
-	}
+		case <-n.mask.serving: // a node whose disk has room again starts anew on the same links
+		default:
+			close(n.mask.serving)
+		}
 	}
 }
 
