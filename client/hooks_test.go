@@ -53,5 +53,8 @@ func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry,
 	if err != nil {
 		return nil, err
 	}
-	return m.findIn(searching, blocks[0], 0, 1)
+	return m.findIn(searching, blocks[0], 0, 1, m.isParty)
 }
+
+// LimitScan lowers the number of the ledger's trades that the outbox looks through unasked.
+func (o *Outbox) LimitScan(trades uint64) { o.maxScan = trades }

@@ -19,25 +19,18 @@
 package energy
 
 import (
-	"errors"
-	"fmt"
 	"time"
-	"unicode/utf8"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/sale"
 )
 
 // Limits on a Trade. Together they keep its Value within an int64.
 const (
-	MaxPrice    = 1_000_000_000 // either side of zero
-	MaxAmountWh = 1_000_000_000
-	MaxNote     = 4096 // bytes
-)
-
-const (
-	magic      = "ENRG"
-	lastSecond = 253402300799 // of the year 9999
+	MaxPrice    = sale.MaxPrice    // 1,000,000,000, either side of zero
+	MaxAmountWh = sale.MaxAmountWh // 1,000,000,000
+	MaxNote     = sale.MaxNote     // 4,096 bytes
 )
 
 // A Trade is a sale of energy, to be delivered from Start until End.
@@ -54,60 +47,18 @@ func (t *Trade) Value() int64 { return t.Price * int64(t.AmountWh) }
 
 // MarshalBinary returns the body to submit.
 func (t *Trade) MarshalBinary() ([]byte, error) {
-	if err := t.check(); err != nil {
+	if err := (*sale.Trade)(t).Check(); err != nil {
 		return nil, client.ErrMalformed.Errorf("energy trade: %v", err)
 	}
-	return wire.Marshal((*encoding)(t)), nil
+	return wire.Marshal((*sale.Trade)(t)), nil
 }
 
 // UnmarshalBinary reverses MarshalBinary. It cannot know who wrote the body: see Judge.
 func (t *Trade) UnmarshalBinary(body []byte) error {
-	var decoded Trade
-	err := wire.Unmarshal(body, (*encoding)(&decoded))
-	if err == nil {
-		err = decoded.check()
-	}
+	decoded, err := sale.Decode(body)
 	if err != nil {
 		return client.ErrMalformed.Errorf("not an energy trade: %v", err)
 	}
-	*t = decoded
+	*t = Trade(*decoded)
 	return nil
-}
-
-func (t *Trade) check() error {
-	switch {
-	case t.Seller == t.Buyer:
-		return errors.New("the seller is the buyer")
-	case t.Price < -MaxPrice || t.Price > MaxPrice:
-		return fmt.Errorf("the price is further than %d from zero", MaxPrice)
-	case t.AmountWh == 0 || t.AmountWh > MaxAmountWh:
-		return fmt.Errorf("the amount is not from 1 to %d Wh", MaxAmountWh)
-	case t.Start.Unix() < 0 || t.End.Unix() > lastSecond || t.Start.Unix() >= t.End.Unix():
-		return errors.New("the delivery does not start before it ends, within the years 1970 to 9999")
-	case t.Start.Nanosecond() != 0 || t.End.Nanosecond() != 0:
-		return errors.New("the delivery is not in whole seconds")
-	case len(t.Note) > MaxNote || !utf8.ValidString(t.Note):
-		return fmt.Errorf("the note is not UTF-8 of at most %d bytes", MaxNote)
-	}
-	return nil
-}
-
-// encoding keeps Code out of Trade's public methods.
-type encoding Trade
-
-func (t *encoding) Code(c *wire.Codec) {
-	kind := []byte(magic)
-	if c.Fixed(kind); string(kind) != magic {
-		c.Fail("it does not begin with %s", magic)
-	}
-	c.Version(1)
-	t.Seller.Code(c)
-	t.Buyer.Code(c)
-	price, start, end := uint64(t.Price), uint64(t.Start.Unix()), uint64(t.End.Unix())
-	for _, field := range []*uint64{&price, &t.AmountWh, &start, &end} {
-		c.U64(field)
-	}
-	if c.String(&t.Note, MaxNote); c.Decoding() {
-		t.Price, t.Start, t.End = int64(price), time.Unix(int64(start), 0).UTC(), time.Unix(int64(end), 0).UTC()
-	}
 }

@@ -2,6 +2,7 @@ package energy
 
 import (
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/protocol/sale"
 )
 
 // A Kind is what settlement makes of a saved trade.
@@ -59,12 +60,12 @@ func Judge(saved *client.Trade, roster *client.Roster) (Verdict, error) {
 	switch {
 	case err != nil:
 		v.Kind = KindOther
-	case t.Seller == saved.Author && t.Buyer == saved.To.Sign:
-		v.Kind, v.Trade, v.Seller, v.Buyer = KindEnergy, t, v.Author, v.To
-	case t.Buyer == saved.Author && t.Seller == saved.To.Sign:
-		v.Kind, v.Trade, v.Seller, v.Buyer = KindEnergy, t, v.To, v.Author
-	default:
+	case !(*sale.Trade)(t).Between(saved.Author, saved.To.Sign):
 		v.Refusal = WrongParties
+	case t.Seller == saved.Author:
+		v.Kind, v.Trade, v.Seller, v.Buyer = KindEnergy, t, v.Author, v.To
+	default:
+		v.Kind, v.Trade, v.Seller, v.Buyer = KindEnergy, t, v.To, v.Author
 	}
 	return v, nil
 }

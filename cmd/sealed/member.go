@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
@@ -17,6 +20,7 @@ type memberCommands struct {
 	Init       memberInit       `cmd:"" help:"Make a member's key and profile."`
 	Card       memberCard       `cmd:"" help:"Print the card with which the authority admits the member."`
 	ReplaceKey memberReplaceKey `cmd:"" help:"Give a profile a new key. It keeps its outbox, and the old key for reading."`
+	Recover    memberRecover    `cmd:"" help:"Read the references that a restored or lost outbox lacks back from the ledger, so that no retry makes a second trade."`
 	GrantKey   memberGrantKey   `cmd:"" help:"Print the public key that a grant to the member names."`
 }
 
@@ -51,6 +55,37 @@ func (c *memberReplaceKey) Run() error {
 	fmt.Fprintf(os.Stderr, "Wrote a new %s, and kept the old one in %s. Back up both, and have the new card admitted.\n",
 		filepath.Join(c.Profile, "key"), filepath.Join(c.Profile, "former"))
 	return nil
+}
+
+type memberRecover struct {
+	profileFlag
+	Outbox  string        `placeholder:"DIR" help:"The outbox. The default is the profile's own."`
+	From    uint64        `xor:"start" placeholder:"POSITION" help:"Where to start looking. The default is after the last trade that the outbox knows."`
+	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer."`
+
+	// Complete spares the search, which fetches 140 bytes for each trade on the ledger. It is off because only the
+	// user can know that the outbox has missed nothing. Turn it on for a profile that was moved, or copied before its
+	// first trade. See journal/restored-outboxes.md.
+	Complete bool `xor:"start" help:"Look for nothing: the member has made no trade under a reference that the outbox lacks."`
+}
+
+func (c *memberRecover) Run(ctx context.Context) error {
+	return c.with(func(m *client.Member) error {
+		m = m.WithTimeout(c.Timeout)
+		outbox, err := m.Outbox(cmp.Or(c.Outbox, filepath.Join(c.Profile, member.OutboxFolder)))
+		if err == nil && c.Complete {
+			c.From, err = m.End(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		found, err := outbox.Recover(ctx, c.From)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "Found %d of the member's trades. The outbox is up to date.\n", found)
+		return nil
+	})
 }
 
 type memberCard struct {

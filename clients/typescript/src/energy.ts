@@ -3,7 +3,7 @@
 
 import type { Roster, RosterRef } from "./roster.js";
 import type { Trade } from "./share.js";
-import { type Bytes, bytes, checking, decode, ensure, equal, join, u64, utf8, VERSION } from "./wire.js";
+import { type Bytes, bytes, checking, decode, ensure, equal, join, SealedError, u64, utf8, VERSION } from "./wire.js";
 
 /** A sale of energy, to be delivered from start until end. */
 export interface EnergyTrade {
@@ -81,10 +81,25 @@ export function decodeEnergy(body: Bytes): EnergyTrade {
  * Only the author has signed: the ledger does not show that the other party agreed.
  */
 export function openEnergy(saved: Trade & { roster: RosterRef }, roster: Roster): EnergyTrade {
-  const { author, to } = saved;
-  roster.parties(author, to, saved.roster);
-  const t = decodeEnergy(saved.body);
+  roster.parties(saved.author, saved.to, saved.roster);
+  return decodeBetween(saved.body, saved.author, saved.to.sign);
+}
+
+function decodeBetween(body: Bytes, author: Bytes, to: Bytes): EnergyTrade {
+  const t = decodeEnergy(body);
   const sells = (seller: Bytes, buyer: Bytes) => equal(t.seller, seller) && equal(t.buyer, buyer);
-  ensure(sells(author, to.sign) || sells(to.sign, author), "malformed", "wrong_parties");
+  ensure(sells(author, to) || sells(to, author), "malformed", "wrong_parties");
   return t;
+}
+
+/** Returns a body, unless it begins as a sale does, but settlement would not count it as one between these signing keys. */
+export function ableToSettle(body: Bytes, author: Bytes, to: Bytes): Bytes {
+  const start = join(MAGIC, VERSION);
+  try {
+    if (equal(body.subarray(0, start.length), start)) decodeBetween(body, author, to);
+  } catch (err) {
+    const advice = "build it with encodeEnergy, and with the key that resolve gives";
+    throw new SealedError("malformed", `the energy trade can never settle (${(err as SealedError).reason}); ${advice}`);
+  }
+  return body;
 }

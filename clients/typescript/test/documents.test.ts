@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { encodeEnergy, openEnergy } from "../src/energy.js";
 import { parseGenesis } from "../src/genesis.js";
+import { Member } from "../src/member.js";
 import { openProfile } from "../src/node.js";
 import { Roster } from "../src/roster.js";
 import { type Address, Keys } from "../src/share.js";
@@ -51,6 +52,17 @@ test("an energy trade is between its author and the member it is addressed to", 
   assert.throws(opening(ann, ann, ann, bob), { code: "malformed" });
   assert.throws(opening(eve, bob, eve, bob), { code: "unknown_member" });
   assert.throws(opening(ann, { ...bob, read: eve.read }, ann, bob), { code: "unknown_member" });
+});
+
+test("a sale that can never settle is not prepared", () => {
+  const member = new Member({ seed: H("seed"), genesis: geneses[0].text, route: () => ({ url: "http://127.0.0.1:1" }) });
+  const terms = { seller: member.address.sign, price: 1, amountWh: 1, start: new Date(0), end: new Date(1000) };
+  const [ann, bob] = [roster.address("ann"), roster.address("bob")];
+  const sale = encodeEnergy({ ...terms, buyer: bob.sign });
+  member.prepare(bob, sale);
+  member.prepare(bob, utf8("ENRG report"));
+  assert.throws(() => member.prepare(ann, sale), { code: "malformed", message: /wrong_parties/ });
+  assert.throws(() => member.prepare(bob, sale.subarray(0, -1)), { code: "malformed" });
 });
 
 test("every byte of a member's key file is checked", (t) => {

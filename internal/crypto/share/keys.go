@@ -53,8 +53,8 @@ func (k *Keys) GrantKey() (group.Scalar, group.Encoded) {
 // ReaderKey returns the secret of the one-time key with which the member may
 // read a trade, if it is the author or the counterparty.
 func (k *Keys) ReaderKey(m *Commitment) (p group.Scalar, ok bool) {
-	if p = k.authorKey(&m.R); newTag(&m.R, author, public(&p)) == m.Readers[author] {
-		return p, true
+	if k.Authored(m) {
+		return k.authorKey(&m.R), true
 	}
 	if shared, ok := agree(&k.read, m.R); ok {
 		if p = counterpartyKey(shared, &m.R); newTag(&m.R, counterparty, public(&p)) == m.Readers[counterparty] {
@@ -62,6 +62,12 @@ func (k *Keys) ReaderKey(m *Commitment) (p group.Scalar, ok bool) {
 		}
 	}
 	return group.Scalar{}, false
+}
+
+// Authored reports whether a commitment has the member's tag as its author.
+func (k *Keys) Authored(m *Commitment) bool {
+	p := k.authorKey(&m.R)
+	return newTag(&m.R, author, public(&p)) == m.Readers[author]
 }
 
 func (k *Keys) authorKey(r *group.Encoded) group.Scalar {

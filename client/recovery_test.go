@@ -1,0 +1,208 @@
+package client_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+)
+
+// backUp copies a profile with all that a backup can keep.
+func (g *grid) backUp(profile string) string {
+	copied := filepath.Join(g.t.TempDir(), "copy")
+	time.Sleep(20 * time.Millisecond) // the kernel dates files by a coarse clock
+	g.must(exec.Command("cp", "-a", profile, copied).Run())
+	return copied
+}
+
+// restorations make what a member may be restored from. Each is called before the member's last trade.
+var restorations = map[string]func(g *grid, profile string) string{
+	"a backup older than the trade": (*grid).backUp,
+	"a backup with no outbox": func(g *grid, profile string) string {
+		restored := g.backUp(profile)
+		g.must(os.RemoveAll(filepath.Join(restored, "outbox")))
+		return restored
+	},
+	"the key in a new profile": func(g *grid, profile string) string {
+		restored := g.install(99)
+		g.must(exec.Command("cp", filepath.Join(profile, "key"), restored).Run())
+		return restored
+	},
+}
+
+// tradeAndRestore has ann make the trades "earlier" and "order". It returns the second's receipt, and a profile that knows nothing of it.
+func (g *grid) tradeAndRestore(restore func(*grid, string) string) (*client.Receipt, string) {
+	profile, ctx := g.install(1), within(g.t, ample)
+	_, o := g.start(profile)
+	_, err := o.SubmitTo(ctx, "earlier", "bob", namingBoth)
+	g.must(err)
+	restored := restore(g, profile)
+	first, err := o.SubmitTo(ctx, "order", "bob", namingBoth)
+	g.must(err)
+	return first, restored
+}
+
+func TestARestoredMemberGetsItsFirstReceipt(t *testing.T) {
+	for name, restore := range restorations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGrid(t)
+			first, restored := g.tradeAndRestore(restore)
+			g.Handover()
+			g.replaceKeysOf("ann", restored)
+			g.replaceKeysOf("bob", restored)
+
+			_, o := g.start(restored)
+			ctx := within(t, ample)
+			if _, err := o.Submit(ctx, "order", addressOf(newBob), body); !errors.Is(err, client.ErrReplayed) {
+				t.Errorf("another body under the reference gives %v", err)
+			}
+			if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
+				t.Fatalf("the retry made a second trade, or failed: %v", err)
+			}
+			if next, err := o.SubmitTo(ctx, "an equal sale", "bob", namingBoth); err != nil || next.Position != 3 {
+				t.Fatalf("a new reference made no new trade: %v", err)
+			}
+			g.must(o.Forget("order"))
+			if next, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || next.Position != 4 {
+				t.Fatalf("a reference that was forgotten made no new trade: %v", err)
+			}
+		})
+	}
+}
+
+func TestOnALongLedgerARestoredOutboxRefusesUntilItIsRecovered(t *testing.T) {
+	for name, restore := range restorations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, ctx := newGrid(t), within(t, ample)
+			first, restored := g.tradeAndRestore(restore)
+			var o *client.Outbox
+			for range 2 {
+				_, o = g.start(restored)
+				o.LimitScan(0)
+				if _, err := o.SubmitTo(ctx, "order", "bob", namingBoth); !errors.Is(err, client.ErrBadConfig) {
+					t.Fatalf("the retry gives %v", err)
+				}
+			}
+			want := 2
+			if name == "a backup older than the trade" {
+				want = 1
+			}
+			if found, err := o.Recover(ctx, 0); err != nil || found != want {
+				t.Fatalf("it recovers %d trades, and not %d: %v", found, want, err)
+			}
+			if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
+				t.Fatalf("the retry made a second trade, or failed: %v", err)
+			}
+		})
+	}
+}
+
+func TestARestoredOutboxMakesNoTradeWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	_, restored := g.tradeAndRestore((*grid).backUp)
+	g.Break(readtest.Faults{Down: 0b11})
+	_, o := g.start(restored)
+	_, err := o.Submit(within(t, 5*patience), "order", counterparty, body)
+	if slips, _ := filepath.Glob(filepath.Join(restored, "outbox", "*.slip")); err == nil || len(slips) != 1 {
+		t.Errorf("the retry gives %v, and leaves %d slips", err, len(slips))
+	}
+}
+
+// The backup holds a draft whose reference has since passed to another, for the counterparty's new keys.
+func TestARestoredDraftThatWasPassedOnIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	g.leavePending(profile, false)
+	restored := g.backUp(profile)
+	g.replaceKeys("bob", newBob)
+	for _, dir := range []string{profile, restored} {
+		_, o := g.start(dir)
+		r, err := o.SubmitTo(ctx, "order", "bob", func(_, _ client.Address) ([]byte, error) { return body, nil })
+		if err != nil || r.Position != 1 {
+			t.Fatalf("the retry made a second trade, or failed: %v", err)
+		}
+	}
+}
+
+// The trades that 8315baf made through an outbox carry no mark, just like one that is made with no outbox.
+func TestARecoveredTradeWithNoMarkIsNotRepeatedUnasked(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	m, o := g.start(g.install(1))
+	_, err := m.Submit(ctx, counterparty, body)
+	g.must(err)
+	_, err = o.Recover(ctx, 0)
+	g.must(err)
+	_, err = o.Submit(ctx, "order", counterparty, body)
+	if !errors.Is(err, client.ErrReplayed) {
+		t.Fatalf("the same trade gives %v", err)
+	}
+	g.must(os.Remove(regexp.MustCompile(`remove (.*) and`).FindStringSubmatch(err.Error())[1]))
+	if r, err := o.Submit(ctx, "order", counterparty, body); err != nil || r.Position != 2 {
+		t.Errorf("following the advice makes no second trade: %v", err)
+	}
+}
+
+// If these had to look through the ledger, an upgrade or a restart would make every controller do so at once.
+func TestAnOutboxThatWasNotRestoredNeedsNoRecovery(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	g.Trade(1, 100)
+	profile := g.install(1)
+	own := filepath.Join(profile, "outbox")
+	trades := func(how, dir string) {
+		m, _ := g.start(profile)
+		o, err := m.Outbox(dir)
+		g.must(err)
+		o.LimitScan(0)
+		if _, err := o.SubmitTo(ctx, how, "bob", namingBoth); err != nil {
+			t.Errorf("%s: %v", how, err)
+		}
+		g.Trade(1, 100)
+	}
+	trades("in a new profile", own)
+	trades("in a new folder elsewhere", filepath.Join(t.TempDir(), "outbox"))
+	g.must(os.Remove(filepath.Join(own, "stamp")))
+	trades("as 8315baf left it", own)
+	g.must(os.Chmod(filepath.Join(own, "stamp"), 0o640), os.Rename(own, own+".moved"))
+	g.replaceKeysOf("ann", profile)
+	trades("after a change of mode, name and key", own+".moved")
+}
+
+func TestASaleThatCanNeverSettleIsNotSent(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	m, o := g.start(g.install(1))
+	sale := energy.Trade{Seller: m.Address().Sign, Buyer: counterparty.Sign, AmountWh: 1, Start: time.Unix(0, 0), End: time.Unix(900, 0)}
+	stale, err := sale.MarshalBinary()
+	g.must(err)
+	g.replaceKeys("bob", newBob)
+	sale.Buyer = addressOf(newBob).Sign
+	good, err := sale.MarshalBinary()
+	g.must(err)
+
+	for name, body := range map[string][]byte{"names a former key": stale, "is cut short": good[:len(good)-1]} {
+		_, plain := m.Submit(ctx, addressOf(newBob), body)
+		_, kept := o.SubmitTo(ctx, "order", "bob", func(_, _ client.Address) ([]byte, error) { return body, nil })
+		if !errors.Is(plain, client.ErrMalformed) || !errors.Is(kept, client.ErrMalformed) {
+			t.Errorf("a sale that %s gives %v, and through an outbox %v", name, plain, kept)
+		}
+	}
+	if r, err := o.Submit(ctx, "order", addressOf(newBob), good); err != nil || r.Position != 1 {
+		t.Errorf("the corrected sale is not the first trade: %v", err)
+	}
+	if _, err := m.Submit(ctx, addressOf(newBob), []byte("ENRG report")); err != nil {
+		t.Errorf("a text is taken for a sale: %v", err)
+	}
+}
