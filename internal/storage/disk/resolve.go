@@ -27,7 +27,7 @@ func follow(path string) (string, error) {
 	if err == nil {
 		return filepath.EvalSymlinks(path)
 	}
-	dir, name := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	dir, name := filepath.Split(strings.TrimRight(filepath.FromSlash(path), string(filepath.Separator)))
 	if !errors.Is(err, fs.ErrNotExist) || name == "" {
 		return "", err
 	}
