@@ -1,6 +1,6 @@
 # 195. A member that was restored from a backup doubled a debt
 
-**Status: fixed.** There remain [cases that no outbox can notice](../restored-outboxes.md#what-remains).
+**Status: fixed.**
 
 **Found by.** A model's review of 8315baf, as a new user.
 
@@ -13,3 +13,5 @@
 **Tests.** `TestARestoredMemberGetsItsFirstReceipt` and `TestOnALongLedgerARestoredOutboxRefusesUntilItIsRecovered`, each for three kinds of backup. `TestARestoredDraftThatWasPassedOnIsNotMadeAgain`, `TestARestoredOutboxMakesNoTradeWithoutAQuorum`, `TestARecoveredTradeWithNoMarkIsNotRepeatedUnasked`, `TestAnOutboxThatWasNotRestoredNeedsNoRecovery`, `TestAMarkLinksNoTradesAndRepeatsNoSecret`, and the transcript `restored-member.txt`.
 
 **Attempts to break it.** None yet.
+
+There remain [cases that no outbox can notice](../restored-outboxes.md#what-remains).
