@@ -21,6 +21,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [node-keys](node-keys.md) | Making an old copy of a node worthless: the ratchet, links that prove keys, and resets. |
 | [committee-proofs](committee-proofs.md) | Proving any committee from genesis in 13 KB, so that receipts, clients and gateways do not grow with age. |
 | [versions](versions.md) | Raising the version of the protocol, and what a build that is too old must do before it stops. |
+| [stored-ledger](stored-ledger.md) | Showing in every build that a ledger of format version 1 still opens. |
 | [age](age.md) | Making an old ledger quickly, and what in a node grew with the number of epochs. |
 | [erasure](erasure.md) | Destroying an epoch's secrets on time, on a disk that is slow. |
 | [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |
