@@ -167,7 +167,7 @@ func TestGreedyMembersCannotStarveSettlementOfPages(t *testing.T) {
 			}
 			each := time.Since(began) / pages
 			t.Logf("beside %d greedy members, a page took %v", greedy, each)
-			if fair := pageTime * time.Duration(2+greedy/deskSizes[fetchingPage]); each > fair+pageTime/4 {
+			if fair := pageTime * time.Duration(2+greedy/queueBounds[fetchingPage].Most); each > fair+pageTime/4 {
 				t.Errorf("beside %d greedy members, a page took %v", greedy, each)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -46,11 +47,7 @@ func (g *grantees) set(grants []genesis.Grant) {
 			accounts[grant.Key] = (*before)[grant.Key]
 			continue
 		}
-		a := new(account)
-		for i := range a.errands {
-			a.errands[i].Prefer()
-		}
-		accounts[grant.Key] = a
+		accounts[grant.Key] = &account{class: admission.Grantees}
 	}
 	g.accounts.Store(&accounts)
 }

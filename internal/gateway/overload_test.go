@@ -15,13 +15,28 @@ import (
 	"tidewater.example/sealed/internal/protocol/read"
 )
 
+// A promptColumns is dealers who answer a read of columns at once, whatever else they do.
+type promptColumns struct{ *fakeDealers }
+
+func (n promptColumns) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	var q read.Query
+	if m.ID == remote.Read.ID && wire.Unmarshal(request, &q) == nil && q.Text == read.Columns {
+		return []byte("column"), nil
+	}
+	return n.fakeDealers.Call(ctx, to, m, request)
+}
+
 // The dealers are all within reach, and save nothing.
 func TestReadersAreToldToReturnWhileTradesWait(t *testing.T) {
 	r := newRig(t, 4)
+	r.client = r.startGatewayOn(promptColumns{r.fakeDealers})
 	r.set(paused, seats(0, 4)...)
 	r.submit(r.client, 0, r.split(r.draft(0)))
 	ask := func(member int, text read.Text) error {
-		_, err := r.client.Read(r.ctx, r.as(member), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1, Trades: []int{0}, Text: text}), Want: 2})
+		answers, err := r.client.Read(r.ctx, r.as(member), &api.ReadRequest{Query: wire.Marshal(&read.Query{Epoch: 1, Trades: []int{0}, Text: text}), Want: 2})
+		if text == read.Columns && len(answers) != 2 {
+			t.Errorf("settlement got %d answers", len(answers))
+		}
 		return err
 	}
 	for refused := 0; refused == 0; {
@@ -42,7 +57,7 @@ func TestReadersAreToldToReturnWhileTradesWait(t *testing.T) {
 
 func TestReadsDoNotYieldToALedgerWithoutAQuorum(t *testing.T) {
 	t.Parallel() // the read that finds no place waits for its turn
-	for quorate, want := range map[bool]int{true: admission.MinDesk, false: admission.MaxDesk} {
+	for quorate, want := range map[bool]int{true: queueBounds[readingOne].Least, false: queueBounds[readingOne].Most} {
 		d, member := newDoor(nil), new(account)
 		d.trades.Enter(&member.trades, 1)
 		for range 4 * admission.Patience / admission.Tick {
@@ -97,4 +112,43 @@ func TestAQuestionThatBusyDealersShedGoesNoFurther(t *testing.T) {
 	})
 	_, err = r.client.Read(r.ctx, r.as(0), request)
 	r.want(code.Overloaded, err)
+}
+
+// The dealers answer 2,000 trades a second, and all reads are prompt.
+func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
+	const capacity, ticks = 2000, int(time.Second / admission.Tick)
+	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		d, now := newDoor(nil), time.Now()
+		run := func(rate, seconds int) (reads int, bulk float64) {
+			for range seconds * ticks {
+				now = now.Add(admission.Tick)
+				oldest := latency
+				if rate > capacity {
+					oldest = time.Duration(d.trades.Places()) * time.Second / capacity
+					for range (rate - capacity) / ticks {
+						d.trades.Book(now)
+					}
+				}
+				var held admission.Share
+				d.trades.Enter(&held, int(float64(min(rate, capacity))*oldest.Seconds()))
+				d.window.Answered(min(rate, capacity)/ticks, latency)
+				d.adjust(true, oldest, now)
+				d.trades.Leave(&held, held.Held())
+			}
+			return d.queues[readingOne].Places(), float64(d.bulk.Limit())
+		}
+		open, resting := run(1500, 20)
+		if open != queueBounds[readingOne].Most || resting < 1e6 {
+			t.Errorf("latency %v: %d reads at once and %.0f bulk bytes a second within capacity", latency, open, resting)
+		}
+		run(10_000, 20)
+		for range 25 {
+			if reads, bulk := run(10_000, 1); reads > 100 || bulk > resting/4 {
+				t.Fatalf("latency %v: %d reads at once and %.0f bulk bytes a second under overload", latency, reads, bulk)
+			}
+		}
+		if reads, _ := run(500, 20); reads != open {
+			t.Errorf("latency %v: %d reads at once after it", latency, reads)
+		}
+	}
 }

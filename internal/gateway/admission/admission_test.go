@@ -161,16 +161,16 @@ func TestACrowdReturnsAsATrickle(t *testing.T) {
 	}
 }
 
-func TestAClosedDeskCallsFewBack(t *testing.T) {
-	d := NewDesk()
-	d.Adjust(MinDesk)
+func TestAClosedQueueCallsFewBack(t *testing.T) {
+	d := NewQueue(Bounds{Least: 8, Open: 1024, Most: 1024})
+	d.Adjust(0, start)
 	soon := 0
 	for range 1000 {
-		if d.Book(start) <= time.Second {
+		if d.Book(Crowd, start) <= time.Second {
 			soon++
 		}
 	}
-	if soon == 0 || soon > turnover*MinDesk {
+	if soon == 0 || soon > turnover*8 {
 		t.Errorf("%d are to return within a second", soon)
 	}
 }

@@ -60,7 +60,7 @@ func NewPreemptiveRoom(places int) *PreemptiveRoom {
 // Admit takes at least one place for a call, or returns nil.
 func (r *PreemptiveRoom) Admit(s *Share, places int, call Call) *Hold {
 	places = max(places, 1)
-	if !r.take(s, places) {
+	if !r.seize(s, places) {
 		return nil
 	}
 	h := &Hold{room: r, share: s, call: call, number: r.entered.Add(1)}
@@ -73,7 +73,7 @@ func (r *PreemptiveRoom) Admit(s *Share, places int, call Call) *Hold {
 	}
 }
 
-func (r *PreemptiveRoom) take(s *Share, places int) bool {
+func (r *PreemptiveRoom) seize(s *Share, places int) bool {
 	for preempted := 0; !r.Enter(s, places); preempted++ {
 		victim := r.victim(2 * s.held.Load())
 		if victim == nil || preempted == maxPreemptions {
@@ -117,7 +117,7 @@ func (r *PreemptiveRoom) scatter() int {
 
 // Grow takes more places, if the holder may have them.
 func (h *Hold) Grow(places int) bool {
-	if !h.room.take(h.share, places) {
+	if !h.room.seize(h.share, places) {
 		return false
 	}
 	for {

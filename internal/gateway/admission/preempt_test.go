@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 type squatter struct{ preempted atomic.Int32 }
@@ -38,27 +40,28 @@ func TestTheLargestHolderGivesWayAndNeverToItself(t *testing.T) {
 }
 
 func TestPlacesAreGivenBackOnceWhoeverEndsTheCall(t *testing.T) {
-	room, desk := NewPreemptiveRoom(16), NewDesk()
-	desk.Adjust(MinDesk)
+	room, queue := NewPreemptiveRoom(16), NewQueue(small)
 	var members sync.WaitGroup
 	for range 32 {
 		members.Go(func() {
-			var inRoom, atDesk Share
+			var inRoom Share
+			var flow Flow
 			for range 200 {
 				if h := room.Admit(&inRoom, 2, new(squatter)); h != nil {
 					h.Grow(1)
 					h.Release()
 				}
-				if desk.Enter(&atDesk, 3) {
-					desk.Leave(&atDesk, 3)
-				} else if turn := desk.Wait(&atDesk, 3); turn != nil {
-					desk.GiveUp(turn)
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Microsecond)
+				release := queue.Acquire(ctx, Crowd, &flow, 3)
+				cancel()
+				if release != nil {
+					release(true)
 				}
 			}
 		})
 	}
 	members.Wait()
-	if room.Taken() != 0 || desk.Taken() != 0 || !desk.Enter(new(Share), 1) {
-		t.Errorf("%d places of the room are still taken, and %d of the desk", room.Taken(), desk.Taken())
+	if room.Taken() != 0 || queue.limiter.Taken() != 0 || queue.Acquire(t.Context(), Crowd, new(Flow), 1) == nil {
+		t.Errorf("%d places of the room are still taken, and %d of the queue", room.Taken(), queue.limiter.Taken())
 	}
 }

@@ -41,3 +41,30 @@ func TestPeersThatReadNothingCannotFillMemory(t *testing.T) {
 		t.Errorf("%d MiB of replies are waiting", waiting>>20)
 	}
 }
+
+// The caller reads nothing, as if its link were narrow, and then gives its calls up.
+func TestACancelledCallsReplyLeavesTheQueue(t *testing.T) {
+	const calls = 15
+	_, server, to := pair(t)
+	var answered atomic.Int32
+	server.Handle(public, func(context.Context, Caller, []byte) ([]byte, error) {
+		defer answered.Add(1)
+		return make([]byte, public.MaxReply), nil
+	})
+	conn := dialRaw(t, to)
+	send := func(k kind) {
+		for call := range uint32(calls) {
+			if _, err := conn.Write(header{kind: k, method: public.ID, call: call}.append(nil)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	send(kindCall)
+	eventually(t, "all replies are queued", func() bool { return answered.Load() == calls && server.open[Insider].Load() == 0 })
+	g := server.hosted()[0]
+	if g.backlog() < 3*public.MaxReply {
+		t.Fatalf("only %d bytes are queued", g.backlog())
+	}
+	send(kindCancel)
+	eventually(t, "only the reply that is being written is left", func() bool { return g.backlog() < 2*public.MaxReply })
+}

@@ -371,8 +371,9 @@ func (g *guest) end(h header) (last bool) {
 	return len(g.calls) == 0
 }
 
-// cancel leaves the call counted until its handler returns.
+// cancel takes back a call's reply if that is still queued. Otherwise the call stays counted until its handler returns.
 func (g *guest) cancel(call uint32) {
+	g.withdraw(call)
 	g.callsMu.Lock()
 	defer g.callsMu.Unlock()
 	if cancel := g.calls[call]; cancel != nil {

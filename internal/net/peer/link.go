@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,6 +125,16 @@ func (k *link) push(f frame, limit int) bool {
 	}
 	k.lingering = true
 	return true
+}
+
+// withdraw takes a large reply out of the queue. A small one passes the rest, and so is never there for long.
+func (k *link) withdraw(call uint32) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if i := slices.IndexFunc(k.rest, func(f frame) bool { return f.kind == kindReply && f.call == call }); i >= 0 {
+		k.queued.Add(-int64(k.rest[i].weight()))
+		k.rest = slices.Delete(k.rest, i, i+1)
+	}
 }
 
 func (k *link) rouse() {

@@ -32,9 +32,9 @@ var (
 	Seal     = peer.Method{ID: 47, Name: "seal", Lane: peer.Fetch, MaxRequest: 8 * small}         // the same without its body, as a reader showed it
 	Lookup   = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
 	Deny     = peer.Method{ID: 15, Name: "deny", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
-	ReadList = peer.Method{ID: 41, Name: "read_list", Lane: peer.Fetch, MaxRequest: read.MaxListed * small, MaxReply: 2 * ReplyBudget}
-	Read     = peer.Method{ID: 4, Name: "read", Lane: peer.Fetch, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
-	ReadPast = peer.Method{ID: 43, Name: "read_past", Lane: peer.Fetch, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
+	ReadList = peer.Method{ID: 41, Name: "read_list", Lane: peer.Reads, MaxRequest: read.MaxListed * small, MaxReply: 2 * ReplyBudget}
+	Read     = peer.Method{ID: 4, Name: "read", Lane: peer.Reads, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
+	ReadPast = peer.Method{ID: 43, Name: "read_past", Lane: peer.Reads, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
 )
 
 // What nodes tell each other. Gateways may Post too.
