@@ -52,10 +52,10 @@ func fillWithAnswers(t *testing.T, r *rig) {
 }
 
 func TestAnswersCountAgainstTheirReader(t *testing.T) {
-	d := newDoor(nil)
+	d := newLimiters(nil)
 	var hog, other account
 	question := func(a *account) *visit {
-		v := &visit{room: d.questions}
+		v := &visit{limiter: d.questions}
 		v.holders.Store(1)
 		v.held = d.questions.Admit(&a.questions, 1, v)
 		return v

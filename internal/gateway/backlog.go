@@ -61,7 +61,7 @@ func (e *epoch) leaveWindow(id batch.ID) {
 		}
 	}
 	if len(visits) > 0 {
-		e.g.door.acked(visits, time.Since(sent.at))
+		e.g.limiters.acked(visits, time.Since(sent.at))
 	}
 }
 

@@ -65,10 +65,10 @@ func (g *gateway) pastCommittee(ctx context.Context, epoch uint64) (_ *ledger.Pr
 	if c, err := g.verifier.Committee(epoch); err == nil {
 		return c, nil
 	}
-	if err := g.door.onlyMembers(ctx); err != nil {
+	if err := g.limiters.onlyMembers(ctx); err != nil {
 		return nil, err
 	}
-	done, err := g.door.send(ctx, fetchingOne, 1)
+	done, err := g.limiters.send(ctx, fetchingOne, 1)
 	if err != nil {
 		return nil, err
 	}

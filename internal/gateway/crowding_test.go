@@ -17,14 +17,14 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// Strangers make calls and never read the answers, until their room is full.
+// Strangers make calls and never read the answers, until their limiter is full.
 func TestStrangersTakeNoPlacesFromMembers(t *testing.T) {
 	r := newIdleRig(t, 4)
 	r.writeRoster(1, r.members[:rigMembers], r.authority)
 	m := &members{genesis: r.genesis, path: r.roster}
 	_, err := m.reload()
 	r.must(err)
-	d, now := newDoor(m), time.Now()
+	d, now := newLimiters(m), time.Now()
 	token := func(member int) string {
 		return strings.TrimPrefix(r.as(member).Authorization(m.audience, now), "Bearer ")
 	}
@@ -73,9 +73,9 @@ func TestACommitteeIsChargedItsSize(t *testing.T) {
 		}
 		f.close(next)
 	})
-	g := &gateway{verifier: ledger.NewVerifier(f.genesis), door: newDoor(nil)}
+	g := &gateway{verifier: ledger.NewVerifier(f.genesis), limiters: newLimiters(nil)}
 	g.sitting.Store(new(epoch))
-	v, err := g.door.enter(api.Call{Procedure: api.GatewayServiceCommitteeProcedure}, time.Now())
+	v, err := g.limiters.enter(api.Call{Procedure: api.GatewayServiceCommitteeProcedure}, time.Now())
 	if err = errors.Join(err, g.verifier.Block(&f.blocks[0]), g.verifier.Block(&f.blocks[1])); err != nil {
 		t.Fatal(err)
 	}
@@ -83,8 +83,8 @@ func TestACommitteeIsChargedItsSize(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if size := len(response.Committee); size <= answerBytes || v.room.Taken()*answerBytes < size {
-		t.Errorf("an answer of %d KiB is charged as %d KiB", size>>10, v.room.Taken()*answerBytes>>10)
+	if size := len(response.Committee); size <= answerBytes || v.limiter.Taken()*answerBytes < size {
+		t.Errorf("an answer of %d KiB is charged as %d KiB", size>>10, v.limiter.Taken()*answerBytes>>10)
 	}
 }
 

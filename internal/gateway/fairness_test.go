@@ -15,20 +15,20 @@ import (
 	"tidewater.example/sealed/internal/gateway/admission"
 )
 
-// idleDoor returns a door with no gateway behind it, and a way to make each member's token.
-func idleDoor(t *testing.T) (r *rig, d *door, token func(member int) string) {
+// idleLimiters returns limiters with no gateway behind them, and a way to make each member's token.
+func idleLimiters(t *testing.T) (r *rig, d *limiters, token func(member int) string) {
 	r = newIdleRig(t, 4)
 	r.writeRoster(1, r.members[:rigMembers], r.authority)
 	m := &members{genesis: r.genesis, path: r.roster}
 	_, err := m.reload()
 	r.must(err)
-	return r, newDoor(m), func(member int) string {
+	return r, newLimiters(m), func(member int) string {
 		return strings.TrimPrefix(r.as(member).Authorization(m.audience, time.Now()), "Bearer ")
 	}
 }
 
-// squat starts calls that never end, each as large as is still let in, until the door refuses them all.
-func squat(d *door, call api.Call, procedures ...string) {
+// squat starts calls that never end, each as large as is still let in, until the limiters refuse them all.
+func squat(d *limiters, call api.Call, procedures ...string) {
 	for _, call.Procedure = range procedures {
 		for _, call.Size = range []int{api.MaxRequest, 0} {
 			for err := error(nil); err == nil; {
@@ -40,7 +40,7 @@ func squat(d *door, call api.Call, procedures ...string) {
 
 func TestStrangersCannotKeepOutStatusOrDecrees(t *testing.T) {
 	for _, addresses := range []int{8, 200} {
-		d := newDoor(nil)
+		d := newLimiters(nil)
 		// An address shares its account with others by a hash, and then waits for them. These do not.
 		honest := "192.0.2.1:1"
 		for i := range addresses {
@@ -60,7 +60,7 @@ func TestStrangersCannotKeepOutStatusOrDecrees(t *testing.T) {
 
 // The members start trades and questions, and never send their bodies.
 func TestMembersCannotKeepOutAnother(t *testing.T) {
-	r, d, token := idleDoor(t)
+	r, d, token := idleLimiters(t)
 	for liar := 1; liar <= 12; liar++ {
 		squat(d, api.Call{Token: token(liar)}, api.GatewayServiceSubmitProcedure, api.GatewayServiceBlocksProcedure, api.GatewayServiceLookupProcedure)
 		call := api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(0), Size: api.MaxRequest}
@@ -108,7 +108,7 @@ func sixMembersFlood(_ *testing.T, r *rig) {
 }
 
 func TestATradeKeepsItsPlaceUntilItHasHadTimeForItsReceipt(t *testing.T) {
-	r, d, token := idleDoor(t)
+	r, d, token := idleLimiters(t)
 	d.trades.Resize(1, time.Second)
 	submit := func(member int) (*visit, error) {
 		return d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(member)}, time.Now())
@@ -134,7 +134,7 @@ func TestGreedyMembersCannotStarveSettlementOfPages(t *testing.T) {
 	const pageTime, pages = 100 * time.Millisecond, 10
 	for _, greedy := range []int{8, 12, 50} {
 		bubble.Test(t, func(t *testing.T) {
-			d := newDoor(nil)
+			d := newLimiters(nil)
 			attack, stop := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute)
 			defer stop()

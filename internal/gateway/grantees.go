@@ -55,7 +55,7 @@ func (g *grantees) set(grants []genesis.Grant) {
 // takeClaim notes the grant key that the member of the visit in ctx proves to hold, if it shows one.
 func (g *gateway) takeClaim(ctx context.Context, encoded []byte) error {
 	v := ctx.Value(visitKey{}).(*visit)
-	if len(encoded) == 0 || v.room == g.door.granted {
+	if len(encoded) == 0 || v.limiter == g.limiters.granted {
 		return nil
 	}
 	var claim read.GrantClaim
@@ -63,7 +63,7 @@ func (g *gateway) takeClaim(ctx context.Context, encoded []byte) error {
 		return code.Malformed.Errorf("the claim of a grant key is not this member's")
 	}
 	v.member.grantKey.Store(&claim.Key)
-	g.door.grantees.claimed.Store(true)
+	g.limiters.grantees.claimed.Store(true)
 	return nil
 }
 
@@ -72,7 +72,7 @@ func (g *gateway) followGrants(ctx context.Context) {
 	var known digest.Hash
 	for follow.Sleep(ctx, grantsInterval) {
 		tip, e := g.recent.tip(), g.sitting.Load()
-		if !g.door.grantees.claimed.Load() || tip == nil || tip.Header.Registry == known {
+		if !g.limiters.grantees.claimed.Load() || tip == nil || tip.Header.Registry == known {
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, fetchTimeout)
@@ -86,7 +86,7 @@ func (g *gateway) followGrants(ctx context.Context) {
 		cancel()
 		if err == nil {
 			known = tip.Header.Registry
-			g.door.grantees.set(proof.Record.Grants)
+			g.limiters.grantees.set(proof.Record.Grants)
 		}
 	}
 }

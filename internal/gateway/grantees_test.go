@@ -48,7 +48,7 @@ func (r *rig) asking(member int, serve func(context.Context, *visit) error) erro
 	})
 }
 
-// Members keep still until settlement's page is on its way, and then fill the room and renew every call that is ended.
+// Members keep still until settlement's page is on its way, and then fill the limiter and renew every call that is ended.
 // The page is one block of 4 MB, so it cannot be made any smaller.
 func TestNoCrowdCanEndAGrantHoldersPage(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
@@ -69,7 +69,7 @@ func TestNoCrowdCanEndAGrantHoldersPage(t *testing.T) {
 					for i, call := range calls {
 						if call == nil || call.ended {
 							calls[i] = new(squatter)
-							calls[i].ended = g.door.questions.Admit(&shares[i], 8, calls[i]) == nil
+							calls[i].ended = g.limiters.questions.Admit(&shares[i], 8, calls[i]) == nil
 						}
 					}
 				}
@@ -93,7 +93,7 @@ func TestAGrantHolderFetchesOldPagesAheadOfTheCrowd(t *testing.T) {
 		r.grant(0)
 		r.must(r.claim(0, 0, 0))
 		fetch := func(ctx context.Context, _ *visit) error {
-			done, err := r.gateway.Load().door.send(ctx, fetchingPage, 1)
+			done, err := r.gateway.Load().limiters.send(ctx, fetchingPage, 1)
 			if err == nil {
 				time.Sleep(pageTime)
 				done(nil)
@@ -127,7 +127,7 @@ func TestOnlyAGrantInForceGivesPrecedence(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		payer := func(member int) (a *account) {
 			r.must(r.asking(member, func(_ context.Context, v *visit) error {
-				if v.room == r.gateway.Load().door.granted {
+				if v.limiter == r.gateway.Load().limiters.granted {
 					a = v.member
 				}
 				return nil

@@ -18,7 +18,7 @@ type Browsers struct {
 	Origins     []string
 }
 
-// listen serves members until ctx ends. Both listeners lead to the one door, so
+// listen serves members until ctx ends. Both listeners pass the same limiters, so
 // a member gains no share by using two.
 func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.GatewayServiceHandler) error {
 	servers, ctx := errgroup.WithContext(ctx)

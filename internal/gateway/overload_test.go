@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/gateway/admission"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/read"
 )
@@ -58,7 +59,7 @@ func TestReadersAreToldToReturnWhileTradesWait(t *testing.T) {
 func TestReadsDoNotYieldToALedgerWithoutAQuorum(t *testing.T) {
 	t.Parallel() // the read that finds no place waits for its turn
 	for quorate, want := range map[bool]int{true: queueBounds[readingOne].Least, false: queueBounds[readingOne].Most} {
-		d, member := newDoor(nil), new(account)
+		d, member := newLimiters(nil), new(account)
 		d.trades.Enter(&member.trades, 1)
 		for range 4 * admission.Patience / admission.Tick {
 			d.adjust(quorate, 2*admission.Patience, time.Now())
@@ -118,7 +119,7 @@ func TestAQuestionThatBusyDealersShedGoesNoFurther(t *testing.T) {
 func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
 	const capacity, ticks = 2000, int(time.Second / admission.Tick)
 	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
-		d, now := newDoor(nil), time.Now()
+		d, now := newLimiters(nil), time.Now()
 		run := func(rate, seconds int) (reads int, bulk float64) {
 			for range seconds * ticks {
 				now = now.Add(admission.Tick)

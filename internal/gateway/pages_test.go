@@ -25,7 +25,7 @@ type squatter struct{ ended bool }
 func (*squatter) Preemptible() bool { return true }
 func (s *squatter) Preempt()        { s.ended = true }
 
-// Members fill the room for questions, each with less than a full page takes, and renew every call that
+// Members fill the limiter for questions, each with less than a full page takes, and renew every call that
 // is ended. They do so while settlement's page is on its way. There are more of them than there is room for.
 func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 	for members, places := range map[int]int{600: 31, 1000: 20, 2100: 8} {
@@ -69,8 +69,8 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 						for i, call := range calls {
 							if call == nil || call.ended {
 								calls[i] = new(squatter)
-								calls[i].ended = g.door.questions.Admit(&shares[i], places, calls[i]) == nil
-								g.door.questions.Book(time.Now()) // as the gate does for the call that was ended
+								calls[i].ended = g.limiters.questions.Admit(&shares[i], places, calls[i]) == nil
+								g.limiters.questions.Book(time.Now()) // as the gate does for the call that was ended
 							}
 						}
 					}
@@ -102,7 +102,7 @@ func TestHundredsOfMembersCannotStarveSettlementOfOldBlocks(t *testing.T) {
 	const pageTime, patience = 100 * time.Millisecond, time.Minute // for which `sealed settle` waits
 	starve := func(t *testing.T, greedy int) {
 		bubble.Test(t, func(t *testing.T) {
-			d := newDoor(nil)
+			d := newLimiters(nil)
 			attack, stop := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute)
 			defer stop()

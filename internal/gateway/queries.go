@@ -43,8 +43,8 @@ const (
 )
 
 // adjustQueues ends a tick, and lets each queue serve about so many calls at once at most.
-func (d *door) adjustQueues(calls int, now time.Time) {
-	for kind, q := range d.queues {
+func (l *limiters) adjustQueues(calls int, now time.Time) {
+	for kind, q := range l.queues {
 		if queryKind(kind) == readingMany {
 			q.Adjust(calls*usualManyPlaces, now)
 		} else {
@@ -54,29 +54,29 @@ func (d *door) adjustQueues(calls int, now time.Time) {
 }
 
 // send waits for places for a query of the visit in ctx, which it holds until done is called.
-func (d *door) send(ctx context.Context, kind queryKind, places int) (done func(error), err error) {
+func (l *limiters) send(ctx context.Context, kind queryKind, places int) (done func(error), err error) {
 	member := ctx.Value(visitKey{}).(*visit).member
-	release := d.queues[kind].Acquire(ctx, member.class, &member.queries[kind], places)
+	release := l.queues[kind].Acquire(ctx, member.class, &member.queries[kind], places)
 	if release == nil {
-		return nil, d.dealersBusy(ctx, kind)
+		return nil, l.dealersBusy(ctx, kind)
 	}
 	return func(err error) { release(code.Of(err) != code.Overloaded && ctx.Err() == nil) }, nil
 }
 
 // dealersBusy turns away a query of the visit in ctx.
-func (d *door) dealersBusy(ctx context.Context, kind queryKind) error {
-	return overloaded(d.queues[kind].Book(ctx.Value(visitKey{}).(*visit).member.class, time.Now()))
+func (l *limiters) dealersBusy(ctx context.Context, kind queryKind) error {
+	return overloaded(l.queues[kind].Book(ctx.Value(visitKey{}).(*visit).member.class, time.Now()))
 }
 
 // pace waits until the visit in ctx may be sent so many bytes of bulk data. Members take turns.
-func (d *door) pace(ctx context.Context, bytes int) error {
-	done, err := d.send(ctx, sendingBulk, 1)
+func (l *limiters) pace(ctx context.Context, bytes int) error {
+	done, err := l.send(ctx, sendingBulk, 1)
 	if err != nil {
 		return err
 	}
 	defer done(nil)
-	if d.bulk.WaitN(ctx, min(bytes, admission.BulkBurst)) != nil { // the caller's deadline comes first
-		return d.dealersBusy(ctx, sendingBulk)
+	if l.bulk.WaitN(ctx, min(bytes, admission.BulkBurst)) != nil { // the caller's deadline comes first
+		return l.dealersBusy(ctx, sendingBulk)
 	}
 	return nil
 }

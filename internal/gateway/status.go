@@ -12,7 +12,7 @@ func (g *gateway) Status(context.Context, *api.StatusRequest) (*api.StatusRespon
 	id := g.verifier.Ledger()
 	status := &api.StatusResponse{
 		Ledger: id[:], Ready: g.ready.Load(), Roster: g.members.roster.Load().Number, StaleRoster: g.lackedRoster() > 0,
-		Unsaved: uint32(g.door.unsaved()), Window: uint32(g.door.trades.Places()), Seconds: g.metrics.minute.read(),
+		Unsaved: uint32(g.limiters.unsaved()), Window: uint32(g.limiters.trades.Places()), Seconds: g.metrics.minute.read(),
 	}
 	e, tip := g.sitting.Load(), g.recent.tip()
 	if e == nil || tip == nil {

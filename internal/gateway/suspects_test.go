@@ -12,7 +12,7 @@ import (
 
 // framed has one lying dealer refuse just the trades of member 0, until the comparison convicts it.
 // The acks are those of a cheat, but all the trades are good.
-func framed(d *door, members []*account) {
+func framed(d *limiters, members []*account) {
 	for n := 0; ; n++ {
 		trades := make([]throttle.Trade[sign.PublicKey], len(members))
 		for i, member := range members {
@@ -27,7 +27,7 @@ func framed(d *door, members []*account) {
 
 // A lying gateway or a counterparty can point a member's trades out to a lying dealer.
 func TestAMemberWhoseTradesArePointedOutIsNotThrottled(t *testing.T) {
-	r, d, token := idleDoor(t)
+	r, d, token := idleLimiters(t)
 	submit := func(member int) (*visit, error) {
 		return d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(member)}, time.Now())
 	}

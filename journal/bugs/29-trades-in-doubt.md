@@ -8,7 +8,7 @@
 
 **Cause.** Such a trade stayed in doubt for 10 s. It held its place all that time, could not be made to give way, and ended with no blame. The comparison convicted nobody, since the cheaters used a size that no honest trade had. Once the room was full nothing was saved, so the window closed and the attack got cheaper.
 
-**Fix.** A trade that has no certificate 200 ms after a quorum has answered gives back its places, and its call waits in a room of its own. While over 2,048 places have lately been dealt in vain, a member may have only one trade more than it has earned by saved ones (`internal/gateway/waste.go`). The review tried the first rule alone, and 526 of 700 honest trades still got no receipt.
+**Fix.** A trade that has no certificate 200 ms after a quorum has answered gives back its places, and its call waits in a room of its own. While over 2,048 places have lately been dealt in vain, a member may have only one trade more than it has earned by saved ones (`internal/gateway/credit.go`). The review tried the first rule alone, and 526 of 700 honest trades still got no receipt.
 
 **Tests.** `TestTradesInDoubtKeepNoHonestTradeOut` checks both rules on a small scale. Without the fix it printed `50 of 50 honest trades were turned away`. `TestATradeInDoubtIsStillSavedAndLeavesNothingHeld` checks that a framed member loses nothing. `make test-overloads` runs the review's own case, `TestAStormOfTradesInDoubtKeepsNoHonestTradeOut`. On the fix it saved all 700, with a p99 under 0.3 s.
 

@@ -9,14 +9,14 @@ import (
 var start = time.Unix(1e9, 0)
 
 // A model is a ledger that saves capacity trades a second in order of arrival,
-// each no sooner than latency, behind a Room and a Window. Its members are drawn
+// each no sooner than latency, behind a Limiter and a Window. Its members are drawn
 // nearly as Zipf(1) does, and do not come back when they are turned away.
 type model struct {
 	capacity int
 	latency  time.Duration
 
 	now     time.Time
-	room    *Room
+	limiter *Limiter
 	shares  []Share
 	window  *Window
 	zipf    *rand.Zipf
@@ -33,15 +33,15 @@ type result struct {
 	worstDelay               time.Duration
 }
 
-func newRoom(places int) *Room {
-	r := new(Room)
+func newLimiter(places int) *Limiter {
+	r := new(Limiter)
 	r.Resize(places, Patience)
 	return r
 }
 
 func newModel(capacity int, latency time.Duration) *model {
 	return &model{
-		capacity: capacity, latency: latency, now: start, room: newRoom(openWindow), shares: make([]Share, 40_001),
+		capacity: capacity, latency: latency, now: start, limiter: newLimiter(openWindow), shares: make([]Share, 40_001),
 		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
 	}
 }
@@ -51,11 +51,11 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 	for end := m.now.Add(span); m.now.Before(end); {
 		for range rate / steps {
 			a := arrival{&m.shares[m.zipf.Uint64()], m.now}
-			if m.room.Enter(a.member, 1) {
+			if m.limiter.Enter(a.member, 1) {
 				m.unsaved = append(m.unsaved, a)
 			} else {
 				r.shed++
-				m.room.Book(m.now)
+				m.limiter.Book(m.now)
 			}
 		}
 		r.mostUnsaved = max(r.mostUnsaved, len(m.unsaved))
@@ -65,7 +65,7 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 			if delay < m.latency {
 				break
 			}
-			m.room.Leave(m.unsaved[0].member, 1)
+			m.limiter.Leave(m.unsaved[0].member, 1)
 			m.window.Answered(1, delay)
 			m.unsaved, r.saved, r.worstDelay = m.unsaved[1:], r.saved+1, max(r.worstDelay, delay)
 		}
@@ -74,7 +74,7 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 			if len(m.unsaved) > 0 {
 				oldest = m.now.Sub(m.unsaved[0].at)
 			}
-			m.room.Resize(m.window.Adjust(m.room.Taken(), oldest), m.window.Target())
+			m.limiter.Resize(m.window.Adjust(m.limiter.Taken(), oldest), m.window.Target())
 		}
 	}
 	return r
@@ -112,8 +112,8 @@ func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
 
 func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
 	m := newModel(0, 400*time.Millisecond)
-	if m.run(100, 10*time.Second); m.room.Places() != MinWindow {
-		t.Errorf("%d places in a stall", m.room.Places())
+	if m.run(100, 10*time.Second); m.limiter.Places() != MinWindow {
+		t.Errorf("%d places in a stall", m.limiter.Places())
 	}
 	m.capacity = 10_000
 	m.run(5000, 3*time.Second)
@@ -123,9 +123,9 @@ func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
 }
 
 func TestHogsLeaveRoom(t *testing.T) {
-	room := newRoom(3000)
+	limiter := newLimiter(3000)
 	fill := func() (held int) {
-		for hog := new(Share); room.Enter(hog, 1); {
+		for hog := new(Share); limiter.Enter(hog, 1); {
 			held++
 		}
 		return held
@@ -133,29 +133,29 @@ func TestHogsLeaveRoom(t *testing.T) {
 	if first, second := fill(), fill(); first != 2000 || second != 667 {
 		t.Errorf("two hogs took %d and %d places", first, second)
 	}
-	for room.Taken() < room.Places() {
-		if !room.Enter(new(Share), 1) {
-			t.Fatalf("a newcomer was turned away with %d places taken", room.Taken())
+	for limiter.Taken() < limiter.Places() {
+		if !limiter.Enter(new(Share), 1) {
+			t.Fatalf("a newcomer was turned away with %d places taken", limiter.Taken())
 		}
 	}
 	if fill() != 0 {
-		t.Error("the room is over full")
+		t.Error("the limiter is over full")
 	}
 }
 
 func TestACrowdReturnsAsATrickle(t *testing.T) {
-	room := newRoom(1000)
+	limiter := newLimiter(1000)
 	returning := map[time.Duration]int{}
 	for range 9000 {
-		returning[room.Book(start)/time.Second]++
+		returning[limiter.Book(start)/time.Second]++
 	}
 	for second, count := range returning {
-		if count > room.Places() {
+		if count > limiter.Places() {
 			t.Errorf("%d return in second %d", count, second)
 		}
 	}
 	for range 5000 {
-		if retry := room.Book(start); retry > maxRetry {
+		if retry := limiter.Book(start); retry > maxRetry {
 			t.Fatalf("told to wait %v", retry)
 		}
 	}

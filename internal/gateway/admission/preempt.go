@@ -14,8 +14,8 @@ const (
 	maxPreemptions = 128
 )
 
-// A PreemptiveRoom is a Room for places whose holders choose how long to keep them: by
-// sending slowly, reading slowly, or waiting for a block far ahead. In a plain Room six such
+// A PreemptiveLimiter is a Limiter for places whose holders choose how long to keep them: by
+// sending slowly, reading slowly, or waiting for a block far ahead. In a plain Limiter six such
 // holders could take every place, each two thirds of what the last had left.
 //
 // Here a caller that finds no room ends calls of those who hold more than twice what it
@@ -24,8 +24,8 @@ const (
 //
 // It takes no lock. The calls are kept in a table in random order, and a few neighbours
 // there are a fair sample, in which a holder appears as often as it has calls.
-type PreemptiveRoom struct {
-	Room
+type PreemptiveLimiter struct {
+	Limiter
 	table   []atomic.Pointer[Hold] // at most half full
 	entered atomic.Uint64
 	draws   atomic.Uint64
@@ -40,30 +40,30 @@ type Call interface {
 	Preempt()
 }
 
-// A Hold is the places that one call has in a PreemptiveRoom.
+// A Hold is the places that one call has in a PreemptiveLimiter.
 type Hold struct {
-	room   *PreemptiveRoom
-	share  *Share
-	call   Call
-	number uint64       // in the order of entry
-	slot   int          // in the table
-	places atomic.Int64 // zero once they have been given back
+	limiter *PreemptiveLimiter
+	share   *Share
+	call    Call
+	number  uint64       // in the order of entry
+	slot    int          // in the table
+	places  atomic.Int64 // zero once they have been given back
 }
 
-// NewPreemptiveRoom returns a room of so many places, which must not be resized to more.
-func NewPreemptiveRoom(places int) *PreemptiveRoom {
-	r := &PreemptiveRoom{table: make([]atomic.Pointer[Hold], 2*places), seed: random.Shared.Uint64()}
+// NewPreemptiveLimiter returns a limiter of so many places, which must not be resized to more.
+func NewPreemptiveLimiter(places int) *PreemptiveLimiter {
+	r := &PreemptiveLimiter{table: make([]atomic.Pointer[Hold], 2*places), seed: random.Shared.Uint64()}
 	r.Resize(places, Patience)
 	return r
 }
 
 // Admit takes at least one place for a call, or returns nil.
-func (r *PreemptiveRoom) Admit(s *Share, places int, call Call) *Hold {
+func (r *PreemptiveLimiter) Admit(s *Share, places int, call Call) *Hold {
 	places = max(places, 1)
 	if !r.seize(s, places) {
 		return nil
 	}
-	h := &Hold{room: r, share: s, call: call, number: r.entered.Add(1)}
+	h := &Hold{limiter: r, share: s, call: call, number: r.entered.Add(1)}
 	h.places.Store(int64(places))
 	for {
 		h.slot = r.scatter()
@@ -73,7 +73,7 @@ func (r *PreemptiveRoom) Admit(s *Share, places int, call Call) *Hold {
 	}
 }
 
-func (r *PreemptiveRoom) seize(s *Share, places int) bool {
+func (r *PreemptiveLimiter) seize(s *Share, places int) bool {
 	for preempted := 0; !r.Enter(s, places); preempted++ {
 		victim := r.victim(2 * s.held.Load())
 		if victim == nil || preempted == maxPreemptions {
@@ -87,7 +87,7 @@ func (r *PreemptiveRoom) seize(s *Share, places int) bool {
 }
 
 // victim returns the oldest call of the largest holder in a sample, if that holds more than least.
-func (r *PreemptiveRoom) victim(least int64) (victim *Hold) {
+func (r *PreemptiveLimiter) victim(least int64) (victim *Hold) {
 	slot, seen := r.scatter(), 0
 	for range r.table {
 		slot++
@@ -111,19 +111,19 @@ func (r *PreemptiveRoom) victim(least int64) (victim *Hold) {
 }
 
 // scatter returns a slot at random, without the lock of a shared generator.
-func (r *PreemptiveRoom) scatter() int {
+func (r *PreemptiveLimiter) scatter() int {
 	return int(rand.NewPCG(r.seed, r.draws.Add(1)).Uint64() % uint64(len(r.table)))
 }
 
 // Grow takes more places, if the holder may have them.
 func (h *Hold) Grow(places int) bool {
-	if !h.room.seize(h.share, places) {
+	if !h.limiter.seize(h.share, places) {
 		return false
 	}
 	for {
 		have := h.places.Load()
 		if have == 0 {
-			h.room.Leave(h.share, places)
+			h.limiter.Leave(h.share, places)
 			return false
 		}
 		if h.places.CompareAndSwap(have, have+int64(places)) {
@@ -136,8 +136,8 @@ func (h *Hold) Grow(places int) bool {
 func (h *Hold) Release() bool {
 	places := h.places.Swap(0)
 	if places > 0 {
-		h.room.table[h.slot].Store(nil)
-		h.room.Leave(h.share, int(places))
+		h.limiter.table[h.slot].Store(nil)
+		h.limiter.Leave(h.share, int(places))
 	}
 	return places > 0
 }

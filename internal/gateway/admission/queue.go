@@ -34,7 +34,7 @@ var longestWait = [classes]time.Duration{Crowd: Patience, Grantees: 3 * Patience
 // rise, so it gets in however many they are. In a full queue, the call that would be served last gives way.
 type Queue struct {
 	mu      sync.Mutex
-	limiter Room // is changed only under mu
+	limiter Limiter // is changed only under mu
 	window  *Window
 	serving list.List // of the times at which the calls that have places got them, oldest first
 	waiting [classes][]*waiter
@@ -112,7 +112,7 @@ func (q *Queue) join(class Class, w *waiter) {
 	q.remove(class, last)
 }
 
-// next returns the index of the call whose turn it is within a class, or -1. As in a Room,
+// next returns the index of the call whose turn it is within a class, or -1. As in a Limiter,
 // no member of the Crowd may hold more than twice what is free.
 func (q *Queue) next(class Class) int {
 	first, waiting := -1, q.waiting[class]

@@ -23,53 +23,53 @@ const (
 )
 
 // bars returns why a member's trade may not be sent on now, or nil. The trade holds so many places already.
-func (d *door) bars(member *account, holds int, now time.Time) error {
+func (l *limiters) bars(member *account, holds int, now time.Time) error {
 	if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
 		return &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
 	}
 	others := int64(member.trades.Held()-holds) + member.dealt.Load()
-	rationed := d.waste.Load() > toleratedWaste || d.doubted.Load() > toleratedWaste
+	rationed := l.waste.Load() > toleratedWaste || l.doubted.Load() > toleratedWaste
 	if rationed && others > member.credit.Load() {
 		return overloaded(barredRetry)
 	}
 	// A suspect may have been framed, so it gives way only to others, and is never shut out.
-	if others > 0 && member.suspected.Load() > now.UnixNano() && d.trades.Crowded(now) {
+	if others > 0 && member.suspected.Load() > now.UnixNano() && l.trades.Crowded(now) {
 		return overloaded(barredRetry)
 	}
 	return nil
 }
 
 // doubt lets the call of a trade in doubt give way, and counts the trade as wasted until it is saved.
-func (d *door) doubt(v *visit) {
+func (l *limiters) doubt(v *visit) {
 	v.doubted.Store(true)
-	d.doubted.Add(int64(v.places))
-	d.waste.Add(int64(v.places))
-	if v.room == d.trades && v.held.Release() { // it found no room outside the window, and must not stay there
+	l.doubted.Add(int64(v.places))
+	l.waste.Add(int64(v.places))
+	if v.limiter == l.trades && v.held.Release() { // it found no room outside the window, and must not stay there
 		v.Preempt()
 	}
 }
 
 // endDoubt is for a trade that was in doubt, when it ends.
-func (d *door) endDoubt(v *visit, saved bool) {
+func (l *limiters) endDoubt(v *visit, saved bool) {
 	v.doubted.Store(false)
-	d.doubted.Add(-int64(v.places))
+	l.doubted.Add(-int64(v.places))
 	if saved {
-		d.waste.Add(-int64(v.places))
+		l.waste.Add(-int64(v.places))
 	} else {
 		v.member.earn(-v.places)
 	}
 }
 
 // wasted notes that the dealers' work on a trade was of no use.
-func (d *door) wasted(v *visit) {
+func (l *limiters) wasted(v *visit) {
 	v.member.earn(-v.places)
-	d.waste.Add(int64(v.places))
+	l.waste.Add(int64(v.places))
 }
 
 // fadeWaste ends a tick. Trades that were saved after all can have left the waste below zero.
-func (d *door) fadeWaste() {
-	waste := d.waste.Load()
-	d.waste.Add(max(waste-waste/wasteTicks, 0) - waste)
+func (l *limiters) fadeWaste() {
+	waste := l.waste.Load()
+	l.waste.Add(max(waste-waste/wasteTicks, 0) - waste)
 }
 
 // earn changes a member's credit. Two epochs may race, and an update that is lost does not matter.

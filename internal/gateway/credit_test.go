@@ -110,7 +110,7 @@ func TestATradeInDoubtIsStillSavedAndLeavesNothingHeld(t *testing.T) {
 		r.set(paused, 3)
 		outcome := r.submit(r.client, 0, r.split(r.draft(0)))
 		time.Sleep(5 * time.Second)
-		d := r.gateway.Load().door
+		d := r.gateway.Load().limiters
 		if d.trades.Taken() != 0 || d.answered.Taken() != 1 {
 			t.Errorf("the trade holds %d places of those for trades, and %d of those for doubt", d.trades.Taken(), d.answered.Taken())
 		}
