@@ -20,7 +20,7 @@ func layerOf(path string) string {
 		layer, _, _ := strings.Cut(rest, "/")
 		return layer
 	}
-	return map[string]string{"api": "net", "client": "client", "energy": "client"}[first]
+	return map[string]string{"api": "net", "client": "client", "energy": "client", "deal": "client", "office": "client"}[first]
 }
 
 func TestImportsPointDown(t *testing.T) {

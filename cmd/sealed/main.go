@@ -18,9 +18,11 @@ type commands struct {
 	Lookup lookupCommand  `cmd:"" group:"Members" help:"Print the receipt of a saved trade."`
 	Find   findCommand    `cmd:"" group:"Members" help:"List the member's own trades: position, ID and time."`
 	Settle settleCommand  `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
+	Deal   dealCommands   `cmd:"" group:"Members" help:"Offer, accept, cancel or void a deal that both parties sign."`
+	Prove  proveCommand   `cmd:"" group:"Members" help:"Print a disclosure, which shows anyone what one trade said."`
 	Member memberCommands `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
 
-	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt, with no network."`
+	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt or a disclosure, with no network."`
 	Log       logCommand       `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
 	Audit     auditCommand     `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
 	Handovers handoversCommand `cmd:"" group:"Anyone" help:"Check and print every committee from genesis on, each by the seal of the one before."`

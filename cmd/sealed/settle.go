@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/ops/cli"
@@ -167,15 +168,15 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 }
 
 // judge returns a trade's verdict, and first fetches the roster that this takes.
-func judge(ctx context.Context, member *client.Member, t *client.Trade) (energy.Verdict, error) {
+func judge(ctx context.Context, member *client.Member, t *client.Trade) (deal.Verdict, error) {
 	if !member.Ledger().Roster().Covers(t.Roster) {
 		fmt.Fprintf(os.Stderr, "Trade %d was saved under roster %d. Waiting for a gateway to serve that roster.\n", t.Position, t.Roster.Number)
 	}
 	roster, err := member.RosterFor(ctx, t)
 	if err != nil {
-		return energy.Verdict{}, err
+		return deal.Verdict{}, err
 	}
-	return energy.Judge(t, roster)
+	return deal.Judge(t, roster)
 }
 
 // claimedTrades is one gateway's word, which is good enough for a progress bar.

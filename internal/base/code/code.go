@@ -28,6 +28,11 @@ const (
 	ExpiredDecree   Code = "expired_decree"  // a decree's expiry has passed
 	ForeignDecree   Code = "foreign_decree"  // a decree was made for another ledger, or another history of decrees
 	BadReceipt      Code = "bad_receipt"     // a receipt does not prove what it says
+	BadDisclosure   Code = "bad_disclosure"  // a disclosure does not prove a trade
+	BadOffer        Code = "bad_offer"       // an offer is damaged or altered, or its key is not its maker's
+	ExpiredOffer    Code = "expired_offer"   // an offer's deadline has passed
+	ForeignOffer    Code = "foreign_offer"   // an offer is meant for another member or ledger
+	BadInbox        Code = "bad_inbox"       // the ledger contradicts a page of an office's inbox
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
 	MalformedTrade  Code = "malformed_trade" // saved, but its author did not make it by the rules
 	WrittenOff      Code = "written_off"     // saved, but it cannot be rebuilt, and the authority has declared it lost

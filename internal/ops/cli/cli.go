@@ -74,6 +74,10 @@ func decimalIntegers() (options []kong.Option) {
 }
 
 func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
+	// The parser would take a negative number for a short flag.
+	if n, err := strconv.ParseInt(ctx.Scan.Peek().String(), 10, 64); err == nil && n < 0 && ctx.Value.Tag.Has("signed") {
+		ctx.Scan.PushTyped(ctx.Scan.Pop().Value, kong.FlagValueToken)
+	}
 	token, err := ctx.Scan.PopValue("number")
 	if err != nil {
 		return err

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/crypto/group"
 )
 
 // A Format is a way to write a trade on one line.
@@ -52,48 +52,13 @@ func NewWriter(out io.Writer, format Format) (w *Writer, err error) {
 
 // A record is what both formats say of a trade.
 type record struct {
-	Position uint64           `json:"position"`
-	ID       client.ID        `json:"id"`
-	Time     time.Time        `json:"time"`
-	Kind     energy.Kind      `json:"kind"`
-	Refusal  client.Refusal   `json:"refusal,omitempty"`
-	Author   client.PublicKey `json:"author,omitzero"`
-	To       client.PublicKey `json:"to,omitzero"`
-	ToRead   group.Encoded    `json:"to_read,omitzero"`
-
-	AuthorName string `json:"author_name,omitempty"`
-	ToName     string `json:"to_name,omitempty"`
-	*sale
-
-	Data      []byte `json:"data"`
-	Malformed bool   `json:"malformed,omitempty"` // its author encrypted junk
-
+	deal.Record
 	Count uint64 `json:"count"` // of the trades in the output, up to this one
 }
 
-// A sale is the part of a record that only an energy trade has.
-type sale struct {
-	Seller   string    `json:"seller"`
-	Buyer    string    `json:"buyer"`
-	Price    int64     `json:"price_millionths_per_kwh"`
-	AmountWh uint64    `json:"amount_wh"`
-	Start    time.Time `json:"start"`
-	End      time.Time `json:"end"`
-}
-
-// Write adds one trade, with the verdict that energy.Judge gave it.
-func (w *Writer) Write(t *client.Trade, v energy.Verdict) error {
-	r := record{
-		Position: t.Position, ID: t.ID, Time: t.Time.UTC(), Kind: v.Kind, Refusal: v.Refusal,
-		Author: t.Author, To: t.To.Sign, ToRead: t.To.Read, AuthorName: v.Author, ToName: v.To,
-		Data: t.Body, Malformed: t.Malformed, Count: w.count + 1,
-	}
-	if e := v.Trade; e != nil {
-		r.sale = &sale{v.Seller, v.Buyer, e.Price, e.AmountWh, e.Start, e.End}
-	}
-	if r.Data == nil {
-		r.Data = []byte{} // so that data is always base64, and never null
-	}
+// Write adds one trade, with the verdict that deal.Judge gave it.
+func (w *Writer) Write(t *client.Trade, v deal.Verdict) error {
+	r := record{deal.NewRecord(t, v), w.count + 1}
 	fields, err := w.format.fields(&r)
 	if err != nil {
 		return err
@@ -115,7 +80,7 @@ func (f Format) fields(r *record) ([]byte, error) {
 	if !r.Malformed && r.Kind != energy.KindWrittenOff {
 		parties = []string{cmp.Or(r.AuthorName, r.Author.String()), cmp.Or(r.ToName, r.To.String())}
 	}
-	if s := r.sale; s != nil {
+	if s := r.OneSided; s != nil {
 		terms = []string{s.Seller, s.Buyer, fmt.Sprint(s.Price), fmt.Sprint(s.AmountWh), s.Start.Format(time.RFC3339), s.End.Format(time.RFC3339)}
 	}
 	// No field can hold a comma, a quote or a line break, so none needs quoting.

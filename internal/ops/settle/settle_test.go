@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/ops/settle"
 )
@@ -32,7 +33,7 @@ func resume(t *testing.T, path string, format settle.Format, list []*client.Trad
 		t.Fatal(err)
 	}
 	for _, trade := range list[f.Last.Position:] {
-		err = errors.Join(err, f.Write(trade, energy.Verdict{Kind: energy.KindOther}))
+		err = errors.Join(err, f.Write(trade, deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindOther}}))
 	}
 	err = errors.Join(err, f.Close())
 	text, _ := os.ReadFile(path)
@@ -89,7 +90,7 @@ func TestOneWriterAtATime(t *testing.T) {
 func TestJunkHasEmptyData(t *testing.T) {
 	var out bytes.Buffer
 	w, _ := settle.NewWriter(&out, settle.JSON)
-	if err := w.Write(&client.Trade{Malformed: true}, energy.Verdict{Kind: energy.KindMalformed}); err != nil || !bytes.Contains(out.Bytes(), []byte(`"data":"","malformed":true`)) {
+	if err := w.Write(&client.Trade{Malformed: true}, deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindMalformed}}); err != nil || !bytes.Contains(out.Bytes(), []byte(`"data":"","malformed":true`)) {
 		t.Errorf("%s, %v", &out, err)
 	}
 }
@@ -175,7 +176,7 @@ func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
 				}
 				position++
 				body := make([]byte, []int{0, 100, client.MaxBody}[random.IntN(3)])
-				err = errors.Join(err, f.Write(&client.Trade{Entry: client.Entry{Position: position}, Body: body}, energy.Verdict{Kind: energy.KindOther}))
+				err = errors.Join(err, f.Write(&client.Trade{Entry: client.Entry{Position: position}, Body: body}, deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindOther}}))
 			}
 			if err := errors.Join(err, f.Close()); err != nil {
 				t.Fatal(err)
@@ -246,7 +247,7 @@ func TestAFileThatIsTouchedInUseStopsTheRun(t *testing.T) {
 				t.Fatal(err)
 			}
 			if next == "a trade" {
-				err = f.Write(list[1], energy.Verdict{Kind: energy.KindOther})
+				err = f.Write(list[1], deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindOther}})
 				f.Close()
 			} else {
 				err = f.Close()

@@ -19,12 +19,12 @@ const (
 	MaxPrice    = 1_000_000_000
 	MaxAmountWh = 1_000_000_000
 	MaxNote     = 4096
+	LastSecond  = 253402300799 // of the year 9999
 )
 
 const (
-	magic      = "ENRG"
-	version    = 1
-	lastSecond = 253402300799 // of the year 9999
+	magic   = "ENRG"
+	version = 1
 )
 
 // A Trade has the fields of energy.Trade.
@@ -67,16 +67,22 @@ func CheckBody(body []byte, author, to sign.PublicKey) error {
 	return nil
 }
 
-// Check holds the sale to the limits.
+// Check requires two parties, and holds the sale to the limits.
 func (t *Trade) Check() error {
-	switch {
-	case t.Seller == t.Buyer:
+	if t.Seller == t.Buyer {
 		return errors.New("the seller is the buyer")
+	}
+	return t.CheckLimits()
+}
+
+// CheckLimits checks all but the parties.
+func (t *Trade) CheckLimits() error {
+	switch {
 	case t.Price < -MaxPrice || t.Price > MaxPrice:
 		return fmt.Errorf("the price is further than %d from zero", MaxPrice)
 	case t.AmountWh == 0 || t.AmountWh > MaxAmountWh:
 		return fmt.Errorf("the amount is not from 1 to %d Wh", MaxAmountWh)
-	case t.Start.Unix() < 0 || t.End.Unix() > lastSecond || t.Start.Unix() >= t.End.Unix():
+	case t.Start.Unix() < 0 || t.End.Unix() > LastSecond || t.Start.Unix() >= t.End.Unix():
 		return errors.New("the delivery does not start before it ends, within the years 1970 to 9999")
 	case t.Start.Nanosecond() != 0 || t.End.Nanosecond() != 0:
 		return errors.New("the delivery is not in whole seconds")

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/storage/config"
+)
+
+type dealCommands struct {
+	Offer  dealOffer  `cmd:"" help:"Print a signed offer. It saves nothing."`
+	Accept dealAccept `cmd:"" help:"Save an offer of a deal or of its cancellation, and print the receipt."`
+	Cancel dealCancel `cmd:"" help:"Print a signed offer to cancel the deal that a trade accepted."`
+	Void   dealVoid   `cmd:"" help:"As the office, void the deal that a trade accepted, and print the receipts."`
+}
+
+type dealOffer struct {
+	profileFlag
+	To       string        `required:"" placeholder:"MEMBER" help:"The other party, by its name on the roster."`
+	Sell     bool          `required:"" xor:"side" help:"Offer to sell."`
+	Buy      bool          `required:"" xor:"side" help:"Offer to buy."`
+	Wh       uint64        `required:"" placeholder:"N" help:"The amount, in watt-hours."`
+	Price    int64         `required:"" signed:"" placeholder:"N" help:"Millionths of the currency for a kWh. Below zero the seller pays."`
+	Start    time.Time     `placeholder:"TIME" help:"When delivery starts, as in 2027-06-01T12:00:00+02:00. The default is the next quarter of an hour."`
+	Minutes  uint32        `default:"15" help:"How long delivery lasts."`
+	ValidFor time.Duration `default:"15m" help:"How long the offer can be accepted. It cannot be withdrawn before."`
+	Note     string        `placeholder:"TEXT" help:"A note that both parties sign."`
+	Timeout  time.Duration `default:"30s" help:"How long to keep trying, if a newer roster is needed."`
+}
+
+func (c *dealOffer) Validate() error {
+	if c.Minutes == 0 || c.Minutes > uint32(deal.MaxDelivery/time.Minute) {
+		return errors.New("--minutes: choose from 1 to 527040, which is 366 days")
+	}
+	return nil
+}
+
+func (c *dealOffer) Run(ctx context.Context) error {
+	const quarter = 15 * time.Minute
+	if c.Start.IsZero() {
+		c.Start = time.Now().Truncate(quarter).Add(quarter)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.with(func(member *client.Member) error {
+		name, err := member.Name(ctx)
+		if err != nil {
+			return err
+		}
+		terms := deal.Terms{
+			Seller: name, Buyer: c.To, Price: c.Price, AmountWh: c.Wh, Note: c.Note,
+			Start: c.Start, End: c.Start.Add(time.Duration(c.Minutes) * time.Minute), Expires: time.Now().Add(c.ValidFor),
+		}
+		if c.Buy {
+			terms.Seller, terms.Buyer = c.To, name
+		}
+		return printOffer(deal.Propose(ctx, member, terms))
+	})
+}
+
+func printOffer(offer *deal.Offer, err error) error {
+	if err == nil {
+		_, err = os.Stdout.Write(config.JSON(offer))
+	}
+	return err
+}
+
+type dealAccept struct {
+	profileFlag
+	Timeout time.Duration `default:"30s" help:"How long to keep trying. Running the command again is safe."`
+	Offer   string        `arg:"" help:"The offer's file, or - for standard input."`
+}
+
+func (c *dealAccept) Run(ctx context.Context) error {
+	text, err := readInput(c.Offer, deal.MaxOffer)
+	if err != nil {
+		return err
+	}
+	offer, err := deal.ParseOffer(text)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.with(func(member *client.Member) error {
+		outbox, err := c.outbox(member)
+		if err != nil {
+			return err
+		}
+		return printReceipt(deal.Accept(ctx, outbox, offer))
+	})
+}
+
+// withTerms gives do the terms of the deal in a trade.
+func (f idFlags) withTerms(ctx context.Context, do func(context.Context, *client.Member, *deal.Terms) error) error {
+	return f.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
+		_, verdict, err := deal.Read(ctx, member, id)
+		if err != nil {
+			return err
+		}
+		if verdict.Terms == nil {
+			return code.Malformed.Errorf("trade %v holds no deal; its kind is %s", id, verdict.Kind)
+		}
+		return do(ctx, member, verdict.Terms)
+	})
+}
+
+type dealCancel struct {
+	idFlags
+	ValidFor time.Duration `default:"24h" help:"How long the other party can accept the cancellation."`
+}
+
+func (c *dealCancel) Run(ctx context.Context) error {
+	return c.withTerms(ctx, func(ctx context.Context, member *client.Member, terms *deal.Terms) error {
+		return printOffer(deal.ProposeCancel(ctx, member, terms, time.Now().Add(c.ValidFor)))
+	})
+}
+
+type dealVoid struct {
+	idFlags
+	Reason string `required:"" placeholder:"TEXT" help:"Why. Both parties can read it."`
+}
+
+func (c *dealVoid) Run(ctx context.Context) error {
+	return c.withTerms(ctx, func(ctx context.Context, member *client.Member, terms *deal.Terms) error {
+		outbox, err := c.outbox(member)
+		if err != nil {
+			return err
+		}
+		receipts, err := deal.Void(ctx, outbox, terms, c.Reason)
+		for _, receipt := range receipts {
+			err = printReceipt(receipt, err)
+		}
+		return err
+	})
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+)
+
+type proveCommand struct{ idFlags }
+
+func (c *proveCommand) Run(ctx context.Context) error {
+	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
+		disclosure, err := member.Prove(ctx, id)
+		if err == nil {
+			_, err = fmt.Printf("%s\n", disclosure)
+		}
+		return err
+	})
+}
+
+// printDisclosed prints a proven trade. Without a roster nobody can say whose its keys
+// are, so it then has no names and no verdict, and its body is left undecoded.
+func (c *verifyCommand) printDisclosed(g *client.Genesis, disclosure []byte) error {
+	t, _, err := client.VerifyDisclosure(g, disclosure)
+	if err != nil {
+		return err
+	}
+	var verdict deal.Verdict
+	if c.Roster == "" {
+		fmt.Fprintln(os.Stderr, "The trade is proven. Give --roster to learn whose keys these are, and whether it is a deal.")
+	} else {
+		roster, err := client.LoadRoster(c.Roster, g)
+		if err != nil {
+			return err
+		}
+		verdict, err = deal.Judge(t, roster)
+		if err != nil {
+			return err
+		}
+	}
+	return json.NewEncoder(os.Stdout).Encode(deal.NewRecord(t, verdict))
+}

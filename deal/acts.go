@@ -1,0 +1,173 @@
+package deal
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/sealed/client"
+)
+
+// DefaultValidity is how long an offer stays open if its maker names no expiry.
+const DefaultValidity = 15 * time.Minute
+
+// Propose returns the member's offer of a deal of which it is the seller or the buyer. It saves nothing,
+// and needs the network only if the roster at hand lacks a party.
+//
+// A zero Nonce is drawn at random, and a zero Expires is DefaultValidity from now. A caller that
+// sets both gets the same deal from every call, so an offer that it makes again after a crash counts once.
+func Propose(ctx context.Context, m *client.Member, terms Terms) (*Offer, error) {
+	if terms.Nonce == (Nonce{}) {
+		rand.Read(terms.Nonce[:])
+	}
+	terms.Start, terms.End, terms.Expires = terms.Start.UTC(), terms.End.UTC(), orDefault(terms.Expires)
+	return propose(ctx, m, &Offer{Kind: KindDeal, Terms: terms})
+}
+
+// ProposeCancel returns the member's offer to cancel one of its deals. A zero expiry is DefaultValidity from now.
+func ProposeCancel(ctx context.Context, m *client.Member, terms *Terms, expires time.Time) (*Offer, error) {
+	return propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: orDefault(expires)})
+}
+
+func orDefault(expires time.Time) time.Time {
+	if expires.IsZero() {
+		expires = time.Now().Add(DefaultValidity)
+	}
+	return expires.Truncate(time.Second).UTC()
+}
+
+func propose(ctx context.Context, m *client.Member, o *Offer) (_ *Offer, err error) {
+	o.Ledger = m.Ledger().ID()
+	o.Maker, err = m.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.Sign(m.Keys()); err != nil {
+		return nil, err
+	}
+	if err := o.checkOpen(); err != nil {
+		return nil, err
+	}
+	if _, known := m.Ledger().Roster().ByName(o.Taker()); !known {
+		if _, err := m.Resolve(ctx, o.Taker()); err != nil {
+			return nil, err
+		}
+	}
+	return o, nil
+}
+
+// checkOpen spares a trade that would be refused. Only the block's time decides.
+func (o *Offer) checkOpen() error {
+	if now := time.Now().UTC(); !now.Before(o.Deadline()) {
+		return ErrExpiredOffer.Errorf("the offer expired at %s, and this machine's clock says %s; a new offer is needed",
+			o.Deadline().Format(time.RFC3339), now.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Accept saves an offer, of either kind, for the member whose outbox this is. With no error, the offer
+// has taken effect. After a crash or a timeout, call it again: it saves one trade at most.
+//
+// An error that comes with a receipt says that the trade is saved but adds nothing. That is
+// client.ErrReplayed if an earlier call had the receipt already, and ErrExpiredOffer if its block came too late.
+func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Receipt, error) {
+	m := outbox.Member()
+	body, err := o.Body()
+	if err != nil {
+		return nil, err
+	}
+	if o.Ledger != m.Ledger().ID() {
+		return nil, ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
+	}
+	name, err := m.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if name != o.Taker() {
+		return nil, ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
+	}
+
+	// A trade that is in doubt may have been saved in time, so its outcome is sought even after the deadline.
+	reference := fmt.Sprint("sealed/accept/", offered(o.Kind, o.Deal, o.Deadline()), "/", o.Key)
+	drafted, saved := outbox.Has(reference)
+	if err := o.checkOpen(); err != nil && !drafted {
+		return nil, err
+	}
+	receipt, err := outbox.SubmitTo(ctx, reference, o.Maker, func(_, to client.Address) ([]byte, error) {
+		if to.Sign != o.Key {
+			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
+		}
+		return body, nil
+	})
+	switch {
+	case err != nil:
+	case !receipt.Time.Before(o.Deadline()):
+		err = ErrExpiredOffer.Errorf("trade %v was saved at %s, after the offer expired, so it counts for nothing; a new offer is needed",
+			receipt.ID, receipt.Time.Format(time.RFC3339))
+	case saved:
+		err = client.ErrReplayed.Errorf("the offer was accepted before, by trade %v, and counts once", receipt.ID)
+	}
+	return receipt, err
+}
+
+// Void has the office void a deal. It saves the reason to each party that is still a member, so that both can read it,
+// or to itself if neither is. The deal is void once all those trades are saved. After an error, call it again with the same reason.
+func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason string) (receipts []*client.Receipt, _ error) {
+	m := outbox.Member()
+	body, err := VoidBody(terms, reason)
+	if err != nil {
+		return nil, err
+	}
+	name, err := m.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if name != Office {
+		return nil, client.ErrNotAuthorized.Errorf("only the member named %s can void a deal; its parties can cancel it together", Office)
+	}
+	var members []string
+	for _, party := range []string{terms.Seller, terms.Buyer} {
+		_, err := m.Resolve(ctx, party)
+		if err == nil {
+			members = append(members, party)
+		} else if !errors.Is(err, client.ErrUnknownMember) {
+			return nil, err
+		}
+	}
+	if members == nil {
+		members = []string{Office}
+	}
+	encoded, _ := terms.encode() // VoidBody has checked them
+	for _, to := range members {
+		reference := fmt.Sprint("sealed/void/", newID(m.Ledger().ID(), terms.Expires, encoded), "/", len(members), "/", to)
+		receipt, err := outbox.SubmitTo(ctx, reference, to, func(_, _ client.Address) ([]byte, error) { return body, nil })
+		if err != nil {
+			return receipts, fmt.Errorf("%w; the deal stands until %s has been sent the void", err, to)
+		}
+		receipts = append(receipts, receipt)
+	}
+	if len(members) == 2 {
+		return receipts, nil
+	}
+	_, v, err := Read(ctx, m, receipts[0].ID)
+	if err == nil && !v.Ends {
+		err = client.ErrStaleRoster.Errorf("a party was admitted again meanwhile, so the deal stands; void it again")
+	}
+	return receipts, err
+}
+
+// Read rebuilds a trade and judges it.
+func Read(ctx context.Context, m *client.Member, id client.ID) (*client.Trade, Verdict, error) {
+	saved, err := m.Read(ctx, id)
+	if err != nil {
+		return nil, Verdict{}, err
+	}
+	roster, err := m.RosterFor(ctx, saved)
+	if err != nil {
+		return nil, Verdict{}, err
+	}
+	v, err := Judge(saved, roster)
+	return saved, v, err
+}

@@ -1,0 +1,3 @@
+package deal
+
+func (j *BatchJudge) IsForger(author string) bool { return j.isForger(author) }
