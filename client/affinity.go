@@ -2,8 +2,11 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/sealed/internal/base/random"
 )
 
 const (
@@ -14,28 +17,21 @@ const (
 	// minStay bounds the handshakes of a Ledger for which every gateway is slow.
 	minStay = time.Minute
 
-	// maxHedgeDelay is the most that slow trades put off a hedge, in multiples of the Patience.
-	// It is above the delay at which gateways hold an overloaded ledger.
-	maxHedgeDelay = 3
-	// slownessMemory is how long one trade's delay is taken to say something about the next.
-	slownessMemory = 30 * time.Second
+	// spreadAbove is how many calls of one duty a Ledger has in flight before it uses all
+	// gateways. A controller that sends a hundred trades a second gets there.
+	spreadAbove = 16
 )
 
-// An affinity is which gateway a Ledger with few calls in flight keeps to, and what its own
-// trades have shown.
+// An affinity is which gateway a Ledger with few calls in flight keeps to.
 //
-// Such a Ledger cannot tell a slow gateway from a slow ledger, so it does what is right for
-// both. It moves on to the next gateway, because a liar could otherwise answer just before each
-// hedge for ever. And it hedges later, because an overloaded ledger deals every copy in full.
+// Such a Ledger cannot tell a slow gateway from a slow ledger. It moves on to the next gateway in either case, if
+// its budget allows, because a liar could otherwise answer just before each hedge for ever.
 // Gateways are never compared, so none can attract a Ledger by being quick for a while.
 type affinity struct {
 	mu     sync.Mutex
 	origin uint64 // ranks form a ring, which is read upwards from here
 	score  int    // of the gateway that is first on the ring
 	moved  time.Time
-
-	took  time.Duration // by the attempt that saved the latest trade
-	saved time.Time
 }
 
 // order returns a function that sorts gateways by preference.
@@ -46,36 +42,93 @@ func (a *affinity) order() func(x, y *gateway) int {
 	return func(x, y *gateway) int { return cmp.Compare(x.rank-origin, y.rank-origin) }
 }
 
-// judge scores the gateway that a trade went to first, and reports whether the Ledger has now left it.
-func (a *affinity) judge(first *gateway, slow bool, began, now time.Time) (left bool) {
+// judge scores the gateway that a quiet Ledger's trade went to first, whichever gateway ended the call and however.
+func (r *race) judge(now time.Time) {
+	if r.duty != saving || r.own == nil || len(r.lanes) == 1 {
+		return
+	}
+	slowAfter := r.patience / 2
+	if r.probing {
+		slowAfter += r.overdue / 2
+	}
+	a, first := &r.ledger.affinity, r.lanes[0].gateway
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
-	case began.Before(a.moved): // the trade went to a gateway that has been left
-	case !slow:
+	case r.began.Before(a.moved): // the trade went to a gateway that has been left
+	case now.Sub(r.began) <= slowAfter:
 		a.score = max(a.score-1, 0)
-	case a.score+slowWeight > leaveAbove && now.Sub(a.moved) >= minStay:
-		a.origin, a.score, a.moved = first.rank+1, 0, now
-		return true
-	default:
+	case a.score+slowWeight <= leaveAbove || now.Sub(a.moved) < minStay:
 		a.score = min(a.score+slowWeight, leaveAbove)
+	default:
+		paid := r.ledger.budget.take(1, now)
+		if paid {
+			a.origin, a.score, a.moved = first.rank+1, 0, now
+			r.ledger.release(first)
+		}
 	}
-	return false
 }
 
-// succeeded notes how long the attempt took that saved a trade.
-func (a *affinity) succeeded(took time.Duration, now time.Time) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.took, a.saved = took, now
+// newRace orders the gateways, with the shunned ones last.
+//
+// A Ledger with few calls in flight, as a controller's is, goes first to the gateway of its affinity. So it
+// mostly needs one connection, and it comes back when its own gateway does. The others come in a new
+// order for each call, but for one that has just stood in or just failed.
+//
+// A busy one takes them at random. Of the first two, the one with fewer calls in flight leads: calls
+// pile up at a gateway that stalls, so new ones turn away from it long before any is overdue.
+func (m *Member) newRace(p policy, now time.Time) *race {
+	all, relisted := m.ledger.listed()
+	first := m.preferred(all, p.duty)
+	patience := m.ledger.options.Patience
+	r := &race{
+		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: make([]lane, len(all)), relisted: relisted,
+		patience: patience, overdue: 2 * m.ledger.usual[p.duty].get(patience), began: now,
+	}
+	seen := func(i int) standing { return r.lanes[i].health[p.duty].get() }
+	calls := 0
+	for i, g := range all {
+		r.lanes[i].gateway = g
+		calls += seen(i).calls
+	}
+	busy := calls > spreadAbove
+	if busy {
+		random.Shared.Shuffle(len(all), func(i, j int) { r.lanes[i], r.lanes[j] = r.lanes[j], r.lanes[i] })
+	} else {
+		r.orderBy(&m.ledger.affinity, now)
+		if first == nil {
+			r.own = r.lanes[0].gateway
+		}
+	}
+	fit := 0
+	for i := range r.lanes {
+		good := seen(i).fit() || !busy && i > 0 && now.Sub(seen(i).shunned) > orderMemory
+		if !good && i == 0 && first == nil && m.ledger.budget.balance(now) >= 2 { // a probe may need a hedge, which must not be the last
+			r.probing = r.lanes[0].health[p.duty].probe(now)
+			good = r.probing
+		}
+		if good {
+			r.lanes[fit], r.lanes[i] = r.lanes[i], r.lanes[fit]
+			fit++
+		}
+	}
+	if busy && fit > 1 && !r.probing && seen(1).calls < seen(0).calls {
+		r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
+	}
+	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == first }); i > 0 {
+		r.lanes[0], r.lanes[i] = r.lanes[i], r.lanes[0]
+	}
+	return r
 }
 
-// hedgeDelay returns how long the next trade should wait at least before it is hedged.
-func (a *affinity) hedgeDelay(patience time.Duration, now time.Time) time.Duration {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.took <= patience/2 || now.Sub(a.saved) > slownessMemory {
-		return 0
+// orderBy puts the Ledger's own gateway first, and the rest at random, led by one that is standing in.
+// Dealers see by which gateways a slow call comes, so an order that lasted would name the member.
+func (r *race) orderBy(a *affinity, now time.Time) {
+	order := a.order()
+	slices.SortFunc(r.lanes, func(x, y lane) int { return order(x.gateway, y.gateway) })
+	rest := r.lanes[1:]
+	random.Shared.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	if i := slices.IndexFunc(rest, func(l lane) bool { return l.health[r.duty].get().standsIn(now) }); i > 0 {
+		rest[0], rest[i] = rest[i], rest[0]
 	}
-	return min(a.took*3/2, maxHedgeDelay*patience)
 }

@@ -23,8 +23,7 @@ type behaviour func(gateway int, nth int64) (time.Duration, error)
 func controller(t *testing.T, trades int, every time.Duration, behave behaviour) (waits []time.Duration, attempts [6]int) {
 	waits = make([]time.Duration, trades)
 	bubble.Test(t, func(t *testing.T) {
-		l := &Ledger{options: Options{Patience: time.Second}}
-		l.paces[saving] = newPace(time.Second)
+		l, m := bareMember()
 		for i := range attempts {
 			l.gateways = append(l.gateways, &gateway{Gateway: Gateway{Name: fmt.Sprint(i)}, rank: uint64(i)})
 		}
@@ -42,7 +41,7 @@ func controller(t *testing.T, trades int, every time.Duration, behave behaviour)
 		for i := range trades {
 			calls.Go(func() {
 				began := time.Now()
-				if _, err := anyGateway(t.Context(), &Member{ledger: l}, policy{duty: saving}, attempt); err != nil {
+				if _, err := anyGateway(t.Context(), m, policy{duty: saving}, attempt); err != nil {
 					t.Error(err)
 				}
 				waits[i] = time.Since(began)
@@ -157,12 +156,11 @@ func TestOnlyAControllersFirstGatewayLasts(t *testing.T) {
 		"a gateway that failed":   func(r *race) { r.failed(&r.lanes[1], code.Unavailable, start) },
 		"a gateway that stood in": func(r *race) { r.won(&r.lanes[1], start) },
 	} {
-		l := &Ledger{options: Options{Patience: time.Second}}
-		l.paces[reading] = newPace(time.Second)
+		l, m := bareMember()
 		for i := range gateways {
 			l.gateways = append(l.gateways, &gateway{rank: uint64(i)})
 		}
-		m, seen := &Member{ledger: l}, make(map[[2]int]bool)
+		seen := make(map[[2]int]bool)
 		mark(m.newRace(policy{duty: reading}, start))
 		for range 1000 {
 			for place, lane := range m.newRace(policy{duty: reading}, start.Add(11*time.Second)).lanes {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
@@ -133,34 +132,32 @@ func TestAStreamThatRunsOutOfTimeWaitingForRoomIsUnavailable(t *testing.T) {
 
 // Calls that are in time still fill the processor, and one that is out of time must wait its turn to return.
 func TestACallKeepsItsDeadlineBehindACrowdThatHasTime(t *testing.T) {
-	knownbug.SometimesFails(t, 158, `returned \S+ after its deadline`, func(t *testing.T) {
-		m := newSite(t, 64).as(readtest.Author)
-		if _, err := m.Splitter(within(t, ample)); err != nil {
+	m := newSite(t, 64).as(readtest.Author)
+	if _, err := m.Splitter(within(t, ample)); err != nil {
+		t.Fatal(err)
+	}
+	drafts := make([]*client.Draft, 1000)
+	for i := range drafts {
+		var err error
+		if drafts[i], err = m.Prepare(counterparty, body); err != nil {
 			t.Fatal(err)
 		}
-		drafts := make([]*client.Draft, 1000)
-		for i := range drafts {
-			var err error
-			if drafts[i], err = m.Prepare(counterparty, body); err != nil {
-				t.Fatal(err)
-			}
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	crowd, disperse := context.WithCancel(t.Context())
+	hasty := within(t, 10*time.Millisecond)
+	var patient, hurried sync.WaitGroup
+	defer patient.Wait()
+	defer disperse()
+	for i, d := range drafts {
+		if i%10 == 0 {
+			hurried.Go(func() { m.Save(hasty, d) })
+		} else {
+			patient.Go(func() { m.Save(crowd, d) })
 		}
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-		crowd, disperse := context.WithCancel(t.Context())
-		hasty := within(t, 10*time.Millisecond)
-		var patient, hurried sync.WaitGroup
-		defer patient.Wait()
-		defer disperse()
-		for i, d := range drafts {
-			if i%10 == 0 {
-				hurried.Go(func() { m.Save(hasty, d) })
-			} else {
-				patient.Go(func() { m.Save(crowd, d) })
-			}
-		}
-		hurried.Wait()
-		if deadline, _ := hasty.Deadline(); time.Since(deadline) > 250*time.Millisecond {
-			t.Errorf("a save returned %v after its deadline", time.Since(deadline))
-		}
-	})
+	}
+	hurried.Wait()
+	if deadline, _ := hasty.Deadline(); time.Since(deadline) > 250*time.Millisecond {
+		t.Errorf("a save returned %v after its deadline", time.Since(deadline))
+	}
 }

@@ -13,13 +13,18 @@ import (
 
 const usual = 300 * time.Millisecond
 
+// bareMember returns a Ledger that has only what a race needs, and no gateways yet, with a member on it.
+func bareMember() (*Ledger, *Member) {
+	l := &Ledger{options: Options{Patience: time.Second}, budget: budget{patience: time.Second}}
+	return l, &Member{ledger: l, windows: new([duties]windows)}
+}
+
 // crowd makes 1,000 calls a second for 20 s of simulated time, at six gateways
 // whose delay is given. It returns how many took over a second, and the attempts
 // made beyond the first of each.
 func crowd(t *testing.T, delay func(gateway int, at time.Duration) time.Duration) (slow, extra int64) {
 	bubble.Test(t, func(t *testing.T) {
-		l := &Ledger{options: Options{Patience: time.Second}}
-		l.paces[saving] = newPace(time.Second)
+		l, m := bareMember()
 		index := make(map[*gateway]int)
 		for i := range 6 {
 			l.gateways = append(l.gateways, new(gateway))
@@ -41,7 +46,7 @@ func crowd(t *testing.T, delay func(gateway int, at time.Duration) time.Duration
 			time.Sleep(time.Millisecond)
 			calls.Go(func() {
 				began := time.Now()
-				if _, err := anyGateway(t.Context(), &Member{ledger: l}, policy{duty: saving}, attempt); err != nil {
+				if _, err := anyGateway(t.Context(), m, policy{duty: saving}, attempt); err != nil {
 					t.Error(err)
 				}
 				if attempts.Add(-1); time.Since(began) > time.Second {
@@ -82,7 +87,7 @@ func TestHedgesAddLittleToALedgerThatIsSlowForAll(t *testing.T) {
 		}
 		return usual
 	})
-	if extra > 20_000/callsPerHedge {
+	if extra > 20_000/20 {
 		t.Errorf("%d hedges for 20,000 calls", extra)
 	}
 }
@@ -91,15 +96,14 @@ func TestHedgesAddLittleToALedgerThatIsSlowForAll(t *testing.T) {
 func TestLiarsCannotUseUpAnHonestGatewaysGrace(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const gateways, grace = 8, 5 * time.Second
-		l := &Ledger{options: Options{Patience: time.Second}}
-		l.paces[listing] = newPace(time.Second)
+		l, m := bareMember()
 		for range gateways {
 			l.gateways = append(l.gateways, new(gateway))
 		}
 		var asked atomic.Int64
 		honestAsked := make(chan struct{})
 		p := policy{duty: listing, refusal: code.UnknownID, grace: grace}
-		_, err := anyGateway(t.Context(), &Member{ledger: l}, p, func(context.Context, *gateway) (none struct{}, _ error) {
+		_, err := anyGateway(t.Context(), m, p, func(context.Context, *gateway) (none struct{}, _ error) {
 			switch asked.Add(1) {
 			case 1:
 				return none, code.UnknownID
@@ -142,14 +146,13 @@ func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 	} {
 		var err error
 		bubble.Test(t, func(t *testing.T) {
-			l := &Ledger{options: Options{Patience: time.Second}}
-			l.paces[c.duty] = newPace(time.Second)
+			l, m := bareMember()
 			says := make(map[*gateway]error)
 			for i, word := range c.words {
 				l.gateways = append(l.gateways, new(gateway))
 				says[l.gateways[i]] = word
 			}
-			m := &Member{ledger: l, first: l.gateways[0], timeout: 10 * time.Second}
+			m.first, m.timeout = l.gateways[0], 10*time.Second
 			p := policy{duty: c.duty, refusal: unknown, grace: 5 * time.Second}
 			_, err = anyGateway(t.Context(), m, p, func(ctx context.Context, g *gateway) (none struct{}, _ error) {
 				if says[g] == nil {

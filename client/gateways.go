@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -10,13 +9,12 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
 const (
-	// rosterCheck is how many times the Patience a Ledger goes on reading before it asks which roster is in force.
+	// rosterCheck is how many times the Patience a Ledger goes on reading, on average, before it asks which roster is in force.
 	// The blocks that it reads may all be old, and its gateway may have no new ones to show.
 	rosterCheck = 60
 	// stuckAfter is how many times the Patience a call goes unserved before its gateways are suspected of having been removed.
@@ -135,6 +133,7 @@ type rosterWatch struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	interval time.Duration // between routine checks; random, so that Ledgers which start together do not ask together
 	fetching atomic.Bool
 	checking atomic.Bool
 	checked  atomic.Bool               // it has asked at least once
@@ -142,8 +141,8 @@ type rosterWatch struct {
 	asked    atomic.Pointer[time.Time] // when the Ledger began, or last asked which roster is in force
 }
 
-func newRosterWatch() *rosterWatch {
-	w := new(rosterWatch)
+func newRosterWatch(patience time.Duration) *rosterWatch {
+	w := &rosterWatch{interval: rosterCheck*patience/2 + random.Duration(rosterCheck*patience)}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.asked.Store(new(time.Now()))
 	return w
@@ -196,27 +195,32 @@ func (m *Member) learnRoster(named RosterRef) {
 	})
 }
 
-// watchRoster asks which roster is in force, if that is due for a call that has waited so long.
-// A removed gateway still proves tips, but fails reads and trades as in an outage. Trades
-// ask seldom, as do calls that were shed, so as not to add to the load of a ledger that is behind.
-func (r *race) watchRoster(m *Member, waited time.Duration) {
-	stuck := waited >= r.stuckAfter
-	suspicious := stuck && !slices.ContainsFunc(r.lanes, func(l lane) bool { return errors.Is(l.err, code.Overloaded) })
+// watchRoster asks which roster is in force, if that is due. A removed gateway still proves tips, but turns
+// away reads and trades as in an outage. Silence and overload are no such sign, so slowness alone asks nothing.
+func (r *race) watchRoster(m *Member, stuck bool) {
+	turnedAway := stuck && slices.ContainsFunc(r.lanes, func(l lane) bool { return l.turnedAway })
+	suspicious := turnedAway && !slices.ContainsFunc(r.lanes, func(l lane) bool { return shed(l.err) })
 	switch {
 	case !m.ledger.followsGateways():
 	case suspicious && !m.ledger.watch.checked.Load(): // the process may not live to see an interval pass
 		m.checkRoster(0)
-	case suspicious && r.duty != saving:
+	case suspicious:
 		m.checkRoster(stuckAfter * r.patience)
-	case stuck || r.duty != saving:
-		m.checkRoster(rosterCheck * r.patience)
+	case r.duty != saving || turnedAway:
+		m.checkRoster(m.ledger.watch.interval)
 	}
 }
 
-// checkRoster asks in the background which roster is in force, unless the Ledger is asking or has asked within the interval.
+// checkRoster asks in the background which roster is in force, for a token of
+// the budget, unless the Ledger is asking or has asked within the interval.
 func (m *Member) checkRoster(every time.Duration) {
-	l := m.ledger
-	if time.Since(*l.watch.asked.Load()) < every || l.watch.checking.Swap(true) {
+	l, began := m.ledger, time.Now()
+	if began.Sub(*l.watch.asked.Load()) < every || l.watch.checking.Swap(true) {
+		return
+	}
+	paid := l.budget.take(0, began)
+	if !paid {
+		l.watch.checking.Store(false)
 		return
 	}
 	l.watch.noteAsked()
@@ -224,10 +228,15 @@ func (m *Member) checkRoster(every time.Duration) {
 		defer l.watch.checking.Store(false)
 		// It lasts long enough to be reported as delayed. Nothing else tells a gateway that is cut off from an idle ledger.
 		m := m.WithTimeout(m.delay + callTimeout)
-		if tip, err := anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip); err == nil {
-			m.learnRoster(tip.Roster)
-			m.seekInForce(tip.Roster)
+		tip, err := anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip)
+		if err != nil {
+			return
 		}
+		if time.Since(began) < l.options.Patience {
+			l.budget.credit(1, time.Now())
+		}
+		m.learnRoster(tip.Roster)
+		m.seekInForce(tip.Roster)
 	})
 }
 
@@ -255,6 +264,10 @@ func (m *Member) seekInForce(named RosterRef) {
 			ctx, cancel := context.WithTimeout(ctx, backgroundFetch)
 			defer cancel()
 			if m.servesLater(ctx, g, named) {
+				return
+			}
+			paid := l.budget.take(1, time.Now())
+			if !paid {
 				return
 			}
 			if r, err := m.downloadRoster(ctx, g, named.Number); err == nil && r.Ref() == named {

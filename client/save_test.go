@@ -212,33 +212,34 @@ func TestACrowdedOutMemberSendsOneTradeForAll(t *testing.T) {
 	full := refusingOnly(submits, 1<<30, code.Overloaded.After(time.Millisecond, "full"))
 	s.bad.set(full)
 	s.good.set(full)
-	var firstSetbacks, laterSetbacks atomic.Int32
-	// A hedge beside a slow attempt could be refused many times before the other gateway has answered.
-	m := s.connect(t, client.Options{Patience: ample}).Member(readtest.Author).Via("bad")
-	first := m.OnSetback(func(string, error) { firstSetbacks.Add(1) })
-	later := m.OnSetback(func(string, error) { laterSetbacks.Add(1) })
+	var refusals atomic.Int32
+	m := s.connect(t, client.Options{Patience: ample}).Member(readtest.Author).Via("bad").OnSetback(func(string, error) { refusals.Add(1) })
 	var saves sync.WaitGroup
-	save := func(m *client.Member) {
-		saves.Go(func() {
-			if _, err := m.Submit(within(t, ample), counterparty, body); err != nil {
-				t.Error(err)
-			}
-		})
+	save := func() {
+		if _, err := m.Submit(within(t, ample), counterparty, body); err != nil {
+			t.Error(err)
+		}
 	}
-	// By its third refusal it has been to both gateways, and has become the scout.
-	for save(first); firstSetbacks.Load() < 4 && !t.Failed(); {
+	began := time.Now()
+	saves.Go(save)
+	for refusals.Load() < 4 && !t.Failed() { // by its third refusal it has been to both gateways
 		time.Sleep(time.Millisecond)
 	}
 	for range 20 {
-		save(later)
+		saves.Go(save)
 	}
-	_, err := later.WithTimeout(patience).Submit(t.Context(), counterparty, body)
+	_, err := m.WithTimeout(patience).Submit(t.Context(), counterparty, body)
 	if _, pending := errors.AsType[*client.PendingError](err); !pending || client.CodeOf(err) != client.ErrOverloaded {
-		t.Errorf("out of time in the line: %v", err)
+		t.Errorf("out of time behind a closed window: %v", err)
 	}
 
-	if n := laterSetbacks.Load(); n > 0 {
-		t.Errorf("later trades were refused %d times", n)
+	// One trade would try each of the two gateways at once, and again after waits that double from 20 ms to 1 s.
+	got, byOneTrade := refusals.Load(), int32(0)
+	for at, wait := time.Duration(0), 20*time.Millisecond; at <= time.Since(began); at, wait = at+wait, min(2*wait, time.Second) {
+		byOneTrade += 2
+	}
+	if got > byOneTrade {
+		t.Errorf("22 trades were refused %d times, and one alone would have been %d times", got, byOneTrade)
 	}
 	s.good.set(vice{}) // one gateway that stays full holds nobody back
 	saves.Wait()

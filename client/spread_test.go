@@ -25,12 +25,11 @@ func TestControllersKeepToOneGatewayAndComeBackToIt(t *testing.T) {
 			var mu sync.Mutex
 			homes, start := make(map[string]int), time.Now()
 			controller := func() {
-				l := &Ledger{options: Options{Patience: time.Second}}
-				l.paces[saving] = newPace(time.Second)
+				l, m := bareMember()
 				for i := range gateways {
 					l.gateways = append(l.gateways, &gateway{Gateway: Gateway{Name: fmt.Sprint(i)}, rank: random.Shared.Uint64()})
 				}
-				m, used, slow := &Member{ledger: l}, make(map[string]bool), 0
+				used, slow := make(map[string]bool), 0
 				attempt := func(ctx context.Context, g *gateway) (string, error) {
 					mu.Lock()
 					used[g.Name] = true

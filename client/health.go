@@ -1,0 +1,93 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// probeInterval is how often a shunned gateway is given one call to redeem itself.
+	probeInterval = 3 * time.Second
+	// orderMemory is how long a call bears on the order of the gateways after the first. For
+	// as long, dealers that have slowed a member's call can know its next one by that order.
+	orderMemory = 10 * time.Second
+)
+
+// A duty is a kind of call. A gateway is judged on each apart, so that serving
+// reads well does not excuse swallowing trades.
+type duty int
+
+const (
+	saving duty = iota
+	listing
+	reading
+	settling
+	duties
+)
+
+// health is what a Ledger has seen of one gateway in one duty.
+type health struct {
+	mu sync.Mutex
+	standing
+}
+
+// A standing is a copy of a gateway's health at one moment.
+type standing struct {
+	calls   int       // in flight
+	ended   time.Time // when one last ended
+	won     time.Time // when it last served a call
+	prompt  time.Time // when it last served one before a hedge was due
+	shunned time.Time // when it last failed or was probed; zero if it is in good standing
+}
+
+func (h *health) get() standing {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.standing
+}
+
+func (h *health) begin() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.calls++
+}
+
+// end takes the outcome of an attempt. Only a proper reply to one begun after the gateway was shunned redeems it.
+func (h *health) end(began time.Time, err error, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.calls--
+	h.ended = now
+	switch {
+	case faulty(err):
+		h.shunned = now
+	case err != errAbandoned && !began.Before(h.shunned):
+		h.shunned = time.Time{}
+	}
+}
+
+func (h *health) served(promptly bool, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.won = now
+	if promptly {
+		h.prompt = now
+	}
+}
+
+// probe takes up a call's offer to try a shunned gateway, once in each probeInterval.
+func (h *health) probe(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	due := !h.fit() && now.Sub(h.shunned) > probeInterval
+	if due {
+		h.shunned = now
+	}
+	return due
+}
+
+// fit reports whether the gateway is in good standing.
+func (s standing) fit() bool { return s.shunned.IsZero() }
+
+// standsIn reports whether the gateway has just served a call, and so has a connection.
+func (s standing) standsIn(now time.Time) bool { return now.Sub(s.won) < orderMemory }

@@ -1,0 +1,316 @@
+package client
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	maxBackoff   = time.Second
+	maxRetryWait = 30 * time.Second // bounds what a gateway may ask for
+
+	// hedgeGrowth is how many times longer a hedge waits for each token that has been spent.
+	// Two silent gateways suggest that the ledger has stalled, and that more copies would not help.
+	hedgeGrowth = 3
+	// maxHedgeDelay is the longest wait for a hedge, in multiples of the Patience. A call so reaches 15 gateways in a minute.
+	maxHedgeDelay = 4
+	// medianStep is the factor by which the usual time of a call moves with each one.
+	medianStep = 1.125
+)
+
+// backoff returns the wait after a failure, which so many others have preceded.
+func backoff(failures int, err error) time.Duration {
+	return jittered(max(min(firstBackoff<<min(failures, 10), maxBackoff), retryAfter(err)))
+}
+
+// A median estimates how long calls of one duty usually take, at any gateway.
+type median struct{ estimate atomic.Int64 }
+
+func (m *median) get(patience time.Duration) time.Duration {
+	return min(max(time.Duration(m.estimate.Load()), patience/4), maxHedgeDelay*patience/2)
+}
+
+// add moves the estimate towards a call's time. Of two calls that end at once, one may go uncounted.
+func (m *median) add(took, patience time.Duration) {
+	usual, step := m.get(patience), medianStep
+	if took < usual {
+		step = 1 / step
+	}
+	m.estimate.Store(int64(float64(usual) * step))
+}
+
+// A race decides which gateways one call tries, and when. It reads no clock and does no I/O.
+type race struct {
+	policy
+	ledger   *Ledger
+	windows  *windows
+	patience time.Duration
+	overdue  time.Duration   // twice the usual time of such a call
+	lanes    []lane          // in the order of preference
+	relisted <-chan struct{} // closed when the Ledger's gateways are no longer those of the lanes
+	own      *gateway        // the one that the Ledger keeps to, or nil if the call goes by no affinity
+	probing  bool            // the first gateway is shunned, and this call is its chance
+	began    time.Time
+	refused  time.Time // when the first refusal came
+
+	hedges int // how many attempts may run beside the first
+	spent  int // tokens
+
+	try   *try          // set if the call fetches a page or an entry of a stream
+	share time.Duration // of the call's time, such that every gateway can be asked in turn, and the last has time to answer
+}
+
+// A lane is one gateway's part in a race.
+type lane struct {
+	*gateway
+	running  bool
+	began    time.Time
+	err      error // of its last attempt
+	failures int
+	resumeAt time.Time
+
+	unavailable bool // some attempt has failed with that code
+	turnedAway  bool // some attempt has done so within the Patience, and so not for slowness
+}
+
+// start begins an attempt and returns its lane, if one is due and the budget allows it.
+// Of the lanes that are ready, the one that has waited longest goes first.
+func (r *race) start(now time.Time) *lane {
+	hedgeAt, full := r.hedgeAt(now)
+	if full && now.Before(hedgeAt) {
+		return nil
+	}
+	r.windows.admitting.Lock()
+	defer r.windows.admitting.Unlock()
+	ready := make([]*lane, 0, 8)
+	for i := range r.lanes {
+		if l := &r.lanes[i]; !l.running && !now.Before(r.opensAt(l)) && !r.heldBack(l, now) {
+			ready = append(ready, l)
+		}
+	}
+	slices.SortStableFunc(ready, func(x, y *lane) int {
+		if full && x.resumeAt.Equal(y.resumeAt) {
+			return r.doubt(x) - r.doubt(y)
+		}
+		return x.resumeAt.Compare(y.resumeAt)
+	})
+	for _, l := range ready {
+		paid := r.pay(l, full, now)
+		if !paid {
+			continue
+		}
+		if full {
+			r.hedges++
+		}
+		l.running, l.began = true, now
+		l.health[r.duty].begin()
+		r.windows.begin(l.gateway, now)
+		return l
+	}
+	return nil
+}
+
+// doubt ranks a gateway for a hedge, by what other calls have seen of it since this one began. Calls that
+// are stuck together so spend their few tokens on different gateways, and all follow the one that gets through.
+func (r *race) doubt(l *lane) int {
+	switch s := l.health[r.duty].get(); {
+	case !s.prompt.Before(r.began):
+		return -1
+	case s.shunned.After(r.began) || s.calls > 0:
+		return 1
+	}
+	return 0
+}
+
+// opensAt returns when a lane's backoff is over and its window has room.
+func (r *race) opensAt(l *lane) time.Time {
+	at, _ := r.windows.opensAt(l.gateway, r.patience)
+	return later(at, l.resumeAt)
+}
+
+// obstacle returns why a lane has not served the call: its last failure, or else what has closed its window. It may be nil.
+func (r *race) obstacle(l *lane, now time.Time) error {
+	if l.err != nil || l.running {
+		return l.err
+	}
+	if at, why := r.windows.opensAt(l.gateway, r.patience); now.Before(at) {
+		return why
+	}
+	return nil
+}
+
+// hedgeAt reports whether a further attempt would be a new hedge, and if so when that is due.
+func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
+	running := 0
+	for i := range r.lanes {
+		if l := &r.lanes[i]; l.running {
+			running++
+			at = later(at, l.began)
+		}
+	}
+	if running <= r.hedges {
+		return at, false
+	}
+	wait := r.overdue
+	switch {
+	case r.try != nil: // a gateway may hold a stream's poll for half the Patience
+		wait = max(wait, r.patience)
+	case r.probing && r.hedges == 0: // nearly every trade of a quiet controller is a probe while its gateway is down
+		wait /= 2
+	}
+	for i := range r.lanes {
+		if l := &r.lanes[i]; !l.running && r.outrun(l) {
+			return at.Add(wait), true
+		}
+	}
+	spent := max(float64(r.hedges), budgetReserve-r.ledger.budget.balance(now))
+	return at.Add(time.Duration(min(float64(wait)*math.Pow(hedgeGrowth, spent), float64(maxHedgeDelay*r.patience)))), true
+}
+
+// pay charges the budget for an attempt, and reports whether it could.
+//
+// It is free to go on from a gateway that has lied or refused, since slowness causes neither. It is also
+// free to go to one that has just served a call, since that makes neither a connection nor a second copy.
+func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
+	met := func(c code.Code) bool {
+		return slices.ContainsFunc(r.lanes, func(l lane) bool { return code.Of(r.obstacle(&l, now)) == c })
+	}
+	further := next.began.IsZero() && next != &r.lanes[0]
+	switch {
+	case hedge && r.outrun(next):
+		return true
+	case hedge:
+		return r.spend(0, now) || r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
+	case next.health[r.duty].get().standsIn(now):
+		return true
+	case further && met(code.Overloaded):
+		return r.spend(0, now)
+	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
+		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, jittered(r.patience), now) // an outage leaves a token for a hedge
+	}
+	return true
+}
+
+// outrun reports whether other calls have shown what a hedge would: since this call's attempts
+// began, the next gateway has served a call promptly, and theirs have served none.
+func (r *race) outrun(next *lane) bool {
+	prompt := next.health[r.duty].get().prompt
+	return !slices.ContainsFunc(r.lanes, func(l lane) bool {
+		return l.running && (prompt.Before(l.began) || l.health[r.duty].get().won.After(l.began))
+	})
+}
+
+func (r *race) spend(keep float64, now time.Time) bool {
+	paid := r.ledger.budget.take(keep, now)
+	if paid {
+		r.spent++
+	}
+	return paid
+}
+
+// heldBack reports whether a stream's slow link has no room for another attempt. A lane
+// whose gateway has refused or failed is not held, since its attempts may cost the link nothing.
+// But after a stall one that was out of reach waits until all have been asked, or it would take their turns.
+func (r *race) heldBack(other *lane, now time.Time) bool {
+	if r.try != nil && r.try.solo {
+		return other != &r.lanes[0]
+	}
+	unasked := func(l lane) bool { return l.began.IsZero() }
+	if r.try != nil && r.try.stalls > 0 && other.unavailable && slices.ContainsFunc(r.lanes, unasked) {
+		return true
+	}
+	if other.err != nil && other.err != errNoAnswer {
+		return false
+	}
+	return slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && r.try.holdsBack(l.gateway, now.Sub(l.began), r.share) })
+}
+
+// pause returns how long nothing will change unless an attempt ends. If the call
+// waits for room in a window, it also returns a channel that says when there is some.
+func (r *race) pause(now time.Time) (pause time.Duration, freed <-chan struct{}) {
+	// Nothing signals that the budget has a token, so a call looks, but ever less often: a busy process may have thousands waiting.
+	pause = min(max(now.Sub(r.began)/4, r.patience/8), r.patience)
+	if at, full := r.hedgeAt(now); full && now.Before(at) {
+		return min(at.Sub(now), r.patience), nil
+	}
+	if at := r.ledger.budget.nextTrickle(r.duty); now.Before(at) {
+		pause = min(pause, at.Sub(now))
+	}
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if at := r.opensAt(l); !l.running && now.Before(at) {
+			pause, freed = min(pause, at.Sub(now)), r.windows.freed
+		}
+	}
+	return pause, freed
+}
+
+// stop ends a lane's attempt.
+func (r *race) stop(l *lane, err error, now time.Time) {
+	l.running = false
+	l.health[r.duty].end(l.began, err, now)
+	r.windows.end(l.gateway, err, now)
+}
+
+// won shuns the gateways that had a head start and still lost, and gives the call's tokens back if the
+// winner was prompt. A loser that served other calls promptly meanwhile was not at fault, so then it does neither.
+func (r *race) won(winner *lane, now time.Time) {
+	took, refund := now.Sub(winner.began), r.spent
+	r.stop(winner, nil, now)
+	winner.health[r.duty].served(took < r.overdue, now)
+	for i := range r.lanes {
+		switch l := &r.lanes[i]; {
+		case !l.running:
+		case l.began.Before(winner.began) && l.health[r.duty].get().prompt.Before(winner.began):
+			r.stop(l, errNoAnswer, now)
+		default:
+			refund--
+		}
+	}
+	if took >= r.patience {
+		refund = 0
+	}
+	r.ledger.usual[r.duty].add(took, r.patience)
+	r.ledger.budget.credit(1.0/callsPerToken+float64(max(refund, 0)), now)
+}
+
+func (r *race) failed(l *lane, err error, now time.Time) {
+	r.stop(l, err, now)
+	l.err = err
+	if err == errAgain {
+		return
+	}
+	if errors.Is(err, code.Unavailable) {
+		l.unavailable = true
+		l.turnedAway = l.turnedAway || now.Sub(l.began) < r.patience
+	}
+	if r.refused.IsZero() && r.refuses(err) {
+		r.refused = now
+	}
+	if r.refuses(err) && now.Sub(l.began) < r.patience { // a prompt answer, as when a follower hears that no block has come
+		r.ledger.budget.credit(float64(r.spent), now)
+		r.spent = 0
+	}
+	l.resumeAt = now.Add(backoff(l.failures, err))
+	l.failures++
+}
+
+// end abandons the attempts that still run, and gives up the connections that the call has made to gateways other than the Ledger's own.
+func (r *race) end(now time.Time) {
+	r.judge(now)
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if l.running {
+			r.stop(l, errAbandoned, now)
+		}
+		if r.own != nil && l.gateway != r.own && !l.began.IsZero() {
+			r.ledger.release(l.gateway)
+		}
+	}
+}

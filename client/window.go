@@ -1,0 +1,91 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+// windows holds a member's congestion window at each gateway, for calls of one duty. When a gateway sheds a call,
+// the member's others wait as long as it asks, and then half as many go ahead. Each answer makes room for one
+// more, as when TCP starts. A liar can so hold back only what would have gone to itself.
+//
+// They belong to a member, and not to a process, so that one member's excess never holds up another.
+type windows struct {
+	admitting sync.Mutex // held from opensAt to begin, so that calls which wake together do not take the same place
+
+	mu    sync.Mutex
+	at    map[*gateway]*window
+	freed chan struct{} // wakes the call that has waited longest
+}
+
+// A window bounds a member's calls in flight at one gateway.
+type window struct {
+	calls    int
+	size     int   // zero until the gateway first sheds a call, which means no bound
+	shed     error // why it last did so
+	sheds    int   // in a row
+	resumeAt time.Time
+	calledAt time.Time
+}
+
+// lock locks the windows, and returns the one at g.
+func (ws *windows) lock(g *gateway) *window {
+	ws.mu.Lock()
+	if ws.at == nil {
+		ws.at, ws.freed = make(map[*gateway]*window), make(chan struct{})
+	}
+	if ws.at[g] == nil {
+		ws.at[g] = new(window)
+	}
+	return ws.at[g]
+}
+
+// opensAt returns when g may be given a call unless one ends first, and why not before.
+// A full window lets a call through in each Patience, since those that fill it may be stuck.
+func (ws *windows) opensAt(g *gateway, patience time.Duration) (time.Time, error) {
+	w := ws.lock(g)
+	defer ws.mu.Unlock()
+	if w.size == 0 || w.calls < w.size {
+		return w.resumeAt, w.shed
+	}
+	return later(w.resumeAt, w.calledAt.Add(patience)), w.shed
+}
+
+func (ws *windows) begin(g *gateway, now time.Time) {
+	w := ws.lock(g)
+	defer ws.mu.Unlock()
+	w.calls++
+	w.calledAt = now
+}
+
+// end takes the outcome of an attempt at g.
+func (ws *windows) end(g *gateway, err error, now time.Time) {
+	w := ws.lock(g)
+	defer ws.mu.Unlock()
+	w.calls--
+	switch {
+	case shed(err):
+		w.size, w.shed = max(w.calls/2, 1), err
+		if !now.Before(w.resumeAt) { // calls that are shed together count as one
+			w.resumeAt = now.Add(backoff(w.sheds, err))
+			w.sheds++
+		}
+		return
+	case err == nil && w.size > 0:
+		w.size++
+		w.sheds = 0
+	}
+	for range min(w.size-w.calls, 2) {
+		select {
+		case ws.freed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func later(x, y time.Time) time.Time {
+	if y.After(x) {
+		return y
+	}
+	return x
+}
