@@ -42,7 +42,7 @@ func (s *site) leaveInDoubt(t *testing.T, dir string, v vice) client.ID {
 
 func onlySlip(t *testing.T, dir string) (path string, content []byte) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
-	paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == "stamp" })
+	paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "stamp") })
 	if len(paths) != 1 {
 		t.Fatalf("the outbox holds %v", paths)
 	}

@@ -206,3 +206,22 @@ func TestASaleThatCanNeverSettleIsNotSent(t *testing.T) {
 		t.Errorf("a text is taken for a sale: %v", err)
 	}
 }
+
+// tar and rsync list a folder before they copy its files, so a backup can hold a later stamp than its slips bear out.
+func TestABackupThatIsTakenDuringATradeDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	var original string
+	first, restored := g.tradeAndRestore(func(g *grid, profile string) string {
+		original = profile
+		return g.backUp(profile)
+	})
+	g.must(exec.Command("cp", filepath.Join(original, "outbox", "stamp"), filepath.Join(restored, "outbox")).Run())
+	_, o := g.start(restored)
+	if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
+		t.Errorf("the retry made a second trade, or failed: %v", err)
+	}
+	if files, _ := filepath.Glob(filepath.Join(original, "outbox", "stamp*")); len(files) != 2 {
+		t.Errorf("two trades have left %v", files)
+	}
+}

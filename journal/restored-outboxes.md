@@ -43,9 +43,10 @@ With the folder removed it refused. `recover` over the last 20,734 trades then f
 A retry can still make a second trade in these cases. `sealed member recover` cures the first three, and the runbook asks for it after every restoration.
 
 - **A disk image or a snapshot** brings back the stamp with its birth time. So does writing an old stamp over the original file after the later slips were deleted. Outside Linux no copy is noticed.
-- **A backup of an outbox that 8315baf left** has no stamp, and looks like an upgrade. Searching on every upgrade would have the whole fleet read the whole ledger.
+- **A backup of an outbox that 8315baf left** has no stamp, and looks like an upgrade. So do slips that are restored without their stamp. Searching on every upgrade would have the whole fleet read the whole ledger.
 - **An outbox outside a profile that is lost, or any outbox that is emptied,** looks like a new one. A missing folder, or a profile's empty one, is searched only if the whole ledger is within the limit.
 - **A trade that 8315baf made has no mark.** After `recover`, or when a key has been put in a new profile, the same counterparty and body are refused. Other unasked searches pass over such trades, since they may have had no reference at all.
+- **A backup of a running member, by a tool that copies while it lists a large folder,** can miss a slip and still see the later position. `recover --from` with an earlier position finds it.
 - **A trade that is still in flight** when the search ends is not seen. A split is good for one epoch, so after the next handover none is.
 - **Two copies that run at once** do not see each other's later trades, and the trades of a former key that is lost cannot be found.
 

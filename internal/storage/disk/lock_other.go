@@ -48,3 +48,6 @@ func lockFolder(path string) (unlock func(), err error) {
 	}
 	return unlock, nil
 }
+
+// TryLock is not supported on these systems.
+func TryLock(*os.File) error { return ErrNoLocks }

@@ -3,6 +3,7 @@ package member
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -92,6 +93,9 @@ func ReadStamp(dir string) (Stamp, error) {
 	}
 	if r.File != disk.Identity(f) {
 		r.State = Restored
+		if _, err := os.Stat(positionPath(dir, r.Position)); err != nil {
+			r.Position = 0
+		}
 	}
 	if r.NotPosition != ^r.Position {
 		r.Position = 0
@@ -99,14 +103,43 @@ func ReadStamp(dir string) (Stamp, error) {
 	return r.Stamp, nil
 }
 
+// positionPath names the empty file that vouches for a stamp's position in a copy of the outbox. A backup lists the
+// folder before it reads the stamp, so only a name in that list shows that the slips up to a position were listed too.
+func positionPath(dir string, position uint64) string {
+	return filepath.Join(dir, fmt.Sprint(stampFile, "-", position))
+}
+
+// movePosition renames the file of one position for another. Position 0 has none.
+func movePosition(dir string, from, to uint64) error {
+	old := positionPath(dir, from)
+	if to == 0 {
+		return os.RemoveAll(old)
+	}
+	err := os.Rename(old, positionPath(dir, to))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.WriteFile(positionPath(dir, to), nil, 0o600)
+	}
+	return err
+}
+
 // Write stores the stamp in an outbox. A complete one is not synced, since an earlier stamp only makes a recovery read more.
 func (s Stamp) Write(dir string) error {
 	path := filepath.Join(dir, stampFile)
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	err = binary.Write(f, binary.BigEndian, stampRecord{s, ^s.Position, disk.Identity(f)})
+	// Two writers at once would leave a position's file behind. A stamp that another is advancing is good enough.
+	busy := errors.Is(disk.TryLock(f), disk.ErrLocked)
+	var old stampRecord
+	_ = binary.Read(io.NewSectionReader(f, 0, int64(binary.Size(old))), binary.BigEndian, &old) // a new file is empty
+	if busy && s.State == Complete && old.State == Complete && old.File == disk.Identity(f) {
+		return f.Close()
+	}
+	err = movePosition(dir, old.Position, s.Position)
+	if err == nil {
+		err = binary.Write(f, binary.BigEndian, stampRecord{s, ^s.Position, disk.Identity(f)})
+	}
 	if err == nil && s.State != Complete {
 		err = errors.Join(f.Sync(), disk.SyncName(path))
 	}
