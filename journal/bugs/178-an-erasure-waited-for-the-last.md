@@ -46,3 +46,5 @@ Three other ways were considered. A read through the page cache would miss decay
 | Two pauses of 25 s, over several epochs | No retired secrets were readable 4 s after waking. |
 
 No node exited by itself or logged an error. Each run ended by killing all nodes, starting them and handing over. Then only the sitting epoch's files were left, and all 514 trades were rebuilt correctly. As before the fix, a dealer whose erasure hangs saves no new secrets until that ends. Not tried: a loss of power, I/O errors, heavy load, and the second cause.
+
+A second tester checked the change to the cross-check. The old check was wrong, since 8315baf's specification already merged calls that come during one attempt. The new one excuses only a call that was confirmed before the earlier handover was seen to end, so it is as strict to within one sample of the watchers. The block of 52 s remains unexplained.

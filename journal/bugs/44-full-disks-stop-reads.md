@@ -23,3 +23,5 @@ Something else can fill a disk at once, reserve and all. The node then stops at 
 **Attempts to break it.** An independent review took every dealer's room away and gave it back every few seconds, under load, with crashes and a draw, among 4 and 7 seats at 60 to 235 ms from one another. In eight simulated runs the engines started about 1,750 times. No dealer was reported to sign twice or abstained, every trade was rebuilt, and saving resumed within 2.3 s. With no dealer voting, a trade of an earlier epoch was read by its receipt and by its ID, also after a blackout. Revocations were only read through: a dealer with no engine keeps its note of one that it has precommitted, and attests nothing.
 
 It found that full disks on some dealers could leave a gateway shut out by the others, which is mended under [bug 45](45-unordered-batches-stay.md).
+
+An independent tester found no fault in the read-only start, with four real dealers that each had their data and key on a full tmpfs, after a kill. They served a party and a grant, and the one that was watched neither voted nor acknowledged. With one dealer still full, it followed a revocation, was killed and started again, and erased its secrets from the real disk within 5 s of a handover. Given room, it came back into a quorum that needed it. All five trades were read, and the grant stayed refused. There was no load, and no file system that copies on write.

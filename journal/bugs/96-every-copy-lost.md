@@ -34,3 +34,6 @@ An older block or a manifest whose copies hold all of it between them is rebuilt
 
 **Attempts to break it.** An independent review checked the three arguments, and saw each case fail with its symptom. It and a later review found the first too wide, for a last block and for copies that are damaged at different bytes. A third found the second too wide. An independent tester flipped a bit of the last block in every log that had it, in 9 blackouts of eight real nodes: after a trade, a revocation or a handover, with one good copy beside a watermark or none, and with kills during the mending. With a copy, all were ready within 3 s, every trade was read and the revocation stood. With none, readers got `unavailable` until one was put back.
 The tester found the changed test as strict as before: it still fails if nodes overlook a missing last block, and the new test covers its old setting.
+
+An independent tester made `sealed mend` write a false block. With a closing block lost from every copy, it went on with the former committee, and took that one's seal on a forged last block. It now rebuilds no block whose committee it does not know. Without that, `TestAFormerCommitteeSealsNothingBeyondALostClosingBlock` printed `block 14 is false`.
+On eight real nodes the tester flipped three random bits in every copy of every block, through a handover. The command mended all 21 blocks, and the ledger went on. Three standbys each had about half of their 42 blocks damaged, the first and the last included, and were killed six times soon after starting. All were mended with no reader. By reading, no seal can mix rounds, since each signature is checked against one round's vote and the whole seal is checked again.

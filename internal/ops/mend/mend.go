@@ -111,7 +111,8 @@ func (m *mender) walk(ctx context.Context) error {
 func (m *mender) fillHole(chain ledger.Chain, last uint64, next *ledger.Header) (ledger.Chain, error) {
 	var run []*ledger.Block
 	end := chain
-	for end.Tip.Height < last {
+	// Past a closing block that is still lacking, chain has a former committee, whose seal proves nothing.
+	for end.Tip.Height < last && end.Tip.Epoch <= end.Committee.Epoch {
 		b := rebuildBlock(end, m.remains.ofBlockAfter(&end.Tip))
 		if b == nil {
 			break

@@ -11,6 +11,8 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/protocol/seal"
@@ -47,13 +49,17 @@ func newRig(t *testing.T) *rig {
 
 // sealed returns b with a seal of one round by some seats.
 func (r *rig) sealed(b *ledger.Block, round int, seats ...int) *ledger.Block {
+	return r.sealedBy(r.State.Committee, r.Signers(), b, round, seats...)
+}
+
+func (r *rig) sealedBy(c *committee.Committee, keys []*sign.PrivateKey, b *ledger.Block, round int, seats ...int) *ledger.Block {
 	b = wire.Clone(b)
 	s := &b.Seal
 	s.Round, s.Seats, s.Signatures = round, 0, nil
-	chain, id := ledger.SealChain(r.State.Ledger, r.State.Committee), s.BlockID(wire.Marshal(&b.Header))
+	chain, id := ledger.SealChain(r.State.Ledger, c), s.BlockID(wire.Marshal(&b.Header))
 	for _, seat := range seats {
 		s.Seats.Add(seat)
-		s.Signatures = append(s.Signatures, chain.SignVote(r.Signers()[seat], seal.Precommit, b.Header.Height, round, id))
+		s.Signatures = append(s.Signatures, chain.SignVote(keys[seat], seal.Precommit, b.Header.Height, round, id))
 	}
 	return b
 }
@@ -210,5 +216,31 @@ func TestWrongArgumentsAreRefused(t *testing.T) {
 	}
 	if _, err := Run(t.Context(), r.fs, r.Genesis, "/n0/history", []string{"/n0"}); !errors.Is(err, code.BadConfig) {
 		t.Errorf("with a folder that is no node's: %v", err)
+	}
+}
+
+// Without the closing block, the last committee that the history names is one whose keys may have been stolen since.
+func TestAFormerCommitteeSealsNothingBeyondALostClosingBlock(t *testing.T) {
+	r := newRig(t)
+	old := r.State.Committee
+	var stolen []*sign.PrivateKey
+	for _, key := range r.Signers() {
+		stolen = append(stolen, sign.KeyFromSeed(key.Seed()))
+	}
+	r.Handover()
+	closing := r.Blocks[r.State.Committee.First-2]
+	r.Add(ledger.Proposal{})
+	r.Add(ledger.Proposal{})
+	r.victim = r.Blocks[len(r.Blocks)-1]
+
+	forged := wire.Clone(r.victim)
+	forged.Header.Epoch = old.Epoch
+	r.addNode(r.victim, func(l log) {
+		clear(l.block(closing))
+		clear(l.block(r.victim)[100:200])
+	})
+	r.addNode(r.sealedBy(old, stolen, forged, 0, 0, 1, 2, 3, 4), func(l log) { clear(l.block(closing)) })
+	if report := r.mend(); len(report.Mended) > 0 || len(report.Lacking) != 2 {
+		t.Errorf("with no true copy of two blocks, the report is %v", report)
 	}
 }
