@@ -1,4 +1,5 @@
-# Prometheus rules. Scrape each monitor port under the job name "sealed".
+# Prometheus rules. Scrape each monitor port under the job name "sealed", at least once a minute.
+# A window over a counter spans three such scrapes or more, or it could be empty.
 # Each runbook annotation names a section of docs/runbook.md.
 # `make test-alerts` runs the cases in alerts_test.yml.
 # Two numbers depend on genesis: 48 is for 64 dealers, and 45m for rounds of 15m.
@@ -10,6 +11,16 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer. Its last log line says why it stopped.", runbook: Full disk}
+      - alert: SealedRestarting
+        # The service manager starts a process again too quickly for SealedDown.
+        expr: changes(process_start_time_seconds{job="sealed"}[1h]) >= 3
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} keeps exiting. Its log says why, before each `starting`.", runbook: Full disk}
+      - alert: SealedNodeUnlisted
+        expr: sealed_node_unlisted == 1 and sealed_node_caught_up == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has been replaced, or is not at its listed address.", runbook: Unlisted node}
       - alert: SealedBuildTooOld
         expr: sealed_protocol_supported < scalar(max(sealed_node_protocol_allowed))
         labels: {severity: page}
@@ -95,8 +106,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot keep all the columns of the dealers that are away.", runbook: Spare columns}
       - alert: SealedDiskFilling
-        # This one needs node_exporter, and the data's own mount point.
-        expr: predict_linear(node_filesystem_avail_bytes{mountpoint=~"/var/lib/sealed(/.+)?"}[1d], 14 * 86400) < 0
+        expr: predict_linear(sealed_node_disk_free_bytes[1d], 14 * 86400) < 0
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} will be full within two weeks.", runbook: Full disk}
@@ -112,11 +122,17 @@ groups:
         # Blocks prove nothing, since liars can make empty ones. Trades that are turned away count as waiting.
         expr: >
           (max by (instance) (max_over_time(sealed_gateway_unsaved[1m])) > 0
-            or sum by (instance) (increase(sealed_gateway_calls_total{method="Submit", code=~"overloaded|unavailable|stale_epoch"}[1m])) > 0)
-          unless sum by (instance) (increase(sealed_gateway_save_seconds_count[2m])) > 0
+            or sum by (instance) (increase(sealed_gateway_calls_total{method="Submit", code=~"overloaded|unavailable|stale_epoch"}[3m])) > 0)
+          unless sum by (instance) (increase(sealed_gateway_save_seconds_count[3m])) > 0
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Trades wait at {{ $labels.instance }}, and none is saved.", runbook: Stalled ledger}
+      - alert: SealedGatewayStalled
+        # Without a quorum or the roster in force, members fail before they submit, so no trade waits.
+        expr: sealed_gateway_ready == 0 or (sealed_waiting_seconds > 30 and sealed_gateway_ready)
+        for: 90s
+        labels: {severity: page}
+        annotations: {summary: "Members cannot trade through {{ $labels.instance }}. Its log says what it waits for.", runbook: Stalled ledger}
       - alert: SealedSavingSlow
         expr: histogram_quantile(0.99, rate(sealed_gateway_save_seconds_bucket[5m])) > 1
         for: 10m

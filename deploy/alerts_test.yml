@@ -220,8 +220,8 @@ tests:
   # At these rates one disk lasts ten days, and the other a hundred.
   - interval: 5m
     input_series:
-      - {series: 'node_filesystem_avail_bytes{instance="small", mountpoint="/var/lib/sealed/node/data"}', values: 2880-1x60}
-      - {series: 'node_filesystem_avail_bytes{instance="large", mountpoint="/var/lib/sealed/node/data"}', values: 28800-1x60}
+      - {series: 'sealed_node_disk_free_bytes{instance="small"}', values: 2880-1x60}
+      - {series: 'sealed_node_disk_free_bytes{instance="large"}', values: 28800-1x60}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="SealedDiskFilling", alertstate="firing"})
         eval_time: 3h
@@ -263,6 +263,53 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="SealedSavingStalled", alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{instance="stalled"}', value: 1}, {labels: '{instance="refusing"}', value: 1}]
+
+  # Prometheus scrapes once a minute by default.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_calls_total{instance="refusing", method="Submit", code="unavailable"}', values: 0+9x10}
+      - {series: 'sealed_gateway_save_seconds_count{instance="refusing"}', values: 7x10}
+      - {series: 'sealed_gateway_calls_total{instance="shedding", method="Submit", code="overloaded"}', values: 0+9x10}
+      - {series: 'sealed_gateway_save_seconds_count{instance="shedding"}', values: 1 2 3 4 5 _ 7 8 9}
+    promql_expr_test:
+      - expr: count by (instance) (count_over_time(ALERTS{alertname="SealedSavingStalled", alertstate="firing"}[8m]))
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="refusing"}', value: 1}]
+
+  # A node that waits is no outage, and nor is a gateway's start.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_ready{instance="no roster"}', values: 1x5}
+      - {series: 'sealed_waiting_seconds{instance="no roster"}', values: 0+60x5}
+      - {series: 'sealed_gateway_ready{instance="no quorum"}', values: 1 0x4}
+      - {series: 'sealed_gateway_ready{instance="started"}', values: 1 1 0 1 1}
+      - {series: 'sealed_waiting_seconds{instance="node"}', values: 0+60x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedGatewayStalled", alertstate="firing", severity="page"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="no roster"}', value: 1}, {labels: '{instance="no quorum"}', value: 1}]
+
+  # An upgrade that is taken back makes two restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="sealed", instance="crashing"}', values: 0 0 90 180 180 270 360}
+      - {series: 'process_start_time_seconds{job="sealed", instance="upgraded"}', values: 0 0 90 90 90 270 270}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedRestarting", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="crashing"}', value: 1}]
+
+  # A new node is unlisted until it has fetched the decree that admits it.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_unlisted{instance="replaced"}', values: 1x12}
+      - {series: 'sealed_node_caught_up{instance="replaced"}', values: 1x12}
+      - {series: 'sealed_node_unlisted{instance="new"}', values: 1x12}
+      - {series: 'sealed_node_caught_up{instance="new"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedNodeUnlisted", alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{instance="replaced"}', value: 1}]
 
   # A handover may wait 45 s for a winner.
   - interval: 15s

@@ -59,13 +59,13 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 		served += string(text)
 	}
 	rules, runbook := readFile(t, "../../deploy/alerts.yml"), readFile(t, "../../docs/runbook.md")
-	uses := regexp.MustCompile(`(sealed_\w+)(?:\{(\w+))?`).FindAllStringSubmatch(rules+runbook, -1)
+	uses := regexp.MustCompile(`\b((?:sealed|node|process)_\w+)(?:\{(\w+))?`).FindAllStringSubmatch(rules+runbook, -1)
 	if len(uses) == 0 {
 		t.Error("the rules name no metric")
 	}
 	for _, use := range uses {
 		series := `(?m)^` + use[1] + `[ {]`
-		if label := use[2]; label != "" {
+		if label := use[2]; label != "" && label != "job" { // Prometheus adds the job
 			series += `.*\b` + label + `="`
 		}
 		if !regexp.MustCompile(series).MatchString(served) {
@@ -91,12 +91,11 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 	}
 }
 
+// node_exporter cannot enter the unit's state folder, so only the node itself can measure that volume.
 func TestTheDiskAlertWatchesTheDataVolume(t *testing.T) {
-	node, err := config.LoadNode("../../deploy/node.toml")
-	check(t, err)
-	selector := regexp.MustCompile(`mountpoint=~?"([^"]+)"`).FindStringSubmatch(readFile(t, "../../deploy/alerts.yml"))
-	if selector == nil || !regexp.MustCompile("^(?:"+selector[1]+")$").MatchString(node.Dir) {
-		t.Errorf("SealedDiskFilling selects %q, and the data volume is at %s", selector, node.Dir)
+	rule := regexp.MustCompile(`alert: SealedDiskFilling\s+expr: predict_linear\(sealed_node_disk_free_bytes\[`)
+	if !rule.MatchString(readFile(t, "../../deploy/alerts.yml")) {
+		t.Error("SealedDiskFilling does not use the node's own measure of its data folder")
 	}
 }
 

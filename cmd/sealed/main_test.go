@@ -46,7 +46,7 @@ func TestTranscripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact, "hide": hide, "mark": mark,
+			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact, "hide": hide, "mark": mark, "monitor": monitor,
 			"sell": sell, "statement": statement, "lines": awaitLines, "flip": flip, "unsaved": unsaved, "unread": unread, "resave": resave,
 		},
 	})

@@ -63,10 +63,15 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	}
 	paceCollector(nodeHeadroom)
 	relaxTimers()
-	return p.run(ctx, p.nodeReady, func() error {
+	listing := &listing{id: c.ID, listen: c.Listen}
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go p.watchListing(watching, listing)
+	ready := func(ctx context.Context) error { return p.nodeReady(ctx, listing) }
+	return p.run(ctx, ready, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
-			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds,
+			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
@@ -199,7 +204,7 @@ func (p *process) checkGatewayKey(rosterPath string) error {
 }
 
 // nodeReady asks the node as a peer would, so it also shows that peers can.
-func (p *process) nodeReady(ctx context.Context) error {
+func (p *process) nodeReady(ctx context.Context, l *listing) error {
 	self := remote.Node{Network: p.links, Addr: peer.Addr{Key: p.id, Address: p.links.Address()}}
 	status, err := self.Status(ctx, remote.StatusRequest{})
 	if err != nil {
@@ -214,7 +219,7 @@ func (p *process) nodeReady(ctx context.Context) error {
 	if status.Damaged > 0 || status.Stuck.Count > 0 {
 		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
 	}
-	return nil
+	return l.check(ctx)
 }
 
 // gatewayReady asks the gateway as a member would.
