@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -86,5 +87,45 @@ func TestAReadThatTheLinksCannotCarryInTimeIsToldSo(t *testing.T) {
 		client := r.startGatewayOn(&narrowLinks{fakeDealers: r.fakeDealers, column: time.Minute})
 		_, err := client.Read(r.ctx, r.as(1), columnsRequest())
 		r.want(code.Overloaded, err)
+	})
+}
+
+// A sharedLink is dealers whose answers to reads divide one link equally. What it has carried of a cancelled one is lost.
+type sharedLink struct {
+	*fakeDealers
+	column time.Duration // for an answer that has the link to itself
+	turn   chan struct{}
+}
+
+func (n sharedLink) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	const packet = 10 * time.Millisecond
+	for sent := time.Duration(0); m.ID == remote.Read.ID && sent < n.column; sent += packet {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		n.turn <- struct{}{}
+		time.Sleep(packet)
+		<-n.turn
+	}
+	return n.fakeDealers.Call(ctx, to, m, request)
+}
+
+// Look-ups are prompt all the while, so they say nothing of how long a column takes.
+func TestHedgesDoNotDivideALinkThatColumnsFill(t *testing.T) {
+	const column, reads = 500 * time.Millisecond, 20
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		client, began := r.startGatewayOn(sharedLink{r.fakeDealers, column, make(chan struct{}, 1)}), time.Now()
+		for range reads {
+			for range 10 {
+				r.lookup(client, share.ID{1})
+			}
+			answers, err := client.Read(r.ctx, r.as(1), columnsRequest())
+			if len(answers) != 2 {
+				t.Fatalf("%d answers came: %v", len(answers), err)
+			}
+		}
+		if took, needed := time.Since(began), 2*reads*column; took > needed*5/4 {
+			t.Errorf("the reads took %v, where the link needs %v", took, needed)
+		}
 	})
 }
