@@ -35,6 +35,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Gateways** | |
 | [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
+| [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |
 | [refusals](refusals.md) | What a client may conclude from errors that any gateway can make up. |
