@@ -375,7 +375,10 @@ type CommitteeRequest struct {
 	// 0 asks for the latest committee.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With epoch 0: the latest epoch whose committee the caller has.
-	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// If set, the request is for a page from the committee of known_epoch toward that of this epoch. The page is the
+	// gateway's anchor if that lies on the way, or else the seals up to epoch. With epoch 0, only an anchor is wanted.
+	GoalEpoch     uint64 `protobuf:"varint,3,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,10 +427,19 @@ func (x *CommitteeRequest) GetKnownEpoch() uint64 {
 	return 0
 }
 
+func (x *CommitteeRequest) GetGoalEpoch() uint64 {
+	if x != nil {
+		return x.GoalEpoch
+	}
+	return 0
+}
+
 type CommitteeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the latest was asked for, and the gateway knows none after known_epoch.
-	Committee     []byte `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
+	Committee []byte `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
+	// In place of the committee, if a page was asked for. Empty if only an anchor was wanted, and there is none.
+	Page          []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +477,13 @@ func (*CommitteeResponse) Descriptor() ([]byte, []int) {
 func (x *CommitteeResponse) GetCommittee() []byte {
 	if x != nil {
 		return x.Committee
+	}
+	return nil
+}
+
+func (x *CommitteeResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
 	}
 	return nil
 }
@@ -1563,13 +1582,16 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"TipRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"#\n" +
 	"\vTipResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"I\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"h\n" +
 	"\x10CommitteeRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"1\n" +
+	"knownEpoch\x12\x1d\n" +
+	"\n" +
+	"goal_epoch\x18\x03 \x01(\x04R\tgoalEpoch\"E\n" +
 	"\x11CommitteeResponse\x12\x1c\n" +
-	"\tcommittee\x18\x01 \x01(\fR\tcommittee\"\x9f\x01\n" +
+	"\tcommittee\x18\x01 \x01(\fR\tcommittee\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\x9f\x01\n" +
 	"\rBlocksRequest\x12\x18\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x12\x1c\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x12\x14\n" +

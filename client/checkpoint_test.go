@@ -18,7 +18,7 @@ func TestACheckpointNeverMovesBack(t *testing.T) {
 	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
 	epochOnDisk := func() uint64 {
 		data, _ := os.ReadFile(o.Checkpoint)
-		c, err := ledger.NewVerifier(s.Genesis).Learn(data)
+		c, err := ledger.NewVerifier(s.Genesis).Resume(data)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -82,7 +82,13 @@ func TestRunsThatTimeOutKeepTheCommitteesThatTheyLearned(t *testing.T) {
 		for range missed {
 			s.Handover()
 		}
-		s.gateways[0].set(vice{committee: func(*api.CommitteeResponse) { time.Sleep(time.Second) }})
+		s.gateways[0].set(vice{ // each committee takes a second, and so does each step of a page
+			committee: func(*api.CommitteeResponse) { time.Sleep(time.Second) },
+			page: func(r *api.CommitteeRequest) []byte {
+				time.Sleep(time.Duration(r.Epoch-r.KnownEpoch-1) * time.Second)
+				return nil
+			},
+		})
 		if run() == nil {
 			t.Fatal("one run was enough, so the test shows nothing")
 		}

@@ -151,7 +151,7 @@ func TestEachCommitteeIsFetchedOnce(t *testing.T) {
 		s.Handover()
 	}
 	s.bad.stop()
-	m := s.connect(t, client.Options{}).Member(readtest.Author)
+	m := s.connect(t, client.Options{Roster: s.rosterAged(0)}).Member(readtest.Author)
 	for _, d := range old {
 		submit(t, m)
 		if _, err := m.Read(within(t, ample), d.ID()); err != nil {

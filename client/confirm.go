@@ -8,11 +8,16 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// confirm has the sitting dealers confirm a verified header, if it is of an epoch before since.
-// A call passes the first epoch that it knew to be sitting. The keys of an earlier committee
-// may have leaked, and a thief who has them can seal any block of that epoch.
+// sealSuffices reports whether a verified header needs no confirmation. A call passes the first epoch that it
+// knew to be sitting. The keys of an earlier committee may have leaked, and a thief who has them can seal any
+// block of that epoch. A later committee that the pin has passed over may be forged with old shares of the chain key.
+func (l *Ledger) sealSuffices(h *ledger.Header, since uint64) bool {
+	return h.Epoch >= since && l.verifier.Followed(h.Epoch)
+}
+
+// confirm has the sitting dealers confirm a verified header, unless its seal suffices.
 func (m *Member) confirm(ctx context.Context, g *gateway, h *ledger.Header, since uint64) error {
-	if h.Epoch >= since {
+	if m.ledger.sealSuffices(h, since) {
 		return nil
 	}
 	l := m.ledger
@@ -30,7 +35,7 @@ func (m *Member) confirm(ctx context.Context, g *gateway, h *ledger.Header, sinc
 // confirmBlocks is confirm for consecutive blocks. Each has the hash of the one before, so the last stands for all.
 func (m *Member) confirmBlocks(ctx context.Context, g *gateway, since uint64, blocks ...*block) error {
 	last := blocks[len(blocks)-1]
-	if last.Header.Epoch >= since || last.confirmed.Load() {
+	if m.ledger.sealSuffices(&last.Header, since) || last.confirmed.Load() {
 		return nil
 	}
 	if err := m.confirm(ctx, g, &last.Header, since); err != nil {

@@ -48,6 +48,9 @@ type fake struct {
 	vice  vice
 
 	roster atomic.Pointer[client.Roster] // that it serves, if any
+	anchor atomic.Pointer[ledger.Decree] // likewise
+
+	crossed atomic.Uint64 // the epochs whose seals its pages have held
 }
 
 // A vice is how a fake misbehaves. Each field may be nil.
@@ -58,6 +61,7 @@ type vice struct {
 	answers   func(*api.ReadResponse)
 	read      func(*read.Query) *api.ReadResponse // answers in place of the dealers, unless it returns nil
 	committee func(*api.CommitteeResponse)
+	page      func(*api.CommitteeRequest) []byte                            // answers in place of the world, unless it returns nil
 	tip       func(challenge digest.Hash) (*attest.TipProof, error)         // answers in place of the dealers
 	absence   func(id share.ID, challenge digest.Hash) *attest.AbsenceProof // likewise, saved or not
 	relays    func(*read.Query) quorum.Seats                                // the only dealers that it asks
@@ -267,6 +271,9 @@ func (f *fake) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterRes
 
 func (f *fake) Committee(_ context.Context, r *api.CommitteeRequest) (_ *api.CommitteeResponse, err error) {
 	response := new(api.CommitteeResponse)
+	if r.GoalEpoch > 0 {
+		return f.page(r)
+	}
 	if latest := f.world.Epoch(); r.Epoch > 0 || latest > r.KnownEpoch {
 		response.Committee, err = f.world.Committee(cmp.Or(r.Epoch, latest))
 	}
@@ -274,6 +281,29 @@ func (f *fake) Committee(_ context.Context, r *api.CommitteeRequest) (_ *api.Com
 		spoil(response)
 	}
 	return response, err
+}
+
+// page ends no later than the sitting committee, so that a thief can lead a member as far as the truth goes.
+func (f *fake) page(r *api.CommitteeRequest) (*api.CommitteeResponse, error) {
+	v := f.get()
+	if v.page != nil {
+		if forged := v.page(r); forged != nil {
+			return &api.CommitteeResponse{Page: forged}, nil
+		}
+	}
+	data, err := f.world.Page(f.anchor.Load(), r.KnownEpoch, min(r.Epoch, f.world.Epoch()), r.GoalEpoch)
+	var page ledger.Page
+	if wire.Unmarshal(data, &page) != nil {
+		return new(api.CommitteeResponse), err
+	}
+	f.crossed.Add(uint64(len(page.Steps)) + 1)
+	if v.committee != nil {
+		spoiled := &api.CommitteeResponse{Committee: page.Committee}
+		v.committee(spoiled)
+		page.Committee = spoiled.Committee
+		data = wire.Marshal(&page)
+	}
+	return &api.CommitteeResponse{Page: data}, err
 }
 
 // forgesCommittees spoils every committee that it sends.

@@ -28,6 +28,10 @@ type Receipt struct {
 	Height   uint64
 	Time     time.Time // of its block
 
+	// Unanchored says that only the chain key vouches for the receipt's committee, so a thief of that key's
+	// old shares could have forged it. Only VerifyReceipt sets it. [Anchor.VerifyReceipt] rules that out.
+	Unanchored bool
+
 	ledger   digest.Hash
 	proof    []byte
 	verified *ledger.Receipt
@@ -133,6 +137,7 @@ var errUnverified = code.BadReceipt.Errorf("the receipt is unverified; get it fr
 
 // VerifyReceipt checks a receipt, in JSON or binary, against genesis alone and with no network.
 // It fails with ErrBadReceipt, or with ErrTooOld if the receipt is of a later version of the protocol.
+// The result is Unanchored.
 func VerifyReceipt(g *Genesis, data []byte) (*Receipt, error) {
 	return verifyReceipt(ledger.NewVerifier(g), data)
 }
@@ -164,6 +169,7 @@ func (b *binaryReceipt) verify(v *ledger.Verifier) (*Receipt, error) {
 	if err := wire.Unmarshal(b.committee, voters); err != nil {
 		return nil, code.BadReceipt.Errorf("the proof of its committee: %v", err)
 	}
+	followed := v.Followed(voters.Proof.Last().Next.Epoch)
 	var verified *ledger.Receipt
 	err := v.Doubting(func() (err error) {
 		verified, err = v.ReceiptWith(voters, b.proof)
@@ -175,7 +181,7 @@ func (b *binaryReceipt) verify(v *ledger.Verifier) (*Receipt, error) {
 		return nil, err
 	}
 	r := newReceipt(v, b.proof, verified)
-	r.voters = carriedVoters{voters}
+	r.voters, r.Unanchored = carriedVoters{voters}, !followed || !v.Followed(r.Epoch) // the pin may move during the check
 	return r, nil
 }
 

@@ -32,7 +32,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/internal/protocol/seal/sealtest"
-	"tidewater.example/sealed/internal/storage/member"
 )
 
 // A thief is a gateway that holds secrets of a committee which has left. It is honest
@@ -121,13 +120,18 @@ func (p *thief) usesOldVotingKeys(s *site, early *readtest.Block) {
 // usesOldChainShares has the thief pass off a committee of its own, of a far later epoch. It
 // holds a threshold of epoch 1's shares of the chain key, and no true voting key.
 func (p *thief) usesOldChainShares(s *site, early *readtest.Block, version uint32) {
+	p.forgesEpoch(s, early, version, 1<<40+1)
+}
+
+// forgesEpoch is usesOldChainShares for a committee of any epoch.
+func (p *thief) forgesEpoch(s *site, early *readtest.Block, version uint32, epoch uint64) {
 	var chainKey group.Scalar
 	for seat, weight := range group.Lagrange(quorum.Size(s.Size.Threshold()).All()) {
 		chainKey.MulAdd(&weight, &s.Holding(early, 1, seat).Vault.Secret, &chainKey) // in a World, one key serves as both
 	}
 	id, sitting := s.Genesis.ID(), s.Verifier.LatestProven()
 	outgoing := wire.Clone(sitting.Committee)
-	outgoing.Epoch, outgoing.First = 1<<40, 1<<41
+	outgoing.Epoch, outgoing.First = epoch-1, epoch
 	var keys []*sign.PrivateKey
 	for seat := range outgoing.Seats {
 		keys = append(keys, sign.NewKey())
@@ -404,19 +408,16 @@ func TestOldChainSharesDoNotFoolAMemberThatOnlyWatches(t *testing.T) {
 	}
 }
 
-// Only a member that knows a recent committee goes from epoch to epoch.
-func TestAControllerPaysOneFetchForEachEpochThatItMissed(t *testing.T) {
-	for name, c := range map[string]struct {
-		age     time.Duration // of its checkpoint
-		fetches int
-	}{
-		"back after a day":          {24 * time.Hour, 5},
-		"back after a year":         {365 * 24 * time.Hour, 1},
-		"back with its clock unset": {-50 * 365 * 24 * time.Hour, 1},
+// It asks who sits, and for one page of the handovers that it missed.
+func TestACheckpointNeverExpires(t *testing.T) {
+	for name, age := range map[string]time.Duration{
+		"back after a day":          24 * time.Hour,
+		"back after a year":         365 * 24 * time.Hour,
+		"back with its clock unset": -50 * 365 * 24 * time.Hour,
 	} {
 		s := newSite(t, 4)
 		s.bad.stop()
-		s.HandoverAgo(c.age)
+		s.HandoverAgo(age)
 		o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
 		kept, _ := s.Committee(s.Epoch())
 		if err := os.WriteFile(o.Checkpoint, kept, 0o600); err != nil {
@@ -426,7 +427,7 @@ func TestAControllerPaysOneFetchForEachEpochThatItMissed(t *testing.T) {
 			s.Handover()
 		}
 		r := submit(t, s.connect(t, o).Member(readtest.Author))
-		if got := s.good.count(committees); got != c.fetches || r.Epoch != s.Epoch() {
+		if got := s.good.count(committees); got != 2 || r.Epoch != s.Epoch() {
 			t.Errorf("%s: %d fetches, and a receipt of epoch %d", name, got, r.Epoch)
 		}
 	}
@@ -825,9 +826,9 @@ func TestOldChainSharesDoNotFoolANewcomer(t *testing.T) {
 	mustBeSaved(t, s, "Submit", r)
 }
 
-func TestANewcomerGoesSealBySealOnlyFromARecentRoster(t *testing.T) {
+func TestANewcomerGoesBySealsFromARosterOfAnyAge(t *testing.T) {
 	t.Parallel()
-	for age, fetches := range map[time.Duration]int{24 * time.Hour: 5, 8 * 24 * time.Hour: 1, -8 * 24 * time.Hour: 1} {
+	for _, age := range []time.Duration{24 * time.Hour, 8 * 24 * time.Hour, -8 * 24 * time.Hour} {
 		s := newSite(t, 4)
 		s.bad.stop()
 		o := client.Options{Roster: s.rosterAged(age), Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
@@ -839,28 +840,9 @@ func TestANewcomerGoesSealBySealOnlyFromARecentRoster(t *testing.T) {
 			submit(t, l.Member(readtest.Author))
 			l.Close()
 		}
-		if got := s.good.count(committees); got != fetches+1 {
+		if got := s.good.count(committees); got != 3 {
 			t.Errorf("with a roster that is %v old, two runs made %d fetches", age, got)
 		}
-	}
-}
-
-// Liars can end 49 more epochs in each round, and a clock that is behind makes any roster look recent.
-func TestANewcomerFetchesAtMostAWeekOfCommittees(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 4)
-	s.bad.stop()
-	o := client.Options{Roster: s.rosterAged(24 * time.Hour)}
-	for range member.AnchorEpochs + 50 {
-		s.Handover()
-	}
-	r, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*time.Minute), counterparty, body)
-	if err != nil {
-		t.Fatal(err)
-	}
-	// A slow machine may have it take up its walk again, and ask for the latest each time.
-	if got := s.good.count(committees); got <= member.AnchorEpochs || got >= member.AnchorEpochs+50 || r.Epoch != s.Epoch() {
-		t.Errorf("%d fetches, and a receipt of epoch %d", got, r.Epoch)
 	}
 }
 
@@ -891,17 +873,31 @@ func TestANewcomerIsToldWhyItIsRefused(t *testing.T) {
 // TestOldChainSharesDoNotFoolANewcomer is the control.
 func TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 95, `Submit gave a receipt of epoch \d+ for a trade that is not on the ledger`, func(t *testing.T) {
-		s, r := newcomersReceipt(t, 8*24*time.Hour)
+	for _, age := range []time.Duration{8 * 24 * time.Hour, 10 * 365 * 24 * time.Hour} {
+		s, r := newcomersReceipt(t, age)
 		mustBeSaved(t, s, "Submit", r)
-	})
+	}
+}
+
+// forgedReceipt returns one that a thief of old chain shares has made. The thief's own
+// member, whose checkpoint is the false committee, puts it in the form of a file.
+func forgedReceipt(t *testing.T, s *site, thief *thief) []byte {
+	var forged api.CommitteeResponse
+	thief.get().committee(&forged)
+	o := client.Options{Checkpoint: filepath.Join(t.TempDir(), "checkpoint"), Patience: ample}
+	if err := os.WriteFile(o.Checkpoint, forged.Committee, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	file, _ := submit(t, s.connect(t, o).Member(readtest.Author).Via("bad")).MarshalJSON()
+	return file
 }
 
 func TestOldChainSharesDoNotForgeAReceiptFromGenesis(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 95, `VerifyReceipt gave a receipt of epoch \d+ for a trade that is not on the ledger`, func(t *testing.T) {
-		s, forged := newcomersReceipt(t, 8*24*time.Hour)
-		file, _ := forged.MarshalJSON()
+		s, thief, early := newRobbedSite(t)
+		thief.usesOldChainShares(s, early, committee.Version)
+		file := forgedReceipt(t, s, thief)
 		if r, err := client.VerifyReceipt(s.Genesis, file); err == nil {
 			mustBeSaved(t, s, "VerifyReceipt", r)
 		}
@@ -936,8 +932,8 @@ func TestLiarsRefreshesDoNotLengthenAReturningMembersStart(t *testing.T) {
 		if _, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*time.Minute), counterparty, body); err != nil {
 			t.Fatal(err)
 		}
-		if got := s.good.count(committees); got > member.AnchorEpochs+50 {
-			t.Errorf("after four hours away, the member fetched %d committees, and a newcomer fetches at most %d", got, member.AnchorEpochs+1)
+		if got := s.good.crossed.Load(); got > 672+50 {
+			t.Errorf("after four hours away, the member fetched %d committees, and a week has 672 rounds", got)
 		}
 	})
 }
@@ -955,7 +951,7 @@ func TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares(t *testing.T) {
 		}
 	}})
 	s.good.set(vice{gate: func(context.Context, string) error {
-		if thief.count(committees) <= member.AnchorEpochs+50 {
+		if thief.crossed.Load() <= 672+50 {
 			return code.Unavailable.Errorf("the thief is heard first")
 		}
 		return nil

@@ -63,7 +63,7 @@ func TestTypeScriptCheckpointNeverMovesBack(t *testing.T) {
 	epoch := func() uint64 {
 		data, err := os.ReadFile(filepath.Join(profile, "checkpoint"))
 		must(t, err)
-		kept, err := ledger.NewVerifier(s.Genesis).Advance(data)
+		kept, err := ledger.NewVerifier(s.Genesis).Resume(data)
 		must(t, err)
 		return kept.Epoch
 	}
@@ -90,7 +90,7 @@ func TestTypeScriptReplacesACheckpointThatCannotBeRead(t *testing.T) {
 	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
 	data, err := os.ReadFile(path)
 	must(t, err)
-	_, err = ledger.NewVerifier(s.Genesis).Advance(data)
+	_, err = ledger.NewVerifier(s.Genesis).Resume(data)
 	must(t, err)
 }
 

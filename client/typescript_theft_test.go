@@ -18,7 +18,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/storage/member"
 )
 
 // robbed returns a site in epoch 4, and the profile of a member that has traded there. The thief is its only gateway.
@@ -212,26 +211,11 @@ func (s *site) pinRoster(t *testing.T, profile string, age time.Duration) {
 	must(t, os.Remove(path), roster.Save(path))
 }
 
-func TestTypeScriptNewcomerFetchesAtMostAWeekOfCommittees(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 4)
-	ts, profile := newScript(t), s.profile(t, ann, s.good)
-	s.pinRoster(t, profile, 24*time.Hour)
-	for range member.AnchorEpochs + 50 {
-		s.Handover()
-	}
-	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000})
-	// A slow machine may have it take up its walk again, and ask for the latest each time.
-	if got := s.good.count(committees); got <= member.AnchorEpochs || got >= member.AnchorEpochs+50 {
-		t.Errorf("%d fetches", got)
-	}
-}
-
 func TestTypeScriptNewcomerIsNotFooledByOldChainShares(t *testing.T) {
 	t.Parallel()
 	s, thief, early := newRobbedSite(t)
 	ts, profile := newScript(t), s.profile(t, ann, s.bad)
-	s.pinRoster(t, profile, 6*24*time.Hour)
+	s.pinRoster(t, profile, 365*24*time.Hour)
 
 	thief.usesOldChainShares(s, early, committee.Version)
 	if ts.fooled(profile) {

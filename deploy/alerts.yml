@@ -143,6 +143,12 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is turning calls away.", runbook: Slow saving}
+      - alert: SealedAnchorOld
+        # A month has 2,880 rounds of 15 minutes, and each refresh adds an epoch.
+        expr: sealed_gateway_epoch - sealed_gateway_anchor_epoch > 3000
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "A newcomer at {{ $labels.instance }} must check {{ $value }} handovers.", runbook: Old anchor}
       - alert: SealedSeatSlow
         expr: rate(sealed_gateway_missed_batches_total[5m]) > 0.1
         for: 10m

@@ -335,6 +335,18 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{instance="slow"}', value: 1}]
 
+  # A gateway that restarts lacks the anchor for a moment.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_epoch{instance="overdue"}', values: 9000x70}
+      - {series: 'sealed_gateway_anchor_epoch{instance="overdue"}', values: 5000x70}
+      - {series: 'sealed_gateway_epoch{instance="restarted"}', values: 9000x70}
+      - {series: 'sealed_gateway_anchor_epoch{instance="restarted"}', values: 6200x63 0 0 6200x4}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedAnchorOld", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{instance="overdue"}', value: 1}]
+
   # A burst is shed and retried.
   - interval: 1m
     input_series:

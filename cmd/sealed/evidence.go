@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/net/follow"
@@ -15,6 +16,7 @@ import (
 
 type evidenceCommand struct {
 	genesisFlag
+	anchorFlag
 	Committee string `xor:"source" placeholder:"FILE" help:"Learn the committee from this file of sealed committee, with no network."`
 	Node      string `xor:"source" placeholder:"ADDRESS" help:"Learn the committee from this node, which need not be trusted."`
 	Proof     string `arg:"" help:"A file from a node's evidence folder."`
@@ -33,6 +35,9 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkAnchor(g, sitting); err != nil {
+		return err
+	}
 	if err := proof.Verify(ledger.SealChain(g.ID(), sitting.Committee)); err != nil {
 		return err
 	}
@@ -47,7 +52,26 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 			fmt.Printf("  for block %v\n", s.Block.Hash)
 		}
 	}
+	if c.Committee != "" && c.Anchor == "" && sitting.Epoch > 0 {
+		return sayUnanchored(os.Stdout, "committee")
+	}
 	return nil
+}
+
+// checkAnchor holds a committee against the anchor file, if one was given.
+func (c *evidenceCommand) checkAnchor(g *genesis.Genesis, sitting *ledger.ProvenCommittee) error {
+	if c.Anchor == "" || sitting.Epoch == 0 {
+		return nil
+	}
+	data, err := os.ReadFile(c.Anchor)
+	if err != nil {
+		return code.BadConfig.Errorf("anchor: %v", err)
+	}
+	file, err := ledger.ParseAnchorFile(g, data)
+	if err != nil {
+		return err
+	}
+	return file.Lists(new(sitting.Summary()))
 }
 
 // committee returns the committee of an epoch, proven from genesis.
@@ -59,13 +83,16 @@ func (c *evidenceCommand) committee(ctx context.Context, g *genesis.Genesis, epo
 			found, err = follow.Learn(ctx, o.At(c.Node), v, epoch)
 			return err
 		})
+		if err == nil && !v.Followed(epoch) {
+			return nil, code.BadCommittee.Errorf("the node's seals pass over its committee of epoch %d; ask another node", epoch)
+		}
 		return found, err
 	case c.Committee != "":
 		data, err := readInput(c.Committee, ledger.MaxProvenCommittee)
 		if err != nil {
 			return nil, err
 		}
-		if _, err := v.Learn(data); err != nil {
+		if _, err := v.Resume(data); err != nil {
 			return nil, err
 		}
 	}

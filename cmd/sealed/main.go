@@ -23,6 +23,7 @@ type commands struct {
 	Member memberCommands `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
 
 	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt or a disclosure, with no network."`
+	Anchor    anchorCommand    `cmd:"" group:"Anyone" help:"Write the list of the ledger's committees, against which receipts can be checked."`
 	Log       logCommand       `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
 	Audit     auditCommand     `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
 	Handovers handoversCommand `cmd:"" group:"Anyone" help:"Check and print every committee from genesis on, each by the seal of the one before."`

@@ -25,7 +25,17 @@ func (c *proveCommand) Run(ctx context.Context) error {
 // printDisclosed prints a proven trade. Without a roster nobody can say whose its keys
 // are, so it then has no names and no verdict, and its body is left undecoded.
 func (c *verifyCommand) printDisclosed(g *client.Genesis, disclosure []byte) error {
-	t, _, err := client.VerifyDisclosure(g, disclosure)
+	t, receipt, err := client.VerifyDisclosure(g, disclosure)
+	if err != nil {
+		return err
+	}
+	carried, err := receipt.MarshalJSON()
+	if err == nil {
+		receipt, err = c.verify(g, carried)
+	}
+	if err == nil && receipt.Unanchored {
+		err = sayUnanchored(os.Stderr, "receipt")
+	}
 	if err != nil {
 		return err
 	}

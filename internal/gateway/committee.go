@@ -34,6 +34,8 @@ func (g *gateway) Committee(ctx context.Context, r *api.CommitteeRequest) (*api.
 	latest := g.verifier.LatestProven()
 	var data []byte
 	switch {
+	case r.GoalEpoch > 0:
+		return g.servePage(ctx, r)
 	case r.Epoch == 0 && latest.Epoch <= r.KnownEpoch:
 	case r.Epoch == 0 || r.Epoch == latest.Epoch:
 		data = g.committees.encodeLatest(latest)
@@ -61,28 +63,33 @@ func (c *committees) encodeLatest(latest *ledger.ProvenCommittee) []byte {
 
 // pastCommittee returns the committee of an epoch that the gateway has reached. If the verifier
 // lacks it, the calls that want it share one fetch. Only a member's call can cause that.
-func (g *gateway) pastCommittee(ctx context.Context, epoch uint64) (_ *ledger.ProvenCommittee, err error) {
+func (g *gateway) pastCommittee(ctx context.Context, epoch uint64) (*ledger.ProvenCommittee, error) {
 	if c, err := g.verifier.Committee(epoch); err == nil {
 		return c, nil
 	}
 	if err := g.limiters.onlyMembers(ctx); err != nil {
 		return nil, err
 	}
+	return fetchShared(ctx, g, &g.committees.fetching, strconv.FormatUint(epoch, 10), func(ctx context.Context, from remote.Node) (*ledger.ProvenCommittee, error) {
+		return follow.Learn(ctx, from, g.verifier, epoch)
+	})
+}
+
+// fetchShared has some dealer prove a part of the committees' history, once for all the calls that give the same key.
+func fetchShared[T any](ctx context.Context, g *gateway, calls *singleflight.Group, key string, prove func(context.Context, remote.Node) (T, error)) (proven T, err error) {
 	done, err := g.limiters.send(ctx, fetchingOne, 1)
 	if err != nil {
-		return nil, err
+		return proven, err
 	}
 	defer func() { done(err) }()
 	// The fetch outlives a caller that hangs up, since others may be waiting for it.
-	fetched, err, _ := g.committees.fetching.Do(strconv.FormatUint(epoch, 10), func() (any, error) {
+	fetched, err, _ := calls.Do(key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()
-		return first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (*ledger.ProvenCommittee, error) {
-			return follow.Learn(ctx, from, g.verifier, epoch)
-		})
+		return first(ctx, g.sitting.Load(), prove)
 	})
 	if err != nil {
-		return nil, code.Unavailable.Errorf("no dealer proves the committee of epoch %d: %v", epoch, err)
+		return proven, code.Unavailable.Errorf("no dealer proves that past committee: %v", err)
 	}
-	return fetched.(*ledger.ProvenCommittee), nil
+	return fetched.(T), nil
 }

@@ -37,7 +37,7 @@ func TestCommitteesCostTheDealersLittle(t *testing.T) {
 				t.Fatal("the answers differ")
 			}
 		}
-		c, err := ledger.NewVerifier(r.genesis).Learn(answers[0])
+		c, err := ledger.NewVerifier(r.genesis).Resume(answers[0])
 		r.must(err)
 		return c.Epoch
 	}

@@ -29,6 +29,8 @@ type metrics struct {
 
 	stageSeconds *prometheus.HistogramVec
 
+	anchorEpoch, anchorTime prometheus.Gauge
+
 	readWindow, connections, beat prometheus.Gauge
 	callUps                       prometheus.Counter
 
@@ -76,6 +78,8 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		roster:      gauge("roster", "Number of the roster in force."),
 		height:      gauge("height", "Height of the latest block."),
 		epoch:       gauge("epoch", "Epoch of the latest block."),
+		anchorEpoch: gauge("anchor_epoch", "Epoch of the newest anchor, or 0 if there is none."),
+		anchorTime:  gauge("anchor_timestamp_seconds", "When the committee of the newest anchor took its seats."),
 		blockTime:   gauge("block_timestamp_seconds", "Time of the latest block."),
 		minute:      minute{delays: hdrhistogram.New(1, time.Hour.Milliseconds(), 2)},
 	}

@@ -257,7 +257,7 @@ func (r *rig) learnCommittees() {
 		for epoch := r.chain.Committee.Epoch; epoch > 0; epoch-- {
 			if _, err := r.verifier.Committee(epoch); err != nil {
 				proven, _ := r.dealer(0).Committee(wire.Marshal((*remote.Epoch)(&epoch)))
-				r.verifier.Learn(proven)
+				r.verifier.Resume(proven)
 			}
 		}
 	})

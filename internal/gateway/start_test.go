@@ -127,6 +127,8 @@ func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 	case remote.Committee.ID:
 		a.sent.Add(1)
 		return node.Committee(request)
+	case remote.Anchor.ID, remote.Steps.ID:
+		return node.Handovers(a.genesis, m, request)
 	case remote.Blocks.ID:
 		var r remote.BlocksRequest
 		wire.Unmarshal(request, &r)

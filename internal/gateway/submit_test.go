@@ -135,7 +135,7 @@ func TestAClosingEpochFailsItsUnsavedTrades(t *testing.T) {
 	}
 	proven, err := r.client.Committee(r.ctx, nil, &api.CommitteeRequest{KnownEpoch: 1})
 	r.must(err)
-	if c, err := ledger.NewVerifier(r.genesis).Advance(proven); err != nil || c.Epoch != 2 {
+	if c, err := ledger.NewVerifier(r.genesis).Resume(proven); err != nil || c.Epoch != 2 {
 		t.Fatalf("the committee that sits: %v", err)
 	}
 	r.saved(r.submit(r.client, 0, r.split(d)))

@@ -99,6 +99,8 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 		return node.Tip(request)
 	case remote.Committee.ID:
 		return node.Committee(request)
+	case remote.Anchor.ID, remote.Steps.ID:
+		return node.Handovers(n.Genesis, m, request)
 	case remote.Registry.ID:
 		if n.liarAsked.Load() {
 			return wire.Marshal(n.registry()), nil
@@ -117,6 +119,10 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 
 // start runs a gateway whose roster pins the sitting committee, and returns its status once it is ready.
 func (n *robbedNodes) start(t *testing.T) (*api.Client, *api.StatusResponse, <-chan error) {
+	return n.startOn(t, n)
+}
+
+func (n *robbedNodes) startOn(t *testing.T, network peer.Network) (*api.Client, *api.StatusResponse, <-chan error) {
 	roster := &member.Roster{
 		Ledger: n.State.Ledger, Number: 1, Pin: new(n.State.Committee.Summary()),
 		Cards: []member.Card{{Name: "member", Address: n.Member.Address()}},
@@ -136,7 +142,7 @@ func (n *robbedNodes) start(t *testing.T) (*api.Client, *api.StatusResponse, <-c
 	exited, done := make(chan error, 1), make(chan struct{})
 	go func() {
 		defer close(done)
-		exited <- serve(ctx, Config{Genesis: n.Genesis, Key: n.Gateway, Roster: path, Network: n, Metrics: prometheus.NewRegistry()}, listener)
+		exited <- serve(ctx, Config{Genesis: n.Genesis, Key: n.Gateway, Roster: path, Network: network, Metrics: prometheus.NewRegistry()}, listener)
 	}()
 	c := connect(api.Audience{Ledger: n.State.Ledger, Gateway: n.Gateway.Public()}, listener.Addr().String())
 	t.Cleanup(func() { cancel(); <-done; c.Close() })
@@ -178,7 +184,7 @@ func TestTheChainKeyDoesNotFoolARunningGateway(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if told, err := ledger.NewVerifier(n.Genesis).Learn(data); err != nil || told.Epoch != 5 {
+		if told, err := ledger.NewVerifier(n.Genesis).Resume(data); err != nil || told.Epoch != 5 {
 			t.Errorf("with theft = %v, the honest gateway tells its members that epoch %d sits, and not epoch 5: %v", steal, told.Epoch, err)
 		}
 	}
@@ -343,7 +349,7 @@ func TestAFalsePastCommitteeDoesNotShutOutTrueReceipts(t *testing.T) {
 // A founder has the chain key, and answers the starting gateway before any honest node.
 func TestTheChainKeyDoesNotFoolAStartingGateway(t *testing.T) {
 	t.Parallel()
-	for _, age := range []time.Duration{time.Minute, 6 * 24 * time.Hour} {
+	for _, age := range []time.Duration{time.Minute, 6 * 24 * time.Hour, 365 * 24 * time.Hour} {
 		n := newRobbedNodes(t)
 		n.liar = n.Genesis.Founders().Seats[0].Key
 		n.pinned = &member.Roster{Pin: new(n.Proven(2).Summary()), PinTimeMs: uint64(time.Now().Add(-age).UnixMilli())}

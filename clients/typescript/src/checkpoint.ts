@@ -1,6 +1,6 @@
 // Reading and writing a profile's checkpoint, which other processes share, in Go too (docs/spec/reading.md).
 
-import { mkdirSync, readFileSync, rmSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync, statSync, unlinkSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { claimedEpoch, Committees } from "./committees.js";
 import { replaceFile, target } from "./files.js";
@@ -27,6 +27,8 @@ export async function writeCheckpoint(path: string, data: Bytes, genesis: string
     try {
       const kept = readCheckpoint(path);
       if (kept && provesLater(kept, claimedEpoch(data), genesis)) return;
+      // No file can be written through a link to a folder. A real folder is left alone, since unlink refuses it.
+      if (statSync(path, { throwIfNoEntry: false })?.isDirectory()) unlinkSync(path);
       replaceFile(path, data);
     } finally {
       rmSync(lock, { recursive: true, force: true });
@@ -49,7 +51,7 @@ function take(lock: string): boolean {
 
 function provesLater(kept: Bytes, epoch: number, genesis: string): boolean {
   try {
-    return claimedEpoch(kept) > epoch && new Committees(parseGenesis(genesis)).learn(kept).epoch > epoch;
+    return claimedEpoch(kept) > epoch && new Committees(parseGenesis(genesis)).resume(kept).epoch > epoch;
   } catch (err) {
     return err instanceof SealedError && err.code === "too_old";
   }

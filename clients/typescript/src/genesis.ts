@@ -93,6 +93,15 @@ const fits = (s: string) => s !== "" && utf8(s).length <= MAX_TEXT_BYTES;
 /** Adds a value to a set, and returns whether it is new there. */
 export const claim = (taken: Set<string>, value: string) => taken.size < taken.add(value).size;
 
+/** Reports whether enough distinct keys of the authority, and no others, signed a digest. */
+export function endorsedBy(authority: GenesisFile["authority"], digest: Bytes, endorsements: { key: string; signature: Bytes }[]): boolean {
+  const signed = new Set<string>();
+  const valid = endorsements.every(
+    (e) => authority.keys.includes(e.key) && claim(signed, e.key) && verify(unhex(e.key), digest, e.signature),
+  );
+  return valid && signed.size >= authority.threshold;
+}
+
 /** Makes the checks of the Go package genesis, in the same order. */
 function check(g: GenesisFile, termsId: Bytes) {
   rule(g.version === 3 || g.version === 4, "version", `is ${g.version}, but this build reads 3 to 4; use a matching build`);

@@ -1,9 +1,10 @@
 // The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
 
-import { parseSummary, type Summary } from "./committees.js";
+import { parseSummary, type Summary } from "./summary.js";
 import {
   claim,
   encodeListing,
+  endorsedBy,
   type Genesis,
   type Listing,
   listingFields,
@@ -12,7 +13,6 @@ import {
   MAX_TEXT_BYTES,
   parseDocument,
 } from "./genesis.js";
-import { verify } from "./group.js";
 import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
 import type { Address } from "./share.js";
 import { type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, text, u8, u64, unhex, utf8 } from "./wire.js";
@@ -116,15 +116,8 @@ export class Roster {
       list(r.removed_gateways.map((g) => join(encodeListing(g), u64(g.until)))),
       r.pin ? join(u8(1), unhex(r.pin), u64(r.pin_time_ms)) : u8(0),
     );
-    const signed = new Set<string>();
-    const endorsed = r.endorsements.every(
-      (e) => authority.keys.includes(e.key) && claim(signed, e.key) && verify(unhex(e.key), digest, e.signature),
-    );
-    rule(
-      endorsed && signed.size >= authority.threshold,
-      "endorsements",
-      "it is damaged, or the authority did not sign it; get a fresh copy",
-    );
+    const endorsed = endorsedBy(authority, digest, r.endorsements);
+    rule(endorsed, "endorsements", "it is damaged, or the authority did not sign it; get a fresh copy");
 
     this.pin = r.pin ? parseSummary(unhex(r.pin)) : undefined;
     this.pinTimeMs = r.pin_time_ms;

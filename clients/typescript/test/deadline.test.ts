@@ -24,7 +24,7 @@ function open(t: TestContext, slow?: "committee" | "lookup") {
     if (method === "Lookup")
       return (took("lookup"), toBinary(LookupResponseSchema, create(LookupResponseSchema, { receipt: unhex(valid.receipt) })));
     assert.equal(method, "Committee");
-    const epoch = Number(fromBinary(CommitteeRequestSchema, body).epoch) || vectors.file.epoch;
+    const epoch = Number(fromBinary(CommitteeRequestSchema, body).epoch) || 1; // a later one would take a page first
     return toBinary(CommitteeResponseSchema, create(CommitteeResponseSchema, { committee: unhex(vectors.committees[epoch - 1]) }));
   };
   const serve: typeof fetch = async (url, init) => {

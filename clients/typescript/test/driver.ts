@@ -1,7 +1,8 @@
 // Does what the Go tests in client/typescript_test.go ask: a line of JSON in, a line out.
 
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { type Member, PendingError, SealedError } from "../src/index.js";
+import { type Member, PendingError, SealedError, verifyReceipt } from "../src/index.js";
 import { openProfile } from "../src/node.js";
 
 const members = new Map<string, Member>();
@@ -25,6 +26,8 @@ async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, i
       return { receipt: await member.lookup(id, options) };
     case "verify":
       return { receipt: member.verifyReceipt(JSON.stringify(receipt)) };
+    case "verifyAnchored":
+      return { receipt: verifyReceipt(readFileSync(`${profile}/genesis`, "utf8"), JSON.stringify(receipt), decode(body)) };
     case "parties":
       const saved = await member.read(id, options);
       return (await member.rosterFor(saved, options)).parties(saved.author, saved.to, saved.roster);

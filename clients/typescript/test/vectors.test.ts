@@ -15,7 +15,7 @@ import {
   readCertificate,
   readRun,
 } from "../src/batch.js";
-import { Committees, parseSummary } from "../src/committees.js";
+import { Committees } from "../src/committees.js";
 import { decodeEnergy, encodeEnergy, energyValue } from "../src/energy.js";
 import { decodeRows, encodeRows } from "../src/erasure.js";
 import { parseGenesis } from "../src/genesis.js";
@@ -23,6 +23,7 @@ import { G, parseKey, parseScalar, scalarBytes, times, verify } from "../src/gro
 import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
 import { checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
+import { parseSummary } from "../src/summary.js";
 import { parseProof, parseRegistryProof, Verifier } from "../src/verifier.js";
 import { base64, type Bytes, decode, Decoder, H, hex, join, range, unhex } from "../src/wire.js";
 
@@ -197,10 +198,21 @@ const founded = parseGenesis(JSON.stringify({ id: committees.ledger, ...committe
 for (const { name, pin, committee, epoch, refusal } of committees.proofs) {
   test(`committee: ${name}`, () => {
     const known = new Committees(founded, pin && parseSummary(unhex(pin)));
-    const advance = () => known.advance(unhex(committee));
+    const advance = () => known.resume(unhex(committee));
     if (refusal) assert.throws(advance, { code: refusal });
     else advance();
     assert.equal(known.latest.epoch, refusal ? 0 : epoch);
+  });
+}
+
+const pages = vectors("protocol/ledger", "pages");
+
+for (const { name, pin, page, epoch, refusal } of pages.pages) {
+  test(`page: ${name}`, () => {
+    const known = new Committees(parseGenesis(JSON.stringify({ id: pages.ledger, ...pages.genesis })), pin && parseSummary(unhex(pin)));
+    if (refusal) assert.throws(() => known.cross(unhex(page)), { code: refusal });
+    else known.cross(unhex(page));
+    assert.equal(known.pinnedEpoch, epoch);
   });
 }
 
@@ -212,8 +224,8 @@ test("the bytes of a committee and its proof matter", () => {
   const stride = process.env.SEALED_EVERY_BYTE ? 1 : 29;
   for (let at = 0; at < encoded!.length; at += stride) {
     const changed = encoded!.with(at, encoded![at] ^ 1);
-    assert.throws(() => new Committees(parseGenesis(genesis)).learn(changed), { code: "bad_committee" }, `byte ${at}`);
-    assert.throws(() => new Committees(parseGenesis(genesis)).learn(encoded!.subarray(0, at)), { code: "bad_committee" }, `${at} bytes`);
+    assert.throws(() => new Committees(parseGenesis(genesis)).resume(changed), { code: "bad_committee" }, `byte ${at}`);
+    assert.throws(() => new Committees(parseGenesis(genesis)).resume(encoded!.subarray(0, at)), { code: "bad_committee" }, `${at} bytes`);
   }
 });
 

@@ -33,6 +33,7 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/net/remote/remotetest"
 	"tidewater.example/sealed/internal/protocol/attest"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -65,6 +66,7 @@ type costs struct {
 
 // The gateway and the SDK are the real ones, in simulated time. The nodes are scripted, since real
 // ones would need every handover's notes, but their seals, acks and certificates are real.
+// The authority has just anchored the sitting committee.
 func TestNewcomersPayTheSameAtAnyAge(t *testing.T) {
 	ages := []uint64{10, 175_000}
 	if *costTable {
@@ -227,6 +229,7 @@ type scriptedNodes struct {
 
 func newScriptedNodes(t *testing.T, epochs uint64) *scriptedNodes {
 	n := &scriptedNodes{Ledger: ledgertest.Old(t, costSeats, epochs), liars: make(map[sign.PublicKey]int), proven: make(map[uint64][]byte)}
+	n.Add(ledger.Proposal{Notes: []ledger.Note{n.Anchor(epochs)}})
 	var candidates []sign.PublicKey
 	for _, founder := range n.Genesis.Founders().Seats {
 		candidates = append(candidates, founder.Key)
@@ -314,6 +317,8 @@ func (n *scriptedNodes) answer(node sign.PublicKey, m peer.Method, request []byt
 		var epoch remote.Epoch
 		err := wire.Unmarshal(request, &epoch)
 		return n.committee(cmp.Or(uint64(epoch), sitting.Epoch)), err
+	case remote.Anchor.ID, remote.Steps.ID:
+		return remotetest.Handovers(n.Ledger, m, request)
 	case remote.Blocks.ID:
 		var r remote.BlocksRequest
 		err := wire.Unmarshal(request, &r)

@@ -189,7 +189,12 @@ func TestADoubleVoteIsKeptAndAnyoneCanCheckIt(t *testing.T) {
 	if !convicts("--node", witness.Address) {
 		t.Error("the proof does not hold against a node's committees")
 	}
+	anchorPath := filepath.Join(t.TempDir(), "anchor")
+	_, _ = c.run("anchor", "--genesis", c.GenesisPath(), "--out", anchorPath) // the file is missed below if this fails
 	c.kill(c.Processes...)
+	if !convicts("--committee", committeePath, "--anchor", anchorPath) || convicts("--committee", committeePath, "--anchor", committeePath) {
+		t.Error("the proof fails beside the ledger's anchor file, or holds beside another file")
+	}
 	if !convicts("--committee", committeePath) {
 		t.Error("the proof does not hold with no network")
 	}

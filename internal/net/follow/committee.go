@@ -11,36 +11,41 @@ import (
 
 // Learn returns the committee of an epoch. Unless v has it, it comes from one node, and v keeps it.
 func Learn(ctx context.Context, from remote.Node, v *ledger.Verifier, epoch uint64) (*ledger.ProvenCommittee, error) {
+	return learn(ctx, from, v, epoch, newPager(v).walk(ctx, from))
+}
+
+func learn(ctx context.Context, from remote.Node, v *ledger.Verifier, epoch uint64, walk ledger.Walk) (*ledger.ProvenCommittee, error) {
 	if c, err := v.Committee(epoch); err == nil {
 		return c, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	call, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	data, err := from.Committee(ctx, epoch)
+	data, err := from.Committee(call, epoch)
 	if err != nil {
 		return nil, err
 	}
-	c, err := v.LearnFrom(committeesOf(ctx, from), data)
+	c, err := v.LearnFrom(walk, data)
 	if err == nil && c.Epoch != epoch {
 		return nil, code.BadCommittee.Errorf("%s sent the committee of epoch %d in place of that of epoch %d", from.Name, c.Epoch, epoch)
 	}
 	return c, err
 }
 
+// Next teaches v the committee after its pin, by the seal of the pinned one and by nothing else.
+func Next(ctx context.Context, from remote.Node, v *ledger.Verifier) (*ledger.ProvenCommittee, error) {
+	return learn(ctx, from, v, v.Pin().Epoch+1, func(uint64) error { return nil })
+}
+
 // Latest teaches v the latest committee that one node can prove. It fails with
 // code.StaleCommittee if v knows a later one.
 func Latest(ctx context.Context, from remote.Node, v *ledger.Verifier) (*ledger.ProvenCommittee, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	call, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	data, err := from.Committee(ctx, remote.LatestEpoch)
+	data, err := from.Committee(call, remote.LatestEpoch)
 	if err != nil {
 		return nil, err
 	}
-	return v.AdvanceFrom(committeesOf(ctx, from), data)
-}
-
-func committeesOf(ctx context.Context, from remote.Node) ledger.Fetch {
-	return func(epoch uint64) ([]byte, error) { return from.Committee(ctx, epoch) }
+	return v.AdvanceFrom(newPager(v).walk(ctx, from), data)
 }
 
 // Checking runs a check of what a node sent. If the check needs a committee that

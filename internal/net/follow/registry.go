@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
@@ -25,6 +26,10 @@ func Registry(ctx context.Context, from remote.Node, v *ledger.Verifier, h *ledg
 	}
 	if err := Checking(ctx, from, v, func() error { return v.Header(&proof.Header, &proof.Seal) }); err != nil {
 		return nil, err
+	}
+	// A past committee rests on the chain key alone. A caller that only relays the proof names no registry in h.
+	if h.Registry != (digest.Hash{}) && proof.Header.Registry != h.Registry && !v.Followed(proof.Header.Epoch) {
+		return nil, code.Unavailable.Errorf("%s proves another registry only by a committee that has left", from.Name)
 	}
 	return proof, proof.Record.Verify(&proof.Header)
 }

@@ -31,7 +31,7 @@ const (
 type Follower struct {
 	// Block gets verified blocks in rising order, each with the committee that sealed it.
 	// By then the verifier has learned the committee that the block may name. Each block is
-	// the successor of the last, unless Tail had fallen far behind and has jumped to the tip.
+	// the successor of the last, unless Tail had fallen behind by many blocks, or by two epochs, and has jumped.
 	Block func(b *ledger.Block, sealedBy *committee.Committee)
 	// CaughtUp is called once, when Block has had a tip that was shown to be recent.
 	CaughtUp func()
@@ -198,6 +198,12 @@ func (t *tail) pass(reply *remote.BlocksReply) (fresh bool, err error) {
 		}
 		if err := t.verifier.Block(b); err != nil {
 			return fresh, err
+		}
+		// A committee that the pin has passed over rests on the chain key alone, so its
+		// blocks may be forged. Of those, only the one that names the pinned committee is taken.
+		if !t.verifier.Followed(b.Header.Epoch) && !t.verifier.LatestProven().NamedBy(&b.Header) {
+			t.height = max(t.height, t.verifier.Pin().First-2)
+			continue
 		}
 		t.height, fresh = b.Header.Height, true
 		t.Block(wire.Clone(b), sealedBy.Committee)

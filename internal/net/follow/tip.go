@@ -42,7 +42,7 @@ type Tip struct {
 // FindTip finds the ledger's tip, and teaches v the committee that sits after it. It asks the
 // latest dealers that v knows and the seeds, which are addresses, and then the other nodes of
 // genesis. It fails only if no block at all can be proven, or with code.TooOld.
-// A tip that is recent anchors v.
+// It goes on for as long as nodes lead v further by seals.
 func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, seeds ...string) (*Tip, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -84,9 +84,6 @@ func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *l
 	if p.highest == nil {
 		return nil, code.Unavailable.Errorf("no node has proven any block")
 	}
-	if p.proven() {
-		v.Anchor(p.sitting.Epoch)
-	}
 	return &Tip{Header: p.highest.Header, Recent: p.proven(), Attested: len(p.claims)}, nil
 }
 
@@ -125,6 +122,7 @@ func standbys(network peer.Network, g *genesis.Genesis, c *committee.Committee) 
 // A tipPoll puts one challenge to nodes, and gathers the claims of the latest committee.
 type tipPoll struct {
 	verifier  *ledger.Verifier
+	pages     *pager
 	challenge digest.Hash
 	replies   chan *remote.TipReply // nil for a node that gave none
 	waiting   int                   // replies that are yet to be taken
@@ -135,7 +133,7 @@ type tipPoll struct {
 }
 
 func newTipPoll(v *ledger.Verifier, challenge digest.Hash) *tipPoll {
-	p := &tipPoll{verifier: v, challenge: challenge, replies: make(chan *remote.TipReply)}
+	p := &tipPoll{verifier: v, pages: newPager(v), challenge: challenge, replies: make(chan *remote.TipReply)}
 	p.seat(v.LatestProven())
 	return p
 }
@@ -166,7 +164,7 @@ func (p *tipPoll) ask(ctx context.Context, nodes []remote.Node) {
 			defer cancel()
 			reply, err := from.Tip(call, request)
 			if err == nil && len(reply.Later) > 0 && ctx.Err() == nil {
-				_, _ = p.verifier.AdvanceFrom(committeesOf(call, from), reply.Later) // a false or stale proof changes nothing
+				_, _ = p.verifier.AdvanceFrom(p.pages.walk(ctx, from), reply.Later) // a false or stale proof changes nothing
 			}
 			select {
 			case p.replies <- reply:

@@ -95,6 +95,11 @@ func TestAQuorumsForgeriesAreCaught(t *testing.T) {
 			n.Decree.Endorsements = n.Decree.Endorsements[:1]
 			return noting(l, n)
 		}},
+		{"an anchor of another history", "not of this ledger's history", func(l *ledgertest.Ledger, _ *share.Draft) *ledger.Block {
+			anchor := l.Anchor(2).Decree.Anchor
+			anchor.Lineage[0]++
+			return compose(l, ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.SetAnchor, Anchor: anchor})}})
+		}},
 		{"an old part of a draw", "note 0", func(l *ledgertest.Ledger, _ *share.Draft) *ledger.Block {
 			called := slices.IndexFunc(l.Blocks, func(b *ledger.Block) bool { return len(b.Body.Notes) > 0 && b.Body.Notes[0].Decree != nil })
 			return noting(l, l.Blocks[called+1].Body.Notes[0])

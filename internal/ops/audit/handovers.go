@@ -17,18 +17,18 @@ func Handovers(ctx context.Context, from remote.Node, g *genesis.Genesis, visit 
 	// The end has a verifier of its own, so that the walk's knows only what the walk has shown.
 	var last *ledger.ProvenCommittee
 	err := follow.Persist(ctx, func() (err error) {
-		last, err = follow.Latest(ctx, from, ledger.NewVerifier(g))
+		last, err = follow.Latest(ctx, from, ledger.NewHintVerifier(g))
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	v := ledger.NewVerifier(g)
-	for epoch := uint64(1); epoch <= last.Epoch; epoch++ {
+	for range last.Epoch {
 		// The verifier is pinned to the committee before, and refuses a step from any other.
 		var c *ledger.ProvenCommittee
 		err := follow.Persist(ctx, func() (err error) {
-			c, err = follow.Learn(ctx, from, v, epoch)
+			c, err = follow.Next(ctx, from, v)
 			return err
 		})
 		if err != nil {

@@ -46,9 +46,9 @@ func TestAWalkOfTheHandoversDoesNotRestOnTheChainKey(t *testing.T) {
 		t.Errorf("with an epoch left out, visited %d: %v", visited, err)
 	}
 
-	// A thief with the chain key proves a false committee, which fools a newcomer.
+	// A thief with the chain key proves a false committee, whose proof holds.
 	forged := l.Forge(5)
-	if _, err := ledger.NewVerifier(l.Genesis).Learn(forged.Encode()); err != nil {
+	if _, err := ledger.NewVerifier(l.Genesis).Resume(forged.Encode()); err != nil {
 		t.Fatalf("the attack is not mounted properly: %v", err)
 	}
 	visited, err := walk(func(epoch uint64) *ledger.ProvenCommittee {

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/strictjson"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/ops/setup"
@@ -232,7 +233,7 @@ func TestHoldersSignOnlyAProvenPinThatMovesForward(t *testing.T) {
 	l := ledgertest.Old(t, 4, 9)
 	first := enact(t, l, proposal(l, AdmitMembers, 1, card(l, 0)), nil)
 	p := proposal(l, AdmitMembers, 2, card(l, 1))
-	p.Pin = l.Proven(5).Encode()
+	p.Pin, p.Handovers = l.Proven(5).Encode(), [][]byte{wire.Marshal(l.Page(0, 5))}
 	second := enact(t, l, p, first)
 	if first.Pin != nil || second.Pin == nil || *second.Pin != l.Proven(5).Summary() {
 		t.Fatalf("the rosters are pinned to %v and %v", first.Pin, second.Pin)
@@ -256,10 +257,11 @@ func TestHoldersSignOnlyAProvenPinThatMovesForward(t *testing.T) {
 		t.Errorf("another proof of the same pin changed its time, or gave the error %v", err)
 	}
 	for name, pin := range map[string][]byte{
-		"an earlier committee": l.Proven(4).Encode(),
-		"a rival of the pin":   l.Forge(5).Encode(),
-		"a proof cut short":    l.Proven(6).Encode()[:2000],
-		"another ledger's":     ledgertest.Old(t, 4, 9).Proven(9).Encode(),
+		"an earlier committee":      l.Proven(4).Encode(),
+		"a thief's later committee": l.Forge(8).Encode(),
+		"a rival of the pin":        l.Forge(5).Encode(),
+		"a proof cut short":         l.Proven(6).Encode()[:2000],
+		"another ledger's":          ledgertest.Old(t, 4, 9).Proven(9).Encode(),
 	} {
 		p.Pin = pin
 		if _, err := p.Plan(l.Genesis, second); !errors.Is(err, code.BadConfig) {

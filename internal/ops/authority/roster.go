@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/protocol/genesis"
-	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -47,25 +46,6 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 		}
 	}
 	return r, nil
-}
-
-// movePin pins the new roster to the proposal's committee. Each holder checks its proof, as
-// a member with the old roster would, because a false pin would stop every member from trading.
-func (plan *Plan) movePin() (err error) {
-	if plan.Roster == nil {
-		return errors.New("pin: this act makes no roster; propose again")
-	}
-	v := ledger.NewVerifier(plan.genesis)
-	v.PinTo(plan.Roster.Pin)
-	plan.pinned, err = v.Advance(plan.proposal.Pin)
-	if err != nil {
-		return fmt.Errorf("pin: %w; propose again", err)
-	}
-	// A pin that stays keeps its time, since the chain key alone can put any time into another proof of it.
-	if r, pin := plan.Roster, v.Pin(); r.Pin == nil || *r.Pin != pin {
-		r.Pin, r.PinTimeMs = &pin, plan.pinned.Proof.Last().Header.TimeMs
-	}
-	return nil
 }
 
 // admit adds cards to r. This is the one place where their proofs are checked.

@@ -97,7 +97,7 @@ func (c *Cluster) Committee(ctx context.Context) *committee.Committee {
 func (c *Cluster) committeeFrom(ctx context.Context, nodes []Process) *committee.Committee {
 	v := ledger.NewVerifier(c.Genesis)
 	if data, err := os.ReadFile(c.path("committee")); err == nil {
-		_, _ = v.Advance(data) // only a cache
+		_, _ = v.Resume(data) // only a cache
 	}
 	known := v.Latest()
 	ask(ctx, nodes, func(ctx context.Context, p Process) error {

@@ -3,6 +3,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
@@ -29,8 +32,7 @@ import (
 const (
 	askTimeout    = 3 * time.Second
 	retryPause    = 200 * time.Millisecond
-	handoverPause = 3 * time.Second  // longer than a handover stops ordering
-	longestWalk   = 15 * time.Minute // enough for member.AnchorEpochs at a second each
+	handoverPause = 3 * time.Second // longer than a handover stops ordering
 
 	// standbysAtOnce keeps the handshakes, of about 3 KB each, from crowding each other out of a slow link.
 	standbysAtOnce = 32
@@ -48,6 +50,9 @@ type Observer struct {
 	links    network
 	verifier *ledger.Verifier
 	registry atomic.Pointer[ledger.RegistryRecord] // the last one proven, kept so that it is fetched only once
+
+	listing singleflight.Group
+	listed  atomic.Pointer[ledger.AnchorFile] // the last that AnchorFile made, or nil
 }
 
 // Observe returns an Observer of the ledger of a genesis file. Seeds are the addresses
@@ -68,10 +73,7 @@ func Observe(genesisPath string, seeds ...string) (*Observer, error) {
 }
 
 // StartFrom has a new Observer go on from a roster's pin, so that older keys cannot lead it astray.
-func (o *Observer) StartFrom(ctx context.Context, r *member.Roster) {
-	r.PinVerifier(o.verifier)
-	follow.Approach(ctx, o.links, o.Genesis, o.verifier, r.PinAge(), o.seeds...)
-}
+func (o *Observer) StartFrom(r *member.Roster) { r.PinVerifier(o.verifier) }
 
 // Close drops the Observer's connections.
 func (o *Observer) Close() error { return o.links.Close() }
@@ -132,16 +134,15 @@ func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 
 // SettledSurvey is Survey, but tries again for a moment if the tip is not recent,
 // since no committee confirms it in the middle of a handover. It also goes on for as long
-// as it is catching up with the committees, which from a roster's pin come one seal at a time.
+// as it is catching up with the committees, whose seals it checks.
 func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
-	start := time.Now()
-	for began, first := start, true; ; first = false {
+	for began, first := time.Now(), true; ; first = false {
 		known := o.verifier.Pin().Epoch
 		s, err := o.Survey(ctx)
 		behind := errors.Is(err, code.Unavailable) || err == nil && !s.Recent && s.Header.Closes()
 		// The first try may spend all its time on handshakes.
 		learning := first || o.verifier.Pin().Epoch > known
-		if behind && learning && o.verifier.Anchored() && time.Since(start) < longestWalk && ctx.Err() == nil {
+		if behind && learning && o.verifier.Pin().Epoch > 0 && ctx.Err() == nil {
 			began = time.Now()
 			continue
 		}
@@ -154,20 +155,28 @@ func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
 // Block returns the verified block at a height that a survey has reached.
 func (o *Observer) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
 	return fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		call, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: height, Budget: 1})
+		reply, err := from.Blocks(call, remote.BlocksRequest{Height: height, Budget: 1})
 		if err != nil || len(reply.Blocks) == 0 || reply.Blocks[0].Header.Height != height {
 			return nil, code.Unavailable
 		}
 		b := wire.Clone(&reply.Blocks[0])
-		return b, follow.Checking(ctx, from, o.verifier, func() error { return o.verifier.Block(b) })
+		return b, follow.Checking(ctx, from, o.verifier, func() error {
+			sealedBy, err := o.verifier.Committee(b.Header.Epoch)
+			if err != nil {
+				return err
+			}
+			if err := cmp.Or(o.verifier.Block(b), b.Verify(o.ledger(), sealedBy.Committee)); err != nil {
+				return err
+			}
+			return o.checkPast(ctx, sealedBy)
+		})
 	})
 }
 
-// fromAnyNode returns the first answer that prove accepts. It asks the dealers
-// first, and then the other nodes of genesis.
-func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Context, remote.Node) (T, error)) (T, error) {
+// sources returns the dealers, and then the other nodes of genesis and the seeds.
+func (o *Observer) sources() []remote.Node {
 	sitting := o.verifier.Latest()
 	var standbys []remote.Node
 	for _, node := range slices.Concat(o.Genesis.Pools...) {
@@ -175,9 +184,13 @@ func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Con
 			standbys = append(standbys, remote.At(o.links, node))
 		}
 	}
-	sources := append(follow.Shuffled(remote.Dealers(o.links, sitting)), follow.Shuffled(standbys)...)
+	return slices.Concat(follow.Shuffled(remote.Dealers(o.links, sitting)), follow.Shuffled(standbys), remote.Seeds(o.links, o.seeds))
+}
+
+// fromAnyNode returns the first answer that prove accepts.
+func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Context, remote.Node) (T, error)) (T, error) {
 	var found T
-	err := follow.Ask(ctx, follow.Search{Sources: sources, Width: 2, Hedge: retryPause}, prove, func(_ remote.Node, answer T, err error) (useful, enough bool) {
+	err := follow.Ask(ctx, follow.Search{Sources: o.sources(), Width: 2, Hedge: retryPause}, prove, func(_ remote.Node, answer T, err error) (useful, enough bool) {
 		if err == nil {
 			found = answer
 		}
@@ -206,8 +219,15 @@ func (o *Observer) Latest() *ledger.ProvenCommittee { return o.verifier.LatestPr
 
 // Committee returns the committee of an epoch that a survey has reached.
 func (o *Observer) Committee(ctx context.Context, epoch uint64) (*ledger.ProvenCommittee, error) {
-	return fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.ProvenCommittee, error) {
-		return follow.Learn(ctx, from, o.verifier, epoch)
+	return fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (c *ledger.ProvenCommittee, err error) {
+		err = o.verifier.Doubting(func() error {
+			c, err = follow.Learn(ctx, from, o.verifier, epoch)
+			if err != nil {
+				return err
+			}
+			return o.checkPast(ctx, c)
+		})
+		return c, err
 	})
 }
 

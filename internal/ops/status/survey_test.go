@@ -142,6 +142,8 @@ func (n robbedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, re
 		return node.Tip(request)
 	case remote.Committee:
 		return node.Committee(request)
+	case remote.Anchor, remote.Steps:
+		return node.Handovers(n.chain.Genesis, m, request)
 	}
 	return nil, code.Unavailable
 }
@@ -158,7 +160,7 @@ func TestTheChainKeyDoesNotFoolAnObserverWithARoster(t *testing.T) {
 	links := robbedNetwork{chain: chain, forged: future.Forge(8).Encode()}
 	bubble.Test(t, func(t *testing.T) {
 		o := &Observer{Genesis: chain.Genesis, links: links, verifier: ledger.NewVerifier(chain.Genesis)}
-		o.StartFrom(t.Context(), &member.Roster{Pin: new(chain.Proven(2).Summary()), PinTimeMs: uint64(time.Now().UnixMilli())})
+		o.StartFrom(&member.Roster{Pin: new(chain.Proven(2).Summary()), PinTimeMs: uint64(time.Now().UnixMilli())})
 		o.Survey(t.Context()) // which ends for want of a registry
 		if pin := o.verifier.Pin(); pin != chain.State.Committee.Summary() {
 			t.Errorf("the survey found a committee of epoch %d, and that of epoch 5 sits", pin.Epoch)
@@ -181,6 +183,9 @@ func (n *distantNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 	if !follow.Sleep(ctx, wait) {
 		return nil, code.Unavailable
 	}
+	if m == remote.Anchor || m == remote.Steps {
+		return remotetest.Handovers(n.chain, m, request)
+	}
 	if m == remote.Committee {
 		return remotetest.Dealer{Blocks: n.chain.Blocks}.Committee(request)
 	}
@@ -199,7 +204,7 @@ func TestASurveyGoesOnWhileItLearnsCommittees(t *testing.T) {
 		n := &distantNetwork{scriptedNetwork: scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}, roundTrip: roundTrip}
 		bubble.Test(t, func(t *testing.T) {
 			o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
-			o.StartFrom(t.Context(), &member.Roster{Pin: &pin, PinTimeMs: uint64(time.Now().UnixMilli())})
+			o.StartFrom(&member.Roster{Pin: &pin, PinTimeMs: uint64(time.Now().UnixMilli())})
 			if s, err := o.SettledSurvey(t.Context()); err != nil || !s.Recent {
 				t.Errorf("at %v the survey gave up at epoch %d of %d (%v)", roundTrip, o.verifier.Pin().Epoch, l.State.Committee.Epoch, err)
 			}

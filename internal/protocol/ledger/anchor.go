@@ -1,87 +1,148 @@
 package ledger
 
 import (
-	"errors"
-	"fmt"
+	"math"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
 )
 
-// Anchor tells v that the committee of an epoch has sat lately. If that is the pinned one, v takes a later
-// committee from then on only by the seal of the one before, so old shares of the chain key cannot
-// lead it astray. Each epoch that passes then costs one request, which is why an old pin is not anchored.
-//
-// A client calls it for every receipt, so it must not take the lock for writing: that would
-// stop all of a busy process's other calls each time.
-func (v *Verifier) Anchor(epoch uint64) {
-	if !v.anchored.Load() && epoch > 0 && epoch == v.Pin().Epoch {
-		v.anchored.Store(true)
+// An Anchor is the authority's word on the ledger's committees up to one of them. A verifier
+// may jump to it, where it would otherwise have to check the seal of every handover.
+type Anchor struct {
+	Committee committee.Summary
+	TimeMs    uint64      // of the block that named the committee
+	Lineage   digest.Hash // the Digest of the Lineage that ends with the committee
+}
+
+func (a *Anchor) Code(c *wire.Codec) {
+	a.Committee.Code(c)
+	c.U64(&a.TimeMs)
+	a.Lineage.Code(c)
+}
+
+// AnchoredEpoch returns the epoch of the committee that d anchors, or 0 if d is nil or another act.
+func (d *Decree) AnchoredEpoch() uint64 {
+	if d == nil || d.Act != SetAnchor {
+		return 0
 	}
+	return d.Anchor.Committee.Epoch
 }
 
-// AnchorUntil has v behave as if anchored until its pin reaches an epoch. Only seals
-// can take it there, so a thief of the chain key cannot end this by naming a later one.
-func (v *Verifier) AnchorUntil(epoch uint64) { v.anchoredUntil.Store(epoch) }
-
-// Anchored reports whether v moves only by the seal of the pinned committee.
-func (v *Verifier) Anchored() bool { return v.anchoredAt(v.Pin().Epoch) }
-
-func (v *Verifier) anchoredAt(pinned uint64) bool {
-	return v.anchored.Load() || pinned < v.anchoredUntil.Load()
-}
-
-// A gapError says that an anchored Verifier must first learn the committee of this epoch.
-type gapError struct{ epoch uint64 }
-
-func (e *gapError) Error() string {
-	return fmt.Sprintf("%s: the committee of epoch %d must be proven first", code.BadCommittee, e.epoch)
-}
-
-func (e *gapError) Unwrap() error { return code.BadCommittee }
-
-// reaches refuses a proof that would move an anchored pin on the word of the chain key alone.
-// A step to the next epoch does not, because agrees holds its outgoing committee to the pin.
-func (v *Verifier) reaches(p *CommitteeProof, pinned uint64) error {
-	if v.anchoredAt(pinned) && (len(p.KeyChanges) > 0 || p.Last().Next.Epoch > pinned+1) {
-		return &gapError{pinned + 1}
+// CheckAnchor checks that d is an anchor which the authority has signed. The decree's
+// expiry bounds only when it may be ordered: as a statement about the past, it never lapses.
+func (v *Verifier) CheckAnchor(d *Decree) error {
+	if d.AnchoredEpoch() == 0 {
+		return code.BadCommittee.Errorf("the decree is not an anchor")
+	}
+	if err := v.authority.Verify(d.Digest(v.ledger), d.Endorsements); err != nil {
+		return code.BadCommittee.Errorf("the anchor of epoch %d: %v", d.AnchoredEpoch(), err)
 	}
 	return nil
 }
 
-// A Fetch returns the encoded ProvenCommittee of an epoch, from a source that need not be trusted.
-type Fetch func(epoch uint64) ([]byte, error)
-
-// LearnFrom is Learn, but if v is anchored it first fetches and learns each committee
-// between the pin and this one. What it has learned outlasts a failure.
-func (v *Verifier) LearnFrom(fetch Fetch, data []byte) (*ProvenCommittee, error) {
-	return v.bridge(fetch, v.Learn, data)
-}
-
-// AdvanceFrom is to Advance what LearnFrom is to Learn.
-func (v *Verifier) AdvanceFrom(fetch Fetch, data []byte) (*ProvenCommittee, error) {
-	return v.bridge(fetch, v.Advance, data)
-}
-
-func (v *Verifier) bridge(fetch Fetch, learn func([]byte) (*ProvenCommittee, error), data []byte) (*ProvenCommittee, error) {
-	for {
-		var c *ProvenCommittee
-		err := v.Doubting(func() (err error) {
-			c, err = learn(data)
-			return err
-		})
-		gap, ok := errors.AsType[*gapError](err)
-		if !ok {
-			return c, err
-		}
-		step, err := fetch(gap.epoch)
-		if err != nil {
-			return nil, err
-		}
-		if _, err := v.Learn(step); err != nil {
-			return nil, err
-		}
-		if v.Pin().Epoch < gap.epoch {
-			return nil, gap
-		}
+// setAnchor makes a decree the ledger's newest anchor. A State knows no past committee,
+// so it is the dealers and the audit that hold the anchor against the history, by MatchAnchor.
+func (d *draft) setAnchor(decree *Decree) error {
+	if epoch, last := decree.AnchoredEpoch(), d.Anchor.AnchoredEpoch(); epoch <= last || epoch > d.Committee.Epoch {
+		return code.BadNote.Errorf("decree %d anchors epoch %d, but the ledger is anchored at epoch %d and has reached epoch %d", decree.Number, epoch, last, d.Committee.Epoch)
 	}
+	d.Anchor = wire.Clone(decree)
+	return nil
+}
+
+// MatchAnchor checks an anchor against a history that is trusted, whose newest anchor is last or nil.
+// It calls closing for each epoch between the two. A mismatch has the code BadNote.
+func MatchAnchor(a *Anchor, last *Decree, closing func(epoch uint64) (*Header, error)) error {
+	var lineage digest.Hash
+	if last != nil {
+		lineage = last.Anchor.Lineage
+	}
+	naming := new(Header)
+	for epoch := last.AnchoredEpoch(); epoch < a.Committee.Epoch; epoch++ {
+		h, err := closing(epoch)
+		if err != nil {
+			return err
+		}
+		naming, lineage = h, Lineage{h.Next}.extend(lineage)
+	}
+	if a.Lineage != lineage || a.Committee.Hash() != naming.Next || a.TimeMs != naming.TimeMs {
+		return code.BadNote.Errorf("the anchor of epoch %d is not of this ledger's history", a.Committee.Epoch)
+	}
+	return nil
+}
+
+// A Lineage is the hashes of consecutive committees. A whole one begins with epoch 1.
+type Lineage []digest.Hash
+
+// Digest returns what an Anchor holds of a whole lineage.
+func (l Lineage) Digest() digest.Hash { return l.extend(digest.Hash{}) }
+
+// extend returns the digest of the lineage that has the digest before, with l added to it.
+func (l Lineage) extend(before digest.Hash) digest.Hash {
+	for _, h := range l {
+		before = digest.Sum(digest.Lineage, before[:], h[:])
+	}
+	return before
+}
+
+func (l *Lineage) Code(c *wire.Codec) { wire.List(c, (*[]digest.Hash)(l), math.MaxInt32) }
+
+// An AnchorFile lists a ledger's committees, so that receipts can be held against them with no network.
+// The authority's decree covers the list up to its anchor. Whoever wrote the file checked the rest by seals.
+type AnchorFile struct {
+	Ledger  digest.Hash
+	Decree  *Decree // nil if the ledger had no anchor
+	Lineage Lineage
+}
+
+func (f *AnchorFile) Code(c *wire.Codec) {
+	c.Version(1)
+	f.Ledger.Code(c)
+	wire.Optional(c, &f.Decree)
+	f.Lineage.Code(c)
+}
+
+// Encode returns the content of the file, which ends in a checksum.
+func (f *AnchorFile) Encode() []byte {
+	data := wire.Marshal(f)
+	sum := digest.Sum(digest.AnchorFile, data)
+	return append(data, sum[:]...)
+}
+
+// ParseAnchorFile reverses Encode, and checks all that genesis can show.
+func ParseAnchorFile(g *genesis.Genesis, data []byte) (*AnchorFile, error) {
+	f, v := new(AnchorFile), NewVerifier(g)
+	var sum digest.Hash
+	err := wire.Unmarshal(data, wire.Func(func(c *wire.Codec) {
+		f.Code(c)
+		sum.Code(c)
+	}))
+	anchored := f.Decree.AnchoredEpoch()
+	switch {
+	case err != nil || sum != digest.Of(digest.AnchorFile, f):
+		return nil, code.BadConfig.Errorf("anchor: the file is damaged, or of another kind; write it again with `sealed anchor`")
+	case f.Ledger != v.ledger:
+		return nil, code.BadConfig.Errorf("anchor: the file is not of the ledger that this genesis founded; check both files")
+	case f.Decree == nil:
+	case v.CheckAnchor(f.Decree) != nil || anchored > uint64(len(f.Lineage)) || f.Lineage[:anchored].Digest() != f.Decree.Anchor.Lineage:
+		return nil, code.BadConfig.Errorf("anchor: the authority did not sign the file's committees; find out who wrote it, and write it again with `sealed anchor`")
+	}
+	return f, nil
+}
+
+// Lists checks that the committee with this summary is the ledger's own. It fails with
+// code.BadCommittee if it is not, and with code.Unconfirmed if the file ends before its epoch.
+func (f *AnchorFile) Lists(s *committee.Summary) error {
+	switch {
+	case s.Epoch > uint64(len(f.Lineage)):
+		return code.Unconfirmed.Errorf("the anchor ends at epoch %d, so the committee of epoch %d is later or forged; "+
+			"write the anchor again with `sealed anchor`", len(f.Lineage), s.Epoch)
+	case s.Epoch == 0 || f.Lineage[s.Epoch-1] != s.Hash():
+		return code.BadCommittee.Errorf("the committee of epoch %d is not the one that the anchor lists", s.Epoch)
+	}
+	return nil
 }

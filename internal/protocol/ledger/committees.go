@@ -100,6 +100,8 @@ type knownCommittees struct {
 
 	previousSat bool // previous was once the pinned one; otherwise it was learned after it had left, as the earlier ones were
 
+	crossed uint64 // the latest epoch to which a page has led
+
 	tooOld error // set once a later committee is proven to be of a version that this build lacks
 }
 
@@ -229,7 +231,9 @@ func (v *Verifier) LatestProven() *ProvenCommittee {
 func (v *Verifier) SawClosing(h *Header) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.known.previousSat && v.known.latest.NamedBy(h)
+	k := &v.known
+	// A committee that a page has led to may have left long before, and its keys may have leaked since.
+	return k.previousSat && (k.crossed == 0 || k.previous.Epoch > k.crossed) && k.latest.NamedBy(h)
 }
 
 // Committee returns an epoch's committee, or an UnknownEpochError. A committee
@@ -246,17 +250,47 @@ func (v *Verifier) Committee(epoch uint64) (*ProvenCommittee, error) {
 	return nil, &UnknownEpochError{epoch}
 }
 
-// Learn checks an encoded ProvenCommittee of any epoch, and keeps it. It fails with
-// code.BadCommittee or code.TooOld. The result shares no memory with data.
-func (v *Verifier) Learn(data []byte) (*ProvenCommittee, error) { return v.learn(data, 0) }
+// Learn checks an encoded ProvenCommittee of any epoch up to the one after the pin's, and keeps it.
+// It fails with code.BadCommittee or code.TooOld. The result shares no memory with data.
+func (v *Verifier) Learn(data []byte) (*ProvenCommittee, error) { return v.learn(data, 0, v.byOwnSeal) }
 
 // Advance is Learn for a committee that is said to sit. It fails with code.StaleCommittee,
 // and spends no time on the proof, if the committee is older than the pin.
 func (v *Verifier) Advance(data []byte) (*ProvenCommittee, error) {
-	return v.learn(data, v.Pin().Epoch)
+	return v.learn(data, v.Pin().Epoch, v.byOwnSeal)
 }
 
-func (v *Verifier) learn(data []byte, earliest uint64) (*ProvenCommittee, error) {
+// Resume is Advance for a committee that the caller trusts, such as its own checkpoint. It may be of any later epoch.
+func (v *Verifier) Resume(data []byte) (*ProvenCommittee, error) {
+	return v.learn(data, v.Pin().Epoch, func(*CommitteeProof, committee.Summary) error { return nil })
+}
+
+// Followed reports whether v's committee of an epoch is the pinned one, or was so just before it.
+// Any other rests on the chain key alone, so what it has sealed must be confirmed in another way.
+func (v *Verifier) Followed(epoch uint64) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return epoch == v.known.pin.Epoch || v.known.previousSat && epoch == v.known.previous.Epoch
+}
+
+// learn keeps a committee that is no older than earliest, if reaches finds a way to it from the pin.
+func (v *Verifier) learn(data []byte, earliest uint64, reaches way) (*ProvenCommittee, error) {
+	for {
+		c, err := v.learnAt(v.Pin(), data, earliest, reaches)
+		if err != errPinMoved {
+			return c, err
+		}
+	}
+}
+
+// A way checks that something besides the chain key leads from the pin to the committee of a proof.
+type way func(proof *CommitteeProof, pin committee.Summary) error
+
+// errPinMoved says that a way must be checked again. One that begins at an earlier pin
+// may have been forged with voting keys that the present pin has put out of use.
+var errPinMoved = errors.New("the pin has moved")
+
+func (v *Verifier) learnAt(pin committee.Summary, data []byte, earliest uint64, reaches way) (*ProvenCommittee, error) {
 	var e encodedCommittee
 	if err := wire.Unmarshal(data, &e); err != nil {
 		return nil, code.BadCommittee.Errorf("not in the form of a committee with its proof: %v", err)
@@ -270,10 +304,10 @@ func (v *Verifier) learn(data []byte, earliest uint64) (*ProvenCommittee, error)
 	if c, err := v.Committee(summary.Epoch); err == nil && c.Proof != nil && c.Proof.Last().Next == *summary {
 		return c, nil
 	}
-	if err := v.reaches(proof, v.Pin().Epoch); err != nil {
-		return nil, err
+	verdict := reaches(proof, pin)
+	if verdict == nil {
+		verdict = v.verifyProof(proof)
 	}
-	verdict := v.verifyProof(proof)
 	if errors.Is(verdict, code.TooOld) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
@@ -292,8 +326,8 @@ func (v *Verifier) learn(data []byte, earliest uint64) (*ProvenCommittee, error)
 	if err := v.known.agrees(summary); err != nil { // again, since another call may have learned more
 		return nil, err
 	}
-	if err := v.reaches(proof, v.known.pin.Epoch); err != nil {
-		return nil, err
+	if moved := v.known.pin; moved != pin && summary.Epoch > moved.Epoch {
+		return nil, errPinMoved
 	}
 	if known := v.known.find(c.Epoch); known != nil {
 		return known, nil

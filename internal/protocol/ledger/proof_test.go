@@ -33,7 +33,7 @@ type proofVectors struct {
 	Proofs  []proofVector    `json:"proofs"`
 }
 
-// A proofVector is a committee that is said to sit, shown to a new verifier.
+// A proofVector is a committee whose own proof a new verifier checks, as it does that of a checkpoint.
 type proofVector struct {
 	Name      string             `json:"name"`
 	Pin       *committee.Summary `json:"pin,omitempty"`
@@ -44,28 +44,32 @@ type proofVector struct {
 
 func TestCommitteeProofVectors(t *testing.T) {
 	fresh := makeProofVectors(t)
-
-	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
-	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
-	if os.Getenv("UPDATE_VECTORS") == "1" {
-		data, _ := json.MarshalIndent(fresh, "", "\t")
-		os.WriteFile(proofVectorsPath, append(data, '\n'), 0o644)
-	}
-	var stored proofVectors
-	data, _ := os.ReadFile(proofVectorsPath)
-	if err := json.Unmarshal(data, &stored); err != nil {
-		t.Fatal(err)
-	}
-	for _, vectors := range []proofVectors{fresh, stored} {
+	for _, vectors := range freshAndStored(t, proofVectorsPath, fresh) {
 		for _, c := range vectors.Proofs {
 			v := ledger.NewVerifier(vectors.Genesis)
 			v.PinTo(c.Pin)
-			_, err := v.Advance(c.Committee)
+			_, err := v.Resume(c.Committee)
 			if code.Of(err) != c.Refusal || (v.Latest().Epoch == c.Epoch) != (err == nil) || (v.Supported() != nil) != (c.Refusal == code.TooOld) {
 				t.Errorf("%s: %v; the latest is of epoch %d", c.Name, err, v.Latest().Epoch)
 			}
 		}
 	}
+}
+
+// freshAndStored returns the vectors that were just made, and those of the file that TypeScript checks too.
+func freshAndStored[T any](t *testing.T, path string, fresh T) []T {
+	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
+	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
+	if os.Getenv("UPDATE_VECTORS") == "1" {
+		data, _ := json.MarshalIndent(fresh, "", "\t")
+		os.WriteFile(path, append(data, '\n'), 0o644)
+	}
+	var stored T
+	data, _ := os.ReadFile(path)
+	if err := json.Unmarshal(data, &stored); err != nil {
+		t.Fatal(err)
+	}
+	return []T{fresh, stored}
 }
 
 func closings(l *ledgertest.Ledger) []*ledger.Block {
@@ -196,16 +200,16 @@ func TestEveryByteOfAProvenCommitteeMatters(t *testing.T) {
 	l := ledgertest.Old(t, 4, 2)
 	encoded, v := l.Proven(2).Encode(), ledger.NewVerifier(l.Genesis)
 	for i := range encoded {
-		if _, err := v.Learn(encoded[:i]); !errors.Is(err, code.BadCommittee) {
+		if _, err := v.Resume(encoded[:i]); !errors.Is(err, code.BadCommittee) {
 			t.Fatalf("the first %d bytes: %v", i, err)
 		}
 		encoded[i] ^= 1
-		if _, err := v.Learn(encoded); !errors.Is(err, code.BadCommittee) {
+		if _, err := v.Resume(encoded); !errors.Is(err, code.BadCommittee) {
 			t.Fatalf("with byte %d of %d changed: %v", i, len(encoded), err)
 		}
 		encoded[i] ^= 1
 	}
-	if _, err := v.Learn(encoded); err != nil {
+	if _, err := v.Resume(encoded); err != nil {
 		t.Error(err)
 	}
 }
@@ -286,7 +290,7 @@ func TestAPinEndsTheEpochsBeforeIt(t *testing.T) {
 	}
 }
 
-// The thief's committee claims to begin at a height that the ledger will never reach.
+// The thief's committee claims to begin at a height that the ledger will never reach. The next anchor frees the verifier.
 func TestAVerifierThatOldVotingKeysFooledRecovers(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	retired, keys := l.Proven(1), cloneKeys(l.Signers())
@@ -296,11 +300,12 @@ func TestAVerifierThatOldVotingKeysFooledRecovers(t *testing.T) {
 	stolen.First = 1 << 50
 	forged := retired.Then(closingBlock(l, retired.Committee, keys, l.Closing(1).Body.Certificate, stolen))
 	v := ledger.NewVerifier(l.Genesis)
+	v.PinTo(new(retired.Summary()))
 	if _, err := v.Advance(forged.Encode()); err != nil {
 		t.Fatal(err)
 	}
 	sitting := l.State.Committee
-	if _, err := v.Advance(l.Proven(sitting.Epoch).Encode()); err != nil || v.Pin() != sitting.Summary() {
+	if _, err := v.Cross(anchorPage(l, sitting.Epoch)); err != nil || v.Pin() != sitting.Summary() {
 		t.Fatalf("the true committee: %v", err)
 	}
 	if _, err := v.Advance(forged.Encode()); !errors.Is(err, code.StaleCommittee) {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/attest"
+	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
@@ -87,6 +88,42 @@ func (d Dealer) Committee(request []byte) ([]byte, error) {
 	return proven.Encode(), err
 }
 
+// Handovers returns the reply to a request for remote.Anchor, of which it has none, or for remote.Steps.
+func (d Dealer) Handovers(g *genesis.Genesis, m peer.Method, request []byte) ([]byte, error) {
+	if m.ID == remote.Anchor.ID {
+		return wire.Marshal(new(remote.AnchorReply)), nil
+	}
+	var epochs ledger.Stretch
+	closed := d.closings()
+	if wire.Unmarshal(request, &epochs) != nil || epochs.To > uint64(len(closed)) {
+		return nil, code.Unavailable.Errorf("no such steps")
+	}
+	steps, err := ledger.StepsOf(epochs, g.Founders(), func(epoch uint64) (*ledger.Block, error) { return closed[epoch], nil })
+	return wire.Marshal(&steps), err
+}
+
 func (d Dealer) closings() []*ledger.Block {
 	return slices.DeleteFunc(slices.Clone(d.Blocks), func(b *ledger.Block) bool { return !b.Header.Closes() })
+}
+
+// Handovers returns the reply of a node that holds l to a request for remote.Anchor, remote.Steps or remote.Lineage.
+func Handovers(l *ledgertest.Ledger, m peer.Method, request []byte) ([]byte, error) {
+	if m.ID == remote.Anchor.ID {
+		return wire.Marshal(&remote.AnchorReply{Decree: l.State.Anchor}), nil
+	}
+	var epochs ledger.Stretch
+	if err := wire.Unmarshal(request, &epochs); err != nil {
+		return nil, err
+	}
+	if epochs.To > l.State.Committee.Epoch {
+		return nil, code.Unavailable.Errorf("no such committee")
+	}
+	if m.ID == remote.Steps.ID {
+		return wire.Marshal(new(l.Steps(epochs))), nil
+	}
+	var lineage ledger.Lineage
+	for epoch := epochs.From; epoch < epochs.To; epoch++ {
+		lineage = append(lineage, l.Named(epoch+1))
+	}
+	return wire.Marshal(&lineage), nil
 }

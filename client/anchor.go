@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"os"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// An Anchor lists a ledger's committees up to the time at which `sealed anchor` wrote it. It never expires.
+// Like genesis it is trusted, so write it yourself, or take it from someone whom you trust.
+type Anchor struct {
+	file     *ledger.AnchorFile
+	verifier *ledger.Verifier
+}
+
+// LoadAnchor reads and checks a file that `sealed anchor` wrote.
+func LoadAnchor(path string, g *Genesis) (*Anchor, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("anchor: %v; give the path of a file from `sealed anchor`", err)
+	}
+	file, err := ledger.ParseAnchorFile(g, data)
+	if err != nil {
+		return nil, err
+	}
+	return &Anchor{file, ledger.NewVerifier(g)}, nil
+}
+
+// VerifyReceipt is the function of that name, but takes only a receipt whose committee the anchor lists.
+// It fails with ErrBadReceipt for another committee, and with ErrUnconfirmed for an epoch after the anchor's last.
+func (a *Anchor) VerifyReceipt(data []byte) (*Receipt, error) {
+	r, err := verifyReceipt(a.verifier, data)
+	if err != nil {
+		return nil, err
+	}
+	err = a.file.Lists(&r.voters.Voters().Proof.Last().Next)
+	if errors.Is(err, code.BadCommittee) {
+		return nil, code.BadReceipt.Errorf("%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	r.Unanchored = false
+	return r, nil
+}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+const (
+	// handoverPageTarget is how long a page of handovers should take at most.
+	handoverPageTarget = callTimeout / 2
+
+	// standBackRounds bounds the rest of a gateway whose page another had brought first, in multiples of that page's time.
+	standBackRounds = 8
+
+	// anchorInterval is how often each gateway is asked for an anchor during a long walk.
+	anchorInterval = 30 * time.Second
+)
+
+// A committeeFetch gets one committee from one gateway, and the pages that lead to it from the pin.
+type committeeFetch struct {
+	ledger *Ledger
+	from   *gateway
+	as     *api.Credential
+
+	refusal error // of the credential, which says nothing of others who share the fetch
+}
+
+func (f *committeeFetch) learn(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, endCall := context.WithTimeout(ctx, callTimeout)
+	defer endCall()
+	v := f.ledger.verifier
+	if _, err := v.Committee(epoch); err == nil && epoch > 0 {
+		return nil // a fetch ended just before this one began
+	}
+	data, err := f.from.api.Committee(call, f.as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: v.Latest().Epoch})
+	if err != nil {
+		return f.failed(err)
+	}
+	var seeking sync.Once
+	walk := func(goal uint64) error {
+		if goal > v.Pin().Epoch+ledger.MaxPageSteps {
+			seeking.Do(func() { f.seekAnchors(ctx) })
+		}
+		return f.nextPage(ctx, goal)
+	}
+	if epoch > 0 {
+		c, err := v.LearnFrom(walk, data)
+		if err == nil && c.Epoch != epoch {
+			return code.BadCommittee.Errorf("the committee of epoch %d came in place of that of epoch %d", c.Epoch, epoch)
+		}
+		return err
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	_, err = v.AdvanceFrom(walk, data)
+	return err
+}
+
+// failed returns what all who share the fetch are told of a gateway's error.
+func (f *committeeFetch) failed(err error) error {
+	if refusesMember(err) {
+		f.refusal = err
+	}
+	if errors.Is(err, code.Overloaded) {
+		return err
+	}
+	return code.Unavailable.Errorf("asking for a committee: %v", err)
+}
+
+// nextPage is the ledger.Walk of the fetch.
+func (f *committeeFetch) nextPage(ctx context.Context, goal uint64) error {
+	call, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	l, stride := f.ledger, f.ledger.strideOf(f.from)
+	pinned, began := l.verifier.Pin().Epoch, time.Now()
+	if pinned >= goal-1 {
+		return nil
+	}
+	page, err := f.from.api.Page(call, f.as, &api.CommitteeRequest{KnownEpoch: pinned, Epoch: stride.End(pinned, goal-1), GoalEpoch: goal})
+	took := time.Since(began)
+	stride.Took(took, err)
+	if err != nil {
+		return f.failed(err)
+	}
+	err = l.cross(page)
+	if errors.Is(err, code.StaleCommittee) {
+		l.standBack(ctx, goal, took)
+	}
+	return err
+}
+
+// strideOf returns what sizes the pages of g. Each gateway has its own, so that a slow one shrinks no other's.
+func (l *Ledger) strideOf(g *gateway) *ledger.Stride {
+	stride, _ := l.strides.LoadOrStore(g.Key, &ledger.Stride{Target: handoverPageTarget})
+	return stride.(*ledger.Stride)
+}
+
+// cross moves the pin by an encoded page, and saves that progress in the checkpoint.
+func (l *Ledger) cross(data []byte) error {
+	var page ledger.Page
+	if err := wire.Unmarshal(data, &page); err != nil {
+		return code.BadCommittee.Errorf("not in the form of a page of handovers: %v", err)
+	}
+	defer l.checkpoint.update()
+	_, err := l.verifier.Cross(&page)
+	return err
+}
+
+// standBack leaves the link to a quicker gateway for a while, as long as that one moves the pin. So gateways
+// that walk at once waste little, and a liar can keep the others back only by being nearly as quick as they are.
+func (l *Ledger) standBack(ctx context.Context, goal uint64, pageTime time.Duration) {
+	for range standBackRounds {
+		pinned := l.verifier.Pin().Epoch
+		if pinned >= goal-1 || !outlasts(ctx, pageTime) || l.verifier.Pin().Epoch == pinned {
+			return
+		}
+	}
+}
+
+// seekAnchors asks the other gateways for an anchor until ctx ends. Otherwise
+// one that hides it could hold a newcomer for hours with true handovers.
+func (f *committeeFetch) seekAnchors(ctx context.Context) {
+	l := f.ledger
+	for _, g := range l.inUse() {
+		if g == f.from {
+			continue
+		}
+		ask := func() (any, error) {
+			call, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			page, err := g.api.Page(call, f.as, &api.CommitteeRequest{KnownEpoch: l.verifier.Pin().Epoch, GoalEpoch: math.MaxUint64})
+			if err != nil || len(page) == 0 {
+				return nil, err
+			}
+			return nil, l.cross(page)
+		}
+		go func() {
+			for wait := l.options.Patience; outlasts(ctx, min(wait, anchorInterval)); wait = anchorInterval {
+				_, _, _ = g.following.Do("anchor", ask) // the walk goes on without one
+			}
+		}()
+	}
+}
+
+// outlasts waits for d, and reports whether ctx is still live then.
+func outlasts(ctx context.Context, d time.Duration) bool {
+	wait, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	<-wait.Done()
+	return ctx.Err() == nil
+}

@@ -1,0 +1,60 @@
+//go:build typescript
+
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/committee"
+)
+
+func TestTypeScriptNewcomerGoesBySealsOrByAnAnchor(t *testing.T) {
+	s, ts := scripted(t, 4)
+	bySeals, byAnchor := s.profile(t, ann, s.bad), s.profile(t, ann, s.bad, s.good)
+	s.pinRoster(t, byAnchor, 365*24*time.Hour)
+	for range 700 {
+		s.Handover()
+	}
+	s.pinRoster(t, bySeals, 365*24*time.Hour)
+	for range 40 {
+		s.Handover()
+	}
+	ts.saves(s.Genesis, request{Profile: bySeals, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000})
+	if crossed, fetches := s.bad.crossed.Swap(0), s.bad.count(committees); crossed < 39 || fetches > 20 {
+		t.Errorf("%d fetches for the seals of %d handovers", fetches, crossed)
+	}
+
+	s.good.anchor.Store(s.Anchor())
+	ts.saves(s.Genesis, request{Profile: byAnchor, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000, PatienceMs: 100_000})
+	if crossed := s.bad.crossed.Load(); crossed > 600 {
+		t.Errorf("a gateway that hides the anchor led the member through %d handovers", crossed)
+	}
+}
+
+func TestTypeScriptHoldsAReceiptAgainstAnAnchor(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	ts, profile := newScript(t), s.profile(t, ann, s.good)
+	verify := request{Profile: profile, Verb: "verifyAnchored", Body: s.anchorFile()}
+	verify.Receipt = ts.expect("", request{Profile: profile, Verb: "submit", To: "bob", Body: body}).Receipt
+	ts.saves(s.Genesis, verify)
+	for epoch, want := range anchorVerdicts {
+		thief.forgesEpoch(s, early, committee.Version, epoch)
+		verify.Receipt = forgedReceipt(t, s, thief)
+		ts.expect(want, verify)
+	}
+	verify.Body[len(verify.Body)-40] ^= 1
+	ts.expect(code.BadConfig, verify)
+}
+
+func TestTypeScriptBelievesNoCommitteeThatAPagePassesOver(t *testing.T) {
+	t.Parallel()
+	s, thief, early := newRobbedSite(t)
+	id := thief.passesOverItsForgery(t, s, early)
+	ts, lookup := newScript(t), request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 1000}
+	for thief.count(reads) == 0 {
+		ts.expect(code.Unavailable, lookup)
+	}
+}

@@ -1,0 +1,85 @@
+package status
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// Trail returns the pages from a pin, or from genesis if that is nil, to the latest
+// committee that a survey has proven. It stops short once it has gone by seals for limit epochs.
+func (o *Observer) Trail(ctx context.Context, pin *committee.Summary, limit int) (*ledger.Trail, error) {
+	t, goal := &ledger.Trail{Verifier: ledger.NewVerifier(o.Genesis)}, o.verifier.Pin()
+	t.PinTo(pin)
+	if err := follow.Retrace(ctx, o.sources(), t, goal.Epoch, limit); err != nil {
+		return nil, err
+	}
+	if reached := t.Pin(); reached.Epoch == goal.Epoch && reached != goal {
+		return nil, code.BadCommittee.Errorf("nodes prove two committees of epoch %d, so keys have been stolen; tell every operator", goal.Epoch)
+	}
+	return t, nil
+}
+
+// AnchorFile lists every committee up to the latest that a survey has proven: by the newest anchor, and from there by seals.
+func (o *Observer) AnchorFile(ctx context.Context) (*ledger.AnchorFile, error) {
+	t, err := o.Trail(ctx, nil, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	f := &ledger.AnchorFile{Ledger: o.ledger(), Decree: t.Anchor}
+	if t.Anchor != nil {
+		f.Lineage, err = o.lineage(ctx, &t.Anchor.Anchor)
+		if err != nil {
+			return nil, code.Unavailable.Errorf("no node lists the committees up to the anchor of epoch %d; try again when more can be reached", t.Anchor.AnchoredEpoch())
+		}
+	}
+	f.Lineage = append(f.Lineage, t.Since...)
+	o.listed.Store(f)
+	return f, nil
+}
+
+// lineage brings in further nodes slowly, since each has to read every closing block.
+func (o *Observer) lineage(ctx context.Context, a *ledger.Anchor) (found ledger.Lineage, err error) {
+	err = follow.Ask(ctx, follow.Search{Sources: o.sources(), Width: 1, Hedge: askTimeout}, func(ctx context.Context, from remote.Node) (ledger.Lineage, error) {
+		return follow.Lineage(ctx, from, a)
+	}, func(_ remote.Node, answer ledger.Lineage, err error) (useful, enough bool) {
+		found = answer
+		return err == nil, err == nil
+	})
+	return found, err
+}
+
+// checkPast checks that a committee which the verifier has learned does not rest on the chain key alone.
+func (o *Observer) checkPast(ctx context.Context, c *ledger.ProvenCommittee) error {
+	if c.Epoch == 0 || o.verifier.Followed(c.Epoch) {
+		return nil
+	}
+	if f := o.listed.Load(); f == nil || uint64(len(f.Lineage)) < c.Epoch {
+		_, err, _ := o.listing.Do("", func() (any, error) { return o.AnchorFile(ctx) })
+		if err != nil {
+			return err
+		}
+	}
+	return o.listed.Load().Lists(&c.Proof.Last().Next)
+}
+
+// WithTimeout is context.WithTimeout, but the time starts again if the Observer has spent it on
+// a long walk by seals. A command keeps no checkpoint, so it could otherwise never finish that walk.
+func (o *Observer) WithTimeout(parent context.Context, d time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		for pinned := o.verifier.Pin().Epoch; follow.Sleep(ctx, d); pinned = o.verifier.Pin().Epoch {
+			if surveyed := o.registry.Load() != nil; surveyed || o.verifier.Pin().Epoch == pinned {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
