@@ -20,6 +20,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |
 | [node-keys](node-keys.md) | Making an old copy of a node worthless: the ratchet, links that prove keys, and resets. |
 | [committee-proofs](committee-proofs.md) | Proving any committee from genesis in 13 KB, so that receipts, clients and gateways do not grow with age. |
+| [anchors](anchors.md) | Why the chain key alone moves no pin: pages of seals, the authority's anchors, and what they cost. |
 | [versions](versions.md) | Raising the version of the protocol, and what a build that is too old must do before it stops. |
 | [stored-ledger](stored-ledger.md) | Showing in every build that a ledger of format version 1 still opens. |
 | [age](age.md) | Making an old ledger quickly, and what in a node grew with the number of epochs. |

@@ -17,7 +17,7 @@ No rule in the client can do better with the present proofs. A member that has c
 - **To allow fewer refreshes.** Honest dealers that have lost their keys wait for the same ration, which is already too tight ([bug 51](51-a-third-loss-of-keys.md)).
 - **To fetch many committees in a call, with only their voting keys and seals.** That would save round trips and about three quarters of the bytes, but set no bound.
 
-Whoever prefers the short proof can delete the checkpoint, and is then a newcomer, with the risk of bug 95.
+The last of these has since been built, with [anchors](../anchors.md), and the short proof is gone. An epoch now costs 5.4 KB, so a day of refreshes is 26 MB, and a walk begins at the last anchor. But newcomers, starting gateways and commands have lost their cap of 672 epochs, so this bug now reaches them too: by arithmetic, 780 MB if liars refresh for the whole month between two anchors.
 
 **Tests.** `TestLiarsRefreshesDoNotLengthenAReturningMembersStart` is expected to fail, with `after four hours away, the member fetched 800 committees`. `TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares` sets the thief on the same member, and passes. The cap made the first pass and the second fail, and a fix must pass both. They use four seats in memory, and make the epochs directly.
 

@@ -1,6 +1,6 @@
 # 95. Old shares of the chain key fool a newcomer, or `sealed verify`
 
-**Status: fixed in part.**
+**Status: a limit.**
 
 **Found by.** It is what remains of [bug 12](12-old-chain-shares.md), which was already known at 1724c7b. The record does not say who first saw it. An independent review of what clients and gateways believe confirmed it there.
 
@@ -8,14 +8,14 @@
 
 **Cause.** A proof of a committee has the same size at any age because the chain key, which never changes, vouches for it. A roster's pin had no date, so its holder could not tell how far it would have to go by seals alone.
 
-**Fix.** A roster now carries the time at which its pinned committee took its seats, under the authority's signatures. If that is within 7 days, a member in either SDK, a gateway, and the authority's `propose` and `apply` go on from the pin one seal at a time, for up to 672 epochs. The search for the tip would have fetched each committee from every node, so a gateway or a command first fetches them from one node at a time. These stay open:
+**Fix.** The chain key alone no longer moves any pin. Both SDKs, gateways, commands and the authority's holders go by the seal of every handover, or by an anchor that the authority has signed, and no pin expires. `sealed anchor` writes the list of true committees, and `sealed verify --anchor` holds a receipt against it. [anchors.md](../anchors.md) has the design and its costs.
 
-- **Whoever has only genesis,** as `sealed verify` and the commands that take no roster do. It cannot tell the true history from one that a thief has continued from an old epoch with that epoch's secrets, since both are made in the same way. So no proof removes the attack. To check every seal since genesis would raise its price from 22 shares to 43 voting keys, for 770 MB for each year of the ledger's age, in each receipt too.
-- **Whoever's roster is over 7 days or 672 epochs old,** with no checkpoint from the last 30. That is a choice, and no proof: a longer reach costs 2 MB a day, and with none a newcomer's cost would grow with the ledger's age, against promise P30. Liars' refreshes can use up the 672 epochs in under four hours. Any change of the roster renews its pin. If the roster before was that old, the new pin rests on the chain key.
-- **A holder who signs** has no network, and checks a new pin by the chain key. So it relies on the proposer to have gone by the seals.
-- **43 voting keys that are no older than a pin** forge the committees after it, by the first argument.
+A first fix had given the roster's pin a date, and went by seals only for 7 days and 672 epochs from it. That left out every older roster, every command with no roster, and the holders. To give `sealed verify` a pin was considered then, and not built, since nothing in a pin commits to the past. An anchor file does.
 
-To give `sealed verify` a checkpoint or a roster was considered, and not built. Nothing in a pin commits to the past, so the thief would forge a receipt of an earlier epoch, and a later one cannot be reached without a network. A pin can thus vouch only for its own epoch and the next. `sealed lookup` has the sitting dealers confirm a receipt. The same 22 dealers held the vault key, so secrecy is lost by then in any case.
+These remain as limits:
+
+- **Whoever has only genesis and no network** takes the thief's receipt. `sealed verify` and both SDKs say that it is unanchored.
+- **43 voting keys of one epoch** forge that epoch's receipts, with or without an anchor file. They also forge the next committee for whoever is pinned no later, and with the chain key every later one.
 
 **Why the rest stays.** Two claims must be kept apart.
 
@@ -54,13 +54,13 @@ So it fits a receipt and a newcomer's download, and one honest prover keeps up w
 
 By the first argument, 43 old keys would still forge a receipt afterwards.
 
-**Tests.** Without the anchor, `TestOldChainSharesDoNotFoolANewcomer` printed "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger", `TestTypeScriptNewcomerIsNotFooledByOldChainShares` "it took a receipt from the thief's committee", and `TestTheChainKeyDoesNotFoolAnObserverWithARoster` "the survey found a committee of epoch 8". In `TestTheChainKeyDoesNotFoolAStartingGateway` the gateway never became ready. The first one's roster now has a date, and two handovers follow it. No test sets a thief on the commands themselves. `TestANewcomerGoesSealBySealOnlyFromARecentRoster` and `TestAWeekOfCommitteesIsFetchedAboutOnce` bound the cost. `TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster` and `TestOldChainSharesDoNotForgeAReceiptFromGenesis` are expected to fail, with the first of those messages.
+**Tests.** `TestOldChainSharesDoNotFoolANewcomerWithAnOldRoster` was expected to fail with "Submit gave a receipt of epoch 1099511627777 for a trade that is not on the ledger", and now passes with a roster that is ten years old. `TestTypeScriptNewcomerIsNotFooledByOldChainShares` and `TestTheChainKeyDoesNotFoolAStartingGateway` have rosters of a year. `TestAnAnchorRefusesTheReceiptsOfOldChainShares` and `TestTypeScriptHoldsAReceiptAgainstAnAnchor` check forged receipts offline, and `TestPageVectors` makes the pages that both SDKs judge. `cmd/sealed/testdata/anchors.txt` runs the commands on a cluster, with no thief. `TestOldChainSharesDoNotForgeAReceiptFromGenesis` shows the limit, and is expected to fail.
 
-**Cost.** A roster has one more field. A member's first run, each start of a gateway, and each `propose` and `apply` fetch 22 KB for each epoch since the roster was made. That is at most 672 committees or 15 MB, where a newcomer fetched 33 KB. In simulated time, with four seats and nodes 200 ms away, a gateway's 672 took 18 s, where its whole start is otherwise held to 5 s. Liars can slow that down, or leave it to the search for the tip, which downloads more. A member fetches them one by one, which by bug 12's figures takes TypeScript 48 s on loopback. Bug 12's loss of recovery now applies to these newcomers too.
+**Cost.** A newcomer fetches 5.4 KB for each epoch since its pin or the last anchor, so promise P30 now needs the authority to sign one every month.
 
-**Attempts to break it.** Before the fix, an independent review found the argument sound for someone with only genesis, and pointed out that it did not cover a member with a roster. A second review found two harms that the fix did within the fault model. Their mends have had no second reader.
+**Attempts to break it.** Before any fix, an independent review found the argument sound for someone with only genesis, and pointed out that it did not cover a member with a roster. A second review found two harms that the first fix did within the fault model.
 
-- **The walk had no bound.** Liars can end 49 more epochs in each round, which makes a week 33,600 committees, and a clock that is behind makes any roster look recent. A gateway had fetched 1,200 after 30 s, and could not take the latest (`TestLiarsRefreshesDoNotLengthenAStart`). Both SDKs fetched every one (`TestANewcomerFetchesAtMostAWeekOfCommittees`, `TestTypeScriptNewcomerFetchesAtMostAWeekOfCommittees`). The roster's anchor now ends 672 seals after its pin. A member that is restarted on the way is anchored by its checkpoint, and still pays for every epoch, which is [bug 114](114-refreshes-lengthen-a-return.md).
+- **The walk had no bound.** Liars can end 49 more epochs in each round, which makes a week 33,600 committees. A gateway had fetched 1,200 after 30 s. The cap of 672 epochs was the answer then, and it reopened this bug. Now only an anchor bounds the walk (`TestLiarsRefreshesDoNotLengthenAStart`), and the rest is [bug 114](114-refreshes-lengthen-a-return.md).
 - **A newcomer was not told why it was refused.** Gateways give past committees only to members, and the Go SDK took that refusal for an outage. With a key that is not on the roster, or a wrong clock, `Submit` ran to its deadline and gave `unavailable` (`TestANewcomerIsToldWhyItIsRefused`). The gateway now says what is wrong with the token, and the SDK passes that on.
 
-The review checked the changed tests. `TestOldChainSharesDoNotFoolANewcomer` has the same assertion, its former case is kept as the expected failure with an old roster, and the roster's vectors only gained cases. By arithmetic, a full walk outlasts a command's default of 30 s once a fetch takes 45 ms, so a newcomer's first command may have to be run again. It goes on from its checkpoint.
+A second reading of the present fix found [five more ways in](../anchors.md#what-a-second-reading-found), all through committees from before the pin. Their mends have had no other reader.
