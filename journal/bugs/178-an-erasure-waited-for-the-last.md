@@ -48,3 +48,5 @@ Three other ways were considered. A read through the page cache would miss decay
 No node exited by itself or logged an error. Each run ended by killing all nodes, starting them and handing over. Then only the sitting epoch's files were left, and all 514 trades were rebuilt correctly. As before the fix, a dealer whose erasure hangs saves no new secrets until that ends. Not tried: a loss of power, I/O errors, heavy load, and the second cause.
 
 A second tester checked the change to the cross-check. The old check was wrong, since 8315baf's specification already merged calls that come during one attempt. The new one excuses only a call that was confirmed before the earlier handover was seen to end, so it is as strict to within one sample of the watchers. The block of 52 s remains unexplained.
+
+That tester also blanked whole, empty, sparse and missing files through a mapping on a full tmpfs, and raced 50,000 such erasures against truncation. The process never ended, and the files on the full disk kept none of their bytes.

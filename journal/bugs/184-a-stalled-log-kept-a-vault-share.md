@@ -13,3 +13,5 @@
 **Tests.** `TestDealersWhoseLogsAreNotReadEraseTheirSecretsAndStop` hands over with one of four dealers on a full pipe and one on a closed pipe. `TestADaemonThatFailsExitsThoughItsLogIsNotRead` and `TestAStalledLogCostsLinesAndNoTime` cover the exit and the bounds.
 
 **Cost.** A kill or a panic loses the lines still queued. The runtime prints a panic itself, and can block there.
+
+**Attempts to break it.** An independent tester switched the fix off, and a test failed. The script that showed the fault passes on real processes.

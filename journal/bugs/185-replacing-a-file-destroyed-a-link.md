@@ -13,3 +13,5 @@
 **Tests.** `TestFilesAreReplacedThroughLinks`, `TestAReplacedFileKeepsItsReaders` and `TestPathsAreComparedByWhereTheyLead`. The transcript `links.txt` plays the three cases on a running cluster.
 
 **Cost.** A few more system calls for each replacement. A link that an older build destroyed must be made again by hand. A roster's other hard links still keep the old content, and single files of a node's history or ordering log must not be links.
+
+**Attempts to break it.** An independent tester switched the fix off, and a test failed.

@@ -13,3 +13,5 @@
 **Tests.** `TestNoSlipOfTheHandGivesAnotherKey` tries every wrong, missing and swapped digit, and every truncation. The transcript `typed.txt` covers the commands.
 
 **Cost.** A public key that an older build printed must be printed again. No file changes.
+
+**Attempts to break it.** An independent tester switched the fix off, and a test failed. The script that showed the fault passes on real processes.

@@ -13,3 +13,5 @@
 **Tests.** `TestEveryStepOfSetupIsDurableWhenItReturns` checks after each step that every name in the operator's folder has been synced since it last changed.
 
 **Cost.** An outbox makes two more syncs of its folder for each trade. That was not timed.
+
+**Attempts to break it.** An independent tester switched the fix off, and a test failed. No power was cut.

@@ -13,3 +13,5 @@
 **Tests.** `TestNoSettingIsMisreadInSilence`, `TestAnOriginMustBeOneThatBrowsersSend`, `TestACertificateMustBeInForce`, `TestTheLogSaysWhenTheCertificateRunsOut` and `TestAWorkloadLosesNoLimitInSilence`. The workloads' own tests had relied on the last of two fields winning, and now build the same workloads with each field once.
 
 **Cost.** A process with such a setting does not start until it is corrected.
+
+**Attempts to break it.** An independent tester switched off the checks of a workload's fields and of a config's table, and a test failed for each.

@@ -13,3 +13,5 @@
 **Tests.** The transcript `windows.txt` saves each kind of file again, on a running cluster, and `files.test.ts` opens such a profile. The shared vectors had demanded that a mark be refused. They now demand that one is taken and two are refused.
 
 **Cost.** One copy of each document that is read, and one npm package for Node.
+
+**Attempts to break it.** An independent tester switched the fix off, and a test failed. The script that showed the fault passes on real processes.

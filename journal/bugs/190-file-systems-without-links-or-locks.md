@@ -13,3 +13,5 @@
 **Tests.** `TestAFileIsCreatedOnceWithNoHardLinks` and `TestOnlyAHeldLockIsBlamedOnAnother`. No real FAT or NFS was mounted.
 
 **Cost.** None where links and locks work.
+
+**Attempts to break it.** An independent tester switched the fix off, and a test failed. The script that showed the fault passes on real processes.

@@ -16,4 +16,4 @@
 
 **What remains.** The checksum has no key, so it does not stop someone who rewrites the counts and checksums too. Settling again into a new file, and comparing, does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester switched the fix off, and a test failed.

@@ -14,4 +14,4 @@
 
 **Cost.** A script that audits a node of a ledger with no quorum gets exit 1.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester switched the fix off, and a test failed. The script that showed the fault passes on real processes.

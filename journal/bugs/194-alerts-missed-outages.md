@@ -15,3 +15,5 @@ Two other ways to find a misplaced node were not built. Comparing ports alone wo
 **Tests.** Four new cases in `alerts_test.yml`, `TestANodeOnAnotherPortIsReadyOnlyIfItsListedOneLeadsThere` and the transcript `replaced-node.txt`. `TestAlertsUseRealMetrics` now also demands that a real process serve each `node_` and `process_` series of the rules. `TestTheDiskAlertWatchesTheDataVolume` held a mount point against the config, and now demands the node's own measure.
 
 **Cost.** `SealedSavingStalled` fires a minute later. A node behind a forwarded port must be able to dial its listed address.
+
+**Attempts to break it.** Only its author's. Prometheus watched two real clusters at its default intervals of a minute. Within 255 s it paged for a gateway with an old roster, for the gateways of a quiet ledger with no quorum, and for a node that was killed every minute. The gateway that had the roster was not called stalled.

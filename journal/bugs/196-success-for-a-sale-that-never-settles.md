@@ -14,4 +14,4 @@
 
 **Cost.** Those five bytes can no longer begin a body of another type.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester switched the fix off, and a test failed.

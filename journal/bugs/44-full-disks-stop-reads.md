@@ -24,4 +24,4 @@ Something else can fill a disk at once, reserve and all. The node then stops at 
 
 It found that full disks on some dealers could leave a gateway shut out by the others, which is mended under [bug 45](45-unordered-batches-stay.md).
 
-An independent tester found no fault in the read-only start, with four real dealers that each had their data and key on a full tmpfs, after a kill. They served a party and a grant, and the one that was watched neither voted nor acknowledged. With one dealer still full, it followed a revocation, was killed and started again, and erased its secrets from the real disk within 5 s of a handover. Given room, it came back into a quorum that needed it. All five trades were read, and the grant stayed refused. There was no load, and no file system that copies on write.
+An independent tester found no fault in the read-only start, with four real dealers that each had their data and key on a full tmpfs, after a kill. They served a party and a grant, and the one that was watched neither voted nor acknowledged. With one dealer still full, it followed a revocation, was killed and started again, and erased its secrets from the real disk within 5 s of a handover. Given room, it came back into a quorum that needed it. All five trades were read, and the grant stayed refused. Alone after its restart, that dealer answered no party either, so this run does not show that it remembered the revocation. `TestADealerOnAFullDiskNeverForgetsARevocation` does, and failed with the write to the watermark switched off. There was no load, and no file system that copies on write.
