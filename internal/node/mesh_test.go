@@ -91,7 +91,7 @@ func (e *meshEnd) Handle(m peer.Method, h peer.Handler) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		if m == remote.Columns && e.refuses.Load() {
+		if (m == remote.Columns || m == remote.Spare) && e.refuses.Load() {
 			return nil, code.Unavailable
 		}
 		return h(ctx, from, request)

@@ -18,6 +18,7 @@ type metrics struct {
 	doubleVotes                  *prometheus.CounterVec
 
 	spareFailures prometheus.Counter
+	spareRequests *prometheus.CounterVec
 
 	blames      *rate.Limiter // a liar must not fill the log
 	spareAlarms rate.Sometimes
@@ -85,6 +86,7 @@ func newMetrics(n *node) *metrics {
 		stale:         with.NewCounterVec(opts("stale_notes_total", "Notes that were replayed, or came too late."), []string{"sender"}),
 		doubleVotes:   with.NewCounterVec(opts("double_votes_total", "Epochs in which a dealer was seen to sign twice."), []string{"dealer"}),
 		spareFailures: with.NewCounter(opts("spare_failures_total", "Times that spare columns could not be written, loaded or removed.")),
+		spareRequests: with.NewCounterVec(opts("spare_requests_total", "Spare columns asked of other dealers, by outcome."), []string{"outcome"}),
 		spareAlarms:   rate.Sometimes{Interval: spareReview},
 		blames:        rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
 	}

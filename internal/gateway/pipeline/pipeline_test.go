@@ -112,7 +112,7 @@ func (s *sim) step() {
 		if c.Late {
 			s.callUps++
 		}
-		s.spares += c.Seats.Len() * min(int(s.Scope.Size)-len(c.Signed), s.Scope.Size.Faulty())
+		s.spares += c.Seats.Len() * min(int(s.Scope.Size)-len(c.Trip.Signed), s.Scope.Size.Faulty())
 		s.deliver(c.Batch.ID, c.Seats)
 	}
 	for _, encoded := range out.Offers {

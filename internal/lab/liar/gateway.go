@@ -68,7 +68,7 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 	answers := make(chan *batch.Ack, len(dealers))
 	for seat, dealer := range dealers {
 		go func() {
-			ack, _ := dealer.Deliver(ctx, b.Deliveries([]int{seat}, forged)[0].Encode())
+			ack, _ := dealer.Deliver(ctx, b.Deliveries([]int{seat}, batch.FirstTrip{Signed: forged})[0].Whole())
 			answers <- ack
 		}()
 	}

@@ -18,7 +18,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/read"
 )
 
-// A forger serves wrong shares, pieces, columns, blocks, manifests, registries and receipts,
+// A forger serves wrong shares, pieces, columns, spares, blocks, manifests, registries and receipts,
 // all well formed. It denies what it knows, and signs that the ledger ends early.
 type forger struct{ honest }
 
@@ -34,13 +34,13 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
 	case remote.Columns:
 		return edit(f.honest, r, func(l *remote.ColumnList) bool { return len(*l) > 0 && flip((*l)[0].Pieces) })
-	case remote.Committee:
-		proven, err := r.truth()
+	case remote.Committee, remote.Spare:
+		reply, err := r.truth()
 		if err != nil {
 			return nil, err
 		}
 		f.lied()
-		return flipped(proven), nil
+		return flipped(reply), nil
 	case remote.Tip:
 		return edit(f.honest, r, func(reply *remote.TipReply) bool { return f.tip(r.data, reply) })
 	case remote.Deny:
@@ -250,7 +250,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Repair, remote.Manifest, remote.Read, remote.ReadPast, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
+	case remote.Columns, remote.Spare, remote.Repair, remote.Manifest, remote.Read, remote.ReadPast, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()

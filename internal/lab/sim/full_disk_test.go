@@ -247,7 +247,7 @@ func (g hoardingGateway) Send(to peer.Addr, m peer.Method, data []byte) {
 
 func (g hoardingGateway) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	var d batch.Delivery
-	if m == remote.Deliver && to.Key == g.victim.Key && g.lying.Load() && wire.Unmarshal(slices.Clone(request), &d) == nil {
+	if m == remote.Deliver && to.Key == g.victim.Key && g.lying.Load() && wire.Unmarshal(slices.Clone(request), &d) == nil && !d.Short() {
 		g.column.Store(&d.Column.Pieces)
 	}
 	return g.Network.Call(ctx, to, m, request)

@@ -71,6 +71,10 @@ func (w *routeWatcher) note(m peer.Method, gateway sign.PublicKey, request []byt
 	switch m.ID {
 	case remote.Deliver.ID:
 		_ = wire.Unmarshal(request, &delivery)
+	case remote.Store.ID:
+		var part batch.PublicPart
+		_ = wire.Unmarshal(request, &part)
+		delivery.Manifest = part.Manifest
 	case remote.ReadList.ID:
 		_ = wire.Unmarshal(request, &queries)
 	case remote.Read.ID:
@@ -79,7 +83,7 @@ func (w *routeWatcher) note(m peer.Method, gateway sign.PublicKey, request []byt
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for i := range delivery.Manifest.Len() {
+	for i := range len(delivery.Manifest.Commitments) / share.CommitmentSize { // a short delivery has none
 		c := delivery.Manifest.At(i)
 		w.commitments[c.ID()], w.saves[c.ID()] = c, w.saves[c.ID()].with(gateway)
 	}

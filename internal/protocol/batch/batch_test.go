@@ -72,7 +72,12 @@ func (w world) signed(b *batch.Batch, signers quorum.Seats) (signed []batch.Stor
 
 // covered returns a seat's encoded delivery, once some seats have signed.
 func (w world) covered(b *batch.Batch, seat int, signers quorum.Seats) []byte {
-	return b.Deliveries([]int{seat}, w.signed(b, signers))[0].Encode()
+	return b.Deliveries([]int{seat}, w.trip(b, signers))[0].Whole()
+}
+
+func (w world) trip(b *batch.Batch, signers quorum.Seats) batch.FirstTrip {
+	signed := w.signed(b, signers)
+	return batch.FirstTrip{Signed: signed, Relays: batch.ChooseRelays(w.Scope.Size, signed, signers)}
 }
 
 func (w world) open(b *batch.Batch, seat int) ([]group.Scalar, batch.Bitmap, error) {
@@ -109,8 +114,8 @@ func TestDeliveriesMadeTogetherAreThoseMadeAlone(t *testing.T) {
 		w := newWorld(t, n)
 		_, trades := w.trades(9, 2048, 1, 5000)
 		b, seats := w.build(trades), slices.Collect(n.All().Each())[1:]
-		for k, data := range b.Deliveries(seats, nil) {
-			if !bytes.Equal(data.Encode(), wire.Marshal(w.delivery(b, seats[k]))) {
+		for k, data := range b.Deliveries(seats, batch.FirstTrip{}) {
+			if !bytes.Equal(data.Whole(), wire.Marshal(w.delivery(b, seats[k]))) {
 				t.Errorf("of %d seats, the delivery of seat %d differs", n, seats[k])
 			}
 		}
@@ -212,7 +217,7 @@ func TestRepair(t *testing.T) {
 }
 
 // No byte of a delivery is idle: any change fails it, or gives another batch, or
-// costs just the one trade that it belongs to.
+// costs just the one trade that it belongs to. Only the advice on where and how long to ask for spares is unbound.
 func TestEveryByteOfADeliveryCounts(t *testing.T) {
 	for name, c := range map[string]struct {
 		n       quorum.Size
@@ -225,7 +230,7 @@ func TestEveryByteOfADeliveryCounts(t *testing.T) {
 			_, trades := w.trades(2, 10)
 			b := w.build(trades)
 			data := w.covered(b, 2, c.signers)
-			refusals := 0
+			refusals, sent := 0, w.decode(data).Cover
 			for i := range data {
 				var d batch.Delivery
 				if wire.Unmarshal(flip(data, i), &d) != nil {
@@ -237,7 +242,9 @@ func TestEveryByteOfADeliveryCounts(t *testing.T) {
 					err = d.CheckCover(w.Scope, id, w.Signing)
 				}
 				refusals += refused.Len()
-				if err == nil && refused.Len() != 1 && id == b.ID {
+				d.Cover.Relays, d.Cover.TripMs = sent.Relays, sent.TripMs
+				onlyAdvice := bytes.Equal(wire.Marshal(&d), data)
+				if err == nil && refused.Len() != 1 && id == b.ID && !onlyAdvice {
 					t.Errorf("byte %d: %d refusals and no error", i, refused.Len())
 				}
 			}
@@ -301,16 +308,20 @@ func TestBytesPerShare(t *testing.T) {
 	if most := count*(piece+commitment) + 3<<10; part > most {
 		t.Errorf("a public part has %d bytes, over %d", part, most)
 	}
+	sent := func(b *batch.Batch, signers quorum.Seats) int {
+		o := b.Deliveries([]int{seat}, w.trip(b, signers))[0]
+		return len(o.Short())
+	}
 	for _, absent := range []int{0, 1, 7, 21, 63} {
 		signers := w.Scope.Size.All() >> absent << absent
-		least, size := len(w.covered(one, seat, signers)), len(w.covered(b, seat, signers))
+		least, size := sent(one, signers), sent(b, signers)
 		each := (size - least) / (count - 1)
 		t.Logf("with %d absent, %d bytes for each trade and %d besides; in a batch of %d, %d a share with the first trip", absent, each, least-each, count, (size+part)/count)
-		cover := (63-absent)*signature + absent*(8+count*piece)
-		if absent >= 21 {
-			cover = 21 * (8 + count*piece)
+		cover, most := (63-absent)*signature, 390
+		if absent > 21 {
+			cover, most = 21*(8+count*piece), 600
 		}
-		if size-cover > count*600 {
+		if size-cover > count*most {
 			t.Errorf("with %d absent, %d bytes a share in a batch of %d, beside the cover", absent, (size-cover)/count, count)
 		}
 	}

@@ -40,7 +40,7 @@ func BenchmarkBuild(b *testing.B) {
 			for b.Loop() {
 				built, _ := batch.Build(w.Scope, gateway, trades)
 				for seats := range slices.Chunk(slices.Collect(w.Scope.Size.All().Each()), 8) {
-					built.Deliveries(seats, nil)
+					built.Deliveries(seats, batch.FirstTrip{})
 				}
 			}
 			perTrade(b, len(trades))

@@ -34,8 +34,12 @@ func TestACoverAnswersForEverySeat(t *testing.T) {
 				if err := d.CheckCover(w.Scope, b.ID, w.Signing); err != nil {
 					t.Fatalf("seat %d of %d, with %d signatures: %v", seat, n, count, err)
 				}
+				spares := d.Cover.Spares
+				for other := range search(t, batch.NewSources(), d, w.Now, promptly).got.Each() {
+					spares = append(spares, b.Columns[other])
+				}
 				for other := range (n.All() &^ signers &^ (1 << seat)).Each() {
-					got := batch.Supply(w.Scope.Ledger, b.Manifest, other, d.Column, d.Cover.Spares)
+					got := batch.Supply(w.Scope.Ledger, b.Manifest, other, d.Column, spares)
 					if len(got) != 1 || got[0].Seat != other || !bytes.Equal(got[0].Pieces, b.Columns[other].Pieces) {
 						t.Fatalf("seat %d of %d, with %d signatures, has no column for seat %d", seat, n, count, other)
 					}
@@ -44,6 +48,8 @@ func TestACoverAnswersForEverySeat(t *testing.T) {
 		}
 	}
 }
+
+var errMustSearch = errors.New("the dealer must fetch spares")
 
 // Seats 0 and 1 of 13 have not signed, and a gateway tries to do without their columns.
 func TestAFalseCoverIsRefused(t *testing.T) {
@@ -69,8 +75,13 @@ func TestAFalseCoverIsRefused(t *testing.T) {
 	}
 	check := func(change func(*batch.Cover)) error {
 		d := w.decode(w.covered(b, seat, w.Scope.Size.All()&^0b11))
+		d.Cover.Spares, d.Cover.Relays = w.decode(b.Delivery(seat)).Cover.Spares[:2], nil
 		change(&d.Cover)
-		return w.decode(wire.Marshal(d)).CheckCover(w.Scope, b.ID, w.Signing)
+		d = w.decode(wire.Marshal(d))
+		if err := d.CheckCover(w.Scope, b.ID, w.Signing); err != nil || d.Covered() {
+			return err
+		}
+		return errMustSearch
 	}
 	for name, change := range map[string]func(*batch.Cover){
 		"as it was made":   func(*batch.Cover) {},
@@ -81,10 +92,21 @@ func TestAFalseCoverIsRefused(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	for name, change := range map[string]func(*batch.Cover){
+		"a spare is missing":     func(v *batch.Cover) { v.Spares = v.Spares[1:] },
+		"a signature is missing": func(v *batch.Cover) { v.Signed = v.Signed[1:] },
+	} {
+		if err := check(change); err != errMustSearch {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 	for name, lie := range map[string]func(*batch.Cover){
 		"no cover":                      only(),
-		"a spare is missing":            func(v *batch.Cover) { v.Spares = v.Spares[1:] },
-		"a signature is missing":        func(v *batch.Cover) { v.Signed = v.Signed[1:] },
+		"too few signers to fetch from": func(v *batch.Cover) { v.Signed = v.Signed[:7] },
+		"a relay that has not signed":   func(v *batch.Cover) { v.Relays = []batch.Request{{From: 0, Column: 1}} },
+		"a relay of no seat":            func(v *batch.Cover) { v.Relays = []batch.Request{{From: 13, Column: 1}} },
+		"a relay for a signer":          func(v *batch.Cover) { v.Relays = []batch.Request{{From: 2, Column: 3}} },
+		"a relay twice":                 func(v *batch.Cover) { v.Relays = []batch.Request{{From: 2, Column: 0}, {From: 2, Column: 1}} },
 		"a false spare":                 func(v *batch.Cover) { v.Spares[1].Pieces[7] ^= 1 },
 		"an empty spare":                func(v *batch.Cover) { v.Spares[1].Pieces = nil },
 		"a spare under another seat":    func(v *batch.Cover) { v.Spares[1].Pieces = v.Spares[0].Pieces },

@@ -448,6 +448,13 @@ func (s *Spares) Get(id batch.ID, seat int) (cols []batch.Column) {
 	return cols
 }
 
+// Has reports whether any spare of a batch is kept, without reading it.
+func (s *Spares) Has(id batch.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held(id) != 0
+}
+
 // Bytes returns about how much of the disk the spares take.
 func (s *Spares) Bytes() int64 { return s.bytes.Load() }
 

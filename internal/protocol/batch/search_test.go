@@ -1,0 +1,144 @@
+package batch_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/protocol/batch"
+)
+
+const roundTrip = 5 * time.Millisecond
+
+// A behaviour says when a request is answered, and whether with the right column.
+type behaviour func(batch.Request) (after time.Duration, ok bool)
+
+func promptly(batch.Request) (time.Duration, bool) { return roundTrip, true }
+
+type searchResult struct {
+	got      quorum.Seats
+	requests int
+	took     time.Duration
+}
+
+// search runs a delivery's search to its end in simulated time.
+func search(t *testing.T, sources *batch.Sources, d *batch.Delivery, start time.Time, answer behaviour) (result searchResult) {
+	t.Helper()
+	type reply struct {
+		batch.Request
+		at time.Time
+		ok bool
+	}
+	var held quorum.Seats
+	for _, column := range d.Cover.Spares {
+		held.Add(column.Seat)
+	}
+	allowed := slices.Clone(d.Cover.Relays)
+	for _, s := range d.Cover.Signed {
+		allowed = append(allowed, batch.Request{From: s.Seat, Column: s.Seat})
+	}
+	var replies []reply
+	now := start
+	for s := sources.Search(d, held, now); !s.Done(); {
+		requests, wake := s.Next(now)
+		if s.Exhausted() || now.Sub(start) > time.Minute {
+			t.Fatalf("the search is stuck after %d requests", result.requests)
+		}
+		for _, r := range requests {
+			i := slices.Index(allowed, r)
+			if i < 0 {
+				t.Fatalf("%+v is a repeat, or is for a column that its dealer was not sent", r)
+			}
+			after, ok := answer(r)
+			allowed, replies = slices.Delete(allowed, i, i+1), append(replies, reply{r, now.Add(after), ok})
+			result.requests++
+		}
+		slices.SortStableFunc(replies, func(a, b reply) int { return a.at.Compare(b.at) })
+		first := replies[0]
+		if wake.Before(first.at) {
+			now = wake
+			continue
+		}
+		now, replies = first.at, replies[1:]
+		if first.ok {
+			result.got.Add(first.Column)
+			s.Got(first.Request, now)
+		} else {
+			s.Failed(first.Request, now)
+		}
+	}
+	result.took = now.Sub(start)
+	return result
+}
+
+// peakBatch returns a batch of the size that the grid's peak makes.
+func peakBatch(t *testing.T) (world, *batch.Batch) {
+	w := newWorld(t, 64)
+	_, trade := w.trades(1, 2048)
+	return w, w.build(slices.Repeat(trade, 333))
+}
+
+// Some of 21 liars do not sign, and the others sign and then withhold or spoil what they are asked for.
+func TestLiarsCannotStopASearchAndDelayOnlyTheFirstFew(t *testing.T) {
+	w, b := peakBatch(t)
+	for seed := range uint64(44) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		seats, unsigned := r.Perm(64), int(seed%22)
+		liars, signers := seats[:21], w.Scope.Size.All()
+		for _, seat := range liars[:unsigned] {
+			signers.Remove(seat)
+		}
+		d, sources := w.decode(w.covered(b, seats[63], signers)), batch.NewSources()
+		now, delayed := w.Now, 0
+		for range 100 {
+			result := search(t, sources, d, now, func(request batch.Request) (time.Duration, bool) {
+				switch {
+				case !slices.Contains(liars, request.From):
+					return roundTrip, true
+				case seed < 22 || r.IntN(2) == 0:
+					return time.Hour, false
+				}
+				return roundTrip, false
+			})
+			now = now.Add(max(result.took, batch.ShortestBeat))
+			if result.took > 10*roundTrip {
+				delayed++
+			}
+			if result.took > time.Second || result.requests > 2*21+7 {
+				t.Fatalf("seed %d: %d requests in %v", seed, result.requests, result.took)
+			}
+		}
+		if delayed > 2 {
+			t.Errorf("seed %d: liars delayed %d searches of 100", seed, delayed)
+		}
+	}
+}
+
+// Every dealer is honest, and answers in one to two times the first trip, or else long after it.
+func TestSlowDealersAreAskedForNoMoreThanTheBudget(t *testing.T) {
+	const batches, budget = 600, 8<<20 + 62*512<<10
+	w, b := peakBatch(t)
+	for _, unsigned := range []int{1, 7, 8, 21} {
+		d := w.decode(w.covered(b, 63, w.Scope.Size.All()>>unsigned<<unsigned))
+		needed := search(t, batch.NewSources(), d, w.Now, promptly).requests
+		if want := map[bool]int{true: unsigned, false: 21}[unsigned <= 7]; needed != want {
+			t.Errorf("with %d unsigned, %d requests", unsigned, needed)
+		}
+		for tripMs, allowed := range map[uint32]int{500: 0, 0: budget} {
+			r, sources, extra := rand.New(rand.NewPCG(1, 0)), batch.NewSources(), 0
+			d.Cover.TripMs = tripMs
+			slow := func(batch.Request) (time.Duration, bool) {
+				return time.Duration(500+r.IntN(500)) * time.Millisecond, true
+			}
+			for now := w.Now; now.Sub(w.Now) < batches*batch.ShortestBeat; {
+				result := search(t, sources, d, now, slow)
+				now, extra = now.Add(result.took), extra+result.requests-needed
+			}
+			if extra*b.Manifest.ColumnSize() > allowed {
+				t.Errorf("with %d unsigned and a first trip of %d ms, %d requests more", unsigned, tripMs, extra)
+			}
+		}
+	}
+}
