@@ -46,6 +46,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [cost-of-cures](cost-of-cures.md) | What checking every byte, proving every answer and replacing keys cost the main number. |
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [beat](beat.md) | One beat for batches and blocks that stretches when CPU is short, the reserve, and reads in lists. |
+| [spares-from-dealers](spares-from-dealers.md) | Why slow or silent dealers no longer cost a gateway more bytes. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, 100,000 a second, and the misses of a grid with real clients. |
 | [real-clients](real-clients.md) | A client for each controller, pools across machines, and what the lab no longer lets pass. |
 | [spells](spells.md) | Why a few trades waited for seconds, and how the SDK gets round a gateway that stalls. |
