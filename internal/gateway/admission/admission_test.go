@@ -41,7 +41,7 @@ func newLimiter(places int) *Limiter {
 
 func newModel(capacity int, latency time.Duration) *model {
 	return &model{
-		capacity: capacity, latency: latency, now: start, limiter: newLimiter(openWindow), shares: make([]Share, 40_001),
+		capacity: capacity, latency: latency, now: start, limiter: newLimiter(MaxWindow), shares: make([]Share, 40_001),
 		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
 	}
 }
@@ -105,8 +105,8 @@ func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
 	m := newModel(5000, 400*time.Millisecond)
 	m.run(25_000, 20*time.Second)
 	m.run(100, 10*time.Second)
-	if r := m.run(100*40_000/6, 10*time.Millisecond); r.shed > 0 {
-		t.Errorf("%d trades were shed, of a sixth of a burst of 40,000", r.shed)
+	if r := m.run(100*20_000, 10*time.Millisecond); r.shed > 0 {
+		t.Errorf("%d of a burst of 20,000 were shed", r.shed)
 	}
 }
 
