@@ -124,3 +124,19 @@ func TestATradeInDoubtIsStillSavedAndLeavesNothingHeld(t *testing.T) {
 		}
 	})
 }
+
+// Liars make a slow dealer necessary for minutes. Every trade is saved in the end, so none is wasted.
+func TestCreditAppliesForAsLongAsManyTradesAreInDoubt(t *testing.T) {
+	l, member := newLimiters(nil), new(account)
+	v := &visit{member: member, places: 2 * toleratedWaste}
+	member.dealt.Add(int64(v.places))
+	l.doubt(v)
+	for range 5 * wasteTicks {
+		l.endDoubt(v, true)
+		l.doubt(v)
+		l.fadeWaste()
+	}
+	if l.bars(member, 0, time.Now()) == nil {
+		t.Error("a member with no credit may add to the slow dealer's queue")
+	}
+}
