@@ -62,3 +62,9 @@ func (k Keys) Forged(height uint64, v *Votes) (forged quorum.Seats) {
 	}
 	return forged
 }
+
+// Proves reports whether p is a block with a quorum of genuine votes for it. It needs no private key.
+func (k Keys) Proves(height uint64, p Proven) bool {
+	return p.Votes != nil && p.Block != nil && p.Block.ID() == p.Votes.Block &&
+		p.Votes.enough(k.Chain.Size()) && k.Forged(height, p.Votes) == 0
+}

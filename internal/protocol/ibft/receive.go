@@ -45,17 +45,28 @@ func (m *Machine) dispatch(from int, p Payload) {
 	}
 }
 
-// earlySorts counts a status, a proposal, a vote, a quorum of prepares and a seal. They are replayed in that order.
-const earlySorts = 5
+// Early messages are replayed in this order. A status comes last, or the dealer would ask for a proposal that it has.
+const (
+	earlyProposal = iota
+	earlyVote
+	earlyPrepares
+	earlySeal
+	earlyStatus
+	earlySorts
+)
 
 // keepEarly keeps each seat's last message of each sort, of any later height. Liars can keep honest
 // dealers several blocks behind, and the next honest proposal must not be lost on those.
 func (m *Machine) keepEarly(from int, msg *Message) {
 	switch p := msg.Payload.(type) {
-	case *Status, *Proposal, *Vote:
-		m.early[from][p.tag()-statusTag] = msg
+	case *Proposal:
+		m.early[from][earlyProposal] = msg
+	case *Vote:
+		m.early[from][earlyVote] = msg
 	case *Votes:
-		m.early[from][quorumTag-statusTag+uint8(p.Kind-Prepare)] = msg
+		m.early[from][[kinds]int{Prepare: earlyPrepares, Commit: earlySeal}[p.Kind]] = msg
+	case *Status:
+		m.early[from][earlyStatus] = msg
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// nudgeAfter is when a dealer tells a proposer that it is waiting. The proposer may be idle, or lack the last seal.
 	nudgeAfter = 40 * time.Millisecond
-	// While a round drags, a dealer repeats its last vote every repeatEvery, and its status to the proposer and to repeatTo
+	// While a round drags, a dealer repeats its last vote every repeatEvery, and its status to the proposer and to at most repeatTo
 	// other seats. That is less than it sends while blocks are made.
 	repeatEvery = 500 * time.Millisecond
 	repeatTo    = 16
@@ -149,9 +149,10 @@ func (m *Machine) note(seat, round, wish int) {
 	m.rounds[seat], m.wishes[seat], m.news = max(m.rounds[seat], round), max(m.wishes[seat], wish), m.news || wish > m.r
 }
 
-func (m *Machine) waitingToLeave() (seats quorum.Seats) {
-	for seat := range int(m.n) {
-		if m.wishes[seat] > m.rounds[seat] {
+// contentBefore returns the seats that have not wished for a round, or any later one.
+func (m *Machine) contentBefore(round int) (seats quorum.Seats) {
+	for seat, wish := range m.wishes[:m.n] {
+		if wish < round {
 			seats.Add(seat)
 		}
 	}
@@ -221,9 +222,13 @@ func (m *Machine) status() *Status {
 func (m *Machine) announce() {
 	s := &m.schedule
 	switch {
-	case m.r != m.told.Round || m.wishes[m.cfg.Seat] != m.told.Wish || m.passed && m.leads() && m.told.Stage != Passed:
+	case m.wishes[m.cfg.Seat] != m.told.Wish || m.passed && m.leads() && m.told.Stage != Passed:
 		m.told, s.spokeAt = *m.status(), m.now
 		m.send(m.n.All(), m.status())
+	case m.r != m.told.Round:
+		// Seats that wish for this round need not be told. They follow once all the others have wished for it too.
+		m.told, s.spokeAt = *m.status(), m.now
+		m.send(m.contentBefore(m.r)|only(m.proposer(m.r)), m.status())
 	case !m.running:
 		if m.due(s.spokeAt + idleEvery) {
 			s.spokeAt = m.now
@@ -251,7 +256,11 @@ func (m *Machine) repeat() {
 		m.send(m.n.All(), m.status())
 		return
 	}
-	m.send(proposer|m.nextSeats(repeatTo), m.status())
+	others := repeatTo
+	if m.proposal != nil && m.outcome == undecided {
+		others = 1 // the proposer brings stragglers to the round
+	}
+	m.send(proposer|m.nextSeats(others), m.status())
 	if m.lastVote != nil {
 		m.send(proposer, m.lastVote)
 	}
@@ -270,10 +279,10 @@ func (m *Machine) onStatus(from int, s *Status) {
 	m.active = m.active || s.Active
 	m.note(from, s.Round, s.Wish)
 	switch {
-	case !m.deciding() || s.Stage == Waiting || s.Round != m.r || from != m.proposer(m.r):
+	case !m.deciding() || s.Stage == Waiting || s.Round < m.r || s.Round == m.r && from != m.proposer(m.r):
 	case s.Stage == Passed:
-		m.passed = true
-	case m.proposal == nil:
+		m.passed = m.passed || s.Round == m.r
+	case m.proposal == nil || s.Round > m.r:
 		m.limit(&m.limits[from].status, func() { m.send(only(from), &Request{Item: TheProposal}) })
 	case m.prepares == nil && s.Stage == Prepared:
 		m.limit(&m.limits[from].status, func() { m.send(only(from), &Request{Item: ThePrepares}) })

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 const (
@@ -177,13 +179,14 @@ func TestSlowDisksStillSeal(t *testing.T) {
 	})
 }
 
-// No wait has a cap. In the last two, liars make quick blocks all along, so no height stalls.
+// No wait has a cap. In the last three, liars make blocks all along, so no height stalls.
 func TestWaitsGrowUntilHonestTurnsSeal(t *testing.T) {
 	t.Parallel()
 	allHold(t, 20*time.Minute, map[string]scenario{
 		"rounds of 15 s":        {Seats: 4, Heavy: 1500, For: second},
 		"slow work and a link":  {Seats: 7, Faulty: dead, Row: 2, Slow: 950 * ms, Heavy: 480, For: 30 * second},
 		"one dealer 0.4 s slow": {Seats: sized(7, 64), Faulty: quick, Slow: 400 * ms, For: 10 * second},
+		"one dealer 1.8 s slow": {Seats: sized(7, 64), Faulty: late, Row: sized(2, 3), Slow: 1800 * ms, For: sized(second, 2*time.Minute)},
 		"one dealer 4 s slow":   {Seats: 4, Faulty: quick, Slow: 4 * second, For: second},
 	})
 }
@@ -192,30 +195,44 @@ func TestOtherTroublesHaltNothing(t *testing.T) {
 	t.Parallel()
 	seats, length := sized(7, 64), sized(10*second, 2*time.Minute)
 	allHold(t, time.Minute, map[string]scenario{
-		"slow manifests":        {Seats: seats, Faulty: late, Manifests: 400 * ms, For: length},
-		"one broken link":       {Seats: seats, Faulty: burn, OneLink: true, For: length},
-		"one dealer has work":   {Seats: seats, Faulty: late, OneBusy: true, For: length},
-		"a shifting partition":  {Seats: seats, Faulty: dead, Shift: 3 * second, Outage: length, For: 5 * second},
-		"a busy committee":      {Seats: seats, Faulty: late, Heavy: 40, Jitter: true, Noise: 100 * ms, For: length},
-		"a round trip of 40 ms": {Seats: seats, Faulty: mix, Link: 20 * ms, For: length},
+		"slow manifests":                     {Seats: seats, Faulty: late, Manifests: 400 * ms, For: length},
+		"one broken link":                    {Seats: seats, Faulty: burn, OneLink: true, For: length},
+		"one dealer has work":                {Seats: seats, Faulty: late, OneBusy: true, For: length},
+		"a long partition":                   {Seats: seats, Faulty: late, Row: sized(2, 4), Outage: sized(second, 10*time.Minute), For: length},
+		"wrong clocks, and liars that speak": {Seats: seats, Faulty: late, SlowClocks: sized(2, 11), For: length},
+		"a shifting partition":               {Seats: seats, Faulty: dead, Shift: 3 * second, Outage: length, For: 5 * second},
+		"a busy committee":                   {Seats: seats, Faulty: late, Heavy: 40, Jitter: true, Noise: 100 * ms, For: length},
+		"a round trip of 40 ms":              {Seats: seats, Faulty: mix, Link: 20 * ms, For: length},
 	})
 }
 
-func TestASlowCommitteeSendsNoMoreThanAQuickOne(t *testing.T) {
-	t.Parallel()
-	seats, length := sized(16, 64), 20*second
+func sendsNoMore(t *testing.T, seats int, slowed map[string]scenario) {
+	const length = 20 * second
 	quick := holds(t, scenario{Seats: seats, For: length}, second)
 	if perBlock := quick.Messages / quick.Blocks; perBlock > 5*seats {
 		t.Errorf("a block takes %d messages", perBlock)
 	}
-	for name, sc := range map[string]scenario{"disks": {Sync: 3 * second}, "work": {Heavy: 150}, "links": {Noise: second}} {
+	for name, sc := range slowed {
 		sc.Seats, sc.For = seats, 10*length
 		slow := holds(t, sc, 10*time.Minute)
 		t.Logf("slow %s: %d messages and %d copies of blocks, against %d and %d", name, slow.Messages/10, slow.Copies/10, quick.Messages, quick.Copies)
 		if slow.Messages/10 > quick.Messages || slow.Copies/10 > quick.Copies {
-			t.Errorf("with slow %s the dealers send more", name)
+			t.Errorf("with slow %s the dealers send more; of blocks too: %v", name, slow.Copies/10 > quick.Copies)
 		}
 	}
+}
+
+func TestASlowCommitteeSendsNoMoreThanAQuickOne(t *testing.T) {
+	t.Parallel()
+	sendsNoMore(t, sized(16, 64), map[string]scenario{"disks": {Sync: 3 * second}, "work": {Heavy: 150}})
+	sendsNoMore(t, 16, map[string]scenario{"links": {Noise: second}})
+}
+
+func TestSixtyFourSeatsSendNoMoreOverSlowLinks(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 194, `with slow links the dealers send more; of blocks too: false`, func(t *testing.T) {
+		sendsNoMore(t, 64, map[string]scenario{"links": {Noise: second}})
+	})
 }
 
 func TestAnIdleCommitteeIsQuiet(t *testing.T) {

@@ -1,0 +1,64 @@
+package planted
+
+import "testing"
+
+const (
+	ibftDir    = "internal/protocol/ibft/"
+	signingDir = "internal/storage/signing/"
+	votingGo   = ibftDir + "voting.go"
+	patienceGo = ibftDir + "patience.go"
+	actionsGo  = "internal/node/consensus/actions.go"
+
+	ibftChaos = "protocol/ibft.TestChaosNeitherForksNorHalts"
+	ibftBugs  = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
+	ibftRow   = "protocol/ibft.TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost"
+	ibftGrows = "protocol/ibft.TestWaitsGrowUntilHonestTurnsSeal"
+)
+
+// ibftFlaws each take one rule out of the new ordering engine, its record or its driver.
+var ibftFlaws = []flaw{
+	{"a new block ignores the reported locks", []edit{{votingGo, "return p.Reports.highestMark() == 0", "return true"}}, ibftChaos},
+	{"older prepares override a lock", []edit{{votingGo, "p.Prepares.mark() >= p.Reports.highestMark() && ", ""}}, ibftChaos},
+	{"prepares for another block count", []edit{{votingGo, "p.Prepares.Block == p.Block.ID() && ", ""}}, ibftChaos},
+	{"reports of another round count", []edit{{votingGo, "p.Reports.Round != p.Round || ", ""}}, ibftChaos},
+	{"a quorum's signatures are not checked", []edit{{votingGo, " && m.cfg.Signer.Forged(m.h, v) == 0", ""}}, ibftChaos},
+	{"a quorum is one short", []edit{{ibftDir + "votes.go", "v.Seats.Len() >= n.Quorum() && sure > int(n)/2", "sure >= n.Quorum()-1"}}, ibftChaos},
+	{"a dealer locks on another block than was prepared", []edit{{votingGo, "m.prepares.Block == b.ID() && ", ""}}, ibftChaos},
+	{"a restart forgets the lock", []edit{{ibftDir + "machine.go", "m.before.Round, m.before.Lock", "m.before.Round, Proven{}"}}, ibftChaos},
+	{"a restart forgets the round", []edit{{ibftDir + "machine.go", "m.before.Round, m.before.Lock", "0, m.before.Lock"}}, ibftChaos},
+	{"a restart prepares again", []edit{{votingGo, "return m.before.covers(m.h, m.r)", "return false"}}, ibftChaos},
+	{"a restart prepares again at the next height", []edit{{votingGo, "return m.before.covers(m.h, m.r)", "return m.h == m.before.Height && m.r <= m.before.Round"}}, ibftChaos},
+	{"a prepare leaves before its round is durable", []edit{{votingGo, "m.durable.covers(m.h, m.r) && !m.spent()", "!m.spent()"}}, ibftChaos},
+	{"a report leaves before its round is durable", []edit{{votingGo, "m.r > 0 && m.durable.covers(m.h, m.r) &&", "m.r > 0 &&"}}, ibftChaos},
+	{"a commit leaves before its lock is durable", []edit{{votingGo, "m.durable.Lock.Votes; m.durable.Height == m.h &&", "m.lock.Votes;"}}, ibftChaos},
+	{"a lost record is taken for a new one", []edit{{votingGo, "return m.h <= m.before.Forgotten || ", "return "}}, ibftChaos},
+	{"an old copy wins", []edit{{ibftDir + "record.go", "s.Height > r.Height", "s.Height < r.Height"}}, ibftChaos},
+	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.fetch.votes.Block", ""}}, ibftChaos},
+
+	{"a turn gets its time again", []edit{{ibftDir + "rounds.go", "m.start, m.againAt = s.begunAt, m.now", "m.againAt = m.now"}}, ibftRow},
+	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, ibftRow},
+	{"liars alone make turns long", []edit{{patienceGo, "a.Round > p.n.Faulty()", "a.Round > 0"}}, "protocol/ibft.TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait"},
+	{"long turns have a cap", []edit{{patienceGo, "p.troubledFor.Seconds()", "min(60, p.troubledFor.Seconds())"}}, ibftGrows},
+	{"liars' blocks keep the waits short", []edit{{patienceGo, " || p.failed.Len() > int(p.n)/2", ""}}, ibftGrows},
+	{"a slow block is forgotten at once", []edit{{patienceGo, "case p.isSlow:", "case false:"}}, ibftBugs},
+	{"a slow disk gets no time", []edit{{patienceGo, "wait := max(p.usual, 2*a.Syncing)", "wait := p.usual"}}, "node/consensus.TestSyncsOfThreeSecondsStillSeal"},
+
+	{"the folder's copy is not synced", []edit{{signingDir + "pages.go", "file.SyncData()", "error(nil)"}}, "node/consensus.TestACommitLeavesOnlyOnceAllThatRestsOnItIsDurable"},
+	{"a lock is named before its proof is durable", []edit{{signingDir + "signing.go", "return s.cfg.Mirror.SetSpare(s.files.epoch, slot, proof)", "return nil"}}, "storage/signing.TestPowerFailsAtEveryWrite"},
+	{"a proof is written over the last", []edit{{signingDir + "proofs.go", "proofsAt+size <= e.from", "true"}}, "storage/signing.TestATornWriteSparesTheFoldersLastProof"},
+	{"decay passes for a torn write", []edit{{signingDir + "pages.go", "case len(witnessed) == 0:", "case false:"}}, "storage/signing.TestDamageToTheFolderNeverPassesForAnOlderRecord"},
+	{"a start does not rewrite the mirror", []edit{{signingDir + "signing.go", "s.cfg.Mirror.SetRecord(s.files.epoch, s.record.Height, s.summary(s.record))", "error(nil)"}}, "storage/signing.TestFirstOneCopyGoesBackAndThenTheOther"},
+	{"the upgrade drops the lock", []edit{{signingDir + "comet.go", "lock.height == last.height", "false"}}, "node/consensus.TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade"},
+	{"the upgrade stays in the last round", []edit{{signingDir + "comet.go", "last.round+1", "last.round"}}, "storage/signing.TestPowerFailsAtEveryWriteOfTheImport"},
+	{"a start tells of an old lock", []edit{{actionsGo, "r.Lock.Votes != last.Lock.Votes", "r != last"}}, "node/consensus.TestAStartDoesNotTellOfAnOldLockAgain"},
+}
+
+// Without -planted this checks only that each flaw still fits the code. `make test-ibft` gives that flag.
+func TestEveryFlawOfIBFTHasItsPlaceAndIsCaught(t *testing.T) {
+	for _, f := range ibftFlaws {
+		overlay(t, f.edits)
+	}
+	if *long {
+		areCaught(t, ibftFlaws)
+	}
+}
