@@ -30,6 +30,7 @@ type Config struct {
 	// Closes reports whether a sealed header is the last of its epoch. It must not block.
 	Closes   func(header []byte) bool
 	Patience ibft.Patience // nil for the engine's own rules
+	AllToAll bool
 }
 
 func (c *Config) check() error {
@@ -109,7 +110,7 @@ func Start(cfg Config) (*Engine, error) {
 	e.machine = ibft.New(ibft.Config{
 		Seats: cfg.Chain.Size(), Seat: cfg.Seat, Epoch: cfg.Chain.Epoch, First: cfg.First, Seed: cfg.Seed, Interval: cfg.Interval,
 		Env: env{cfg.App, cfg.Network, cfg.Closes}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
-		Patience: cfg.Patience, Random: random.New(),
+		Patience: cfg.Patience, AllToAll: cfg.AllToAll, Random: random.New(),
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))
 	e.noteLock(record)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -11,10 +12,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/node/order"
 )
 
-var keepIn = flag.String("keep", "", "a folder for the files of a dealer that CometBFT has locked, as package signing's tests use them")
+var keepIn = flag.String("keep", "", "a folder for the blocks and files of a committee in which CometBFT has hidden a seal")
 
 // CometBFT's log listens for a signal, and the first call for that must come from outside simulated time.
 func TestMain(m *testing.M) {
@@ -51,7 +53,10 @@ func TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := hideASeal(t)
 		if *keepIn != "" {
-			c.dealers[1].keepFiles()
+			c.keepBlocks()
+			for _, d := range c.dealers {
+				d.keepFiles()
+			}
 		}
 		start(c.dealers[1:]...)
 		c.reach(6, 10*time.Second)
@@ -95,7 +100,14 @@ func TestCometBFTAbstainsOnFilesThatWereUpgraded(t *testing.T) {
 	})
 }
 
+func (c *cluster) keepBlocks() {
+	for _, b := range c.blocks {
+		must(c.t, os.WriteFile(filepath.Join(*keepIn, fmt.Sprint("block-", b.Height)), wire.Marshal(new(stored(&b).Sealed)), 0o644))
+	}
+}
+
 func (d *dealer) keepFiles() {
+	must(d.t, os.Mkdir(filepath.Join(*keepIn, fmt.Sprint(d.seat)), 0o755))
 	for _, dir := range []string{"/", d.dir} {
 		names, err := d.disk.List(dir)
 		must(d.t, err)
@@ -103,7 +115,7 @@ func (d *dealer) keepFiles() {
 			file, err := d.disk.Open(filepath.Join(dir, name))
 			must(d.t, err)
 			if content, err := io.ReadAll(file); err == nil { // and otherwise it is a folder
-				must(d.t, os.WriteFile(filepath.Join(*keepIn, name), content, 0o644))
+				must(d.t, os.WriteFile(filepath.Join(*keepIn, fmt.Sprint(d.seat), name), content, 0o644))
 			}
 			must(d.t, file.Close())
 		}

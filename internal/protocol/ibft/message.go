@@ -1,6 +1,8 @@
 package ibft
 
 import (
+	"encoding/binary"
+
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/seal"
@@ -17,6 +19,37 @@ const (
 type Message struct {
 	Epoch, Height uint64
 	Payload       Payload
+}
+
+// EpochOf returns the epoch whose machine an encoded message is for, or 0 if it is cut short.
+func EpochOf(message []byte) uint64 {
+	if len(message) < 9 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(message[1:])
+}
+
+// Parse decodes a message, for tools that watch or disturb traffic. A malformed one comes back with no payload.
+func Parse(data []byte) *Message {
+	m := new(Message)
+	if wire.Unmarshal(data, m) != nil {
+		return new(Message)
+	}
+	return m
+}
+
+// Name says what a message holds: "status", "proposal", "prepare", "commit", "report",
+// "prepares", "seal", "request" or "block". With no payload it is "junk".
+func (m *Message) Name() string {
+	switch p := m.Payload.(type) {
+	case nil:
+		return "junk"
+	case *Vote:
+		return [kinds]string{Prepare: "prepare", Commit: "commit", Report: "report"}[p.Own.Kind]
+	case *Votes:
+		return [kinds]string{Prepare: "prepares", Commit: "seal"}[p.Kind]
+	}
+	return [...]string{statusTag: "status", proposalTag: "proposal", requestTag: "request", blockTag: "block"}[m.Payload.tag()]
 }
 
 // A Payload is a *Status, *Proposal, *Vote, *Votes, *Request or *Block.
