@@ -6,12 +6,12 @@ import (
 
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
-	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/protocol/ibft"
 )
 
 // ballot hands a message to its epoch's engine.
 func (n *node) ballot(_ context.Context, from peer.Caller, message []byte) ([]byte, error) {
-	v, epoch := n.now(), order.EpochOf(message)
+	v, epoch := n.now(), ibft.EpochOf(message)
 	if epoch < v.Committee.Epoch {
 		return nil, nil
 	}

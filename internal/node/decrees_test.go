@@ -19,7 +19,7 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/agenda"
-	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -87,7 +87,7 @@ func TestABackdatedBlockCannotOrderAnExpiredReset(t *testing.T) {
 	expired := time.Now().Add(-time.Hour)
 	for round := range int(l.Genesis.Size()) {
 		// The voter must give way to a majority, or liars' resets would set a fast clock against every block.
-		if err := check(expired); code.Of(err) != code.Replayed || !errors.Is(err, order.ErrAhead) {
+		if err := check(expired); code.Of(err) != code.Replayed || !errors.Is(err, consensus.ErrAhead) {
 			t.Fatalf("an hour after the reset's expiry, in round %d: %v", round, err)
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"tidewater.example/sealed/internal/storage/evidence"
 )
 
-// keepEvidence stores the proof that a dealer signed twice, and tells the operator. If the
+// DoubleVote implements consensus.App. It stores the proof, and tells the operator. If the
 // disk will not take the proof, the log gets it and the node goes on: the liar chooses this
 // moment, and must not be able to stop a node with it.
-func (t *term) keepEvidence(proof *evidence.DoubleVote) {
+func (t *term) DoubleVote(proof *evidence.DoubleVote) {
 	n, accused := t.node, t.committee.Seats[proof.Seat]
 	n.running.Go(func() {
 		path, err := n.evidence.Keep(accused.Key, proof)

@@ -11,9 +11,9 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/signing"
 )
 
 // A dealer that has missed the next block's seal, and is left with fewer than a quorum, may have no
@@ -61,7 +61,7 @@ func (n *node) offeredSeal(_ context.Context, from peer.Caller, s *ledger.Sealed
 	if err := s.Header.Verify(head.Ledger, head.Committee, &s.Seal); err != nil {
 		return nil, n.blame(from.Key, "sealed", err)
 	}
-	for _, body := range order.LockedBodies(n.FS, n.engineDir(), s.Header.Epoch, wire.Marshal(&s.Header)) {
+	for _, body := range signing.LockedBodies(n.FS, n.engineDir(), s.Header.Epoch, wire.Marshal(&s.Header)) {
 		// A copy that is damaged, or is being written, is no fault of the gateway's.
 		b := &ledger.Block{Header: s.Header, Seal: s.Seal}
 		if wire.Unmarshal(body, &b.Body) == nil && head.Check(b) == nil {

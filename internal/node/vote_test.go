@@ -11,7 +11,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -71,7 +71,7 @@ func TestOnlyARefusalOfTheDateCanBeOverruled(t *testing.T) {
 		b := composed(t, voter, uint64(time.Now().Add(10*time.Minute).UnixMilli()), note)
 		b.Body.Notes = []ledger.Note{note} // even if it has expired
 		err := voter.Check(t.Context(), 1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))
-		if err == nil || errors.Is(err, order.ErrAhead) != yields {
+		if err == nil || errors.Is(err, consensus.ErrAhead) != yields {
 			t.Errorf("a block that is dated ahead, with a decree that expires in %v: %v", life, err)
 		}
 	}
@@ -90,11 +90,11 @@ func TestDatingABlockAheadHidesNoOtherFault(t *testing.T) {
 		}
 		b := composed(t, voter, timeMs, notes...)
 		check := func() error { return voter.Check(t.Context(), 1, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body)) }
-		if err := check(); !errors.Is(err, order.ErrAhead) {
+		if err := check(); !errors.Is(err, consensus.ErrAhead) {
 			t.Errorf("a sound block that is dated %d: %v", timeMs, err)
 		}
 		b.Header.Registry[0]++
-		if err := check(); err == nil || errors.Is(err, order.ErrAhead) {
+		if err := check(); err == nil || errors.Is(err, consensus.ErrAhead) {
 			t.Errorf("most seats could have this dealer vote for a false registry: %v", err)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
 
@@ -17,7 +17,7 @@ import (
 
 // openWatermark loads the watermark, and compares the data folder with it.
 func (n *node) openWatermark() (err error) {
-	v, past := n.now(), watermark.Mark{Signed: order.SignedHeight(n.FS, n.engineDir())}
+	v, past := n.now(), watermark.Mark{Signed: signing.SignedHeight(n.FS, n.engineDir())}
 	if seated := n.keeper.LastSeated(); seated > 0 {
 		past.Epochs = seated + 1
 	}
@@ -37,7 +37,7 @@ func (n *node) openWatermark() (err error) {
 	}
 	switch {
 	case !n.before.Unsure:
-	case order.HasConsent(n.FS, n.engineDir(), v.Tip.Height+1):
+	case signing.HasConsent(n.FS, n.engineDir(), v.Tip.Height+1):
 		n.Log.Error("trusting the data folder although the watermark is lost, as the operator has ordered", "height", v.Tip.Height)
 		err = n.mark.Confirm(v.Committee.Epoch)
 	default:

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/node/recovery"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -15,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
@@ -138,7 +138,7 @@ func (m *member) save(s *ledger.State) error {
 		if err := mark.Begin(sitting.Epoch); err != nil {
 			return err
 		}
-		if err := order.CreateRecord(disk.OS, filepath.Join(m.config.Dir, node.EngineDir), sitting.Epoch, sitting.Seats[seat].Signing); err != nil {
+		if err := signing.Create(disk.OS, filepath.Join(m.config.Dir, node.EngineDir), sitting.Epoch, sitting.Seats[seat].Signing); err != nil {
 			return err
 		}
 	}

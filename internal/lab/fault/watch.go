@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -119,9 +120,9 @@ func (s *sight) proposersAfter(t time.Time) (nodes []committee.Node) {
 		i = len(s.recent) - 1
 	}
 	b := s.recent[i]
-	turns := b.sitting.Turns()
-	for k := range turns {
-		nodes = append(nodes, b.sitting.Seats[turns[(b.next+k)%len(turns)]].Node)
+	turns := ibft.Turns{Seats: b.sitting.Size(), Seed: b.sitting.Seed}
+	for _, seat := range turns.Queue(uint64(b.next)) {
+		nodes = append(nodes, b.sitting.Seats[seat].Node)
 	}
 	return nodes
 }

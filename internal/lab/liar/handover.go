@@ -14,8 +14,8 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -135,7 +135,7 @@ func (d *deserter) gone(epoch uint64) bool {
 }
 
 func (d *deserter) send(to peer.Addr, m peer.Method, data []byte) {
-	silent := m == remote.Whisper || m == remote.Vote && d.gone(order.EpochOf(data))
+	silent := m == remote.Whisper || m == remote.Vote && d.gone(ibft.EpochOf(data))
 	if n := noteIn(m, data); n != nil {
 		switch body := n.Body.(type) {
 		case *handover.Rekey:

@@ -3,45 +3,54 @@ package planted
 import "testing"
 
 const (
-	roundGo      = "internal/node/order/round.go"
-	driverGo     = "internal/node/order/driver.go"
-	honestRounds = "node/order.TestHonestRoundsDoNotFail"
-	twoSeconds   = "node/order.TestNoLiarHoldsABatchForTwoSeconds"
+	ibftDir    = "internal/protocol/ibft/"
+	signingDir = "internal/storage/signing/"
+	votingGo   = ibftDir + "voting.go"
+	patienceGo = ibftDir + "patience.go"
+	actionsGo  = "internal/node/consensus/actions.go"
+
+	ibftChaos = "protocol/ibft.TestChaosNeitherForksNorHalts"
+	ibftBugs  = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
+	ibftRow   = "protocol/ibft.TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost"
+	ibftGrows = "protocol/ibft.TestWaitsGrowUntilHonestTurnsSeal"
 )
 
-var noRelay = edit{roundGo, "\td.relayRound(r, out)\n", ""}
-
-// orderingFlaws each take one rule out of ordering. Its simulator must catch them all.
+// orderingFlaws each take one rule out of the ordering engine, its record or its driver.
 var orderingFlaws = []flaw{
-	{"a dealer that lost its log forgets its lock", []edit{{driverGo, "id = lock.block", "_ = id"}}, "node/order.TestLocksHoldThroughCrashesBesideLiars"},
-	{"locks stay hidden, and hopeless rounds end at once", []edit{
-		noRelay,
-		{roundGo, "case wait == machine.ForPrecommits && prevotes.agreesOnNil() && d.mayShorten(r):", "case !prevotes.mayAgreeOnBlock(d.size):"},
-	}, twoSeconds},
-	{"failed rounds are not relayed", []edit{noRelay}, twoSeconds},
-	{"a round is not closed", []edit{{roundGo, "\td.closeRound(r, out)\n", ""}}, honestRounds},
-	{"a decision is not relayed", []edit{{roundGo, "d.relayDecision(r, out)", ""}}, twoSeconds},
-	{"a late decision is not announced", []edit{{roundGo, "d.announce(r, decided, now, out)", ""}}, twoSeconds},
-	{"a turn is waited for again", []edit{{roundGo, "t.Number <= d.pacer.reached", "false"}}, twoSeconds},
-	{"a proposer whose link is down is waited for", []edit{{roundGo, "!d.cfg.Network.Up(r.proposer)", "false"}}, twoSeconds},
-	{"a silent proposer is waited for in full", []edit{{roundGo, "d.pacer.silent(r.proposer)", "false"}}, twoSeconds},
-	{"a round with a polka for no block is waited out", []edit{{roundGo, "prevotes.agreesOnNil() && d.mayShorten(r)", "false"}}, twoSeconds},
-	{"a slow height has its pause too", []edit{{"internal/node/order/timeouts.go", "latest := began.Add(interval)", "latest := decided"}}, twoSeconds},
-	{"prevotes for no block cut short the time to check", []edit{{roundGo, "prevotes.mayAgreeOnBlock(d.size)", "false"}}, honestRounds},
-	{"slow rounds stretch no wait", []edit{{"internal/node/order/timeouts.go", "slowMargin = 3", "slowMargin = 0"}}, "node/order.TestABusyCommitteeAdaptsOnce"},
-	{"slow rounds stretch no wait for votes", []edit{{"internal/node/order/timeouts.go", "time.Duration(factor * float64(votes))", "votes << t.Level"}}, "node/order.TestABusyCommitteeAdaptsBesideLockers"},
-	{"missed turns are forgotten at each height", []edit{
-		{"internal/node/order/order.go", "h.firstTurn = e.cfg.App.Turn(e.tip.Header).AfterBlock(e.size)", "h.firstTurn.Number = e.cfg.App.Turn(e.tip.Header).Number + 1"},
-	}, "node/order.TestTimeoutsGrowAcrossHeights"},
-	{"turns that are missed again are not counted", []edit{{"internal/node/order/timeouts.go", "max(t.Level, p.witnessed.Level)", "t.Level"}}, "node/order.TestOldBlocksDoNotHoldTheTimeoutsDown"},
-	{"the timeouts never shrink", []edit{{"internal/protocol/turn/turn.go", "max(t.Level, 1)-1, 0", "t.Level, 0"}}, "node/order.TestLiarsCannotKeepTheTimeoutsUp"},
-	{"a spare copy is not synced", []edit{{"internal/node/order/spare.go", "f.open[f.free].SyncData()", "nil"}}, "node/order.TestLocksHoldThroughCrashesBesideLiars"},
-	{"a lock's spare copy is written over", []edit{{"internal/node/order/spare.go", "{ f.free = 1 - f.free }", "{}"}}, "node/order.TestLocksHoldThroughCrashesBesideLiars"},
-	{"a round whose date cannot pass is waited out", []edit{{roundGo, "\td.judgeDate(r)\n", ""}}, "node/order.TestManyFastClocksStallNothing"},
-	{"a futile round does not wait to hear of a lock", []edit{{roundGo, "d.noLockToHearOf(r)", "true"}}, "node/order.TestFalseDoubtsAboutClocksCostNoHonestRound"},
-	{"the block after a futile round is due early", []edit{{roundGo, "\t\t\td.pacer.dueAt = later(d.pacer.dueAt, r.until[i])\n", ""}}, "node/order.TestADealerThatLeavesAFutileRoundEarlyCostsNoHonestRound"},
-	{"grown timeouts are spent on the dead", []edit{{"internal/node/order/gone.go", "goneLaps = 4", "goneLaps = 0"}}, "node/order.TestGrownTimeoutsAreNotSpentOnTheDead"},
-	{"a header may hold any turn", []edit{{driverGo, "d.cfg.App.Turn(block.Header) == r.turn", "true"}}, "node/order.TestTimeoutsGrowAcrossHeights"},
+	{"a new block ignores the reported locks", []edit{{votingGo, "return p.Reports.highestMark() == 0", "return true"}}, ibftChaos},
+	{"older prepares override a lock", []edit{{votingGo, "p.Prepares.mark() >= p.Reports.highestMark() && ", ""}}, ibftChaos},
+	{"prepares for another block count", []edit{{votingGo, "p.Prepares.Block == p.Block.ID() && ", ""}}, ibftChaos},
+	{"reports of another round count", []edit{{votingGo, "p.Reports.Round != p.Round || ", ""}}, ibftChaos},
+	{"a quorum's signatures are not checked", []edit{{votingGo, " && m.cfg.Signer.Forged(m.h, v) == 0", ""}}, ibftChaos},
+	{"a quorum is one short", []edit{{ibftDir + "votes.go", "v.Seats.Len() >= n.Quorum() && sure > int(n)/2", "sure >= n.Quorum()-1"}}, ibftChaos},
+	{"a dealer locks on another block than was prepared", []edit{{votingGo, "m.prepares.Block == b.ID() && ", ""}}, ibftChaos},
+	{"a restart forgets the lock", []edit{{ibftDir + "machine.go", "m.before.Round, m.before.Lock", "m.before.Round, Proven{}"}}, ibftChaos},
+	{"a restart forgets the round", []edit{{ibftDir + "machine.go", "m.before.Round, m.before.Lock", "0, m.before.Lock"}}, ibftChaos},
+	{"a restart prepares again", []edit{{votingGo, "return m.before.covers(m.h, m.r)", "return false"}}, ibftChaos},
+	{"a restart prepares again at the next height", []edit{{votingGo, "return m.before.covers(m.h, m.r)", "return m.h == m.before.Height && m.r <= m.before.Round"}}, ibftChaos},
+	{"a prepare leaves before its round is durable", []edit{{votingGo, "m.durable.covers(m.h, m.r) && !m.spent()", "!m.spent()"}}, ibftChaos},
+	{"a report leaves before its round is durable", []edit{{votingGo, "m.r > 0 && m.durable.covers(m.h, m.r) &&", "m.r > 0 &&"}}, ibftChaos},
+	{"a commit leaves before its lock is durable", []edit{{votingGo, "m.durable.Lock.Votes; m.durable.Height == m.h &&", "m.lock.Votes;"}}, ibftChaos},
+	{"a lost record is taken for a new one", []edit{{votingGo, "return m.h <= m.before.Forgotten || ", "return "}}, ibftChaos},
+	{"an old copy wins", []edit{{ibftDir + "record.go", "s.Height > r.Height", "s.Height < r.Height"}}, ibftChaos},
+	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.fetch.votes.Block", ""}}, ibftChaos},
+
+	{"a turn gets its time again", []edit{{ibftDir + "rounds.go", "m.start, m.againAt = s.begunAt, m.now", "m.againAt = m.now"}}, ibftRow},
+	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, ibftRow},
+	{"liars alone make turns long", []edit{{patienceGo, "a.Round > p.n.Faulty()", "a.Round > 0"}}, "protocol/ibft.TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait"},
+	{"long turns have a cap", []edit{{patienceGo, "p.troubledFor.Seconds()", "min(60, p.troubledFor.Seconds())"}}, ibftGrows},
+	{"liars' blocks keep the waits short", []edit{{patienceGo, " || p.failed.Len() > int(p.n)/2", ""}}, ibftGrows},
+	{"a slow block is forgotten at once", []edit{{patienceGo, "case p.isSlow:", "case false:"}}, ibftBugs},
+	{"a slow disk gets no time", []edit{{patienceGo, "wait := max(p.usual, 2*a.Syncing)", "wait := p.usual"}}, "node/consensus.TestSyncsOfThreeSecondsStillSeal"},
+
+	{"the folder's copy is not synced", []edit{{signingDir + "pages.go", "file.SyncData()", "error(nil)"}}, "node/consensus.TestACommitLeavesOnlyOnceAllThatRestsOnItIsDurable"},
+	{"a lock is named before its proof is durable", []edit{{signingDir + "signing.go", "return s.cfg.Mirror.SetSpare(s.files.epoch, slot, proof)", "return nil"}}, "storage/signing.TestPowerFailsAtEveryWrite"},
+	{"a proof is written over the last", []edit{{signingDir + "proofs.go", "proofsAt+size <= e.from", "true"}}, "storage/signing.TestATornWriteSparesTheFoldersLastProof"},
+	{"decay passes for a torn write", []edit{{signingDir + "pages.go", "case len(witnessed) == 0:", "case false:"}}, "storage/signing.TestDamageToTheFolderNeverPassesForAnOlderRecord"},
+	{"a start does not rewrite the mirror", []edit{{signingDir + "signing.go", "s.cfg.Mirror.SetRecord(s.files.epoch, s.record.Height, s.summary(s.record))", "error(nil)"}}, "storage/signing.TestFirstOneCopyGoesBackAndThenTheOther"},
+	{"the upgrade drops the lock", []edit{{signingDir + "comet.go", "lock.height == last.height", "false"}}, "node/consensus.TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade"},
+	{"the upgrade stays in the last round", []edit{{signingDir + "comet.go", "last.round+1", "last.round"}}, "storage/signing.TestPowerFailsAtEveryWriteOfTheImport"},
+	{"a start tells of an old lock", []edit{{actionsGo, "r.Lock.Votes != last.Lock.Votes", "r != last"}}, "node/consensus.TestAStartDoesNotTellOfAnOldLockAgain"},
 }
 
 func TestEveryOrderingRuleHasItsPlace(t *testing.T) {

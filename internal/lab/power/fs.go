@@ -57,11 +57,6 @@ func (f *FS) mark() int64 {
 	return f.entries
 }
 
-// Synced implements order.SyncObserver. If the entry is lost, so is more of the log.
-func (f *FS) Synced(path string, size int64) {
-	_ = f.enter(entry{Kind: logSynced, Path: path, At: size})
-}
-
 // stash keeps what is at path, if anything, for a cut to put back. The means is a
 // link if the caller goes on to drop the name, and otherwise a rename.
 func (f *FS) stash(path string, means func(from, to string) error) error {

@@ -46,11 +46,7 @@ const (
 	opened     kind = "opened"     // File had the size At
 	overwrote  kind = "overwrote"  // File had Old at At
 	fileSynced kind = "synced"     // File, up to the size At
-	logSynced  kind = "log synced" // the engine's log at Path, up to the size At
 )
-
-// engineLogs are written past any FS, so the engine reports their syncs itself.
-const engineLogs = "wal-*"
 
 // Track makes dir durable as it stands, and has [Open] follow it from now on.
 // No process may be using it.
@@ -62,12 +58,7 @@ func Track(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(eachFile(dir, func(path string, info fs.FileInfo) error {
-		if !isLog(path) {
-			return nil
-		}
-		return json.NewEncoder(journal).Encode(entry{Kind: logSynced, Path: path, At: info.Size()})
-	}), journal.Close())
+	return journal.Close()
 }
 
 // Tracked reports whether Track was called for dir.
@@ -100,7 +91,6 @@ func Cut(dir string) (Loss, error) {
 type unsynced struct {
 	names   []entry
 	files   map[uint64]*contents
-	logs    map[string]int64
 	entries int64
 	loss    Loss
 }
@@ -116,7 +106,7 @@ func replay(dir string) (*unsynced, error) {
 		return nil, err
 	}
 	defer journal.Close()
-	u := &unsynced{files: make(map[uint64]*contents), logs: make(map[string]int64)}
+	u := &unsynced{files: make(map[uint64]*contents)}
 	lines := bufio.NewScanner(journal)
 	for lines.Buffer(nil, 1<<30); lines.Scan(); {
 		// A line that a kill cut short is of a change that was never made.
@@ -146,8 +136,6 @@ func (u *unsynced) take(e entry) {
 			file.durable = max(file.durable, e.At)
 			file.overwrites = slices.DeleteFunc(file.overwrites, func(o entry) bool { return o.number < e.Upto })
 		}
-	case logSynced:
-		u.logs[e.Path] = e.At
 	}
 }
 
@@ -165,9 +153,6 @@ func (u *unsynced) unname(e entry) error {
 
 func (u *unsynced) unwrite(path string, info fs.FileInfo) error {
 	c := u.files[inode(info)]
-	if isLog(path) {
-		c = &contents{durable: u.logs[path]}
-	}
 	if c == nil {
 		return nil
 	}
@@ -184,12 +169,6 @@ func (u *unsynced) unwrite(path string, info fs.FileInfo) error {
 	}
 	u.loss.Bytes += max(0, info.Size()-c.durable)
 	return f.Truncate(min(info.Size(), c.durable))
-}
-
-// isLog leaves out the parts cut from a log, which are synced before they are named.
-func isLog(path string) bool {
-	is, _ := filepath.Match(engineLogs, filepath.Base(path))
-	return is && (filepath.Ext(path) == "" || filepath.Ext(path) == ".new")
 }
 
 func eachFile(dir string, visit func(string, fs.FileInfo) error) error {

@@ -12,11 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/storage/disk"
 )
-
-var _ order.SyncObserver = (*FS)(nil)
 
 func must[T any](v T, err error) T {
 	check(err)
@@ -129,20 +126,6 @@ func TestAgainstModel(t *testing.T) {
 	}
 	if lost.Bytes == 0 || lost.Names == 0 {
 		t.Errorf("all the cuts together took %+v", lost)
-	}
-}
-
-func TestEngineLog(t *testing.T) {
-	dir, fsys := tracked(t)
-	voted, silent := filepath.Join(dir, "wal-1-7"), filepath.Join(dir, "wal-1-8")
-	check(os.WriteFile(voted, []byte("synced, and not"), 0o600))
-	check(os.WriteFile(silent, []byte("never synced"), 0o600))
-	fsys.Synced(voted, 6)
-	for range 2 { // what one cut spares, so does the next
-		must(Cut(dir))
-		if a, b := must(os.ReadFile(voted)), must(os.ReadFile(silent)); string(a) != "synced" || len(b) > 0 {
-			t.Fatalf("the logs hold %q and %q", a, b)
-		}
 	}
 }
 

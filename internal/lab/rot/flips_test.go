@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 var (
@@ -70,10 +71,7 @@ func TestABitInEachKindOfFile(t *testing.T) {
 	}
 	t.Parallel()
 	for _, kind := range flippableKinds() {
-		moments := []moment{crashed, running}
-		if !kind.whileVoting {
-			moments = append(moments, stopped)
-		}
+		moments := []moment{crashed, running, stopped}
 		t.Run(kind.name, func(t *testing.T) {
 			eachTrial(t, moments, func(t *testing.T, tr trial) {
 				tr.run(t, func(_ int, k fileKind) bool { return k == kind })
@@ -96,7 +94,7 @@ func (tr trial) run(t *testing.T, chosen func(victim int, k fileKind) bool) {
 		c.crash(victims)
 	}
 	c.watchSigningRecords(victims, epoch)
-	damage := c.flipBits(victims, chosen, tr.moment != stopped)
+	damage := c.flipBits(victims, chosen)
 	c.must(c.Signal(syscall.SIGCONT, victims...))
 
 	stopRestarting := c.keepRestarting()
@@ -168,14 +166,14 @@ func (c *cluster) crash(victims []devnet.Process) {
 	c.kill(victims...)
 }
 
-// freezeMidVote pauses the victims at a moment when the first of them has every file
-// that exists only while a block is being decided. Trades must be coming in.
+// freezeMidVote pauses the victims at a moment when the first of them has written its signing
+// record for a block that it has not stored. Trades must be coming in.
 func (c *cluster) freezeMidVote(victims []devnet.Process) {
 	c.t.Helper()
 	voting := func() bool {
-		return !slices.ContainsFunc(fileKinds, func(k fileKind) bool {
-			return k.whileVoting && !slices.ContainsFunc(c.files(victims[0], k.pattern), hasBytes)
-		})
+		const heldAt = 2*pageSize + 4 + 2 + 1 + 2*8 // see "The watermark" in docs/spec/storage.md
+		signed := lastPosition(c.contents(c.file(victims[0], "engine/record-*[0-9]", -1)))[:8]
+		return bytes.Compare(signed, c.contents(c.KeyPath(victims[0]) + watermark.Suffix)[heldAt:][:8]) > 0
 	}
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Microsecond) {
 		if !voting() {
@@ -189,11 +187,6 @@ func (c *cluster) freezeMidVote(victims []devnet.Process) {
 		c.must(c.Signal(syscall.SIGCONT, victims...))
 	}
 	c.t.Fatalf("%s was never caught in the middle of a vote", victims[0].Name)
-}
-
-func hasBytes(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Size() > 0
 }
 
 // waitPaused returns once every thread of the processes has stopped, which a signal does not wait for.
@@ -290,7 +283,7 @@ type damage struct {
 
 // flipBits flips one bit in each chosen file of each victim. It fails the test if a
 // chosen kind is on none of them.
-func (c *cluster) flipBits(victims []devnet.Process, chosen func(victim int, k fileKind) bool, midVote bool) *damage {
+func (c *cluster) flipBits(victims []devnet.Process, chosen func(victim int, k fileKind) bool) *damage {
 	c.t.Helper()
 	// With three copies gone, a block has five left, and a batch has three of its four columns.
 	const mostCopiesLost = 3
@@ -325,7 +318,7 @@ func (c *cluster) flipBits(victims []devnet.Process, chosen func(victim int, k f
 		d.files = append(d.files, files...)
 	}
 	for _, k := range flippableKinds() {
-		if chosen(0, k) && !flipped[k] && (midVote || !k.whileVoting) {
+		if chosen(0, k) && !flipped[k] {
 			c.t.Fatalf("no victim has a %s, so none was damaged", k.name)
 		}
 	}

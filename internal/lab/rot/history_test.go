@@ -11,11 +11,11 @@ import (
 
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
 
@@ -43,7 +43,7 @@ func (c *cluster) blackoutAt(addBlock func() (height uint64)) (last recordKey) {
 		height := addBlock()
 		c.blackout()
 		for _, p := range c.Nodes() {
-			if c.held(p)[blockAt(height+1)] || order.SignedHeight(disk.OS, filepath.Join(c.DataDir(p), node.EngineDir)) > height {
+			if c.held(p)[blockAt(height+1)] || signing.SignedHeight(disk.OS, filepath.Join(c.DataDir(p), node.EngineDir)) > height {
 				c.start(c.Processes...)
 				return fmt.Errorf("%s went on after block %d", p.Name, height)
 			}

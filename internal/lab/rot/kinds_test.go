@@ -37,8 +37,7 @@ type fileKind struct {
 	pattern string // of its path in the directory
 	fate    fate
 
-	spare       bool // it is the second copy of another kind
-	whileVoting bool // it exists only while a block is being decided
+	spare bool // it is the second copy of another kind
 }
 
 // fileKinds lists all that a node keeps in its directory, and beside its key. The first match counts.
@@ -55,9 +54,7 @@ var fileKinds = []fileKind{
 	{name: "epoch secrets", pattern: "secrets-*[0-9]", fate: fixed},
 	{name: "key shares", pattern: "keyshares/epoch-*/*.seg", fate: appendOnly},
 	{name: "spare columns", pattern: "spares/*/*.seg", fate: changing},
-	{name: "signing record", pattern: "engine/signed-*", fate: changing},
-	{name: "locked block", pattern: "engine/locked-*", fate: changing, whileVoting: true},
-	{name: "engine log", pattern: "engine/wal-*", fate: changing, whileVoting: true},
+	{name: "signing record", pattern: "engine/record-*", fate: changing},
 	{name: "history format", pattern: "history/format", fate: fixed},
 	{name: "history segment", pattern: "history/log/*.seg", fate: appendOnly},
 	{name: "pending segment", pattern: "history/pending/*.seg", fate: changing},

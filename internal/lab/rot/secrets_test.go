@@ -38,7 +38,7 @@ func TestTheSigningRecordOfAFinishedEpochIsIgnored(t *testing.T) {
 			dealers := c.dealers()
 			c.kill(c.Nodes()...)
 			for _, p := range dealers[:count] {
-				c.must(os.WriteFile(filepath.Join(c.DataDir(p), "engine", "signed-0"), nil, 0o600))
+				c.must(os.WriteFile(filepath.Join(c.DataDir(p), "engine", "record-0"), nil, 0o600))
 			}
 			c.start(c.Nodes()...)
 			c.carriesOn(dealers...)

@@ -21,7 +21,7 @@ func (c *cluster) watchSigningRecords(nodes []devnet.Process, epoch uint64) {
 	var watchers sync.WaitGroup
 	c.t.Cleanup(watchers.Wait)
 	for _, p := range nodes {
-		for _, path := range c.files(p, fmt.Sprint("engine/signed-", epoch)) {
+		for _, path := range c.files(p, fmt.Sprint("engine/record-", epoch)) {
 			signed := lastPosition(c.contents(path))
 			watchers.Go(func() {
 				for c.t.Context().Err() == nil {
@@ -41,12 +41,12 @@ func (c *cluster) watchSigningRecords(nodes []devnet.Process, epoch uint64) {
 	}
 }
 
-// lastPosition returns the highest height, round and step on which two copies in a
+// lastPosition returns the highest height, round and lock on which two copies in a
 // signing record agree. One flipped bit changes only one copy.
 func lastPosition(file []byte) []byte {
 	const sectorSize = 512
 	last, seen := make([]byte, positionSize), make(map[string]bool)
-	for sector := range slices.Chunk(file, sectorSize) {
+	for sector := range slices.Chunk(file[:min(len(file), proofsAt)], sectorSize) {
 		position := sector[positionAt:][:positionSize]
 		if seen[string(position)] && bytes.Compare(position, last) > 0 {
 			last = position

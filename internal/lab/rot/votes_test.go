@@ -2,7 +2,6 @@ package rot
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -28,8 +28,9 @@ import (
 const (
 	pageSize = 4096
 	slotSize = 2 * pageSize
-	// In a copy of the record, the last position follows a checksum, a version and a key.
-	positionAt, positionSize = 4 + 1 + 32, 8 + 4 + 1
+	proofsAt = 2 * (slotSize + pageSize)
+	// In a copy of the record, the height, the round and the lock's round follow a checksum, a version and a key.
+	positionAt, positionSize = 4 + 1 + 32, 8 + 4 + 4
 )
 
 // harmEveryRecord kills all nodes at once, damages each dealer's signing record, and
@@ -39,7 +40,7 @@ func (c *cluster) harmEveryRecord(harm func(file []byte, newer int)) {
 	dealers := c.dealers()
 	c.kill(c.Nodes()...)
 	for _, p := range dealers {
-		path := c.file(p, "engine/signed-*", -1)
+		path := c.file(p, "engine/record-*", -1)
 		file, newer := c.contents(path), 0
 		if bytes.Compare(file[positionAt:][:positionSize], file[slotSize+positionAt:][:positionSize]) < 0 {
 			newer = 1
@@ -119,7 +120,7 @@ func TestDealersThatAllLostTheirEngineFoldersStillServeReaders(t *testing.T) {
 	c.carriesOn(dealers...)
 }
 
-// voteTwice takes the liar's place, and sends the witness two prevotes for one round until it has counted them.
+// voteTwice takes the liar's place, and sends the witness two prepares for one round until it has counted them.
 func (c *cluster) voteTwice(liar, witness devnet.Process) {
 	sitting := c.Committee(c.within(patience))
 	c.kill(liar)
@@ -131,7 +132,7 @@ func (c *cluster) voteTwice(liar, witness devnet.Process) {
 	links.Show(liar.Key, signing)
 	defer links.Close()
 
-	chain, be := ledger.SealChain(c.Genesis.ID(), sitting), binary.BigEndian
+	chain := ledger.SealChain(c.Genesis.ID(), sitting)
 	c.eventually(func() error {
 		if proofs, _ := c.metric(witness, "sealed_node_double_votes_total"); proofs > 0 {
 			return nil
@@ -147,9 +148,8 @@ func (c *cluster) voteTwice(liar, witness devnet.Process) {
 		for _, b := range []byte("ab") {
 			id := seal.BlockID{Hash: digest.Hash{b}, Parts: seal.Parts{Count: 1}}
 			signature := chain.SignVote(signing, seal.Prevote, height, 0, id)
-			links.Send(c.Remote(witness).Addr, remote.Vote, slices.Concat(
-				[]byte{1}, be.AppendUint64(nil, sitting.Epoch), be.AppendUint64(nil, height), []byte{1, 1, 0, 0, 0, 0, 1}, wire.Marshal(&id),
-				be.AppendUint64(nil, 1<<liar.Seat), be.AppendUint32(nil, 1), signature[:]))
+			vote := &ibft.Vote{Own: ibft.Votes{Kind: ibft.Prepare, Block: id, Seats: 1 << liar.Seat, Signed: []ibft.Signed{{Signature: signature}}}}
+			links.Send(c.Remote(witness).Addr, remote.Vote, wire.Marshal(&ibft.Message{Epoch: sitting.Epoch, Height: height, Payload: vote}))
 		}
 		return errors.New("no double vote is counted")
 	})

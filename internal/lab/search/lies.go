@@ -17,8 +17,8 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -32,7 +32,7 @@ var excuses = []error{
 func kindOf(m peer.Method, data []byte) string {
 	switch m.ID {
 	case remote.Vote.ID:
-		return m.Name + "/" + order.KindOf(data)
+		return m.Name + "/" + ibft.Parse(data).Name()
 	case remote.Post.ID:
 		if note := noteIn(data); note != nil {
 			return m.Name + "/" + note.Kind()

@@ -28,7 +28,7 @@ type Plan struct {
 	NodeLiar    liar.Name `json:",omitempty"`
 	GatewayLiar liar.Name `json:",omitempty"`
 
-	// Rules are by kind of message, such as "node sends vote/prevote" or "gateway calls deliver". The
+	// Rules are by kind of message, such as "node sends vote/prepare" or "gateway calls deliver". The
 	// first that applies is taken: that of the kind, that of "node sends vote", or that of "node sends".
 	Rules map[string]Rule `json:",omitempty"`
 	// Density is the chance, in percent, that a kind with no rule gets one when it is first seen.

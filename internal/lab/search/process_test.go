@@ -48,7 +48,7 @@ func (p pool) try(plan search.Plan) (r result) {
 	if err != nil {
 		return died(plan, err, nil)
 	}
-	// CometBFT syncs its log to a real file, which costs nothing in memory.
+	// A trial syncs its genesis and keys to real files, which costs nothing in memory.
 	dir, err := os.MkdirTemp("/dev/shm", "sealed-search")
 	if err != nil {
 		dir, err = os.MkdirTemp("", "sealed-search")

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
@@ -13,123 +12,75 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/node/order"
-	"tidewater.example/sealed/internal/node/order/machine"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
-	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
-// A ballot is a message of package order, if it holds votes, a proposal or a status.
-type ballot struct {
-	epoch, height uint64
-	tag           uint8
-	round         int
-
-	kind       seal.Kind
-	block      seal.BlockID
-	seats      quorum.Seats
-	signatures []sign.Signature
-
-	cited        int // a round, plus one
-	signature    sign.Signature
-	header, body []byte
-
-	active, wantProposal bool
-	have                 [2]quorum.Seats
-	agreed               [2]bool
-}
-
-const (
-	votesTag uint8 = iota + 1
-	proposalTag
-	statusTag
-)
-
-func (b *ballot) Code(c *wire.Codec) {
-	block := func() {
-		present := !b.block.IsZero()
-		c.Bool(&present)
-		if present {
-			b.block.Code(c)
-		}
-	}
-	c.Version(1)
-	c.U64(&b.epoch)
-	c.U64(&b.height)
-	c.U8(&b.tag)
-	switch b.tag {
-	case votesTag:
-		c.U8((*uint8)(&b.kind))
-		c.Int(&b.round, seal.MaxRound)
-		block()
-		b.seats.Code(c)
-		wire.List(c, &b.signatures, quorum.MaxSeats)
-	case proposalTag:
-		c.Int(&b.round, seal.MaxRound)
-		c.Int(&b.cited, seal.MaxRound)
-		b.signature.Code(c)
-		c.Bytes(&b.header, order.MaxHeader)
-		c.Bytes(&b.body, order.MaxBody)
-	case statusTag:
-		c.Bool(&b.active)
-		c.Int(&b.round, seal.MaxRound)
-		for i := range b.have {
-			b.have[i].Code(c)
-			c.Bool(&b.agreed[i])
-		}
-		c.Int(&b.cited, seal.MaxRound)
-		c.Bool(&b.wantProposal)
-		block()
-	default:
-		c.Fail("another kind")
-	}
-}
-
-// A position is a place at which a seat may vote once.
+// A position is a place at which a seat may sign once.
 type position struct {
 	epoch, height uint64
 	round, seat   int
-	kind          seal.Kind
+	kind          ibft.Kind
 }
 
 // A hearsay is what has been said at the latest height.
 type hearsay struct {
 	epoch, height uint64
 	round         int
-	blocks        []seal.BlockID
-	proposals     []ballot
+	blocks        []*ibft.Block
+	prepares      []*ibft.Votes // quorums
 }
 
-// overhear checks that an honest dealer never votes two ways, even if it has lost its data folder.
+// maxHeard bounds each list of a hearsay.
+const maxHeard = 64
+
+func (h *hearsay) note(payload ibft.Payload) {
+	switch p := payload.(type) {
+	case *ibft.Status:
+		h.round = max(h.round, p.Round)
+	case *ibft.Proposal:
+		id := p.Block.ID()
+		if len(h.blocks) < maxHeard && !slices.ContainsFunc(h.blocks, func(b *ibft.Block) bool { return b.ID() == id }) {
+			h.blocks = append(h.blocks, p.Block)
+		}
+	case *ibft.Votes:
+		known := slices.ContainsFunc(h.prepares, func(v *ibft.Votes) bool { return v.Round == p.Round })
+		if p.Kind == ibft.Prepare && len(h.prepares) < maxHeard && !known {
+			h.prepares = append(h.prepares, p)
+		}
+	}
+}
+
+// statementIn returns what the sender of a message has signed in it, if anything.
+func statementIn(m *ibft.Message) (_ ibft.Statement, signed bool) {
+	switch p := m.Payload.(type) {
+	case *ibft.Proposal:
+		return p.Statement(m.Height), true
+	case *ibft.Vote:
+		return p.Own.Statement(m.Height, 0), true
+	}
+	return ibft.Statement{}, false
+}
+
+// overhear checks that an honest dealer never signs two ways, even if it has lost its data folder.
 // It also tells the liars what is being voted on.
 func (t *stormTrial) overhear(from *host, message []byte) {
-	var b ballot
-	if err := wire.Unmarshal(message, &b); err != nil {
-		// A ballot copies the format of package order, and must not fall behind it unnoticed.
-		if kind := order.KindOf(message); !slices.Contains([]string{"content", "verdict", "doubt", "junk"}, kind) {
-			t.fail("harness", "a %s is no ballot: %v", kind, err)
-		}
-		return
-	}
+	m := ibft.Parse(message)
+	said, signed := statementIn(m)
 	t.mu.Lock()
-	if b.height > t.heard.height {
-		t.heard = hearsay{epoch: b.epoch, height: b.height}
+	if m.Height > t.heard.height {
+		t.heard = hearsay{epoch: m.Epoch, height: m.Height}
 	}
-	if h := &t.heard; b.height == h.height {
-		h.round = max(h.round, b.round)
-		if b.tag == votesTag && !b.block.IsZero() && !slices.Contains(h.blocks, b.block) {
-			h.blocks = append(h.blocks, b.block)
-		} else if b.tag == proposalTag && len(h.proposals) < 64 {
-			h.proposals = append(h.proposals, b)
-		}
+	if m.Height == t.heard.height {
+		t.heard.note(m.Payload)
 	}
-	at, twice := position{b.epoch, b.height, b.round, from.Seat, b.kind}, false
-	if b.tag == votesTag && b.seats == 1<<from.Seat && !(from.everLied.Load() && t.faultyIn(b.epoch, from)) {
+	at, twice := position{m.Epoch, m.Height, said.Round, from.Seat, said.Kind}, false
+	if signed && !(from.everLied.Load() && t.faultyIn(m.Epoch, from)) {
 		before, voted := t.votes[at]
-		t.votes[at], twice = b.block, voted && before != b.block
+		t.votes[at], twice = said, voted && before != said
 	}
 	t.mu.Unlock()
 	if twice {
@@ -163,9 +114,7 @@ func (f stormFilter) forge(m peer.Method, message []byte) [][]byte {
 	switch t := f.t; {
 	case !chance(t.boldness()):
 	case m == remote.Vote && t.plan.has("false votes"):
-		if b := new(ballot); wire.Unmarshal(message, b) == nil && (b.tag != votesTag || b.seats == 1<<f.self.Seat) {
-			lie = f.falseBallot(*b)
-		}
+		lie = f.falseBallot(ibft.Parse(message))
 	case m == remote.Post && t.plan.has("false notes"):
 		if n := noteIn(message); n != nil {
 			lie = f.falseNote(n)
@@ -179,49 +128,64 @@ func (f stormFilter) forge(m peer.Method, message []byte) [][]byte {
 }
 
 // falseBallot signs something else for the same height and round.
-func (f stormFilter) falseBallot(b ballot) []byte {
-	t, r, key := f.t, random.Shared, f.signer(b.epoch)
+func (f stormFilter) falseBallot(m *ibft.Message) []byte {
+	t, r, key := f.t, random.Shared, f.signer(m.Epoch)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if key == nil || b.epoch >= uint64(len(t.epochs)) || !t.faultyIn(b.epoch, f.self) {
+	if key == nil || m.Epoch >= uint64(len(t.epochs)) || !t.faultyIn(m.Epoch, f.self) {
 		return nil
 	}
-	chain, heard := ledger.SealChain(t.Genesis.ID(), t.epochs[b.epoch].keys), hearsay{}
-	if t.heard.height == b.height {
-		heard = t.heard
+	keys, heard := ibft.Keys{Chain: ledger.SealChain(t.Genesis.ID(), t.epochs[m.Epoch].keys), Key: key}, new(hearsay)
+	if t.heard.height == m.Height {
+		heard = &t.heard
 	}
-	switch b.tag {
-	case votesTag:
-		b.block, b.seats = oneOf(r, append(slices.Clip(heard.blocks), seal.BlockID{})...), 1<<f.self.Seat
-		b.signatures = []sign.Signature{chain.SignVote(key, b.kind, b.height, b.round, b.block)}
-	case statusTag:
-		b.active, b.wantProposal, b.round = true, chance(50), b.round+oneOf(r, 0, 0, 1, 5)
-		b.height += oneOf[uint64](r, 0, 0, 0, 1, 2, 100)
-		b.have[r.IntN(2)] = quorum.Seats(r.Uint64()) & chain.Size().All()
-	case proposalTag:
-		var h ledger.Header
-		rules, err := machine.NewRules(chain)
-		if err != nil || wire.Unmarshal(b.header, &h) != nil {
-			return nil
-		}
-		// Unless the proposal is the liar's own, and not one that it relays, its signature would be a mere forgery.
-		if chain.SignProposal(key, b.height, b.round, b.cited-1, rules.Block(b.height, b.header, b.body).ID) != b.signature {
-			return nil
-		}
-		if len(heard.proposals) > 0 && chance(30) {
-			old := oneOf(r, heard.proposals...)
-			b.header, b.body, b.cited = old.header, old.body, r.IntN(b.round+1)
-		} else {
-			h.TimeMs += oneOf[uint64](r, 1, 1, 2, 9000)
-			b.header = wire.Marshal(&h)
-		}
-		id := rules.Block(b.height, b.header, b.body).ID
-		b.signature = chain.SignProposal(key, b.height, b.round, b.cited-1, id)
-		if heard.height > 0 && !slices.Contains(heard.blocks, id) {
-			t.heard.blocks = append(t.heard.blocks, id)
-		}
+	switch p := m.Payload.(type) {
+	case *ibft.Vote:
+		heard.falsifyVote(p)
+		p.Own.Signed[0].Signature = keys.Sign(p.Own.Statement(m.Height, 0))
+	case *ibft.Status:
+		p.Active, p.Stage, p.Round = true, oneOf(r, ibft.Waiting, ibft.Proposed, ibft.Prepared, ibft.Passed), p.Round+oneOf(r, 0, 0, 1, 5)
+		p.Wish = p.Round + oneOf(r, 0, 1, 1, 50)
+		m.Height += oneOf[uint64](r, 0, 0, 0, 1, 2, 100)
+	case *ibft.Proposal:
+		heard.falsifyProposal(p)
+		p.Signature = keys.Sign(p.Statement(m.Height))
+		heard.note(p)
+	default:
+		return nil
 	}
-	return wire.Marshal(&b)
+	return wire.Marshal(m)
+}
+
+// preparesBefore returns any quorum of prepares from before a round, or nil.
+func (h *hearsay) preparesBefore(round int) *ibft.Votes {
+	earlier := slices.DeleteFunc(slices.Clone(h.prepares), func(v *ibft.Votes) bool { return v.Round >= round })
+	return oneOf(random.Shared, append(earlier, nil)...)
+}
+
+// falsifyVote has a vote name any block, or a report name any lock, which it may not prove.
+func (h *hearsay) falsifyVote(v *ibft.Vote) {
+	r := random.Shared
+	if v.Own.Kind != ibft.Report {
+		v.Own.Block = oneOf(r, append(slices.Clip(h.blocks), ibft.NewBlock(nil, nil))...).ID()
+		return
+	}
+	v.Lock, v.Own.Signed[0].Mark = h.preparesBefore(v.Own.Round), oneOf(r, 0, r.IntN(v.Own.Round+1))
+	if v.Lock != nil {
+		v.Own.Signed[0].Mark = v.Lock.Round + 1
+	}
+}
+
+// falsifyProposal puts in an earlier block under any prepares, or the same block with another date.
+func (h *hearsay) falsifyProposal(p *ibft.Proposal) {
+	r := random.Shared
+	var header ledger.Header
+	if len(h.blocks) > 0 && chance(30) {
+		p.Block, p.Prepares = oneOf(r, h.blocks...), h.preparesBefore(p.Round)
+	} else if wire.Unmarshal(p.Block.Header, &header) == nil {
+		header.TimeMs += oneOf[uint64](r, 1, 1, 2, 9000)
+		p.Block, p.Prepares = ibft.NewBlock(wire.Marshal(&header), p.Block.Body), nil
+	}
 }
 
 // falseNote spoils a re-sharing for some winners, or accepts re-sharings unseen.
@@ -319,12 +283,12 @@ func (f stormFilter) plot() {
 		method, message, reach := remote.Post, []byte(nil), oneOf(r, 30, 60, 100)
 		switch choice := r.IntN(10); {
 		case choice < 5 && t.plan.has("false votes"):
-			method, message = remote.Vote, f.falseBallot(ballot{
-				epoch: heard.epoch, height: heard.height, tag: votesTag, kind: oneOf(r, seal.Prevote, seal.Precommit),
-				round: max(0, heard.round+oneOf(r, 0, 0, 0, 0, -1, -1, -2, 1, 2)),
-			})
+			method, message = remote.Vote, f.falseBallot(&ibft.Message{Epoch: heard.epoch, Height: heard.height, Payload: &ibft.Vote{Own: ibft.Votes{
+				Kind: oneOf(r, ibft.Prepare, ibft.Commit, ibft.Report), Round: max(0, heard.round+oneOf(r, 0, 0, 0, 0, -1, -1, -2, 1, 2)),
+				Seats: 1 << f.self.Seat, Signed: make([]ibft.Signed, 1),
+			}}})
 		case choice == 5 && t.plan.has("mischief"):
-			method, message = remote.Vote, t.archive.pick("vote/"+oneOf(r, "prevote", "precommit", "proposal", "status", "content", "verdict", "doubt"))
+			method, message = remote.Vote, t.archive.pick("vote/"+oneOf(r, "status", "proposal", "prepare", "commit", "report", "prepares", "seal", "request", "block"))
 		case choice == 6 && t.plan.has("mischief"):
 			message = t.archive.pick("post/" + oneOf(r, "partial", "rekey", "enough", "unreachable", "resharing", "complaint", "accept", "ask", "decree"))
 		case choice == 7 && t.plan.has("false notes") && tip.Progress.Phase == handover.Keying:
@@ -336,7 +300,7 @@ func (f stormFilter) plot() {
 				message = f.signNote(scope, file.Key, new(handover.Ask))
 			}
 		case choice == 9 && t.plan.has("false replies"): // a hint that the liar is ahead
-			method, message = remote.Vote, wire.Marshal(&ballot{epoch: tip.Epoch + 1, height: tip.Height + 5, tag: statusTag})
+			method, message = remote.Vote, wire.Marshal(&ibft.Message{Epoch: tip.Epoch + 1, Height: tip.Height + 5, Payload: new(ibft.Status)})
 		}
 		for _, seat := range dealers {
 			if message != nil && seat.Key != f.self.Key && chance(reach) {

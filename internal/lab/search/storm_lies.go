@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -55,19 +54,18 @@ func (m *mood) choose(kind string, from, to sign.PublicKey) (Act, time.Duration)
 	return oneOf(r, acts...), ms(1 + random.Shared.IntN(m.longest))
 }
 
-// A fog keeps a height from ending, so that rounds and locks pile up. It loses the precommits
-// for a block, unless they are for one lucky seat, and a share of each link's other votes.
+// A fog keeps a height from ending, so that rounds and locks pile up. It loses the commits,
+// unless they are for one lucky seat, and a share of each link's other votes.
 type fog struct {
 	seed  uint64
 	lucky int
 }
 
-func (f *fog) hides(from, to *host, kind string, data []byte) bool {
-	var b ballot
+func (f *fog) hides(from, to *host, kind string) bool {
 	switch {
 	case f == nil || to.Seat == f.lucky:
 		return false
-	case kind == "vote/precommit" && wire.Unmarshal(data, &b) == nil && !b.block.IsZero():
+	case kind == "vote/commit":
 		return true
 	}
 	return chance(oneOf(generator(f.seed+uint64(time.Now().UnixMilli()/700), from.Name+to.Name), 0, 0, 0, 0, 50, 100))
@@ -137,7 +135,7 @@ func (f stormFilter) fate(verb, kind string, other sign.PublicKey, data []byte) 
 	case f.lies():
 		t.archive.keep(kind, data)
 		return t.mischief.Load().choose(verb+kind, f.self.Key, other)
-	case verb == "sending " && strings.HasPrefix(kind, "vote/") && t.fog.Load().hides(f.self, t.host(other), kind, data):
+	case verb == "sending " && strings.HasPrefix(kind, "vote/") && t.fog.Load().hides(f.self, t.host(other), kind):
 		return Drop, 0
 	case verb == "sending ":
 		return t.weather.Load().choose(kind, f.self.Key, other)

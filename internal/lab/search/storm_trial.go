@@ -26,8 +26,8 @@ import (
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
-	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
@@ -59,11 +59,11 @@ type stormTrial struct {
 	world
 	hosts []*host
 	heard hearsay
-	votes map[position]seal.BlockID
+	votes map[position]ibft.Statement
 }
 
 func newStormTrial(r *rig) *stormTrial {
-	t := &stormTrial{rig: r, votes: make(map[position]seal.BlockID)}
+	t := &stormTrial{rig: r, votes: make(map[position]ibft.Statement)}
 	t.tip = &remote.StatusReply{Progress: new(remote.Progress)}
 	return t
 }

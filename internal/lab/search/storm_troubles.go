@@ -200,10 +200,10 @@ func (t *stormTrial) writing(p *sim.Process, op, path string) {
 
 // A trap is set for one of these parts of the name of a write or a message.
 var (
-	writes = []string{"writing", "secrets", "secrets-", "writing key", ".mark", "signed-", "locked-", "keyshares", "history", "(rename)", "(remove)", "(create)", "(sync)",
+	writes = []string{"writing", "secrets", "secrets-", "writing key", ".mark", "record-", "locked-", "keyshares", "history", "(rename)", "(remove)", "(create)", "(sync)",
 		"data (sync)", "data (sync)", "keys (sync)", "keys (sync)", "engine (sync)"}
 	messages = []string{
-		"vote/proposal", "vote/prevote", "vote/precommit", "vote/precommit", "vote/verdict", "post/partial", "post/rekey", "post/rekey", "post/resharing",
+		"vote/proposal", "vote/prepare", "vote/commit", "vote/report", "vote/seal", "post/partial", "post/rekey", "post/rekey", "post/resharing",
 		"post/accept", "post/accept", "post/complaint", "post/enough", "post/ask", "post/decree", "whisper", "deliver", "certify", "blocks", "columns",
 	}
 )
@@ -362,7 +362,7 @@ func (t *stormTrial) befog(r *rand.Rand) {
 	t.fog.Store(f)
 	defer t.fog.CompareAndSwap(f, nil)
 	for n := 1 + r.IntN(12); n > 0 && t.nap(ms(r.IntN(1500))); n-- {
-		trap := &trap{what: oneOf(r, "signed-", "signed-", "locked-", "sending vote/pre"), reach: oneOf(r, 0, 0, 0, 100)}
+		trap := &trap{what: oneOf(r, "record-", "record-", "locked-", "sending vote/pr", "sending vote/commit"), reach: oneOf(r, 0, 0, 0, 100)}
 		trap.left.Store(1 + r.Int64N(12))
 		if t.plan.has("cut at write") {
 			t.traps[2].Store(trap)

@@ -4,7 +4,6 @@ package sim
 
 import (
 	"context"
-	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -33,8 +33,8 @@ type rekeyCensor struct {
 }
 
 func (n rekeyCensor) Send(to peer.Addr, m peer.Method, message []byte) {
-	const kindAt, proposal = 17, 2 // see "Messages" in docs/spec/ordering.md
-	if m != remote.Vote || message[kindAt] != proposal || binary.BigEndian.Uint32(message[kindAt+1:]) >= n.plot.failBelow.Load() {
+	p, isProposal := ibft.Parse(message).Payload.(*ibft.Proposal)
+	if m != remote.Vote || !isProposal || p.Round >= int(n.plot.failBelow.Load()) {
 		n.Network.Send(to, m, message)
 	}
 }
@@ -82,10 +82,10 @@ func TestLiarsInARowLeaveNoPromptDealerWithoutKeys(t *testing.T) {
 				for block(closing).Body.Next == nil {
 					closing--
 				}
-				last, turns := block(before.Height).Header.Turn, block(closing).Body.Next.Turns()
+				turns := ibft.Turns{Seats: seats, Seed: block(closing).Body.Next.Seed}
 				var next []*Process // by turn
-				for i := range uint64(seats) {
-					next = append(next, c.Nodes()[turns[(last.Number+1+i)%seats]])
+				for _, seat := range turns.Queue(block(before.Height).Header.Turn.Number + 1) {
+					next = append(next, c.Nodes()[seat])
 				}
 				liars, victims := next[1:][:faulty], next[seats-faulty+1:]
 				plot.victims.Store(&victims)
@@ -120,7 +120,7 @@ func TestLiarsInARowLeaveNoPromptDealerWithoutKeys(t *testing.T) {
 					}
 				}
 				if len(keyless) > 0 {
-					t.Errorf("at level %d of the timeouts the refresh took their keys from %v, who had offered new ones at once: no trade can be saved without the liars", last.Level, keyless)
+					t.Errorf("the refresh took their keys from %v, who had offered new ones at once: no trade can be saved without the liars", keyless)
 				}
 			})
 		})

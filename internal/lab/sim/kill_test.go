@@ -16,7 +16,7 @@ import (
 // page cache. Its next run loses power just before it votes. Beside a silent dealer it is then needed.
 func TestAKillAndALossOfPowerAtANewSeatCostNoVote(t *testing.T) {
 	t.Parallel()
-	const record = "signed-2" + disk.DraftSuffix
+	const record = "record-2" + disk.DraftSuffix
 	var victim atomic.Pointer[Process]
 	var step atomic.Int32
 	writing := func(p *Process, op, path string) {

@@ -54,29 +54,21 @@ func TestAStreamIsDelayedHeldBackAndReset(t *testing.T) {
 }
 
 func TestALossOfPowerKeepsOnlyWhatWasSynced(t *testing.T) {
-	logDir := t.TempDir()
 	keyPath := filepath.Join(t.TempDir(), "key")
 	must(t, os.WriteFile(keyPath, []byte("key"), 0o600))
 	first, err := newImage(filepath.Dir(keyPath))
 	must(t, err)
-	v, err := first.mount(logDir)
-	must(t, err)
-	log := filepath.Join(logDir, "wal")
-	must(t, os.WriteFile(log, []byte("synced, and not"), 0o600))
-	v.Synced(log, 6)
+	v := first.mount()
 
 	var amidWrites image
 	v.after(3, func() { amidWrites = v.image(0) })
 	must(t, disk.ReplaceRaw(v, keyPath, []byte("new")))
 	for want, i := range map[string]image{"key": amidWrites, "new": v.image(0)} {
-		v, err := i.mount(logDir)
-		must(t, err)
-		f, err := v.Open(keyPath)
+		f, err := i.mount().Open(keyPath)
 		must(t, err)
 		key, _ := io.ReadAll(f)
-		logged, _ := os.ReadFile(log)
-		if string(key) != want || string(logged) != "synced" {
-			t.Errorf("the disk has %q and the log %q; want %q and \"synced\"", key, logged, want)
+		if string(key) != want {
+			t.Errorf("the disk has %q, want %q", key, want)
 		}
 	}
 }

@@ -39,8 +39,7 @@ type machine struct {
 
 	mu   sync.Mutex
 	disk *disktest.Mem
-	dark *atomic.Bool      // the latest run has lost its power
-	logs map[string][]byte // CometBFT's when it did, until that run is stopped
+	dark *atomic.Bool // the latest run has lost its power
 }
 
 type transcript struct {
@@ -162,52 +161,21 @@ func (s *site) run(ctx context.Context, p devnet.Process, key *sign.PrivateKey, 
 
 func (s *site) stop(processes ...devnet.Process) {
 	for _, p := range processes {
-		m := s.machines[p]
-		m.stop()
-		m.mu.Lock()
-		logs := m.logs
-		m.logs = nil
-		m.mu.Unlock()
-		if logs != nil {
-			s.setEngineLogs(p, logs)
-		}
+		s.machines[p].stop()
 	}
 }
 
 // cutPower leaves each machine the disk that a loss of power would, in which an unsynced page
 // or name survives with some chance. Until it is stopped, the old run goes on unheard, on a
-// disk that nobody will read. It also goes on writing CometBFT's logs, which stop then puts back.
+// disk that nobody will read.
 func (s *site) cutPower(survivesPercent int, processes ...devnet.Process) {
 	for _, p := range processes {
 		m := s.machines[p]
 		m.mu.Lock()
 		if !m.dark.Swap(true) {
-			m.logs = s.engineLogs(p) // first, so that they hold nothing later than the disk does
 			m.disk = m.disk.Tear(survivesPercent, 1)
 		}
 		m.mu.Unlock()
-	}
-}
-
-// engineLogs returns by path the logs that CometBFT keeps for a node, in the real file system.
-func (s *site) engineLogs(p devnet.Process) map[string][]byte {
-	logs := make(map[string][]byte)
-	paths, _ := filepath.Glob(filepath.Join(s.DataDir(p), node.EngineDir, "wal-*"))
-	for _, path := range paths {
-		if data, err := os.ReadFile(path); err == nil { // or the node has just removed it
-			logs[path] = data
-		}
-	}
-	return logs
-}
-
-// setEngineLogs replaces those of a node that is stopped.
-func (s *site) setEngineLogs(p devnet.Process, logs map[string][]byte) {
-	for path := range s.engineLogs(p) {
-		s.must(os.Remove(path))
-	}
-	for path, data := range logs {
-		s.must(os.WriteFile(path, data, 0o600))
 	}
 }
 

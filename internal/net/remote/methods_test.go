@@ -6,10 +6,10 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 )
@@ -29,14 +29,14 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 		{remote.Deliver, batch.MaxDelivery, len(wire.Marshal(&batch.Ack{Refused: batch.Full(batch.MaxTrades)}))},
 		{remote.Store, batch.MaxManifest + batch.MaxColumn, 0},
 		{remote.Certify, batch.MaxOffer, 0},
-		{remote.Vote, order.MaxMessage + wrapping, 0},
+		{remote.Vote, ibft.MaxMessage + wrapping, 0},
 		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},
 		{remote.Decree, len(wire.Marshal(&longestDecree)), 0},
 		{remote.Whisper, handover.MaxMessage + wrapping, 0},
-		{remote.Block, 0, order.MaxMessage},
+		{remote.Block, 0, ibft.MaxMessage},
 		{remote.Manifest, 0, batch.MaxManifest},
 		{remote.Columns, 0, read.MaxAnswer},
-		{remote.Blocks, 0, remote.ReplyBudget + order.MaxMessage + batch.MaxManifest + read.MaxAnswer},
+		{remote.Blocks, 0, remote.ReplyBudget + ibft.MaxMessage + batch.MaxManifest + read.MaxAnswer},
 	} {
 		if c.MaxRequest < c.request || c.MaxReply < c.reply {
 			t.Errorf("%s carries %d and %d bytes, but needs %d and %d", c.Name, c.MaxRequest, c.MaxReply, c.request, c.reply)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/protocol/turn"
@@ -55,8 +54,8 @@ func (e *Engine) keepSaving(last ibft.Record) {
 // save tells the node of a new lock before the record holds it, so every lock on disk has been told of. A lock that
 // was found at the start is not told of again, since that could undo what the node has noted of a later one.
 func (e *Engine) save(r ibft.Record, lockChanged bool) error {
-	if lockChanged && r.Lock.Block != nil && e.cfg.Precommitting != nil {
-		if err := e.cfg.Precommitting(r.Height, r.Lock.Block.Body); err != nil {
+	if lockChanged && r.Lock.Block != nil {
+		if err := e.cfg.App.Locking(r.Height, r.Lock.Block.Body); err != nil {
 			return err
 		}
 	}
@@ -103,7 +102,7 @@ func (e *Engine) compose(ctx context.Context, a ibft.Compose) {
 	composed := ibft.Composed{Height: a.Height, Round: a.Round}
 	header, body, err := e.cfg.App.Propose(ctx, a.Height, turn.Turn{Number: a.Turn})
 	switch {
-	case ctx.Err() != nil || errors.Is(err, order.ErrMovedOn):
+	case ctx.Err() != nil || errors.Is(err, ErrMovedOn):
 		return
 	case err != nil || len(header) > ibft.MaxHeader || len(body) > ibft.MaxBody:
 		e.cfg.Log.Warn("could not propose a block", "height", a.Height, "round", a.Round, "bytes", len(body), "error", err)
@@ -119,9 +118,9 @@ func (e *Engine) check(ctx context.Context, a ibft.Check) {
 	switch {
 	case err == nil:
 		checked.Judgement = ibft.Good
-	case ctx.Err() != nil || errors.Is(err, order.ErrMovedOn):
+	case ctx.Err() != nil || errors.Is(err, ErrMovedOn):
 		return
-	case errors.Is(err, order.ErrAhead):
+	case errors.Is(err, ErrAhead):
 		checked.Judgement = ibft.Doubted
 	default:
 		checked.Judgement = ibft.Bad
@@ -132,7 +131,7 @@ func (e *Engine) check(ctx context.Context, a ibft.Check) {
 
 func (e *Engine) store(a ibft.Store) {
 	b := a.Sealed.Block
-	err := e.cfg.App.Commit(order.Decided{Height: a.Height, Header: b.Header, Body: b.Body, Seal: a.Sealed.Seal()}, a.Proposer)
+	err := e.cfg.App.Commit(Decided{Height: a.Height, Header: b.Header, Body: b.Body, Seal: a.Sealed.Seal()}, a.Proposer)
 	if err != nil {
 		e.cancel(fmt.Errorf("committing block %d: %w", a.Height, err))
 		return
@@ -141,14 +140,11 @@ func (e *Engine) store(a ibft.Store) {
 }
 
 func (e *Engine) accuse(a ibft.Accuse) {
-	if e.cfg.DoubleVote == nil {
-		return
-	}
 	proof := &evidence.DoubleVote{Position: evidence.Position{
 		Epoch: e.cfg.Chain.Epoch, Height: a.Height, Round: a.Votes[0].Round, Kind: seal.Kind(a.Votes[0].Kind), Seat: a.Seat,
 	}}
 	for i, v := range a.Votes {
 		proof.Statements[i] = evidence.Statement{Block: v.Block, Cited: v.Signed[0].Mark, Signature: v.Signed[0].Signature}
 	}
-	e.cfg.DoubleVote(proof)
+	e.cfg.App.DoubleVote(proof)
 }

@@ -11,7 +11,6 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/protocol/turn"
@@ -21,29 +20,17 @@ import (
 	"tidewater.example/sealed/internal/storage/watermark"
 )
 
-// engine is all that a node uses of either engine.
-type engine interface {
-	Receive(seat int, message []byte)
-	Wake()
-	Advance(order.Decided)
-	Locked() uint64
-	Abstaining() bool
-	Waiting() order.Wait
-	Failed() <-chan error
-	Stop()
-}
-
 const keyFile = "/key"
 
 // A cluster runs in simulated time, with real signatures, records and watermarks on disks in memory.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	chain   seal.Chain
 	dealers []*dealer
 
 	mu     sync.Mutex // also guards the dealers
 	goal   int        // there is work up to this height
-	blocks []order.Decided
+	blocks []Decided
 	passes func(from, to int, message []byte) bool
 	proofs []*evidence.DoubleVote
 }
@@ -57,29 +44,25 @@ type dealer struct {
 	fault disktest.Step
 	inbox chan func()
 
-	engine engine
+	engine *Engine
 	height int
-	told   []uint64 // by Precommitting
+	told   []uint64 // by Locking
 	judge  error
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newCluster(t *testing.T, seats int, comet bool) *cluster {
+func newCluster(t testing.TB, seats int) *cluster {
 	c := &cluster{t: t, chain: seal.Chain{Ledger: digest.Hash{1}, Epoch: 3}}
 	for seat := range seats {
-		d := &dealer{cluster: c, seat: seat, key: sign.KeyFromSeed([32]byte{byte(seat)}), dir: t.TempDir(), disk: disktest.NewMem(), inbox: make(chan func(), 1<<12)}
+		d := &dealer{cluster: c, seat: seat, key: sign.KeyFromSeed([32]byte{byte(seat)}), dir: "/engine", disk: disktest.NewMem(), inbox: make(chan func(), 1<<12)}
 		c.dealers, c.chain.Keys = append(c.dealers, d), append(c.chain.Keys, d.key.Public())
-		create := signing.Create
-		if comet {
-			create = order.CreateRecord
-		}
-		must(t, create(d.disk, d.dir, c.chain.Epoch, d.key.Public()))
+		must(t, signing.Create(d.disk, d.dir, c.chain.Epoch, d.key.Public()))
 		go func() {
 			for deliver := range d.inbox {
 				deliver()
@@ -104,7 +87,7 @@ func (c *cluster) locked(f func()) {
 	f()
 }
 
-func (d *dealer) config() order.Config {
+func (d *dealer) config() Config {
 	fsys := disktest.Intercept(d.disk, func(op, path string, do func() error) error {
 		var fault disktest.Step
 		d.locked(func() { fault = d.fault })
@@ -116,17 +99,9 @@ func (d *dealer) config() order.Config {
 	mark, err := watermark.Open(fsys, keyFile, d.chain.Ledger, d.key.Public(), watermark.Mark{})
 	must(d.t, err)
 	must(d.t, mark.Begin(d.chain.Epoch))
-	cfg := order.Config{
+	cfg := Config{
 		Chain: d.chain, First: 1, Seat: d.seat, Key: d.key, Dir: d.dir, FS: fsys, Mirror: mark,
 		Interval: 60 * time.Millisecond, App: d, Network: d,
-		DoubleVote: func(p *evidence.DoubleVote) { d.locked(func() { d.proofs = append(d.proofs, p) }) },
-		Precommitting: func(height uint64, _ []byte) error {
-			d.locked(func() { d.told = append(d.told, height) })
-			return nil
-		},
-	}
-	for seat := range d.dealers {
-		cfg.Turns = append(cfg.Turns, seat)
 	}
 	d.locked(func() {
 		if d.height > 0 {
@@ -138,21 +113,19 @@ func (d *dealer) config() order.Config {
 
 func start(dealers ...*dealer) {
 	for _, d := range dealers {
-		e, err := Start(Config{Config: d.config(), Closes: func([]byte) bool { return false }})
-		must(d.t, err)
-		d.locked(func() { d.engine = e })
+		d.startWith(func(*Config) {})
 	}
 }
 
-func startComet(dealers ...*dealer) {
-	for _, d := range dealers {
-		e, err := order.Start(d.config())
-		must(d.t, err)
-		d.locked(func() { d.engine = e })
-	}
+func (d *dealer) startWith(change func(*Config)) {
+	cfg := d.config()
+	change(&cfg)
+	e, err := Start(cfg)
+	must(d.t, err)
+	d.locked(func() { d.engine = e })
 }
 
-func (d *dealer) running() (e engine) {
+func (d *dealer) running() (e *Engine) {
 	d.locked(func() { e = d.engine })
 	return e
 }
@@ -179,7 +152,7 @@ func (c *cluster) reach(height int, limit time.Duration) {
 	c.t.Helper()
 	c.want(height)
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		var behind engine
+		var behind *Engine
 		c.locked(func() {
 			for _, d := range c.dealers {
 				if d.engine != nil && d.height < height {
@@ -232,11 +205,26 @@ func (d *dealer) Check(context.Context, uint64, int, []byte, []byte) (err error)
 	return err
 }
 
+func (*dealer) Closes([]byte) bool { return false }
+
+func (d *dealer) DoubleVote(p *evidence.DoubleVote) {
+	d.locked(func() { d.proofs = append(d.proofs, p) })
+}
+
+func (d *dealer) Locking(height uint64, _ []byte) error {
+	d.locked(func() { d.told = append(d.told, height) })
+	return nil
+}
+
 // Commit checks the seal as a client would.
-func (d *dealer) Commit(b order.Decided, _ int) error {
+func (d *dealer) Commit(b Decided, _ int) error {
 	if err := b.Seal.Verify(d.chain, b.Height, b.Header); err != nil || !b.Seal.Covers(b.Body) {
 		d.t.Errorf("block %d has no seal: %v", b.Height, err)
 	}
+	return d.keep(b)
+}
+
+func (d *dealer) keep(b Decided) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if int(b.Height) > len(d.blocks) {
@@ -251,7 +239,7 @@ func (d *dealer) Commit(b order.Decided, _ int) error {
 }
 
 func (d *dealer) Behind(seat int) {
-	var tip order.Decided
+	var tip Decided
 	d.locked(func() {
 		d.height = max(d.height, d.dealers[seat].height)
 		tip = d.blocks[d.height-1]
@@ -263,11 +251,7 @@ func (d *dealer) Behind(seat int) {
 
 // commitIn returns the height of a message that holds a dealer's commit, or 0.
 func commitIn(message []byte) uint64 {
-	var m ibft.Message
-	if wire.Unmarshal(message, &m) != nil {
-		return 0
-	}
-	if v, ok := m.Payload.(*ibft.Vote); ok && v.Own.Kind == ibft.Commit {
+	if m := ibft.Parse(message); m.Name() == "commit" {
 		return m.Height
 	}
 	return 0

@@ -1,7 +1,7 @@
 // Package consensus drives the state machine of package ibft with a clock, a disk, links and a ledger.
 //
-// Nodes do not run it yet. It takes the Config of package order and has the methods of its Engine, so
-// that it can take that package's place. journal/ibft.md lists what remains to be done for that.
+// One goroutine steps the machine, one writes the signing record and one calls the [App], so neither a slow disk
+// nor a slow check keeps the dealer from hearing the others. docs/spec/ordering.md has the protocol.
 package consensus
 
 import (
@@ -17,20 +17,31 @@ import (
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/ibft"
+	"tidewater.example/sealed/internal/protocol/seal"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/signing"
 )
 
-// Config describes one seat in one epoch. It needs a Mirror, and a record begun by [signing.Create]
-// or by package order. Turns and Random are not used.
+// Config describes one seat in one epoch.
 type Config struct {
-	order.Config
-	Seed digest.Hash // the committee's
-	// Closes reports whether a sealed header is the last of its epoch. It must not block.
-	Closes   func(header []byte) bool
-	Patience ibft.Patience // nil for the engine's own rules
-	AllToAll bool
+	Chain seal.Chain
+	First uint64      // the epoch's first height
+	Seed  digest.Hash // the committee's, which orders the turns
+	Seat  int
+	Key   *sign.PrivateKey
+	Tip   *Decided // the ledger's last block, or nil if this epoch has none
+
+	// Dir is the engine's own, for all epochs. It holds the signing record, which [signing.Create] must have begun.
+	Dir    string
+	FS     disk.FS
+	Mirror signing.Mirror
+
+	Interval time.Duration // the least time from a turn that makes a block to the next turn
+	App      App
+	Network  Network
+	Log      *slog.Logger // may be nil
 }
 
 func (c *Config) check() error {
@@ -41,8 +52,6 @@ func (c *Config) check() error {
 		return code.BadConfig.Errorf("the key is not that of seat %d", c.Seat)
 	case c.First == 0 || c.Tip != nil && c.Tip.Height < c.First:
 		return code.BadConfig.Errorf("the epoch cannot begin at height %d", c.First)
-	case c.Mirror == nil || c.Closes == nil:
-		return code.BadConfig.Errorf("the engine needs Mirror and Closes")
 	}
 	return nil
 }
@@ -63,7 +72,7 @@ type Engine struct {
 	saves  chan ibft.Record
 	calls  chan func() // to the App
 
-	tip      atomic.Pointer[order.Decided] // the latest from Advance, until the machine takes it
+	tip      atomic.Pointer[Decided] // the latest from Advance, until the machine takes it
 	locked   atomic.Uint64
 	progress atomic.Pointer[ibft.Progress]
 
@@ -74,12 +83,9 @@ type Engine struct {
 
 // env implements ibft.Env.
 type env struct {
-	order.App
-	order.Network
-	closes func([]byte) bool
+	App
+	Network
 }
-
-func (e env) Closes(header []byte) bool { return e.closes(header) }
 
 var errStopped = errors.New("stopped")
 
@@ -109,8 +115,8 @@ func Start(cfg Config) (*Engine, error) {
 	}
 	e.machine = ibft.New(ibft.Config{
 		Seats: cfg.Chain.Size(), Seat: cfg.Seat, Epoch: cfg.Chain.Epoch, First: cfg.First, Seed: cfg.Seed, Interval: cfg.Interval,
-		Env: env{cfg.App, cfg.Network, cfg.Closes}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
-		Patience: cfg.Patience, AllToAll: cfg.AllToAll, Random: random.New(),
+		Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
+		Random: random.New(),
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))
 	e.noteLock(record)
@@ -121,7 +127,7 @@ func Start(cfg Config) (*Engine, error) {
 	return e, nil
 }
 
-func stored(d *order.Decided) ibft.Stored {
+func stored(d *Decided) ibft.Stored {
 	return ibft.Stored{Height: d.Height, Sealed: ibft.FromSeal(d.Header, d.Body, d.Seal)}
 }
 
@@ -184,7 +190,7 @@ func (e *Engine) Wake() {
 }
 
 // Advance says that the ledger got this block of the epoch elsewhere, and has verified it. It does not block.
-func (e *Engine) Advance(d order.Decided) {
+func (e *Engine) Advance(d Decided) {
 	for {
 		old := e.tip.Load()
 		if old != nil && old.Height >= d.Height || e.tip.CompareAndSwap(old, &d) {
@@ -201,29 +207,6 @@ func (e *Engine) Locked() uint64 { return e.locked.Load() }
 // Abstaining reports whether the dealer withholds its vote at the current height,
 // because it may have signed there what its record does not show.
 func (e *Engine) Abstaining() bool { return e.progress.Load().Abstaining }
-
-// Waiting returns what keeps the engine from deciding its height.
-func (e *Engine) Waiting() order.Wait {
-	p := e.progress.Load()
-	w := order.Wait{Height: p.Height, Round: p.Round, Proposer: p.Proposer, Timeout: p.Wait}
-	switch {
-	case p.Storing:
-		w.Step = order.ForCommit
-	case p.Sealed:
-		w.Step = order.ForBlock
-	case !p.Active:
-		w.Step = order.ForWork
-	case p.Working:
-		w.Step = order.ForCheck
-	case p.Stage == ibft.Proposed:
-		w.Step, w.From = order.ForPrevotes, 1<<p.Proposer
-	case p.Stage == ibft.Prepared:
-		w.Step, w.From = order.ForPrecommits, 1<<p.Proposer
-	default:
-		w.Step, w.From = order.ForProposal, 1<<p.Proposer
-	}
-	return w
-}
 
 // Stop ends the engine and closes its files. It cancels a call to the App that
 // is under way, but does not wait for it, because Commit has no context to cancel.

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/node/order"
 	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -19,7 +18,7 @@ import (
 func TestABlockTakesThreeSyncsAndFiveMessagesADealer(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const seats, blocks = 7, 10
-		c := newCluster(t, seats, false)
+		c := newCluster(t, seats)
 		start(c.dealers...)
 		c.reach(2, 5*time.Second)
 		var syncs, messages atomic.Int64
@@ -41,7 +40,7 @@ func TestABlockTakesThreeSyncsAndFiveMessagesADealer(t *testing.T) {
 
 func TestACommitLeavesOnlyOnceAllThatRestsOnItIsDurable(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4, false)
+		c := newCluster(t, 4)
 		var commits atomic.Int64
 		c.passes = func(from, _ int, message []byte) bool {
 			height, d := commitIn(message), c.dealers[from]
@@ -67,7 +66,7 @@ func TestACommitLeavesOnlyOnceAllThatRestsOnItIsDurable(t *testing.T) {
 
 func TestAStartDoesNotTellOfAnOldLockAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4, false)
+		c := newCluster(t, 4)
 		c.passes = func(_, _ int, message []byte) bool { return commitIn(message) == 0 }
 		start(c.dealers...)
 		time.Sleep(2 * time.Second)
@@ -94,7 +93,7 @@ func TestAStartDoesNotTellOfAnOldLockAgain(t *testing.T) {
 func TestPowerFailsAtEveryWriteOfEveryDealer(t *testing.T) {
 	for writes := range int64(48) {
 		bubble.Test(t, func(t *testing.T) {
-			c, cut := newCluster(t, 4, false), errors.New("no power")
+			c, cut := newCluster(t, 4), errors.New("no power")
 			live := c.dealers[:3]
 			start(live...)
 			c.reach(1, 5*time.Second)
@@ -128,7 +127,7 @@ func TestPowerFailsAtEveryWriteOfEveryDealer(t *testing.T) {
 
 func TestSyncsOfThreeSecondsStillSeal(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4, false)
+		c := newCluster(t, 4)
 		start(c.dealers...)
 		c.reach(2, 5*time.Second)
 		c.locked(func() {
@@ -147,7 +146,7 @@ func TestSyncsOfThreeSecondsStillSeal(t *testing.T) {
 
 func TestADealerThatLostItsRecordCatchesUpAbstainsAndVotesAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4, false)
+		c := newCluster(t, 4)
 		start(c.dealers...)
 		c.reach(2, 5*time.Second)
 		d := c.dealers[0]
@@ -175,8 +174,8 @@ func TestADealerThatLostItsRecordCatchesUpAbstainsAndVotesAgain(t *testing.T) {
 
 func TestOneWrongClockIsOverruledButARefusalIsNot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 7, false)
-		c.dealers[0].judge = fmt.Errorf("dated ahead; %w", order.ErrAhead)
+		c := newCluster(t, 7)
+		c.dealers[0].judge = fmt.Errorf("dated ahead; %w", ErrAhead)
 		start(c.dealers[:5]...)
 		c.reach(10, 2*time.Second)
 		c.locked(func() { c.dealers[0].judge, c.dealers[1].judge = errors.New("bad"), errors.New("bad") })
@@ -190,7 +189,7 @@ func TestOneWrongClockIsOverruledButARefusalIsNot(t *testing.T) {
 
 func TestDoubleVotesLeaveProofsOfTodaysFormat(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4, false)
+		c := newCluster(t, 4)
 		turns := ibft.Turns{Seats: 4}
 		witness := c.dealers[turns.Proposer(3)]
 		start(witness)

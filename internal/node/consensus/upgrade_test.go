@@ -1,63 +1,57 @@
 package consensus
 
 import (
-	"flag"
+	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/node/order"
+	"tidewater.example/sealed/internal/protocol/ibft"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/signing"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
-var keepIn = flag.String("keep", "", "a folder for the blocks and files of a committee in which CometBFT has hidden a seal")
-
-// CometBFT's log listens for a signal, and the first call for that must come from outside simulated time.
-func TestMain(m *testing.M) {
-	hangUps := make(chan os.Signal, 1)
-	signal.Notify(hangUps, syscall.SIGHUP)
-	signal.Stop(hangUps)
-	m.Run()
-}
-
-// hideASeal has CometBFT seal block 3 at seat 0 alone, and stops all dealers.
-func hideASeal(t *testing.T) *cluster {
-	c := newCluster(t, 4, true)
-	startComet(c.dealers...)
-	c.reach(2, 5*time.Second)
-	c.locked(func() {
-		c.passes = func(from, to int, message []byte) bool {
-			kind := order.KindOf(message)
-			return to == 0 || kind == "proposal" || kind == "prevote"
-		}
-	})
-	c.want(3)
-	time.Sleep(time.Second)
+// cometCluster returns four dealers on the files that the CometBFT engine left, in the last commit that had it.
+// All of them precommitted block 3, seat 0 alone saw its seal, and then all lost power.
+func cometCluster(t *testing.T) *cluster {
+	c := newCluster(t, 4)
+	read := func(path string) []byte {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		return data
+	}
+	for height := uint64(1); height <= 3; height++ {
+		var sealed ibft.Proven
+		must(t, wire.Unmarshal(read(fmt.Sprint("testdata/comet/block-", height)), &sealed))
+		c.blocks = append(c.blocks, Decided{height, sealed.Block.Header, sealed.Block.Body, sealed.Seal()})
+	}
 	for _, d := range c.dealers {
-		d.losePower()
-		if (d.height == 3) != (d.seat == 0) {
-			t.Fatalf("seat %d is at height %d", d.seat, d.height)
+		d.disk, d.height = disktest.NewMem(), 2
+		paths, err := filepath.Glob(fmt.Sprintf("testdata/comet/%d/*", d.seat))
+		must(t, errors.Join(err, disk.MakeDir(d.disk, d.dir)))
+		for _, path := range paths {
+			dir, name := d.dir, filepath.Base(path)
+			if strings.HasPrefix(name, "key") {
+				dir = "/"
+			}
+			must(t, disk.ReplaceRaw(d.disk, filepath.Join(dir, name), read(path)))
 		}
 	}
-	c.locked(func() { c.passes = nil })
+	c.dealers[0].height = 3
 	return c
 }
 
 func TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := hideASeal(t)
-		if *keepIn != "" {
-			c.keepBlocks()
-			for _, d := range c.dealers {
-				d.keepFiles()
-			}
-		}
+		c := cometCluster(t)
 		start(c.dealers[1:]...)
 		c.reach(6, 10*time.Second)
 		start(c.dealers[0])
@@ -68,56 +62,31 @@ func TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade(t *testing.T) {
 
 func TestAnOldSealReachesDealersThatLackIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := hideASeal(t)
+		c := cometCluster(t)
 		start(c.dealers[:2]...) // too few to make a seal
 		c.reach(3, 5*time.Second)
 	})
 }
 
-func TestAnIdleLedgerUpgradesWithADealerAbsent(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4, true)
-		startComet(c.dealers...)
-		c.reach(3, 5*time.Second)
-		for _, d := range c.dealers[1:] {
-			d.losePower()
-			start(d)
-		}
-		c.dealers[0].losePower()
-		c.reach(6, 2*time.Second)
-	})
-}
-
-func TestCometBFTAbstainsOnFilesThatWereUpgraded(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		d := hideASeal(t).dealers[1]
-		start(d)
-		d.losePower()
-		startComet(d)
-		if !d.running().Abstaining() {
-			t.Error("it votes")
-		}
-	})
-}
-
-func (c *cluster) keepBlocks() {
-	for _, b := range c.blocks {
-		must(c.t, os.WriteFile(filepath.Join(*keepIn, fmt.Sprint("block-", b.Height)), wire.Marshal(new(stored(&b).Sealed)), 0o644))
-	}
-}
-
-func (d *dealer) keepFiles() {
-	must(d.t, os.Mkdir(filepath.Join(*keepIn, fmt.Sprint(d.seat)), 0o755))
-	for _, dir := range []string{"/", d.dir} {
-		names, err := d.disk.List(dir)
-		must(d.t, err)
-		for _, name := range names {
-			file, err := d.disk.Open(filepath.Join(dir, name))
-			must(d.t, err)
-			if content, err := io.ReadAll(file); err == nil { // and otherwise it is a folder
-				must(d.t, os.WriteFile(filepath.Join(*keepIn, fmt.Sprint(d.seat), name), content, 0o644))
+// The dealer with the seal stays away. The other three lose power at the same write of their first start.
+func TestAHiddenSealHoldsWhenPowerFailsAtEachWriteOfTheUpgrade(t *testing.T) {
+	for changes, more := 0, true; more; changes++ {
+		bubble.Test(t, func(t *testing.T) {
+			c := cometCluster(t)
+			for _, d := range c.dealers[1:] {
+				fsys, killed := disktest.KillAfter(d.disk, changes)
+				mark, err := watermark.Open(fsys, keyFile, c.chain.Ledger, d.key.Public(), watermark.Mark{})
+				if err == nil {
+					_, _, err = signing.Open(signing.Config{FS: fsys, Dir: d.dir, Mirror: mark, Chain: c.chain, Key: d.key.Public(), Log: slog.New(slog.DiscardHandler)}, 3)
+				}
+				more = killed()
+				if err != nil && !more {
+					t.Fatal(err)
+				}
+				d.losePower()
 			}
-			must(d.t, file.Close())
-		}
+			start(c.dealers[1:]...)
+			c.reach(5, 10*time.Second)
+		})
 	}
 }

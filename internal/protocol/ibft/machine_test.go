@@ -107,6 +107,19 @@ func TestAStoredBlockHasASealOfTodaysFormat(t *testing.T) {
 	}
 }
 
+// Liars and a few fast clocks are no majority, and so cannot have a block sealed that is dated ahead.
+func TestADealerLocksOnlyOnADateThatMostSeatsAccept(t *testing.T) {
+	for doubters, locks := range []bool{true, true, false, false} {
+		b, block := newBench(3), stamp{}.block()
+		b.hear(b.order[0], b.proposalOf(block))
+		prepares := b.votes(b.n.All(), Prepare, 0, block.ID(), 0)
+		copy(prepares.Signed[:doubters], b.votes(b.n.All(), Prepare, 0, block.ID(), 1).Signed)
+		if commit, _ := sent[*Vote](b.hear(b.order[0], prepares)); (commit != nil) != locks {
+			t.Errorf("beside %d doubts of 4, it sent %+v", doubters, commit)
+		}
+	}
+}
+
 func TestOnlyAClosingSealIsSentOnToAll(t *testing.T) {
 	for closes := range uint8(2) {
 		b, block := newBench(3), stamp{closes: closes}.block()

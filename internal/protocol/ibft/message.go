@@ -165,6 +165,11 @@ func (p *Proposal) Code(c *wire.Codec) {
 	}
 }
 
+// Statement returns what the proposer's signature covers.
+func (p *Proposal) Statement(height uint64) Statement {
+	return Statement{Propose, height, p.Round, p.Block.ID(), p.Prepares.mark()}
+}
+
 // vote returns the proposer's signature in the form that a Signer checks.
 func (p *Proposal) vote(proposer int) *Votes {
 	return &Votes{Propose, p.Round, p.Block.ID(), only(proposer), []Signed{{p.Prepares.mark(), p.Signature}}}

@@ -36,8 +36,10 @@ const (
 	Skipped           // its proposer was absent, gave up, or sent a bad block
 )
 
+// LeastWait is how long a round may last in a committee that is quick.
+const LeastWait = 220 * time.Millisecond
+
 const (
-	leastWait  = 220 * time.Millisecond
 	failedNeed = time.Second // what a turn that timed out is taken to need, at least
 	longWait   = 2 * time.Second
 	longEvery  = 8 // turns
@@ -58,7 +60,7 @@ type patience struct {
 	isSlow      bool // the last block took more than the usual wait
 }
 
-func newPatience(n quorum.Size) *patience { return &patience{n: n, usual: leastWait} }
+func newPatience(n quorum.Size) *patience { return &patience{n: n, usual: LeastWait} }
 
 // troubled holds after f+1 turns in a row that made no block. Liars can prevent
 // that with blocks of their own, so it also holds while a majority has timed out.
@@ -99,5 +101,5 @@ func (p *patience) Ended(a Attempt, outcome Outcome) {
 	}
 	needs := p.needs
 	slices.Sort(needs[:p.n])
-	p.usual = max(leastWait, needs[(p.n-1)/2])
+	p.usual = max(LeastWait, needs[(p.n-1)/2])
 }

@@ -46,5 +46,5 @@ func (c *capped) Ended(a Attempt, outcome Outcome) {
 // doubling is IBFT's own rule.
 type doubling struct{}
 
-func (doubling) Wait(a Attempt) Time    { return leastWait << min(a.Round, 30) }
+func (doubling) Wait(a Attempt) Time    { return LeastWait << min(a.Round, 30) }
 func (doubling) Ended(Attempt, Outcome) {}

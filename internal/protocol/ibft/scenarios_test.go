@@ -107,7 +107,7 @@ func TestPowerFailsAroundEveryWrite(t *testing.T) {
 	}
 }
 
-// These are the scenarios in which package order is expected to fail, with the same sizes and the same limit.
+// These are the scenarios in which the CometBFT engine failed, with the same sizes and the same limit.
 func TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds(t *testing.T) {
 	t.Parallel()
 	allHold(t, 10*second, map[string]scenario{
@@ -136,7 +136,7 @@ func TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait(t *testing.T) {
 				t.Parallel()
 				sc.Faulty, sc.Sync, sc.For = faulty, 2*ms, sized(8*second, epoch)
 				got := holds(t, sc, sized(2*second, 6*second))
-				if got.P99 > 2*second || got.LongestWait > leastWait {
+				if got.P99 > 2*second || got.LongestWait > LeastWait {
 					t.Errorf("the p99 is over 2 s, or the liars have grown a wait: %v", got)
 				}
 			})

@@ -2,6 +2,7 @@ package signing
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,6 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/node/order/machine"
 	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -291,7 +291,7 @@ func TestAfterAFailedWriteEverySaveFails(t *testing.T) {
 }
 
 // cometDisk holds what the CometBFT engine wrote at a dealer that precommitted block 3 in round 0, and saw no
-// seal. TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade made the files, with its flag -keep.
+// seal. That engine itself wrote the files, in the last commit that had it.
 func cometDisk(t testing.TB) *disktest.Mem {
 	mem := disktest.NewMem()
 	entries, err := os.ReadDir("testdata/comet")
@@ -364,19 +364,23 @@ func TestAFolderFromBeforeTheUpgradeIsMerged(t *testing.T) {
 	}
 }
 
+// The digest is of the paths that CometBFT v0.40.1 gave for these chains and heights.
 func TestTheOldPathIsCometBFTs(t *testing.T) {
+	const want = "535ffbba7ae31efac85b3de501b0b1f9406c480f3f350b60f00d25fcdd5b6b79"
+	sum := sha256.New()
 	for _, seats := range []int{4, 7, 64} {
 		c := seal.Chain{Ledger: digest.Hash{2}, Epoch: uint64(seats)}
 		for seat := range seats {
 			c.Keys = append(c.Keys, key(seat).Public())
 		}
-		rules, err := machine.NewRules(c)
-		must(t, err)
 		for _, height := range []uint64{1, 128, 1 << 40} {
-			if cometPath(c, height) != rules.Block(height, []byte("header"), make([]byte, 100_000)).Unsigned(0).Path {
-				t.Errorf("%d seats, height %d: the paths differ", seats, height)
+			for _, hash := range cometPath(c, height) {
+				sum.Write(hash[:])
 			}
 		}
+	}
+	if got := fmt.Sprintf("%x", sum.Sum(nil)); got != want {
+		t.Errorf("the paths have the digest %s", got)
 	}
 }
 

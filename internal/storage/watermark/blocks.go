@@ -82,10 +82,10 @@ func (b *blockFile) read() []byte {
 	return content[8:end]
 }
 
-// Spare implements order.Mirror.
+// Spare implements signing.Mirror.
 func (f *File) Spare(slot int) []byte { return f.spares[slot].read() }
 
-// SetSpare implements order.Mirror. Like SetRecord, it ignores the engine of an epoch that has closed.
+// SetSpare implements signing.Mirror. Like SetRecord, it ignores the engine of an epoch that has closed.
 func (f *File) SetSpare(epoch uint64, slot int, spare []byte) error {
 	return f.spares[slot].write(spare, func() bool { return epoch+1 >= f.Mark().Epochs })
 }

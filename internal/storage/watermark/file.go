@@ -26,8 +26,8 @@ const (
 	headerSize = 4 + 2 // a checksum and a length
 )
 
-func ownerOf(ledger digest.Hash, node sign.PublicKey) uint64 {
-	sum := digest.Sum(digest.Watermark, ledger[:], node[:])
+func ownerOf(label digest.Label, ledger digest.Hash, node sign.PublicKey) uint64 {
+	sum := digest.Sum(label, ledger[:], node[:])
 	return binary.BigEndian.Uint64(sum[:])
 }
 

@@ -86,10 +86,13 @@ type File struct {
 
 // Open loads the watermark beside a key file, and writes it anew, which mends any damage.
 //
+// It also gives the watermark an owner that builds with the CometBFT engine take for another node. They
+// would take a new format for damage, and write over it.
+//
 // If it is lost or there is none yet, Open begins one from past, which is what the other files of the
 // node show. past must be unsure if they show that the node has run before.
 func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey, past Mark) (*File, error) {
-	f, owner := &File{fs: fsys, path: keyFile + Suffix}, ownerOf(ledger, node)
+	f, owner := &File{fs: fsys, path: keyFile + Suffix}, ownerOf(digest.FencedWatermark, ledger, node)
 	f.spares, f.tip = [2]*blockFile{f.blockFile("locked-0"), f.blockFile("locked-1")}, f.blockFile("tip")
 	m, err := read(fsys, f.path)
 	switch {
@@ -100,6 +103,9 @@ func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey,
 		m.Unsure = true
 	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", f.path, err)
+	case m.owner == ownerOf(digest.Watermark, ledger, node):
+		// The CometBFT engine's builds refuse a watermark of another owner, but only one that shows a signature.
+		m.Signed = max(m.Signed, 1)
 	case m.owner != owner && (m.Height > 0 || m.Signed > 0):
 		return nil, fmt.Errorf("%s: %w", f.path, ErrForeign)
 	case m.owner != owner: // a start with the wrong settings left it, and did nothing else
@@ -182,7 +188,7 @@ func (f *File) Precommit(height uint64, revoked *group.Encoded) error {
 	})
 }
 
-// Record implements order.Mirror.
+// Record implements signing.Mirror.
 func (f *File) Record(epoch uint64) (record []byte, known bool) {
 	m := f.Mark()
 	if !m.recorded || m.Epochs != epoch+1 {
@@ -191,7 +197,7 @@ func (f *File) Record(epoch uint64) (record []byte, known bool) {
 	return m.record, true
 }
 
-// SetRecord implements order.Mirror.
+// SetRecord implements signing.Mirror.
 func (f *File) SetRecord(epoch, signed uint64, record []byte) error {
 	return f.change(func(m *Mark) durability {
 		// The engine of an epoch that has closed may be slow to stop. The node never votes there again.
