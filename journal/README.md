@@ -15,6 +15,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [engine-transport](engine-transport.md) | What to keep of CometBFT, and what to put around it. |
 | [silent-proposers](silent-proposers.md) | How long to wait for a proposer that does not propose. |
 | [liveness](liveness.md) | The rules that keep ordering live beside liars, and the fixed cost of a block. |
+| [ibft](ibft.md) | Why CometBFT gave way to an engine of our own, and how old ledgers cross over. [ibft-tests](ibft-tests.md) lists the heirs of its tests. |
+| [ibft-waits](ibft-waits.md) | How long that engine waits for a round. |
 | **Committees** | |
 | [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
 | [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |

@@ -48,7 +48,7 @@ These were tried on paper against the code, and are arguments, not runs, unless 
 
 Two attacks of the design had no test that mounted them: the existing ones sent the same trade twice, and stopped a copied R at the Schnorr check. Both now have one (d821501).
 
-## Is `TestLockSurvivesACrash` as strict as it was?
+## Is [LockSurvivesACrash](ibft-tests.md) as strict as it was?
 
 Its check was changed twice. 479545c added one: a locked dealer votes for no other block. ad23a4d replaced that: a locked dealer prevotes for its block, and
 not even for none. We built each version against two bugs in `driver.Vote`, and ran it 20 times.

@@ -13,9 +13,9 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | A gateway gathered 210 MiB of liars' answers for one read | review | a4b0692 | `TestLiarsCannotFillAGatewayWithAnswers` |
 | A gateway could replay another's certificates into that one's room | review | 99d6839 | `TestAGatewayCannotOfferAnothersCertificates` |
 | One gateway's backlog at a dealer held up all the others | review | 7753364 | `TestAGatewaysBacklogDoesNotHoldUpAnother` |
-| A padded proposal that was never checked held a round for 4.9 s | review | 621c5ff | `TestAnEmptyCitationHoldsUpNoRound` |
+| A padded proposal that was never checked held a round for 4.9 s | review | 621c5ff | [AnEmptyCitationHoldsUpNoRound](ibft-tests.md) |
 | False notes, posted early, all fell due at one proposer | review | caa1c17 | `TestNotesThatFallDueTogetherCostAProposerLittle` |
-| Votes of far rounds were checked without limit, under the engine's lock | review | 8358fcb | `TestVotesOfFarRoundsAreCheckedRarely` |
+| Votes of far rounds were checked without limit, under the engine's lock | review | 8358fcb | [VotesOfFarRoundsAreCheckedRarely](ibft-tests.md) |
 | A voting dealer on a slow link never caught up: it spent a round trip on each block's manifests (block 37 of about 70, 2 s of delay) | [`slow_dealer`](faults.md) | fab74a9 | `TestAVotingDealerFetchesTheManifestsOfMissedBlocksTogether` |
 | The same dealer asked one more node for each manifest every 40 ms, until it had asked them all | `slow_dealer` | 2f001fd, fab74a9 | `TestSilenceDoesNotOpenTheWindow` |
 | A standby waited on its slow or mute dealer for every column, and its gaps piled up | `siege` | fab74a9 | `TestAMuteMateIsNotAskedForEveryColumn` |
@@ -112,9 +112,9 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | The arithmetic's tests missed 7 of 13 planted bugs, and did not say when a processor left a path untested | [review](arithmetic.md) | the same | `TestEveryBugIsCaught` and `TestEveryPath` in `lab/arithmetic` |
 | One bit in a secrets file, or damage to any signing record, made a node erase its vault share | [review](secrets-and-votes.md) | "Never erase a vault share on suspicion" | `TestABitInEveryDealersSecretsLosesNothing`, `TestTheSigningRecordOfAFinishedEpochIsIgnored` |
 | With `owner` damaged, a node with the wrong key claimed the directory, and so locked its owner out | reading | as above | `TestANodeRefusesAnothersDirectory` |
-| One bit in the newer slot of the signing record made a dealer sign twice | [review](secrets-and-votes.md) | "Forget no signature, and keep the proof of a double vote" | `TestRotOneBitAndADealerSignsTwice`, `TestRotTwoBitsAndTheOrderForks` |
+| One bit in the newer slot of the signing record made a dealer sign twice | [review](secrets-and-votes.md) | "Forget no signature, and keep the proof of a double vote" | [RotOneBitAndADealerSignsTwice](ibft-tests.md), [RotTwoBitsAndTheOrderForks](ibft-tests.md) |
 | A deleted signing record was made afresh, so the dealer could sign twice | review | as above | `TestADealerWithoutItsEngineFolderAbstainsAndComesBack` |
-| One bit in every dealer's write-ahead log lost the block that they were locked on, and ordering stopped for good | reading | as above | `TestALockedBlockOutlivesEveryLog` |
+| One bit in every dealer's write-ahead log lost the block that they were locked on, and ordering stopped for good | reading | as above | [ALockedBlockOutlivesEveryLog](ibft-tests.md) |
 | 22 ex-founders confirmed a revocation that was never ordered, and hid the grant from `sealed status` | [an independent review](decrees.md) | "Have the authority's tools, status, audit and the console believe only proofs" | `TestStandbysConfirmARevocation`, `TestFoundersConfirmARevocation` |
 | A lie of one second left the console at height 10¹² | the same review | the same | `TestStandbysPoisonTheConsole` |
 | A decree signed under a future number undid a later revocation | the same review | 2e84a5c | `TestADormantDecreeUndoesARevocation` |
@@ -154,7 +154,7 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | One signed decree that could never be ordered let anyone keep true decrees out, and have honest gateways blamed | the same attack | [decrees](decrees.md#attacked-independently) | `TestADormantDecreeDoesNotKeepLaterOnesOut`, `TestADormantDecreeTakesNoRoomOnTheAgenda`, `TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned` |
 | One gateway made `Resolve` give an address from a roster that was never ordered | the same attack | [decrees](decrees.md#attacked-independently) | `TestARosterThatWasNeverOrderedResolvesNoName` |
 | A dealer that had lost its history and its record counted its own height, and so abstained at the wrong heights | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` |
-| One bad sector in the signing record kept a node from starting | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestABadSectorInTheRecordCostsNothing` |
+| One bad sector in the signing record kept a node from starting | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | [ABadSectorInTheRecordCostsNothing](ibft-tests.md) |
 | A wiped late winner began a new signing record, and could sign twice | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestAWipedLateWinnerIsNotNewlySeatedAgain` |
 | A double vote stopped a node that could not write its proof | an independent attack | [secrets and votes](secrets-and-votes.md#attacked-independently) | `TestAProofThatCannotBeKeptStopsNoNode` |
 | A restart made a node forget that its log's end was unreadable or gone | an independent attack | [damaged history](damaged-history.md#attacked-independently) | `TestARestartDoesNotForgetThatTheLogsEndIsUnreadable`, `TestALostLastSegmentIsNotForgotten` |
@@ -205,10 +205,10 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | Receipts, clients and a gateway's start grew by 13 KB with every epoch | an independent review | [committee-proofs](committee-proofs.md) | `TestNewcomersPayTheSameAtAnyAge`, `TestAVerifierKeepsFewCommittees` |
 | Two vouches of equal Lagrange weight could change places in a committee's certificate | a test vector, accepted now and then | [committee-proofs](committee-proofs.md) | `TestVouchesCannotChangePlaces` |
 | A new node or gateway could not join once every node of genesis had been replaced | an independent review | [committee-proofs](committee-proofs.md) | `TestSeedsLetNewcomersJoinWhenNoNodeOfGenesisIsLeft` |
-| 21 liars hid locks, and stopped ordering for minutes | an independent review of 55a26c1 | [liveness](liveness.md) | `TestNoLiarHoldsABatchForTwoSeconds` |
-| Liars' empty blocks kept the timeouts from growing, so one slow honest dealer starved all trades | an independent review of 55a26c1 | [liveness](liveness.md) | `TestTimeoutsGrowAcrossHeights` |
-| A block's ID depended on CometBFT's default parameters | an independent review of 55a26c1 | 2186952 | `TestBlockIDIsPinned` |
-| A dealer that restarted with one copy of its locked block never wrote the other again | ordering's simulator | 6c70d38 | `TestLocksHoldThroughCrashesBesideLiars` |
+| 21 liars hid locks, and stopped ordering for minutes | an independent review of 55a26c1 | [liveness](liveness.md) | [NoLiarHoldsABatchForTwoSeconds](ibft-tests.md) |
+| Liars' empty blocks kept the timeouts from growing, so one slow honest dealer starved all trades | an independent review of 55a26c1 | [liveness](liveness.md) | [TimeoutsGrowAcrossHeights](ibft-tests.md) |
+| A block's ID depended on CometBFT's default parameters | an independent review of 55a26c1 | 2186952 | [BlockIDIsPinned](ibft-tests.md) |
+| A dealer that restarted with one copy of its locked block never wrote the other again | ordering's simulator | 6c70d38 | [LocksHoldThroughCrashesBesideLiars](ibft-tests.md) |
 | With 43 voting keys of any old epoch, a gateway could give a pinned member a false receipt for its new trade | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAPinnedMemberTakesNoReceiptFromBeforeItsTradeWasMade` |
 | A verifier that such keys had once fooled refused every true committee for ever | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestAVerifierThatOldVotingKeysFooledRecovers` |
 | One lying node could add 2.7 KB of signatures to every receipt that came through a gateway | an independent attack | [attack on proofs](committee-proofs.md#attacked-independently) | `TestCommitteeProofVectors` |
@@ -222,9 +222,9 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | A gateway's forged column roots cost the nodes 100 times its own traffic, without end | review | aa192cd | `TestAGatewayThatForgesRootsIsRefusedByAll` |
 | A liar's reply with attachments and no block counted as full, and would have divided by zero (brought in by aa192cd) | reading | 5618a50 | `TestAPaddedReplyIsNotFull` |
 | The lab's checker could read three logs that all lacked the last blocks, and report saved trades as missing | standbys' steps | aa192cd | `TestFaults` |
-| A dealer that lost power and its log just after it locked could halt ordering for good, beside f liars | ordering's simulator | [liveness](liveness.md#attacked-independently) | `TestLocksHoldThroughCrashesBesideLiars` |
-| By having old blocks decided, liars made the timeouts climb anew at each height | an independent attack | [liveness](liveness.md#attacked-independently) | `TestOldBlocksDoNotHoldTheTimeoutsDown` |
-| A test of a damaged signing record waited in vain if one sync took over 220 ms | a run on an overloaded disk | [liveness](liveness.md#attacked-independently) | `TestRotOneBitAndADealerSignsTwice` |
+| A dealer that lost power and its log just after it locked could halt ordering for good, beside f liars | ordering's simulator | [liveness](liveness.md#attacked-independently) | [LocksHoldThroughCrashesBesideLiars](ibft-tests.md) |
+| By having old blocks decided, liars made the timeouts climb anew at each height | an independent attack | [liveness](liveness.md#attacked-independently) | [OldBlocksDoNotHoldTheTimeoutsDown](ibft-tests.md) |
+| A test of a damaged signing record waited in vain if one sync took over 220 ms | a run on an overloaded disk | [liveness](liveness.md#attacked-independently) | [RotOneBitAndADealerSignsTwice](ibft-tests.md) |
 | A pool mate that answered just in time starved its pool of columns | an independent attack | [fetcher](fetcher.md#attacked-independently) | `TestMatesThatAnswerJustInTimeCannotStarveANode` |
 | A member that cancelled its reads gave the dealers work which no limit counted | an independent attack | [beat](beat.md#attacked-independently) | `TestAListedReadKeepsItsPlaceWhenItsCallerLeaves` |
 | A quiet ledger left a tiny table of IDs at each checkpoint, and a node's open files grew with them | `make test-flat` | [age](age.md#small-tables-of-ids) | `TestAQuietLedgerLeavesFewTablesOfIDs` |

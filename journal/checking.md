@@ -141,7 +141,7 @@ Those who attacked the work after 55a26c1 changed some tests themselves. A reade
 | Test | Was the old form wrong? | Is the new one as strict? |
 |---|---|---|
 | `TestLookupBelievesOnlyAProvenAbsence` | No. It gained a case that needs a client which knows the sitting committee. | **It was not.** Every case then used such a client. A new client that believed any denial from an unknown epoch passed all of the Go client's tests. Both kinds of client are now asked, and that bug fails. |
-| `TestALockedBlockOutlivesEveryLog` | Yes: its routing could hold a dealer in a round for ever. | Yes. It fails without the spare block. But neither form failed, in 8 runs each, when a dealer never *proposed* its spare, since repeated prevotes restore the polka. `TestALockedBlockIsProposedAgainWithoutItsPolka` is new, and fails then. |
+| [ALockedBlockOutlivesEveryLog](ibft-tests.md) | Yes: its routing could hold a dealer in a round for ever. | Yes. It fails without the spare block. But neither form failed, in 8 runs each, when a dealer never *proposed* its spare, since repeated prevotes restore the polka. [ALockedBlockIsProposedAgainWithoutItsPolka](ibft-tests.md) is new, and fails then. |
 | `TestABitInEveryFile`, `TestABitInEachKindOfFile` | Yes: the store already dropped replaced snapshots, as specified. | Yes, and the watch on signing records only adds. A node that drops its latest snapshot passes the first, whose bits seldom hit one, and fails `TestTheScrubMendsColdRotWithNoReader`. |
 | `TestADealerDoesNotDenyATradeAcrossAHandover` | Yes: it could skip itself. | Stricter. It failed 5 runs of 5 without the check of the epoch. |
 | `TestVotersDoNotDenyATradeAfterARestart`, and its twin for grants | Yes. A dealer made to miss the block before the frozen one showed the same symptom for 20 s, and caught up in 0.4 s once the test let it fetch blocks. | Yes. Both fail if a dealer ignores its lock. |
@@ -165,7 +165,7 @@ Twelve test functions of 55a26c1 are gone. They are named here without their pre
 | `Settle` | `TestSettleEndsAndPassesOverOnlyOnProof` has every case. Without a quorum a stream must now end as unconfirmed. |
 | `CardCheck` | `TestACardProvesEachKey`, `TestNobodyPossessesAKeyThatAnyoneCanUse` |
 | `OnlyTheRightKeyIsTrusted` | `TestRequestsGoOnlyToTheHolderOfTheKey`. The option `Trusts` is gone. |
-| `SignerSurvivesATornWriteButNotTwoBadSlots` | `TestSignerForgetsNoSignatureThatLeft`. The old test allowed a forgotten signature. |
+| `SignerSurvivesATornWriteButNotTwoBadSlots` | [SignerForgetsNoSignatureThatLeft](ibft-tests.md). The old test allowed a forgotten signature. |
 | `ADamagedSecretsFileIsErased`, `DamageCostsOneFile` | `TestADamagedSecretsFileOfAPastEpochIsErased`, `TestFilesBeyondMendingAreKeptUntilTheirEpochRetires`. The old ones demanded an erasure on suspicion. |
 | `ADirectoryPastSaving` | `TestTheMarkerIsRecoveredFromTheLog`, `TestALogThatCannotBeRecognisedIsLeftAlone` |
 | `ANodeThatChangesPoolsFetchesItsNewColumns` | No node can change pools: `TestAnIDIsNeverListedAgain`. |

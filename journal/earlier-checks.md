@@ -28,7 +28,7 @@ Somebody who wrote no fix ran [the promise check](../promise-check/README.md), a
 | a873f3a | 270126 | The seven `few-…`, at 64 dealers | 8,989 | None |
 | 6ccef66 | 270127 | All 44 | 309,279 | None by the judge. At a load average of up to 1,630, 2,710 calls returned 1 to 7 s late (bug 158), and saving paused for up to 35 s beside f pools that were down, which was not traced |
 
-The records of seeds 270108 to 270113 were not kept. On 5459e09 `TestOrderingUnscriptedLiars` also passed 1,000 new seeds, and `make search` passed 2,296 new trials in ten minutes. On 9bdd797 they passed 1,000 more seeds and 742 more trials.
+The records of seeds 270108 to 270113 were not kept. On 5459e09 [OrderingUnscriptedLiars](ibft-tests.md) also passed 1,000 new seeds, and `make search` passed 2,296 new trials in ten minutes. On 9bdd797 they passed 1,000 more seeds and 742 more trials.
 
 ### At full size, on a shared machine
 

@@ -126,8 +126,8 @@ Someone who had not written this part read it against CometBFT's source, and add
 
 | Attack | Before | Cure | After |
 |---|---|---|---|
-| A dealer loses power as it locks, and its log is lost too. The test had been narrowed to one of these harms a crash. | With both again, 13 of 200 seeds halted for good. Damage is likeliest at a loss of power, and the dealer is back and honest, so it is not one of the f. | The spare copy is synced before the signing record takes the lock. Two files take turns, so a torn write cannot harm the last lock's copy. It costs a fifth sync a block in the engine, before the precommit. | 0 of 200. `TestLocksHoldThroughCrashesBesideLiars` also tears the disk after every write and sync, and requires a spare for the lock that is left. |
-| `anchor`: beside one slow dealer, liars get a block locked early in each height. When the timeouts have grown enough, that old block is decided, and its header takes the level back down. | The climb was repeated for each faulty turn, so the stall grew with n²: 68 s at 16 seats and 171 s at 31, where other liars cost 17 and 29 s. | A dealer keeps its own count of missed turns while turns are being repeated. | 16 and 28 s, and 62 s at 64 seats. `TestOldBlocksDoNotHoldTheTimeoutsDown`. |
+| A dealer loses power as it locks, and its log is lost too. The test had been narrowed to one of these harms a crash. | With both again, 13 of 200 seeds halted for good. Damage is likeliest at a loss of power, and the dealer is back and honest, so it is not one of the f. | The spare copy is synced before the signing record takes the lock. Two files take turns, so a torn write cannot harm the last lock's copy. It costs a fifth sync a block in the engine, before the precommit. | 0 of 200. [LocksHoldThroughCrashesBesideLiars](ibft-tests.md) also tears the disk after every write and sync, and requires a spare for the lock that is left. |
+| `anchor`: beside one slow dealer, liars get a block locked early in each height. When the timeouts have grown enough, that old block is decided, and its header takes the level back down. | The climb was repeated for each faulty turn, so the stall grew with n²: 68 s at 16 seats and 171 s at 31, where other liars cost 17 and 29 s. | A dealer keeps its own count of missed turns while turns are being repeated. | 16 and 28 s, and 62 s at 64 seats. [OldBlocksDoNotHoldTheTimeoutsDown](ibft-tests.md). |
 
 Merely carrying the last height's level forward was considered, and not built: liars would end each height just before the next rise. Against the count that was built, they can still choose
 where to end each height. By a rough estimate that gains them a factor of three, and no simulated liar does it.
@@ -136,7 +136,7 @@ where to end each height. By a rough estimate that gains them a factor of three,
 
 - **Liars can cancel the stretch** with one quick block in six rounds (`quick`). A dealer that is 400 ms slow then costs 13 s at 64 seats, and not the 3 s of the table above.
 - **One honest dealer's outage beside liars raises the level,** and they use up the longer timeouts while it falls. After 30 s of it, at 16 seats, the level was 4 and a batch waited 7.2 s.
-  They cannot keep it up (`TestLiarsCannotKeepTheTimeoutsUp`).
+  They cannot keep it up ([LiarsCannotKeepTheTimeoutsUp](ibft-tests.md)).
 - **A proposer without work has half of P,** because it is woken only by a Status. The argument had left that out. With work at one dealer alone, a row of three `late` liars held a batch for 2.4 s.
   With 80 ms to compose and to check as well, 1 to 6 honest turns were lost in 20 s and batches waited up to 4 s, but the level did not rise.
 
@@ -155,7 +155,7 @@ Five lockers make every honest vote necessary, so a machine with five times more
 a stale spare cannot match the lock's ID, which covers the height; a height keeps one early proposal a seat, 42 MB from 21 liars, and a relayed block only if it has a quorum;
 and a lying gateway can delay a dealer's `HasWork` by at most 0.5 s, which the first Status ends.
 
-**A flaky test.** `TestRotOneBitAndADealerSignsTwice` needs a lone dealer to prevote for its own block. When a sync took over 220 ms it prevoted for none, and the test waited in vain.
+**A flaky test.** [RotOneBitAndADealerSignsTwice](ibft-tests.md) needs a lone dealer to prevote for its own block. When a sync took over 220 ms it prevoted for none, and the test waited in vain.
 It now makes clusters until it has that starting point, and checks all that it did before.
 
 **A planted flaw was caught only by luck.** Without the announcement of a late seal, `replay` took 1.85 to 2.01 s in runs of one seed, against a limit of 2 s. `oust` now has a limit of 1.645 s:

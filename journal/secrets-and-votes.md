@@ -20,7 +20,7 @@ The key-share log needed nothing: its records have checksums, and a reader who f
 
 | Option | Outcome |
 |---|---|
-| Two copies in each slot, and doubt if a whole slot is unreadable | The review's trial cure. A blackout that tears a slot on every dealer then stops the ledger. `TestATornSlotOnEveryDealerStopsNothing` fails this way when the witnesses are ignored. |
+| Two copies in each slot, and doubt if a whole slot is unreadable | The review's trial cure. A blackout that tears a slot on every dealer then stops the ledger. [ATornSlotOnEveryDealerStopsNothing](ibft-tests.md) fails this way when the witnesses are ignored. |
 | A second sync after the first | Exact, but doubles the wait for every signature. |
 | One witness page, written after the sync | Not enough: the next sync carries it, so one blackout can tear it together with the other slot. |
 | A witness page for each slot | **Chosen.** One sync as before, of three pages where there was one. |
@@ -57,7 +57,7 @@ A reviewer who had not written this code attacked it. Each finding has a test th
 | What broke | Cure | Test |
 |---|---|---|
 | The second block of abstention matters only when the history is lost too, and just then the dealer counted its own false height. With one liar and one laggard of four it caught up four blocks below where it had signed. By reading, the quorum could also be an earlier epoch's. | The secrets show the epoch. Such a dealer must reach it, and counts only others. | `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` |
-| One bad sector failed the read of the whole record, for all its 48 copies, and the runbook's advice was to delete the file. | Pages are read one by one. | `TestABadSectorInTheRecordCostsNothing` |
+| One bad sector failed the read of the whole record, for all its 48 copies, and the runbook's advice was to delete the file. | Pages are read one by one. | [ABadSectorInTheRecordCostsNothing](ibft-tests.md) |
 | A wiped late winner began a new record with the key from its key file. | That file notes the epoch. | `TestAWipedLateWinnerIsNotNewlySeatedAgain` |
 | A liar could stop any node that could not write its `evidence` folder. | The proof goes to the log, and the alert still fires. | `TestAProofThatCannotBeKeptStopsNoNode` |
 
@@ -69,5 +69,5 @@ By reading, these held: signed bytes differ for every position and statement, so
 proof, a shunned sender or a settled position; and no order of a crash and one damaged twin loses a share or keeps one past its epoch.
 Twelve bugs were planted in the record, the abstention, the spare block and the keyring, and the tests caught all twelve.
 
-`TestALockedBlockOutlivesEveryLog` failed once under load, before it had damaged anything. A dealer that precommitted no block could never leave its round, because the test
+[ALockedBlockOutlivesEveryLog](ibft-tests.md) failed once under load, before it had damaged anything. A dealer that precommitted no block could never leave its round, because the test
 withheld the other precommits. Delaying one prevote reproduced that. The test now releases a round's prevotes together, passes with that delay, and still fails without the spare block.

@@ -10,8 +10,8 @@
 
 **Fix.** The driver begins that wait itself, once the dealer has prevoted, has sent five statuses in the round, and holds a quorum of prevotes or f+1 precommits. The wait ends in a precommit for no block, which cannot harm safety.
 
-**Tests.** `TestACrashAfterADoubleVoteStopsNothing` cuts the power at each of 16 steps on the disk, and without the fix printed `no block in a minute, after 1 loss of power` at five of them. `TestLogsLostBetweenTwoRoundsStopNothing` failed likewise. `TestOrderingUnscriptedLiars`, which found the bug, halted in 5 of its first 40 seeds without the fix. CI runs 20 of its seeds, and `make test-ordering` 1,000.
+**Tests.** [ACrashAfterADoubleVoteStopsNothing](../ibft-tests.md) cuts the power at each of 16 steps on the disk, and without the fix printed `no block in a minute, after 1 loss of power` at five of them. [LogsLostBetweenTwoRoundsStopNothing](../ibft-tests.md) failed likewise. [OrderingUnscriptedLiars](../ibft-tests.md), which found the bug, halted in 5 of its first 40 seeds without the fix. CI runs 20 of its seeds, and `make test-ordering` 1,000.
 
 **Cost.** None while votes flow. A dealer in that state waits about half a second before it moves on.
 
-**Attempts to break it.** An independent review ran `TestOrderingUnscriptedLiars` once on 1,000 new seeds, from 270105000, with each dealer's watermark on a second disk that also loses power between any two writes. None halted or forked in 182,461 crashes, and the longest wait for two blocks was 52 s. Nor did any of 200 further seeds in which 30% of the crashes also lost the log.
+**Attempts to break it.** An independent review ran [OrderingUnscriptedLiars](../ibft-tests.md) once on 1,000 new seeds, from 270105000, with each dealer's watermark on a second disk that also loses power between any two writes. None halted or forked in 182,461 crashes, and the longest wait for two blocks was 52 s. Nor did any of 200 further seeds in which 30% of the crashes also lost the log.

@@ -14,19 +14,19 @@ Two designs were set aside. The review looked for the dealer's own signature in 
 
 **Tests.** Without the fix:
 
-- `TestAnOldFolderDoesNotForkTheOrder` printed `two votes at {seat:2 …}` and `fork at height 100`.
+- [AnOldFolderDoesNotForkTheOrder](../ibft-tests.md) printed `two votes at {seat:2 …}` and `fork at height 100`.
 - `TestADealerOnACopyFromTheSameHeightSignsNothingTwice` and `TestAWipedFounderSignsNothingTwice`, which run whole nodes, printed `signed two proposals at height …`.
 - `TestARestartDoesNotMakeSuchADealerTrustItsHeight`, on real processes, printed `has caught up at block 8, though it has signed far beyond`.
 
-The new file has tests of its own: `TestPowerFailsAtEveryWriteOfAWatermark`, `TestPowerFailsAtEveryWriteOfARecordAndItsMirror`, `TestABlackoutAtAnyWriteIsNotTakenForARollback`, `TestNoRollbackOfOneDiskMakesTheSignerForget`, `TestAWatermarkSurvivesAFlippedBitOrALostPage`, `TestDealersThatAllLostTheirWatermarksWaitForTheirOperators`, and `TestABitInEveryFile`, which now flips a bit in it too.
+The new file has tests of its own: `TestPowerFailsAtEveryWriteOfAWatermark`, [PowerFailsAtEveryWriteOfARecordAndItsMirror](../ibft-tests.md), `TestABlackoutAtAnyWriteIsNotTakenForARollback`, [NoRollbackOfOneDiskMakesTheSignerForget](../ibft-tests.md), `TestAWatermarkSurvivesAFlippedBitOrALostPage`, `TestDealersThatAllLostTheirWatermarksWaitForTheirOperators`, and `TestABitInEveryFile`, which now flips a bit in it too.
 
 In `TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd` the liar is a dealer with an old folder. It now gets its old watermark too, since otherwise it would no longer lie. The two tests that cut the power at the writes of a rekey and of a reset leave the watermark's writes out of their count, and so cut where they did before. `TestRunbook` starts a node with the wrong genesis file, which its watermark now refuses at once. The test checks that, and then sets the watermark aside to check the old warning too.
 
 **Cost.** A new file of 12 KB, which must move with the key file. Each signature costs a second sync, in parallel with the first and on the key file's disk. Each block costs a write of one page, and each decree a sync. The effect on latency was not measured. If more than 21 dealers lose their watermarks at once, ordering waits for their operators. A rollback of the watermark along with the folder remains, as [bug 97](97-whole-machine-rollback.md).
 
-**Attempts to break it.** An independent review gave the dealers of `TestOrderingUnscriptedLiars` a watermark, and put back an earlier engine folder after 30% of their crashes. That found two things.
+**Attempts to break it.** An independent review gave the dealers of [OrderingUnscriptedLiars](../ibft-tests.md) a watermark, and put back an earlier engine folder after 30% of their crashes. That found two things.
 
-- A dealer voted twice in 3 of 200 seeds. A crash can leave a vote in the folder alone, so that it never leaves. If the dealer starts on an earlier folder and votes otherwise, and the folder of the crash is put back after that, it sent the first vote too, or forgot a lock. Two records that contradict each other now give the later lock and no vote to send again. Without that, `TestAFolderWithASignatureThatNeverLeftContradictsNothing` printed `it would send a vote that contradicts one that has left` and `it has forgotten what it signed`. With it, the same seeds and 100 more gave no double vote and no fork.
+- A dealer voted twice in 3 of 200 seeds. A crash can leave a vote in the folder alone, so that it never leaves. If the dealer starts on an earlier folder and votes otherwise, and the folder of the crash is put back after that, it sent the first vote too, or forgot a lock. Two records that contradict each other now give the later lock and no vote to send again. Without that, [AFolderWithASignatureThatNeverLeftContradictsNothing](../ibft-tests.md) printed `it would send a vote that contradicts one that has left` and `it has forgotten what it signed`. With it, the same seeds and 100 more gave no double vote and no fork.
   A second review broke this mend by putting the folder of the crash back twice. The first start had copied that folder's last signature to the watermark, so the second saw no contradiction, and would send the vote. Records at one position whose votes differ now count as contradicting too. Without that, the same test printed `put back twice: it would send a vote that contradicts one that has left`. A one-off model of the two records, with 400,000 random histories of crashes and of rollbacks of one disk, gave 238 double votes before this change and none after. It lost no lock, and dropped no vote without a rollback. A third review ran that test, and otherwise only read this last change. It found no double vote, since the change can only drop votes and leaves the position and the lock alone. It found no halt after a blackout: without a rollback, two records at one position are copies of one write, so their votes agree.
 - About one seed in ten stopped beside the silent liars, each with a dealer locked at that height. That was [bug 101](101-locked-dealer-on-an-old-folder.md).
 

@@ -16,6 +16,6 @@ Before a dealer precommits a block that revokes a grant, it syncs that grant's k
 
 **Cost.** One sync for each decree, and one for each precommit of a revocation. A dealer on an old folder is not among the 22 who can serve until it has fetched what it held. A dealer that has precommitted a revocation withholds that grant until the height is decided, even if the revocation is never sealed. A dealer that has heard nothing of the revocation still serves the grant, which is [bug 93](93-cut-off-dealer-serves-revoked-grant.md).
 
-**Attempts to break it.** An independent review found that a dealer forgot a revocation that it had precommitted, if it had precommitted another block in the round before and restarted with its log of that round. The replay told the node of the earlier block, although the signer then refused the vote. The node is now told only of a precommit that the signer will give, and again of the locked block at a start. Without that, `TestAnEarlierRoundDoesNotTakeThePlaceOfAPrecommit` printed `the node was last told of the block "harmless", and not of "revocation"`. A second review took out each half of the mend, and the test failed each time. With both it passed 30 runs under the race detector. By reading, a start forgets a revocation only for a lock of a later round, which shows that the earlier block was not sealed, and a dealer that has lost its locked block leaves the watermark as it is.
+**Attempts to break it.** An independent review found that a dealer forgot a revocation that it had precommitted, if it had precommitted another block in the round before and restarted with its log of that round. The replay told the node of the earlier block, although the signer then refused the vote. The node is now told only of a precommit that the signer will give, and again of the locked block at a start. Without that, [AnEarlierRoundDoesNotTakeThePlaceOfAPrecommit](../ibft-tests.md) printed `the node was last told of the block "harmless", and not of "revocation"`. A second review took out each half of the mend, and the test failed each time. With both it passed 30 runs under the race detector. By reading, a start forgets a revocation only for a lock of a later round, which shows that the earlier block was not sealed, and a dealer that has lost its locked block leaves the watermark as it is.
 
 It looked for a precommit of which the node is not told at all, in 400 seeds of unscripted liars with lost logs or old folders, and found none. By reading, a revocation that is never sealed withholds only its own grant, and only until its height is decided. After a blackout at each of 30 writes of a block, f + 1 dealers alone served a reader (`TestAThirdOfTheDealersServeAfterABlackout`).

@@ -14,7 +14,7 @@
 
 **Fix.** The dealer cannot give up its lock, since 21 of the 42 may be liars and the block sealed. The polka alone would not do either, because the others drop a block after four rounds. So the locked block with its polka, and the last block with its seal, are kept [beside the watermark](../../docs/spec/storage.md#the-watermark). A dealer that cannot repeat a vote enters the next round, and the others stop waiting for it once theirs is overdue. No rule for what a dealer may sign has changed.
 
-**Tests.** Without the fix, `TestALockedDealerOnAnOldFolderStopsNothing` and both cases of `TestAVoteThatCannotBeRepeatedStopsNothing` printed `no block in a minute`. `TestADealerOnAnOldFolderKeepsASealThatItAloneHad`, on whole nodes, printed `never had the block that was hidden`. `go test ./internal/node/order -run Unscripted -watermarks -old-folders 30` halted in 7 of its first 60 seeds before, and in none of 500 after. `make test-ordering` now runs that too.
+**Tests.** Without the fix, [ALockedDealerOnAnOldFolderStopsNothing](../ibft-tests.md) and both cases of [AVoteThatCannotBeRepeatedStopsNothing](../ibft-tests.md) printed `no block in a minute`. `TestADealerOnAnOldFolderKeepsASealThatItAloneHad`, on whole nodes, printed `never had the block that was hidden`. `go test ./internal/node/order -run Unscripted -watermarks -old-folders 30` halted in 7 of its first 60 seeds before, and in none of 500 after. `make test-ordering` now runs that too.
 
 **Cost.** Three files of up to 2.1 MB beside a dealer's key. Each block is written there twice and synced twice, each time in parallel with a sync that the dealer already waited for. So a slow disk under the key slows every block, and a full one stops the node. A review measured a save's wait on real processes, in alternate runs with and without these writes. At 4 dealers and 50 trades a second the median was 69 to 71 ms with them and 68 to 71 ms without, and the p99 was 120 to 237 ms against 118 to 160 ms, in four runs each. At 7 dealers and 200 a second the median was 78 to 94 ms against 83 to 87 ms, and the p99 130 to 170 ms against 170 to 205 ms, in three runs each. That is within the noise of a busy machine, on whose one disk a sync took 0.2 ms. A slow disk and large blocks were not measured.
 

@@ -10,7 +10,7 @@
 
 **Fix.** `CreateRecord` syncs the folder also when the record is already there.
 
-**Tests.** `TestARecordThatWasBegunAcrossAKillSurvivesALossOfPower` kills at each step, and without the fix printed `after a kill at step 5 and a loss of power, the record is lost`. `TestAKillAndALossOfPowerAtANewSeatCostNoVote` plays the storm's sequence with whole nodes, and printed `with one silent dealer of four, nothing is saved`. It stands in for the seed, since no plan replays exactly.
+**Tests.** [ARecordThatWasBegunAcrossAKillSurvivesALossOfPower](../ibft-tests.md) kills at each step, and without the fix printed `after a kill at step 5 and a loss of power, the record is lost`. `TestAKillAndALossOfPowerAtANewSeatCostNoVote` plays the storm's sequence with whole nodes, and printed `with one silent dealer of four, nothing is saved`. It stands in for the seed, since no plan replays exactly.
 
 **Cost.** One sync of a folder, after a restart at that moment.
 

@@ -1,14 +1,16 @@
 # 154. Beside dead dealers, saving took up to 39 s to resume after the network healed
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent tester of the core, on real processes.
+
+**How it ended.** The [new ordering engine](../ibft.md) has none of these timeouts. `TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds` plays this scenario at the same size, and [ibft-waits](../ibft-waits.md) has its figures. The rest of this page describes the CometBFT engine.
 
 **How it showed.** With f dealers dead and no liar, the others had a partition that shifted every few seconds, or lost 30 to 45% of their packets. Saving resumed more than 10 s after the network was whole in 5 of 9 and 8 of 23 trials, and once after 39 s. Nothing was lost.
 
 **Cause.** Dead seats miss a third of the turns, so a few more misses raise the level to 5 or 6, as in [bug 49](49-slow-after-a-partition.md). Those timeouts were then spent on the dead. A round with split prevotes waited P + V for theirs, and past a height's round f each dead proposer got P + V.
 
-**Fix.** Above level 0, a seat is [gone](../../docs/spec/ordering.md#seats-that-are-gone) if its link is down and none of its votes has come, by any route, for a lap. Neither its proposal nor its prevote is waited for. The wait for precommits is kept unless there is a polka for no block, because a liar can drop its link to one dealer and help another to lock. A liar gains nothing that silence did not give it, and one that keeps its links up is still bug 49.
+**Fix.** Above level 0, a seat is gone if its link is down and none of its votes has come, by any route, for a lap. Neither its proposal nor its prevote is waited for. The wait for precommits is kept unless there is a polka for no block, because a liar can drop its link to one dealer and help another to lock. A liar gains nothing that silence did not give it, and one that keeps its links up is still bug 49.
 
 What remains:
 
@@ -16,11 +18,11 @@ What remains:
 - A seat that dies when the level is already high is waited for as before, for one lap. On real processes, saving took 27 s to resume when two dealers died just as the network healed.
 - Each round that a live proposer loses still costs V, 3.8 s at level 6. So does a gone proposer's round when only some dealers are locked, because their prevotes split and there is no polka for no block. Three such rounds pass 10 s.
 
-**Tests.** Without the fix, `TestGrownTimeoutsAreNotSpentOnTheDead` printed `beside dead seats a batch waited 41.322s, at level 6`, where it now waits 3.9 s. `TestPrevotesAreNotAwaitedFromTheGone` and `TestASeatThatIsHeardThroughOthersIsNotGoneForALap` pin the rules, and `TestMisleadingLinksStallNothing` attacks them. Each part that remains has a test that is expected to fail:
+**Tests.** Without the fix, [GrownTimeoutsAreNotSpentOnTheDead](../ibft-tests.md) printed `beside dead seats a batch waited 41.322s, at level 6`, where it now waits 3.9 s. [PrevotesAreNotAwaitedFromTheGone](../ibft-tests.md) and [ASeatThatIsHeardThroughOthersIsNotGoneForALap](../ibft-tests.md) pin the rules, and [MisleadingLinksStallNothing](../ibft-tests.md) attacks them. Each part that remains has a test that is expected to fail:
 
-- `TestOrderingResumesPromptlyBesideTheDeadAfterManyFailedLaps` has a height fail for over four laps.
-- `TestOrderingResumesPromptlyBesideASeatThatHasJustDied` stops a seat as the outage ends, and a batch waits 19.5 s. With that seat dead from the start it waits 1.8 s.
-- `TestOrderingResumesPromptlyBesideTheDeadWhenOnlySomeAreLocked` ends the outage with one dealer of five not locked, just before two dead seats' turns, and a batch waits 11.6 s. That state is scripted, because a shifting partition reaches it only by chance. Of 84 simulated ones at 4 and 7 seats, one held a batch for over 10 s, 11.9 s, and it did so again in only 2 of 50 repeats.
+- [OrderingResumesPromptlyBesideTheDeadAfterManyFailedLaps](../ibft-tests.md) has a height fail for over four laps.
+- [OrderingResumesPromptlyBesideASeatThatHasJustDied](../ibft-tests.md) stops a seat as the outage ends, and a batch waits 19.5 s. With that seat dead from the start it waits 1.8 s.
+- [OrderingResumesPromptlyBesideTheDeadWhenOnlySomeAreLocked](../ibft-tests.md) ends the outage with one dealer of five not locked, just before two dead seats' turns, and a batch waits 11.6 s. That state is scripted, because a shifting partition reaches it only by chance. Of 84 simulated ones at 4 and 7 seats, one held a batch for over 10 s, 11.9 s, and it did so again in only 2 of 50 repeats.
 
 In 25 simulated shifting partitions at 4, 7 and 10 seats, six held a batch for 15 to 40 s before the fix, and none for over 8.7 s after it. Those runs do not repeat exactly, so CI does not time them.
 

@@ -1,8 +1,10 @@
 # 49. After a long partition beside liars, saving takes far more than 10 s to resume
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent review of ordering, at 1724c7b. A part of it was known before.
+
+**How it ended.** The [new ordering engine](../ibft.md) has none of these timeouts. `TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds` plays this scenario at the same size, and [ibft-waits](../ibft-waits.md) has its figures. The rest of this page describes the CometBFT engine.
 
 **How it showed.** While one honest dealer is cut off, f liars make every turn miss, and the timeouts grow to their limit. Once the network is whole, each lying proposer can use up 14 s or more. In the simulator at 7 seats, two in a row held a batch for 28 s. Nothing is lost and saving does resume, but P18 allows 10 s. By arithmetic, the timeouts take about half an hour to fall at 64 seats.
 
@@ -16,7 +18,7 @@ The second stopped the level at 4, in place of 6. The wait after the partition f
 
 That shows the conflict. An honest turn within those bounds can need over 7 s, so once liars have passed for slow dealers, two of their turns outlast 10 s. A fix must therefore cut the timeouts on some sign that the trouble is over, and liars could give each sign that was considered. No proof shows that a fix is impossible.
 
-**Tests.** `TestOrderingResumesPromptlyAfterALongPartition` is expected to fail, and prints `after the partition a batch waited 28.342s, at level 6`. `TestOrderingResumesPromptlyAfterAShortPartition` is its control.
+**Tests.** [OrderingResumesPromptlyAfterALongPartition](../ibft-tests.md) is expected to fail, and prints `after the partition a batch waited 28.342s, at level 6`. [OrderingResumesPromptlyAfterAShortPartition](../ibft-tests.md) is its control.
 
 **Cost.** None.
 

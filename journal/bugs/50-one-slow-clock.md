@@ -14,7 +14,7 @@ Two other fixes were tried and dropped. In one, proposers dated their blocks by 
 
 Some such trade is forced. A dealer with a slow clock cannot tell k honest prevotes from those of liars and fast clocks. So if k prevotes overrule it, 43 − k slow clocks are allowed for, and k − 22 fast ones. A majority gives 10 and 11. With 4 seats a majority is a quorum, so nothing changes there. What more wrong clocks do is [bug 103](103-many-wrong-clocks.md), which is fixed in part.
 
-**Tests.** `TestSlowClocksStopNoBlock` runs the real engines beside dead, silent and late liars, with one slow clock and with as many as are allowed for. Without the fix it printed `a batch waited 9.504s, and 9 honest proposers lost their round` for one, and `a batch waited 3m3s` for two of 13. `TestLiarsAndAFewFastClocksCannotDateABlockAhead` printed `12 of the liars' blocks were sealed` with the threshold at f+1. `TestOnlyARefusalOfTheDateCanBeOverruled` holds the node's part, and `TestAnOutageDoesNotBackdateLaterReceipts` guards against the first failed fix.
+**Tests.** [SlowClocksStopNoBlock](../ibft-tests.md) runs the real engines beside dead, silent and late liars, with one slow clock and with as many as are allowed for. Without the fix it printed `a batch waited 9.504s, and 9 honest proposers lost their round` for one, and `a batch waited 3m3s` for two of 13. [LiarsAndAFewFastClocksCannotDateABlockAhead](../ibft-tests.md) printed `12 of the liars' blocks were sealed` with the threshold at f+1. `TestOnlyARefusalOfTheDateCanBeOverruled` holds the node's part, and `TestAnOutageDoesNotBackdateLaterReceipts` guards against the first failed fix.
 
 **The case on real processes.** An independent checker ran 16 dealers, killed 5, and set the clock of one more back by 15 s. For that the program was built against a copy of Go's `time` package that adds an offset. Members then sent two trades a second for 60 s, and were given 20 s more. Each commit was run once, and in both runs the slow dealer logged that it refused blocks as dated ahead.
 

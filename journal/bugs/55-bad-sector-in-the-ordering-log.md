@@ -10,8 +10,8 @@
 
 **Fix.** A failed read ends the log, as a bad checksum does, and the node logs a warning. What came before is written to a new file, even if that is nothing, because a write over a bad sector can fail too. A log that cannot be opened still stops the node, since it may be whole.
 
-**Tests.** `TestStartsFromALogWithABadSector` puts a file that gives a real `EIO` in each of three places, and without the fix printed `recovering …/wal: read …/wal: input/output error` for each. `TestALogThatCannotBeOpenedIsKept` holds the other rule. No real disk with a bad sector was tried.
+**Tests.** [StartsFromALogWithABadSector](../ibft-tests.md) puts a file that gives a real `EIO` in each of three places, and without the fix printed `recovering …/wal: read …/wal: input/output error` for each. [ALogThatCannotBeOpenedIsKept](../ibft-tests.md) holds the other rule. No real disk with a bad sector was tried.
 
 **Cost.** None.
 
-**Attempts to break it.** An independent review read the recovery for a crash between its steps, and the reading of the spare copies for the same bug, and found nothing. A read that fails only once also costs the rest of the log, which is no worse than the lost logs of `TestLocksHoldThroughCrashesBesideLiars`. It ran the two tests under the race detector, and no new attack.
+**Attempts to break it.** An independent review read the recovery for a crash between its steps, and the reading of the spare copies for the same bug, and found nothing. A read that fails only once also costs the rest of the log, which is no worse than the lost logs of [LocksHoldThroughCrashesBesideLiars](../ibft-tests.md). It ran the two tests under the race detector, and no new attack.

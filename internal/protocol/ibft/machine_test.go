@@ -120,6 +120,43 @@ func TestADealerLocksOnlyOnADateThatMostSeatsAccept(t *testing.T) {
 	}
 }
 
+// A countingSigner counts the batches that it checks.
+type countingSigner struct {
+	Signer
+	checks *int
+}
+
+func (s countingSigner) Forged(height uint64, v *Votes) quorum.Seats {
+	*s.checks++
+	return s.Signer.Forged(height, v)
+}
+
+// A seat sends a message every millisecond for a second.
+func TestALiarCannotHaveMuchCheckedOrSent(t *testing.T) {
+	block := stamp{}.block()
+	for name, flood := range map[string]func(b *bench, i int) Payload{
+		"votes of far rounds": func(b *bench, i int) Payload {
+			return &Vote{Own: *b.votes(only(b.order[0]), Prepare, i, block.ID(), 0)}
+		},
+		"double votes": func(b *bench, i int) Payload {
+			return &Vote{Own: *b.votes(only(b.order[0]), Commit, 0, stamp{salt: uint64(i)}.block().ID(), 0)}
+		},
+		"false seals": func(b *bench, i int) Payload { return &Votes{Commit, i, block.ID(), b.others(), make([]Signed, 3)} },
+		"one quorum":  func(b *bench, _ int) Payload { return b.votes(b.others(), Prepare, 0, block.ID(), 0) },
+		"proposals":   func(b *bench, i int) Payload { return b.proposalOf(stamp{salt: uint64(i)}.block()) },
+		"statuses":    func(_ *bench, i int) Payload { return &Status{Round: i, Wish: i, Active: true, Stage: Proposed} },
+	} {
+		b, checks, sends := newBench(3), 0, 0
+		b.cfg.Signer = countingSigner{b.cfg.Signer, &checks}
+		for i := range 1000 {
+			sends += len(all[Send](b.hear(b.order[0], flood(b, i))))
+		}
+		if checks > 3 || sends > 10 || b.r > 0 {
+			t.Errorf("%s cost %d checks and %d sends, and led to round %d", name, checks, sends, b.r)
+		}
+	}
+}
+
 func TestOnlyAClosingSealIsSentOnToAll(t *testing.T) {
 	for closes := range uint8(2) {
 		b, block := newBench(3), stamp{closes: closes}.block()

@@ -167,6 +167,23 @@ func TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost(t *testing.T) {
 	allHold(t, 6*second, scenarios)
 }
 
+func TestSixtyFourSeatsOrderBesideTwentyOneDead(t *testing.T) {
+	t.Parallel()
+	if got := holds(t, scenario{Seats: 64, Faulty: dead, Row: 21, For: 5 * second}, second); got.Lost > 0 {
+		t.Errorf("honest turns were lost: %v", got)
+	}
+}
+
+func TestWrongClocksStallNothing(t *testing.T) {
+	t.Parallel()
+	scenarios := make(map[string]scenario)
+	for _, wrong := range sized([]int{1, 2, 3, 4}, []int{1, 10, 11, 12, 21, 40}) {
+		scenarios[fmt.Sprint(wrong, " slow")] = scenario{Seats: sized(7, 64), Faulty: dead, Row: 2, SlowClocks: wrong, For: 10 * second}
+		scenarios[fmt.Sprint(wrong, " fast")] = scenario{Seats: sized(7, 64), Faulty: dead, Row: 2, FastClocks: wrong, For: 10 * second}
+	}
+	allHold(t, 2*second, scenarios)
+}
+
 func TestSlowDisksStillSeal(t *testing.T) {
 	t.Parallel()
 	seats := sized(7, 64)
@@ -230,7 +247,7 @@ func TestASlowCommitteeSendsNoMoreThanAQuickOne(t *testing.T) {
 
 func TestSixtyFourSeatsSendNoMoreOverSlowLinks(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 194, `with slow links the dealers send more; of blocks too: false`, func(t *testing.T) {
+	knownbug.Fails(t, 197, `with slow links the dealers send more; of blocks too: false`, func(t *testing.T) {
 		sendsNoMore(t, 64, map[string]scenario{"links": {Noise: second}})
 	})
 }
