@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"os/exec"
 	"testing"
 
 	"tidewater.example/sealed/api"
@@ -107,20 +106,5 @@ func TestOneGatewayCannotPassARecoverableTradeOffAsAGap(t *testing.T) {
 	s.bad.set(refusingOnly(api.GatewayServiceReadProcedure, math.MaxInt32, code.Overloaded.Errorf("try again")))
 	if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[0].ID()); !errors.Is(err, client.ErrWrittenOff) {
 		t.Errorf("a read of a lost trade gives %v", err)
-	}
-}
-
-func TestAStatementWithAWrittenOffTradeIsIncomplete(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	g.Trade(1, 100)
-	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
-	hiding := vice{relays: func(*read.Query) quorum.Seats { return 1 }}
-	g.bad.set(hiding)
-	g.good.set(hiding)
-	const settlement = 3 // the seed of its keys
-	output, err := exec.Command("go", "run", "../examples/statement", "-profile", g.install(settlement)).CombinedOutput()
-	if err == nil || !bytes.Contains(output, []byte("this statement is incomplete: the authority has written off positions 1\n")) {
-		t.Errorf("the statement ended with %v: %s", err, output)
 	}
 }

@@ -47,7 +47,7 @@ func TestDemoLeavesNothingBehind(t *testing.T) {
 				}
 			}
 			demo.Wait()
-			if demo.ProcessState.ExitCode() != c.exit || !strings.Contains(story, c.says) || len(pids) != 10 {
+			if demo.ProcessState.ExitCode() != c.exit || !strings.Contains(story, c.says) || len(pids) != 11 {
 				t.Errorf("%v, with %d processes:\n%s", demo.ProcessState, len(pids), story)
 			}
 			for _, pid := range pids {
@@ -69,8 +69,10 @@ func runningIn(t *testing.T, dir string) (pids []int) {
 		cluster, err := devnet.Open(folder)
 		check(t, err)
 		defer cluster.Close()
-		for _, p := range cluster.Where(cluster.Running) {
-			pids = append(pids, cluster.PID(p))
+		for _, p := range cluster.All() {
+			if cluster.Running(p) {
+				pids = append(pids, cluster.PID(p))
+			}
 		}
 	}
 	return pids

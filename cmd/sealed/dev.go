@@ -31,11 +31,12 @@ type devUp struct {
 	Dealers  int           `default:"64" help:"Seats on the committee."`
 	Gateways int           `default:"2" help:"Gateways."`
 	Round    time.Duration `default:"15m" help:"How long a committee sits."`
+	Office   bool          `default:"true" negatable:"" help:"Start a settlement office, which rebuilds every trade."`
 	Timeout  time.Duration `default:"5m" help:"How long to wait."`
 }
 
 func (c *devUp) options() devnet.Options {
-	return devnet.Options{Nodes: c.Nodes, Dealers: c.Dealers, Gateways: c.Gateways, Round: c.Round}
+	return devnet.Options{Nodes: c.Nodes, Dealers: c.Dealers, Gateways: c.Gateways, Round: c.Round, Office: c.Office}
 }
 
 func (c *devUp) Validate() error { return c.options().Check() }
@@ -75,7 +76,7 @@ func (c *devStatus) Run(ctx context.Context) error {
 		fmt.Fprintf(table, "round %d\nNAME\tROLE\tSEAT\tADDRESS\tPID\n", status.Round)
 		for _, p := range status.Processes {
 			seat, pid := fmt.Sprint(p.Seat), fmt.Sprint(p.PID)
-			if p.Role == devnet.Gateway {
+			if p.Seat < 0 {
 				seat = "-"
 			}
 			if !p.Up {
@@ -98,10 +99,16 @@ func (c *devStart) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(c.Names) == 0 {
-			processes = cluster.Processes
+		if len(c.Names) > 0 {
+			return cluster.Revive(ctx, processes...)
 		}
-		return cluster.Revive(ctx, processes...)
+		if err := cluster.Revive(ctx, cluster.Processes...); err != nil || cluster.Office == nil {
+			return err
+		}
+		if err := cluster.Revive(ctx, *cluster.Office); err != nil { // its grant may have been revoked
+			fmt.Fprintf(os.Stderr, "The ledger runs without its office: %v\n", err)
+		}
+		return nil
 	})
 }
 

@@ -76,10 +76,10 @@ func TestRunbook(t *testing.T) {
 	runScript(t, shellBlocks(founding)+readFile(t, "testdata/runbook.sh"), t.TempDir())
 }
 
-// TestGuides runs the commands of the two guides as they are written, in one shell.
+// TestGuides runs the commands of the three guides as they are written, in one shell.
 func TestGuides(t *testing.T) {
 	t.Parallel()
-	guides := readFile(t, "../../docs/operators.md") + readFile(t, "../../docs/clients.md")
+	guides := readFile(t, "../../docs/operators.md") + readFile(t, "../../docs/clients.md") + readFile(t, "../../docs/billing.md")
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, "../../examples/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -89,7 +89,7 @@ func TestGuides(t *testing.T) {
 	if got := readFile(t, dir, "bakery/trade.txt"); got != "42 kWh at 7.25\n" {
 		t.Errorf("the bakery rebuilt %q", got)
 	}
-	if got := readFile(t, dir, "office/statement.txt"); !strings.Contains(guides, "```\n"+got+"```") {
+	if got := readFile(t, dir, "office/statement.csv"); !strings.Contains(guides, "```\n"+got+"```") {
 		t.Errorf("the guide does not show this statement:\n%s", got)
 	}
 	var rows string

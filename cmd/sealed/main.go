@@ -13,14 +13,16 @@ import (
 type commands struct {
 	Version versionFlag `help:"Print the release, its commit, and the versions of the protocol that it supports."`
 
-	Submit submitCommand  `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
-	Read   readCommand    `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
-	Lookup lookupCommand  `cmd:"" group:"Members" help:"Print the receipt of a saved trade."`
-	Find   findCommand    `cmd:"" group:"Members" help:"List the member's own trades: position, ID and time."`
-	Settle settleCommand  `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
-	Deal   dealCommands   `cmd:"" group:"Members" help:"Offer, accept, cancel or void a deal that both parties sign."`
-	Prove  proveCommand   `cmd:"" group:"Members" help:"Print a disclosure, which shows anyone what one trade said."`
-	Member memberCommands `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
+	Submit    submitCommand    `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
+	Read      readCommand      `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
+	Lookup    lookupCommand    `cmd:"" group:"Members" help:"Print the receipt of a saved trade."`
+	Find      findCommand      `cmd:"" group:"Members" help:"List the member's own trades: position, ID and time."`
+	Settle    settleCommand    `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
+	Deal      dealCommands     `cmd:"" group:"Members" help:"Offer, accept, cancel or void a deal that both parties sign."`
+	Inbox     inboxCommand     `cmd:"" group:"Members" help:"List the member's own trades, decoded, by way of the office."`
+	Statement statementCommand `cmd:"" group:"Members" help:"Print what each member bought and sold in a month."`
+	Prove     proveCommand     `cmd:"" group:"Members" help:"Print a disclosure, which shows anyone what one trade said."`
+	Member    memberCommands   `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
 
 	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt or a disclosure, with no network."`
 	Anchor    anchorCommand    `cmd:"" group:"Anyone" help:"Write the list of the ledger's committees, against which receipts can be checked."`
@@ -36,6 +38,7 @@ type commands struct {
 
 	Node     nodeCommand      `cmd:"" group:"Operators" help:"Run a ledger node."`
 	Gateway  gatewayCommand   `cmd:"" group:"Operators" help:"Run a gateway."`
+	Office   officeCommand    `cmd:"" group:"Operators" help:"Run the settlement office."`
 	Operator operatorCommands `cmd:"" group:"Operators" help:"Make an operator's keys, config files and descriptor."`
 	Genesis  genesisCommands  `cmd:"" group:"Operators" help:"Assemble genesis, or check it."`
 	Mend     mendCommand      `cmd:"" group:"Operators" help:"Rebuild blocks and manifests that are damaged on every node."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,8 +65,23 @@ func (f streamFlags) ended(ctx context.Context, err error) error {
 	return err
 }
 
+// timeFlags select trades by the time of their block.
+type timeFlags struct {
+	Since time.Time `placeholder:"TIME" help:"Only trades saved at or after this time, as in 2027-06-01T00:00:00+02:00."`
+	Until time.Time `placeholder:"TIME" help:"Only trades saved before this time."`
+}
+
+func (f timeFlags) Validate() error {
+	if !f.Until.IsZero() && !f.Since.Before(f.Until) {
+		return errors.New("--until: is not after --since")
+	}
+	return nil
+}
+
 type settleCommand struct {
 	streamFlags
+	To *uint64 `placeholder:"POSITION" help:"The last position to print."`
+	timeFlags
 	Format settle.Format `default:"json" enum:"json,csv" help:"json or csv."`
 
 	// Out lets a run go on where the last one stopped, even after a crash: one that was killed after 17,926 of
@@ -89,8 +105,27 @@ func (c *settleCommand) checkBytes() int64 {
 	return 256 << 20
 }
 
+func (c *settleCommand) Validate() error {
+	switch {
+	case c.To != nil && *c.To < max(c.From, 1):
+		return errors.New("--to: lies before --from")
+	case c.Since.After(time.Now()):
+		return errors.New("--since: has not come yet")
+	case c.Until.After(time.Now()) && !c.Follow:
+		return errors.New("--until: has not come yet, so the output would be short; add --follow to wait for it")
+	}
+	return c.timeFlags.Validate()
+}
+
 func (c *settleCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
+		if !c.Since.IsZero() {
+			first, err := member.PositionAt(ctx, c.Since)
+			if err != nil {
+				return err
+			}
+			c.From = max(c.From, first)
+		}
 		if c.Out == "" {
 			w, err := settle.NewWriter(os.Stdout, c.Format)
 			if err != nil {
@@ -124,6 +159,32 @@ func (c *settleCommand) rest(ctx context.Context, member *client.Member, f *sett
 	return member.Resume(ctx, f.Last.Position, skipped, c.Follow)
 }
 
+// bounded ends the trades from a position on at --to or --until. It fails if the ledger ends before --to.
+func (c *settleCommand) bounded(ctx context.Context, member *client.Member, from uint64, trades iter.Seq2[*client.Trade, error]) iter.Seq2[*client.Trade, error] {
+	last := *cmp.Or(c.To, new(uint64(math.MaxUint64)))
+	return func(yield func(*client.Trade, error) bool) {
+		if from > last {
+			return
+		}
+		if c.To != nil && !c.Follow {
+			end, err := member.End(ctx)
+			if err == nil && end <= last {
+				err = code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		for t, err := range trades {
+			beyond := err == nil && (t.Position > last || !c.Until.IsZero() && !t.Time.Before(c.Until))
+			if beyond || !yield(t, err) || err != nil || t.Position == last {
+				return
+			}
+		}
+	}
+}
+
 // belongs keeps one ledger's trades from being added to another's file.
 func (c *settleCommand) belongs(ctx context.Context, member *client.Member, last client.Entry) error {
 	if last.Position == 0 {
@@ -148,7 +209,7 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 			fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)
 		}
 	}()
-	for t, err := range trades {
+	for t, err := range c.bounded(ctx, member, from, trades) {
 		if err != nil {
 			return c.ended(ctx, err)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -46,15 +45,6 @@ func sell(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	_, err = seller.Save(ctx, draft) // Submit would refuse those that bind nobody
 	ts.Check(err)
-}
-
-// statement PROFILE runs examples/statement for the day of sell's trades.
-func statement(ts *testscript.TestScript, mustFail bool, args []string) {
-	cmd := exec.Command("go", "run", "../../examples/statement", "-day", "2027-06-01", "-profile", ts.MkAbs(args[0]))
-	cmd.Stdout, cmd.Stderr = ts.Stdout(), ts.Stderr()
-	if err := cmd.Run(); (err != nil) != mustFail {
-		ts.Fatalf("the statement ended with %v", err)
-	}
 }
 
 // awaitLines FILE COUNT waits until a file has so many whole lines.

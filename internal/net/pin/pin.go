@@ -8,19 +8,18 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"math/big"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
-// Certificate wraps a key for TLS.
+// Certificate wraps a key for TLS. Its serial number is left to chance, so that the key
+// never signs the same certificate twice, when one computing fault would give the key away.
 func Certificate(key *sign.PrivateKey) tls.Certificate {
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
-		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280, 4.1.2.5: never
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280, 4.1.2.5: never
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Std().Public(), key.Std())
 	if err != nil {

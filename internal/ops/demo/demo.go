@@ -100,6 +100,7 @@ func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 		{"A ledger starts", d.start},
 		{"A private trade", d.trade},
 		{"The market opens", d.market},
+		{"A deal, billed and proved", d.deal},
 		{"What the nodes know", d.search},
 		{"A third of the dealers die", d.kill},
 		{"A new committee takes over", d.handOver},
@@ -131,5 +132,5 @@ func (d *demo) stop() error {
 	if d.cluster == nil {
 		return nil
 	}
-	return errors.Join(d.cluster.Kill(d.cluster.Processes...), d.cluster.Close())
+	return errors.Join(d.cluster.Kill(d.cluster.All()...), d.cluster.Close())
 }

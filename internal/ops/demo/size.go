@@ -19,7 +19,7 @@ func (s Size) Check() error { return s.options().Check() }
 
 func (s Size) options() devnet.Options {
 	dealers := cmp.Or(s.Dealers, fit(cores(), gigabytes()))
-	return devnet.Options{Dealers: dealers, Nodes: cmp.Or(s.Nodes, 2*dealers), Round: time.Hour}
+	return devnet.Options{Dealers: dealers, Nodes: cmp.Or(s.Nodes, 2*dealers), Round: time.Hour, Office: true}
 }
 
 // fit returns how many dealers, each with a standby, a machine runs with ease.

@@ -43,6 +43,9 @@ func (d *demo) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := c.OpenOffice(ctx); err != nil {
+		return err
+	}
 	return d.watch()
 }
 

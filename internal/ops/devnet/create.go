@@ -28,6 +28,10 @@ type Options struct {
 	Members  int           // 8
 	Round    time.Duration // 15 minutes
 
+	// Office adds a settlement office, for statements and inboxes. It is off because it rebuilds every trade, which
+	// would weigh on the lab's figures. `sealed dev up` and the demo turn it on. See journal/office.md.
+	Office bool
+
 	SegmentKiB        int    // the size of each file of a node's history
 	ScrubEverySeconds uint32 // the time from one pass of a node's scrub to the next
 
@@ -106,7 +110,11 @@ func Create(dir string, o Options) (*Cluster, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, code.BadConfig.Errorf("%s is not empty; choose a new folder, or restart a cluster in it with `sealed dev start`", dir)
 	}
-	ports, guards, err := choosePorts(2*(o.Nodes+o.Gateways), o.Hosts)
+	processes := o.Nodes + o.Gateways
+	if o.Office {
+		processes++
+	}
+	ports, guards, err := choosePorts(2*processes, o.Hosts)
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +176,11 @@ func (c *Cluster) write(o Options, ports []int) error {
 	}
 	if err := errors.Join(config.Create(c.GenesisPath(), g.JSON(), 0o644), c.enrol()); err != nil {
 		return err
+	}
+	if o.Office {
+		if err := c.addOffice(ports[2*len(c.Processes):]); err != nil {
+			return err
+		}
 	}
 	layout, err := json.MarshalIndent(c.Layout, "", "  ")
 	if err != nil {

@@ -55,10 +55,11 @@ type Cluster struct {
 type Layout struct {
 	Version   int       `json:"version"`
 	Members   int       `json:"members"`
-	Processes []Process `json:"processes"`
+	Processes []Process `json:"processes"` // the nodes and gateways
+	Office    *Process  `json:"office,omitempty"`
 }
 
-// A Process is one node or gateway.
+// A Process is one node, gateway or office.
 type Process struct {
 	Name    string         `json:"name"`
 	Seat    int            `json:"seat"` // of its pool, or -1 for a gateway
@@ -68,8 +69,8 @@ type Process struct {
 	Key     sign.PublicKey `json:"key"`
 }
 
-// IsGateway reports whether p is a gateway, and not a node.
-func (p Process) IsGateway() bool { return p.Seat < 0 }
+// IsGateway reports whether p is a gateway.
+func (p Process) IsGateway() bool { return p.Seat < 0 && !p.IsOffice() }
 
 // Open finds the cluster in dir.
 func Open(dir string) (*Cluster, error) {
@@ -117,12 +118,13 @@ func (c *Cluster) Close() error { return errors.Join(c.links.Close(), closeAll(c
 // Named returns the processes with these names.
 func (c *Cluster) Named(names ...string) ([]Process, error) {
 	var named []Process
+	all := c.All()
 	for _, name := range names {
-		i := slices.IndexFunc(c.Processes, func(p Process) bool { return p.Name == name })
+		i := slices.IndexFunc(all, func(p Process) bool { return p.Name == name })
 		if i < 0 {
 			return nil, code.BadConfig.Errorf("the cluster has no process %q; `sealed dev status` lists them", name)
 		}
-		named = append(named, c.Processes[i])
+		named = append(named, all[i])
 	}
 	return named, nil
 }

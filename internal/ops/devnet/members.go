@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -18,7 +19,7 @@ import (
 )
 
 // Settlement names the member whose grant covers every trade.
-const Settlement = "settlement"
+const Settlement = deal.Office
 
 const (
 	profiles                          = 8 // how many members get a folder

@@ -109,7 +109,7 @@ func (c *Cluster) lease() error {
 
 // blocks returns the first port of each block that the layout uses.
 func (l Layout) blocks() (blocks []int) {
-	for _, p := range l.Processes {
+	for _, p := range l.All() {
 		for _, address := range []string{p.Address, p.Monitor} {
 			_, text, _ := net.SplitHostPort(address)
 			port, _ := strconv.Atoi(text)

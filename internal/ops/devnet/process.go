@@ -85,6 +85,8 @@ func (c *Cluster) start(p Process) error {
 	role := "node"
 	if p.IsGateway() {
 		role = "gateway"
+	} else if p.IsOffice() {
+		role = "office"
 	}
 	cmd := exec.Command(c.Command[0], slices.Concat(c.Command[1:], []string{role, "--config", c.ConfigPath(p)})...)
 	cmd.Env = append(c.tuning(p), os.Environ()...) // the caller's own settings win
@@ -128,7 +130,7 @@ func (c *Cluster) tuning(p Process) (env []string) {
 	cores, neighbours, busy := runtime.GOMAXPROCS(0), c.neighbours(p), c.busy(p)
 	threads, least := 2*cores/busy, 2
 	switch {
-	case p.IsGateway():
+	case p.IsGateway(), p.IsOffice():
 		threads = max(threads, cores/4)
 	case neighbours > swarm:
 		env = append(env, "GOGC=100")
@@ -167,11 +169,12 @@ func (c *Cluster) Kill(processes ...Process) error {
 
 // Down stops every process of the cluster on this machine, paused ones too.
 func (c *Cluster) Down() error {
-	err := errors.Join(c.Signal(syscall.SIGTERM, c.Processes...), c.Signal(syscall.SIGCONT, c.Processes...))
-	if c.gone(c.Processes, 10*time.Second) {
+	all := c.All()
+	err := errors.Join(c.Signal(syscall.SIGTERM, all...), c.Signal(syscall.SIGCONT, all...))
+	if c.gone(all, 10*time.Second) {
 		return nil
 	}
-	return errors.Join(err, c.Kill(c.Processes...))
+	return errors.Join(err, c.Kill(all...))
 }
 
 func (c *Cluster) gone(processes []Process, patience time.Duration) bool {

@@ -22,11 +22,14 @@ const (
 	Dealer  Role = "dealer"
 	Standby Role = "standby"
 	Gateway Role = "gateway"
+	Office  Role = "office"
 )
 
 // Role returns what p does while this committee sits.
 func (p Process) Role(sitting *committee.Committee) Role {
 	switch {
+	case p.IsOffice():
+		return Office
 	case p.IsGateway():
 		return Gateway
 	case sitting.Seats[p.Seat].Key == p.Key:
@@ -46,7 +49,7 @@ type Status struct {
 type ProcessStatus struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
-	Seat    int    `json:"seat"` // -1 for a gateway
+	Seat    int    `json:"seat"` // -1 for a gateway or the office
 	PID     int    `json:"pid"`  // 0 when down
 	Dir     string `json:"dir"`
 	Address string `json:"address"`
@@ -67,7 +70,7 @@ func (c *Cluster) Status(ctx context.Context) *Status {
 	for i, status := range c.Statuses(ctx, running) {
 		lockedOut[running[i].Name] = status != nil && status.LockedOut
 	}
-	for _, p := range c.Processes {
+	for _, p := range c.All() {
 		pid := c.PID(p)
 		s.Processes = append(s.Processes, ProcessStatus{
 			Name: p.Name, Role: p.Role(sitting), Seat: p.Seat, PID: pid, Up: pid > 0,

@@ -31,6 +31,9 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err == nil {
 		err = c.WaitReady(ctx, c.Processes...)
 	}
+	if err == nil {
+		err = c.OpenOffice(ctx)
+	}
 	if err != nil {
 		return errors.Join(err, c.Down())
 	}

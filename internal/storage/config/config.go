@@ -96,8 +96,8 @@ func LoadGateway(path string) (*Gateway, error) {
 	return g, err
 }
 
-// Write creates the file of a Node or a Gateway, with each field explained.
-func Write[T Node | Gateway](path string, settings T) error {
+// Write creates the file of a Node, a Gateway or an Office, with each field explained.
+func Write[T Node | Gateway | Office](path string, settings T) error {
 	data, err := toml.Marshal(settings)
 	if err != nil {
 		return err

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"time"
+	_ "time/tzdata" // for machines that have no zone files
+
+	"tidewater.example/sealed/office"
+)
+
+type statementCommand struct {
+	officeFlags
+	Month    string        `required:"" xor:"period" placeholder:"YYYY-MM" help:"The month of delivery."`
+	Day      string        `required:"" xor:"period" placeholder:"YYYY-MM-DD" help:"One day of delivery, in place of a month."`
+	Zone     string        `required:"" placeholder:"NAME" help:"The time zone, such as Europe/Berlin or UTC."`
+	Interval time.Duration `placeholder:"15m" help:"Print a line for each such interval."`
+	Member   string        `placeholder:"NAME" help:"Keep to one member. A member needs no grant to name itself."`
+	AsOf     *uint64       `placeholder:"POSITION" help:"Count only the trades up to this position. The default is the ledger's last."`
+	Lost     uint64        `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails."`
+
+	// Corrections gives what must be billed again after a month was closed. It is off because it takes the place
+	// of the totals. Turn it on when a statement reports corrections. It only chooses the output; see journal/office.md.
+	Corrections bool `help:"List what the trades after --as-of change in the period, in place of the totals."`
+}
+
+func (c *statementCommand) period() (p office.Period, err error) {
+	zone, err := time.LoadLocation(c.Zone)
+	if err != nil || zone == time.Local {
+		return p, fmt.Errorf("--zone: %q is no time zone; name one such as Europe/Berlin", c.Zone)
+	}
+	flag, layout, text, months, days := "--month", "2006-01", c.Month, 1, 0
+	if c.Day != "" {
+		flag, layout, text, months, days = "--day", time.DateOnly, c.Day, 0, 1
+	}
+	first, err := time.Parse(layout, text)
+	if err != nil {
+		return p, fmt.Errorf("%s: %q is not a date in the form %s", flag, text, layout)
+	}
+	p = office.Days(first, months, days, zone)
+	p.Interval, p.Member, p.AccountedFor = c.Interval, c.Member, c.Lost
+	if c.AsOf != nil {
+		p.AsOf = *c.AsOf
+	}
+	return p, p.Check()
+}
+
+func (c *statementCommand) Validate() error {
+	switch {
+	case c.Month == "" && c.Day == "":
+		return nil // the parser says what is missing
+	case c.AsOf != nil && *c.AsOf == 0:
+		return errors.New("--as-of: positions start at 1")
+	case c.Corrections && (c.AsOf == nil || c.Interval != 0):
+		return errors.New("--corrections: needs --as-of, the position at which the period was closed, and takes no --interval")
+	}
+	_, err := c.period()
+	return err
+}
+
+func (c *statementCommand) Run(ctx context.Context) error {
+	p, err := c.period()
+	if err != nil {
+		return err
+	}
+	return c.withOffice(func(o *office.Client) error {
+		if c.Corrections {
+			out := newTable(c.JSON, "position", "kind", "deal", "seller", "buyer", "wh", "due")
+			return out.close(o.Corrections(ctx, p, func(k *office.Correction) error {
+				return out.print(k, fmt.Sprint(k.Position), string(k.Kind), k.Deal.String(), asText(k.Seller), asText(k.Buyer), fmt.Sprint(k.Wh), k.Due.String())
+			}))
+		}
+		out := newTable(c.JSON, "member", "start", "bought_wh", "sold_wh", "due", "one_sided_bought_wh", "one_sided_sold_wh", "one_sided_due")
+		summary, err := o.Statement(ctx, p, func(l *office.Line) error {
+			return out.print(l, asText(l.Member), l.Start.Format(time.RFC3339), l.BoughtWh.String(), l.SoldWh.String(), l.Due.String(),
+				l.OneSided.BoughtWh.String(), l.OneSided.SoldWh.String(), l.OneSided.Due.String())
+		})
+		err = out.close(err)
+		if summary != nil {
+			c.report(summary)
+		}
+		return err
+	})
+}
+
+func (c *statementCommand) report(s *office.Summary) {
+	fmt.Fprintf(os.Stderr, "As of position %d. Trades refused up to there: %d.\n", s.AsOf, s.Refused)
+	if s.Corrections > 0 {
+		fmt.Fprintf(os.Stderr, "Corrections since then: %d. --corrections lists them.\n", s.Corrections)
+	}
+	if s.Lost > 0 {
+		fmt.Fprintf(os.Stderr, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.\n", s.Lost)
+	}
+}
+
+// A table prints CSV, or JSON lines. It prints no header before it has a row or has succeeded, so a refusal leaves no file that looks whole.
+type table struct {
+	out    *bufio.Writer
+	csv    *csv.Writer // nil for JSON
+	header []string    // until it is printed
+}
+
+func newTable(asJSON bool, header ...string) *table {
+	t := &table{out: bufio.NewWriter(os.Stdout)}
+	if !asJSON {
+		t.csv, t.header = csv.NewWriter(t.out), header // it shares the buffer
+	}
+	return t
+}
+
+func (t *table) printHeader() {
+	if t.header != nil {
+		t.csv.Write(t.header) // the buffer keeps any error
+		t.header = nil
+	}
+}
+
+func (t *table) print(object any, cells ...string) error {
+	if t.csv == nil {
+		return json.NewEncoder(t.out).Encode(object)
+	}
+	t.printHeader()
+	return t.csv.Write(cells)
+}
+
+func (t *table) close(err error) error {
+	if err == nil {
+		t.printHeader()
+	}
+	return errors.Join(err, t.out.Flush())
+}
+
+// convertible matches the names that a spreadsheet may take for a number, a truth value or a date,
+// such as 007, 1e5 and mar-1. It knows the words of the larger languages of western Europe.
+var convertible = regexp.MustCompile(`^(\d|(true|false|wahr|falsch|vrai|faux|waar|onwaar|vero|verdadero|falso)$|` +
+	`(jan|gen|ene|feb|fev|mar|mrz|mrt|maa|apr|avr|abr|ma[gijy]|mei|ju[iln]|giu|lug|aug|ago|sep|set|o[ckt]t|nov|de[cz]|dic)[a-z]*[-.]*\d)`)
+
+// asText returns a name as a cell that a spreadsheet shows unchanged. No name has a quote or begins a formula.
+func asText(name string) string {
+	if convertible.MatchString(name) {
+		return `="` + name + `"`
+	}
+	return name
+}

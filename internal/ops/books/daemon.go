@@ -1,0 +1,54 @@
+package books
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/storage/config"
+)
+
+// RunOffice runs the office of a config file until ctx ends, which is no error, or until it cannot go on.
+func RunOffice(ctx context.Context, path string, o daemon.Options) error {
+	c, err := config.LoadOffice(path)
+	if err != nil {
+		return err
+	}
+	m, err := client.Open(c.Profile)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
+	}
+	defer listener.Close()
+	b, err := Open(ctx, c.Database, m.Ledger().ID())
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+
+	caughtUp := func(ctx context.Context) error {
+		end, err := m.End(ctx)
+		if err != nil {
+			return err
+		}
+		return b.Await(ctx, end-1)
+	}
+	return daemon.RunService(ctx, o, c.Monitor, caughtUp, func(log *slog.Logger, metrics *prometheus.Registry) error {
+		metrics.MustRegister(prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},
+			func() float64 { return float64(b.Position()) }))
+		log.Info("starting", "ledger", m.Ledger().ID(), "position", b.Position(), "listen", c.Listen)
+		waiting := func(err error) { log.Warn("no gateway has answered for a minute", "error", err) }
+		return Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, log)
+	})
+}

@@ -1,0 +1,54 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/sealed/internal/base/code"
+)
+
+// Office is the file of a settlement office.
+type Office struct {
+	Profile  string `toml:"profile" comment:"The profile of a member whose grant covers every trade."`
+	Database string `toml:"database" comment:"A SQLite file, which is made if it is missing, or a postgres:// URL."`
+	Listen   string `toml:"listen" comment:"Where to listen for members."`
+	Monitor  string `toml:"monitor,omitempty" comment:"Where to serve /metrics, /healthz and /readyz. It has no password."`
+}
+
+// IsPostgres reports whether a database is named by a PostgreSQL URL, and not by the path of a SQLite file.
+func IsPostgres(database string) bool {
+	return strings.HasPrefix(database, "postgres://") || strings.HasPrefix(database, "postgresql://")
+}
+
+// LoadOffice reads and checks an office's file.
+func LoadOffice(path string) (*Office, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%v; give the path of the office's TOML file", err)
+	}
+	o := new(Office)
+	err = DecodeTOML(data, o)
+	if err == nil {
+		err = o.check(filepath.Dir(path))
+	}
+	if err != nil {
+		return nil, code.BadConfig.Errorf("%s: %v", path, err)
+	}
+	return o, nil
+}
+
+func (o *Office) check(dir string) (err error) {
+	switch {
+	case o.Profile == "" || o.Database == "":
+		return errors.New(`profile, database: give both, as in profile = "office" and database = "books.db"`)
+	case IsPostgres(o.Database):
+	case strings.ContainsAny(o.Database, ":="): // or a mistyped URL would become the name of a file, password and all
+		return errors.New("database: is neither a plain path nor a URL that begins with postgres://")
+	default:
+		err = Locate("database", &o.Database, dir)
+	}
+	return cmp.Or(err, Locate("profile", &o.Profile, dir), (&Process{Listen: o.Listen, Monitor: o.Monitor}).CheckNetwork())
+}

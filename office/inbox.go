@@ -1,0 +1,152 @@
+package office
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/officeapi"
+)
+
+// ErrBadInbox says that the office listed what was not asked for, or what the ledger contradicts.
+const ErrBadInbox = code.BadInbox
+
+// KindUnreadable is that of an inbox's trade which exists, and may be for a key of the member's that it has lost.
+const KindUnreadable energy.Kind = "unreadable"
+
+// A Query selects from a member's trades. The zero value selects all.
+type Query struct {
+	After uint64    `json:"after"`          // a cursor: the position of the last trade that the caller has
+	Since time.Time `json:"since,omitzero"` // saved at or after this time
+	Until time.Time `json:"until,omitzero"` // saved before this time
+}
+
+// An Entry is the office's word that a trade names the member as its author or its counterparty.
+type Entry struct {
+	Position uint64    `json:"position"`
+	ID       client.ID `json:"id"`
+	Time     time.Time `json:"time"`
+	Links
+}
+
+// Links are the office's word on what other trades of the inbox did to the deal that an entry accepts.
+type Links struct {
+	Repeats uint64 `json:"repeats,omitzero"`  // the position that accepted it first, if that is another
+	EndedBy uint64 `json:"ended_by,omitzero"` // the position that cancelled or voided it
+}
+
+// An Item is an entry whose trade the member has rebuilt from the ledger, and judged.
+type Item struct {
+	deal.Record
+	Links
+}
+
+// List yields the member's entries in order, a page at a time, without checking them against the ledger. An error ends it.
+func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
+	return func(yield func([]Entry, error) bool) {
+		request, err := newRequest(ctx, c, q)
+		for err == nil {
+			var page []Entry
+			page, err = c.nextPage(ctx, request)
+			if err == nil && (!yield(page, nil) || len(page) < officeapi.InboxPage) {
+				return
+			}
+		}
+		yield(nil, err)
+	}
+}
+
+// nextPage moves the request's cursor past the page that it returns.
+func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]) (page []Entry, err error) {
+	q := &request.Query
+	_, err = call[struct{}](ctx, c, officeapi.InboxPath, request, func(e *Entry) error {
+		inTime := !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until))
+		if e.Position <= q.After || e.Position > request.Through || !inTime || len(page) == officeapi.InboxPage {
+			return ErrBadInbox.Errorf("the office lists position %d out of order, or outside what was asked for", e.Position)
+		}
+		page, q.After = append(page, *e), e.Position
+		return nil
+	})
+	return page, err
+}
+
+// concurrentReads bounds the trades that an inbox rebuilds at once.
+const concurrentReads = 8
+
+// Inbox yields the member's trades in order. The office only says where they are, and each is then
+// rebuilt from the ledger. So the office can forge none. It can leave one out, which Member.Find would show.
+func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
+	return func(yield func(*Item, error) bool) {
+		for page, err := range c.List(ctx, q) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for entries := range slices.Chunk(page, concurrentReads) {
+				items, errs := make([]*Item, len(entries)), make([]error, len(entries))
+				var reads sync.WaitGroup
+				for i, e := range entries {
+					reads.Go(func() { items[i], errs[i] = c.Check(ctx, e) })
+				}
+				reads.Wait()
+				for i, err := range errs {
+					if !yield(items[i], err) || err != nil {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Check rebuilds an entry's trade from the ledger. It fails with ErrBadInbox if that contradicts the entry.
+func (c *Client) Check(ctx context.Context, e Entry) (*Item, error) {
+	saved, verdict, err := deal.Read(ctx, c.member, e.ID)
+	switch {
+	case errors.Is(err, client.ErrWrittenOff):
+		verdict.Kind = energy.KindWrittenOff
+		saved, err = c.place(ctx, e.ID)
+	case errors.Is(err, client.ErrNotAuthorized) && c.hasLostKeys():
+		verdict.Kind = KindUnreadable
+		saved, err = c.place(ctx, e.ID)
+	case err == nil && !slices.ContainsFunc(c.addresses(), func(a client.Address) bool { return a == saved.To || a.Sign == saved.Author }):
+		err = client.ErrNotAuthorized // a grant opens others' trades too
+	}
+	switch {
+	case errors.Is(err, client.ErrUnknownID), errors.Is(err, client.ErrNotAuthorized), errors.Is(err, client.ErrMalformedTrade):
+		return nil, ErrBadInbox.Errorf("the office lists %v at position %d, but the ledger has no such trade of this member (%s)", e.ID, e.Position, client.CodeOf(err))
+	case err != nil:
+		return nil, err
+	case saved.Position != e.Position || !saved.Time.Equal(e.Time):
+		return nil, ErrBadInbox.Errorf("the office lists trade %v at another position or time than the ledger does", e.ID)
+	}
+	return &Item{deal.NewRecord(saved, verdict), e.Links}, nil
+}
+
+// place returns what the ledger proves of a trade that cannot be read.
+func (c *Client) place(ctx context.Context, id client.ID) (*client.Trade, error) {
+	receipt, err := c.member.Lookup(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return &client.Trade{Entry: client.Entry{Position: receipt.Position, ID: id, Time: receipt.Time}}, nil
+}
+
+// addresses returns all that the member's name has had.
+func (c *Client) addresses() []client.Address {
+	roster := c.member.Ledger().Roster()
+	card, _ := roster.ByKey(c.member.Address().Sign)
+	return roster.AddressesOf(card.Name)
+}
+
+func (c *Client) hasLostKeys() bool {
+	held := c.member.Addresses()
+	return slices.ContainsFunc(c.addresses(), func(a client.Address) bool { return !slices.Contains(held, a) })
+}

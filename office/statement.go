@@ -1,0 +1,147 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/read"
+)
+
+// A Period selects the deliveries that a statement is for.
+type Period struct {
+	From time.Time `json:"from"` // in whole seconds, and at most 366 days before To
+	To   time.Time `json:"to"`
+
+	// Interval asks for a line for each interval, and not for the whole period. It is whole minutes that divide an hour.
+	Interval time.Duration `json:"interval_ns,omitzero"`
+	// AsOf is the last position that counts. Zero is the ledger's last. To close a month, keep the AsOf of its Summary.
+	AsOf uint64 `json:"as_of,omitzero"`
+	// Member keeps to one member's lines. A member may ask for its own. All else takes grants that cover the whole ledger.
+	Member string `json:"member,omitempty"`
+	// AccountedFor is how many written-off trades the caller has settled by other means.
+	AccountedFor uint64 `json:"-"`
+}
+
+// Days returns the period of so many months and days, from a midnight in a time zone.
+func Days(first time.Time, months, days int, zone *time.Location) Period {
+	year, month, day := first.Date()
+	return Period{From: dayStart(year, month, day, zone), To: dayStart(year, month+time.Month(months), day+days, zone)}
+}
+
+// dayStart returns the first instant of a day, which is not midnight where clocks skip that.
+func dayStart(year int, month time.Month, day int, zone *time.Location) time.Time {
+	t := time.Date(year, month, day, 0, 0, 0, 0, zone)
+	if t.Hour() > 12 {
+		_, t = t.ZoneBounds()
+	}
+	return t
+}
+
+// Check refuses a period that no office would answer for.
+func (p Period) Check() error {
+	switch {
+	case !p.From.Before(p.To) || p.To.Sub(p.From) > deal.MaxDelivery || p.From.Nanosecond() != 0 || p.To.Nanosecond() != 0:
+		return code.Malformed.Errorf("a period lasts from a second to 366 days, in whole seconds")
+	case p.Interval != 0 && (p.Interval < 0 || p.Interval%time.Minute != 0 || time.Hour%p.Interval != 0):
+		return code.Malformed.Errorf("the interval is %v; choose whole minutes that divide an hour, such as 15m", p.Interval)
+	case p.Member != "" && committee.CheckName(p.Member) != nil:
+		return code.Malformed.Errorf("%q is no member's name", p.Member)
+	}
+	return nil
+}
+
+// An Account is what one member bought and sold.
+type Account struct {
+	BoughtWh Sum   `json:"bought_wh"`
+	SoldWh   Sum   `json:"sold_wh"`
+	Due      Money `json:"due"` // to the member; below zero the member pays
+}
+
+// A Line is one member's part of a period, or of one of its intervals. A member with no delivery there has none.
+type Line struct {
+	Member   string    `json:"member"`
+	Start    time.Time `json:"start"`
+	Account            // of deals alone
+	OneSided Account   `json:"one_sided,omitzero"` // energy trades, which only their authors signed
+}
+
+// A Summary says what a statement rests on. Its counts are of all trades
+// up to AsOf, because nobody can tell which period those trades were meant for.
+type Summary struct {
+	AsOf        uint64 `json:"as_of"`
+	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk
+	Lost        uint64 `json:"lost"`        // trades that are written off; with any, the statement may be short
+	Corrections uint64 `json:"corrections"` // that trades after AsOf make to this period
+}
+
+// A Correction is a change that a trade after AsOf makes to a period. A statement's deals and its corrections add up to today's deals.
+type Correction struct {
+	Position uint64      `json:"position"`
+	Kind     energy.Kind `json:"kind"` // deal.KindDeal adds a deal, and the other two take one back
+	Deal     deal.ID     `json:"deal"`
+	Seller   string      `json:"seller"`
+	Buyer    string      `json:"buyer"`
+	Wh       int64       `json:"wh"`  // the change in what is delivered within the period
+	Due      Money       `json:"due"` // the change in what is due to the seller
+}
+
+// Statement gives each its lines, by time and then by name. They are whole only if it returns
+// no error. If more trades are lost than are accounted for, that is client.ErrWrittenOff, which
+// comes with the Summary. The sums are the office's word: see docs/billing.md.
+func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error) (*Summary, error) {
+	summary, err := callPeriod[Summary](ctx, c, officeapi.StatementPath, p, func(l *Line) error {
+		if err := checkNames(l.Member); err != nil {
+			return err
+		}
+		l.Start = l.Start.In(p.From.Location())
+		return each(l)
+	})
+	if err == nil && summary.Lost > p.AccountedFor {
+		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists", summary.Lost)
+	}
+	return summary, err
+}
+
+// Corrections gives each the corrections to a period that was closed at its AsOf, by position.
+func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correction) error) error {
+	_, err := callPeriod[struct{}](ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
+		if err := checkNames(change.Seller, change.Buyer, string(change.Kind)); err != nil {
+			return err
+		}
+		return each(change)
+	})
+	return err
+}
+
+// checkNames keeps an office from putting a formula in a spreadsheet, or a control character on a terminal.
+func checkNames(names ...string) (err error) {
+	for _, name := range names {
+		err = cmp.Or(err, committee.CheckName(name))
+	}
+	if err != nil {
+		return client.ErrMalformed.Errorf("the office's answer has a name that no roster allows")
+	}
+	return nil
+}
+
+func callPeriod[End, Item any](ctx context.Context, c *Client, path string, p Period, each func(*Item) error) (*End, error) {
+	if err := p.Check(); err != nil {
+		return nil, err
+	}
+	p.From, p.To = p.From.UTC(), p.To.UTC()
+	request, err := newRequest(ctx, c, p)
+	if err != nil {
+		return nil, err
+	}
+	secret, _ := c.member.Keys().GrantKey()
+	request.Grant = wire.Marshal(read.NewGrantClaim(request.Ledger, c.member.Address().Sign, &secret))
+	return call[End](ctx, c, path, request, each)
+}
