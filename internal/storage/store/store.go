@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/store/segment"
@@ -116,6 +117,28 @@ func (s *Store) SyncOrdered() error {
 		return err
 	}
 	return s.fault.set(s.log.Sync())
+}
+
+// SyncBatch is Sync for the manifest and the columns of one batch. It syncs only
+// a log in which they are not durable yet, so it waits for no other writes.
+func (s *Store) SyncBatch(id batch.ID) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return cmp.Or(s.syncPart(pendingKey{columns, id}), s.syncPart(pendingKey{manifests, id}))
+}
+
+// syncPart asks the history last, because a record leaves the second log only once the history has it.
+func (s *Store) syncPart(k pendingKey) error {
+	if r, ok := s.pending.get(k); ok && !r.suspect {
+		return s.fault.set(s.pending.log.SyncRecord(r.place))
+	}
+	value, err := s.index.get(k.key())
+	if err != nil {
+		return s.Sync()
+	}
+	return s.fault.set(s.log.SyncRecord(placeIn(value)))
 }
 
 // recentBytes is how much of the log Evict leaves in the page cache: about three seconds at 20,000 trades a second.

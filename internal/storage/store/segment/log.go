@@ -267,10 +267,13 @@ func (l *Log) finish() {
 
 // Sync returns once every record appended before the call is durable. Callers
 // that arrive during one fsync share the next, and appending goes on meanwhile.
-func (l *Log) Sync() error {
+func (l *Log) Sync() error { return l.SyncRecord(l.End()) }
+
+// SyncRecord is Sync for the records up to the one at p. It starts no sync for later ones.
+func (l *Log) SyncRecord(p Place) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for want := l.end; l.err == nil && l.synced < want; {
+	for want := min(p+1, l.end); l.err == nil && l.synced < want; {
 		if l.syncing {
 			l.idle.Wait()
 			continue
