@@ -120,8 +120,7 @@ test("batch", () => {
   checkCertificate(scope, v.signing_keys.map(unhex), header, certificate);
   for (const j of range(header.count)) assert.equal(holders(certificate, j).length >= 5, has(unhex(v.accepted), j));
 
-  const delivery = new Decoder(unhex(v.delivery).subarray(1));
-  const manifest = delivery.keep(() => [readBatchHeader(delivery), delivery.bytes()]).encoded;
+  const manifest = unhex(v.manifest);
   const classes = checkManifest(scope, header, manifest);
   const columns: Bytes[] = v.columns.map(unhex);
   const pieces = columns.map((column, seat) =>

@@ -20,6 +20,7 @@ type vector struct {
 	SigningKeys    []sign.PublicKey `json:"signing_keys"`
 	ID             batch.ID         `json:"id"`
 	Header         hexBytes         `json:"header"`
+	Manifest       hexBytes         `json:"manifest"`
 	TradeIDs       []share.ID       `json:"trade_ids"`
 	FirstPath      merkle.Path      `json:"first_path"`
 	Columns        []hexBytes       `json:"columns"`
@@ -53,7 +54,7 @@ func TestVectors(t *testing.T) {
 	}
 	run := m.Run(&b.Columns[last], m.ColumnTree(&b.Columns[last]), 0)
 	v := vector{
-		Scope: w.Scope, SigningKeys: w.Signing, ID: b.ID, Header: wire.Marshal(&m.Header), FirstPath: m.Path(w.Scope, 0),
+		Scope: w.Scope, SigningKeys: w.Signing, ID: b.ID, Header: wire.Marshal(&m.Header), Manifest: wire.Marshal(m), FirstPath: m.Path(w.Scope, 0),
 		DeliverySecret: w.DeliverySecrets[last], Delivery: w.covered(b, last, w.Scope.Size.All()&^1), KeyShares: keyShares, Refused: hexBytes(refused),
 		FirstRun: wire.Marshal(&run), Certificate: wire.Marshal(&c), Accepted: hexBytes(c.Accepted(n)),
 	}
