@@ -3,7 +3,7 @@ package client
 import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // SpoilVaultTable damages the table by which the Ledger encrypts trades, as a flipped bit would.
@@ -17,5 +17,5 @@ func (l *Ledger) SpoilVaultTable() {
 // Leave puts a draft into the outbox, as a run would that crashed before sending it.
 func (o *Outbox) Leave(reference string, d *Draft) error {
 	s := &slip{ID: d.ID(), Trade: o.summary(o.member.keys, d.ID(), d.trade.To, d.trade.Body), Draft: d.trade}
-	return disk.CreatePlain(o.path(reference), wire.Marshal(s))
+	return plain.Create(o.path(reference), wire.Marshal(s))
 }

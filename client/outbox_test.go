@@ -14,7 +14,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // restart opens the outbox as a controller that remembers nothing else.
@@ -278,7 +278,7 @@ func TestALockedSlipDoesNotOutlastTheTimeout(t *testing.T) {
 	s, dir := newSite(t, 4), t.TempDir()
 	id := s.leaveInDoubt(t, dir, hung)
 	path, _ := onlySlip(t, dir)
-	unlock, err := disk.LockPlain(t.Context(), path)
+	unlock, err := plain.Lock(t.Context(), path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -307,7 +307,7 @@ func TestFlushDoesNotSpendItsCallersTimeOnALockedSlip(t *testing.T) {
 	s, dir := newSite(t, 4), t.TempDir()
 	id := s.leaveInDoubt(t, dir, hung)
 	path, _ := onlySlip(t, dir)
-	unlock, err := disk.LockPlain(t.Context(), path)
+	unlock, err := plain.Lock(t.Context(), path)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,8 +15,8 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // Each trade of an outbox carries a mark of its reference, which only its author can read. So an outbox
@@ -159,10 +159,10 @@ func (o *Outbox) recoverSlip(ctx context.Context, id ID, unmarkedToo bool) error
 	if t.mark != nil {
 		path = o.markedPath(*t.mark)
 	}
-	if err := disk.MakeDir(disk.OS, filepath.Dir(path)); err != nil {
+	if err := plain.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return disk.ReplacePlain(path, wire.Marshal(&slip{ID: id, Trade: o.summary(keys, id, t.To, t.Body)}))
+	return plain.Replace(path, wire.Marshal(&slip{ID: id, Trade: o.summary(keys, id, t.To, t.Body)}))
 }
 
 // recovered returns the slip that the ledger has given for a reference, or nil. It is never the void one, if that is given.

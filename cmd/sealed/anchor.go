@@ -14,7 +14,7 @@ import (
 	"tidewater.example/sealed/internal/ops/status"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 type anchorFlag struct {
@@ -59,7 +59,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 		if len(old) > len(f.Lineage) || old.Digest() != f.Lineage[:len(old)].Digest() {
 			return code.BadCommittee.Errorf("the nodes' committees do not continue those in %s, so keys may have been stolen; keep that file, and tell every operator", c.Out)
 		}
-		if err := disk.ReplacePlain(c.Out, f.Encode()); err != nil {
+		if err := plain.Replace(c.Out, f.Encode()); err != nil {
 			return err
 		}
 		fmt.Printf("%s lists the committees up to epoch %d.\n", c.Out, len(f.Lineage))

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // resave FILE... saves files again as Windows does, in UTF-16 and UTF-8 by turns.
@@ -16,6 +16,6 @@ func resave(ts *testscript.TestScript, _ bool, args []string) {
 	for i, name := range args {
 		saved, err := encodings[i%2].NewEncoder().String(strings.ReplaceAll(ts.ReadFile(name), "\n", "\r\n"))
 		ts.Check(err)
-		ts.Check(disk.ReplacePlain(ts.MkAbs(name), []byte(saved)))
+		ts.Check(plain.Replace(ts.MkAbs(name), []byte(saved)))
 	}
 }

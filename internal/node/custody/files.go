@@ -19,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // LockSuffix follows the name of the key file in that of its lock.
@@ -32,7 +33,7 @@ func Lock(fsys disk.FS, keyFile string) (io.Closer, error) {
 		return nil, badKeyFolder(keyFile, err)
 	}
 	lock, err := fsys.Lock(target + LockSuffix)
-	if errors.Is(err, disk.ErrNoLocks) {
+	if errors.Is(err, plain.ErrNoLocks) {
 		return nil, code.BadConfig.Errorf("key: %v", err)
 	}
 	if _, unwritable := errors.AsType[*fs.PathError](err); unwritable {

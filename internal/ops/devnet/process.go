@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A process inherits a lock on its pid file, and so holds it for exactly as long
@@ -62,10 +62,10 @@ func (c *Cluster) start(p Process) error {
 	}
 	defer pid.Close()
 	for {
-		err := disk.TryLock(pid)
+		err := plain.TryLock(pid)
 		if err == nil {
 			break
-		} else if err != disk.ErrLocked {
+		} else if err != plain.ErrLocked {
 			return err
 		}
 		if c.Running(p) {

@@ -12,7 +12,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A Role is what a process does in the present round.
@@ -109,7 +109,7 @@ func (c *Cluster) committeeFrom(ctx context.Context, nodes []Process) *committee
 	})
 	latest := v.LatestProven()
 	if latest.Committee != known {
-		_ = disk.ReplacePlain(c.path("committee"), latest.Encode())
+		_ = plain.Replace(c.path("committee"), latest.Encode())
 	}
 	return latest.Committee
 }

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strconv"
 
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // cursorSuffix names the file that says where the next check begins. It is only a
@@ -40,7 +40,7 @@ func (f *File) check(end, budget int64) error {
 	if to == recent {
 		to = 0
 	}
-	return disk.ReplacePlain(cursor, strconv.AppendInt(nil, to, 10))
+	return plain.Replace(cursor, strconv.AppendInt(nil, to, 10))
 }
 
 // checkLines verifies each line that begins from one offset up to another, and that it follows the one before.

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // maxLine is well over the line of the largest trade.
@@ -45,12 +46,12 @@ func Open(path string, format Format, checkBytes int64) (*File, error) {
 }
 
 func (f *File) resume(checkBytes int64) error {
-	err := disk.TryLock(f.file)
-	if errors.Is(err, disk.ErrLocked) {
+	err := plain.TryLock(f.file)
+	if errors.Is(err, plain.ErrLocked) {
 		return errors.New("another run is writing to it; wait for that one, or stop it")
 	}
 	if err == nil {
-		err = disk.SyncName(f.file.Name())
+		err = plain.SyncName(f.file.Name())
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // syncedNames notes which file each name led to, when its folder was last opened for a sync.
@@ -25,7 +26,7 @@ func (s *syncedNames) OpenDir(dir string) (disk.File, error) {
 
 func TestEveryStepOfSetupIsDurableWhenItReturns(t *testing.T) {
 	terms, descriptors := founders(t)
-	root, err := disk.Resolve(t.TempDir())
+	root, err := plain.Resolve(t.TempDir())
 	check(t, err)
 	synced := &syncedNames{disk.OS, make(map[string]fs.FileInfo)}
 	disk.OS = synced

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A Folder holds one operator's secrets:
@@ -142,7 +143,7 @@ func (f Folder) load() (*Descriptor, *sign.PrivateKey, error) {
 
 func (f Folder) publish(d *Descriptor, key *sign.PrivateKey) error {
 	d.Signature = key.Sign(d.digest())
-	if err := disk.ReplacePlain(f.DescriptorPath(), config.JSON(d)); err != nil {
+	if err := plain.Replace(f.DescriptorPath(), config.JSON(d)); err != nil {
 		return err
 	}
 	return os.Chmod(f.DescriptorPath(), 0o644)

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A Reveal is what an operator publishes once it agrees to the terms.
@@ -90,7 +90,7 @@ func (f Folder) Reveal(terms *genesis.Genesis) (*Reveal, error) {
 			"if all agree to start again, every operator runs `sealed operator recommit` and publishes its descriptor again", path)
 	default:
 		// The run that wrote the record may have been killed before it was durable.
-		if err := disk.ReplacePlain(path, record); err != nil {
+		if err := plain.Replace(path, record); err != nil {
 			return nil, err
 		}
 	}

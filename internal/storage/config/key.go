@@ -13,7 +13,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A SeedKind is the prefix of the secret line in a key file. It names the seed's
@@ -112,7 +112,7 @@ func Create(path string, data []byte, mode fs.FileMode) error {
 		return code.BadConfig.Errorf("%v; choose a folder that exists and that you may write to", err)
 	}
 	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close(), disk.SyncName(path)); err != nil {
+	if err := errors.Join(err, f.Sync(), f.Close(), plain.SyncName(path)); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

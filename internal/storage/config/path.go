@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // Locate checks a path that was given for a setting, and makes a relative one count from base.
@@ -44,7 +44,7 @@ func sameFile(a, b string) bool {
 
 // resolved returns where a path leads. If that cannot be told, neither can the path be opened, which is reported then.
 func resolved(path string) string {
-	target, err := disk.Resolve(path)
+	target, err := plain.Resolve(path)
 	if err != nil {
 		return absolute(path)
 	}

@@ -18,6 +18,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // FS is Pebble's file system interface. The store's index writes through it
@@ -55,7 +57,7 @@ func (p private) Lock(name string) (io.Closer, error) {
 		return nil, err
 	}
 	lock, err := p.FS.Lock(name)
-	return lock, explainLock(name, err)
+	return lock, plain.ExplainLock(name, err)
 }
 
 // createPrivate makes a new, empty file that is private from its first moment. A later
@@ -97,37 +99,27 @@ func SyncDir(fsys FS, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// MakeDir durably creates dir and its parents, private to the user.
-func MakeDir(fsys FS, dir string) error {
-	parent := fsys.PathDir(dir)
-	if parent == dir {
-		return nil
-	}
-	if _, err := fsys.Stat(parent); errors.Is(err, fs.ErrNotExist) {
-		if err := MakeDir(fsys, parent); err != nil {
-			return err
-		}
-	}
-	if err := fsys.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	// Even if dir was there: whoever made it may have died before this step.
-	return SyncDir(fsys, parent)
+// MakeDir is [plain.MakeDir] on fsys.
+func MakeDir(fsys FS, dir string) error { return plain.MakeDirIn(tree{fsys}, dir) }
+
+// MakeHome is [plain.MakeHome] on fsys.
+func MakeHome(fsys FS, dir string) error { return plain.MakeHomeIn(tree{fsys}, dir) }
+
+type tree struct{ FS }
+
+func (t tree) SyncDir(dir string) error { return SyncDir(t.FS, dir) }
+
+func (t tree) Missing(path string) bool {
+	_, err := t.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
-// MakeHome is MakeDir for a program's top folder, above which nothing else is ever synced. A process
-// that was killed in MakeDir may have left one of the parents empty, with its name only in the page cache.
-func MakeHome(fsys FS, dir string) error {
-	for above := fsys.PathDir(dir); above != fsys.PathDir(above); above = fsys.PathDir(above) {
-		names, err := fsys.List(above)
-		if err == nil && len(names) == 0 {
-			_ = SyncDir(fsys, fsys.PathDir(above)) // it may be a mount point, in a folder that is not ours to open
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			break
-		}
+// Target is [plain.Target] on fsys.
+func Target(fsys FS, path string) (string, error) {
+	if fsys != OS {
+		return path, nil // no other has links
 	}
-	return MakeDir(fsys, dir)
+	return plain.Target(path)
 }
 
 // Replace durably sets the contents of a small file, adding a checksum. A crash

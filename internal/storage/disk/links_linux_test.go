@@ -3,11 +3,12 @@ package disk
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 func succeed(t *testing.T, errs ...error) {
@@ -19,7 +20,7 @@ func succeed(t *testing.T, errs ...error) {
 
 func TestFilesAreReplacedThroughLinks(t *testing.T) {
 	for name, replace := range map[string]func(string, []byte) error{
-		"ReplacePlain": ReplacePlain,
+		"ReplacePlain": plain.Replace,
 		"ReplaceRaw":   func(path string, data []byte) error { return ReplaceRaw(OS, path, data) },
 		"WriteAnew":    func(path string, data []byte) error { return WriteAnew(OS, path, data) },
 	} {
@@ -41,7 +42,7 @@ func TestFilesAreReplacedThroughLinks(t *testing.T) {
 
 func TestAReplacedFileKeepsItsReaders(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "roster")
-	succeed(t, CreatePlain(path, nil), os.Chmod(path, 0o640))
+	succeed(t, plain.Create(path, nil), os.Chmod(path, 0o640))
 	_ = os.Chown(path, 12, 34) // only root may, and another user's test is of the mode alone
 	access := func() [3]uint32 {
 		var s syscall.Stat_t
@@ -49,19 +50,9 @@ func TestAReplacedFileKeepsItsReaders(t *testing.T) {
 		return [3]uint32{s.Mode, s.Uid, s.Gid}
 	}
 	before := access()
-	succeed(t, ReplacePlain(path, []byte("new")))
+	succeed(t, plain.Replace(path, []byte("new")))
 	if after := access(); after != before {
 		t.Errorf("mode, owner and group went from %v to %v", before, after)
-	}
-}
-
-func TestAFileIsCreatedOnceWithNoHardLinks(t *testing.T) {
-	t.Chdir(t.TempDir())
-	asOnFAT := func(_, _ string) error { return &os.LinkError{Op: "link", Err: syscall.EPERM} }
-	succeed(t, CreatePlain("a", []byte("first")), CreatePlain("b", []byte("second")), moveToNewName("a", "slip", asOnFAT))
-	err := moveToNewName("b", "slip", asOnFAT)
-	if got, _ := os.ReadFile("slip"); !errors.Is(err, fs.ErrExist) || string(got) != "first" {
-		t.Errorf("a second creation gave %v, and left %q", err, got)
 	}
 }
 
@@ -71,19 +62,19 @@ func (lockless) Lock(string) (io.Closer, error) { return nil, syscall.ENOLCK }
 
 func TestOnlyAHeldLockIsBlamedOnAnother(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "lock")
-	if _, err := (private{lockless{}}).Lock(path); !errors.Is(err, ErrNoLocks) {
+	if _, err := (private{lockless{}}).Lock(path); !errors.Is(err, plain.ErrNoLocks) {
 		t.Errorf("with no lock service: %v", err)
 	}
 	first, err := os.Open(path)
-	succeed(t, err, TryLock(first))
+	succeed(t, err, plain.TryLock(first))
 	defer first.Close()
 	second, err := os.Open(path)
 	succeed(t, err)
-	if err := TryLock(second); err != ErrLocked {
+	if err := plain.TryLock(second); err != plain.ErrLocked {
 		t.Errorf("while another holds it: %v", err)
 	}
 	second.Close()
-	if err := TryLock(second); !errors.Is(err, syscall.EBADF) {
+	if err := plain.TryLock(second); !errors.Is(err, syscall.EBADF) {
 		t.Errorf("on a closed file: %v", err)
 	}
 }

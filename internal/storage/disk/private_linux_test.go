@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // Another user who opens a file before its chmod keeps the descriptor, and reads whatever is
@@ -28,8 +29,8 @@ func TestFilesArePrivateFromTheirFirstMoment(t *testing.T) {
 		"Lock":          func(path string) error { return closing(disk.OS.Lock(path)) },
 		"Replace":       func(path string) error { return disk.Replace(disk.OS, path, []byte("a vault share")) },
 		"ReplaceRaw":    func(path string) error { return disk.ReplaceRaw(disk.OS, path, []byte("a node's key")) },
-		"CreatePlain":   func(path string) error { return disk.CreatePlain(path, []byte("a member's key")) },
-		"ReplacePlain":  func(path string) error { return disk.ReplacePlain(path, []byte("a draft")) },
+		"CreatePlain":   func(path string) error { return plain.Create(path, []byte("a member's key")) },
+		"ReplacePlain":  func(path string) error { return plain.Replace(path, []byte("a draft")) },
 		"Create, over a file that others can read": func(path string) error {
 			return errors.Join(os.WriteFile(path, nil, 0o666), closing(disk.OS.Create(path, disk.Category)))
 		},

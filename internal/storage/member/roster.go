@@ -21,7 +21,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // rosterVersion is the format of a roster file.
@@ -137,7 +137,7 @@ func (r *Roster) JSON() []byte {
 
 // Save replaces the file in one step, since a gateway may be reading it.
 func (r *Roster) Save(path string) error {
-	if err := disk.ReplacePlain(path, r.JSON()); err != nil {
+	if err := plain.Replace(path, r.JSON()); err != nil {
 		return fmt.Errorf("saving the roster: %w", err)
 	}
 	return nil

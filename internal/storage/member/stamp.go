@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // OutboxFolder is the name of a profile's own outbox.
@@ -52,7 +52,7 @@ func MakeOutbox(dir string) error {
 	err = checkNotEmpty(dir)
 	missing, empty := errors.Is(err, fs.ErrNotExist), err == io.EOF
 
-	err = disk.MakeHome(disk.OS, dir)
+	err = plain.MakeHome(dir)
 	switch {
 	case err != nil:
 		return err
@@ -91,7 +91,7 @@ func ReadStamp(dir string) (Stamp, error) {
 	case err != nil:
 		return Stamp{}, err
 	}
-	if r.File != disk.Identity(f) {
+	if r.File != plain.Identity(f) {
 		r.State = Restored
 		if _, err := os.Stat(positionPath(dir, r.Position)); err != nil {
 			r.Position = 0
@@ -130,18 +130,18 @@ func (s Stamp) Write(dir string) error {
 		return err
 	}
 	// Two writers at once would leave a position's file behind. A stamp that another is advancing is good enough.
-	busy := errors.Is(disk.TryLock(f), disk.ErrLocked)
+	busy := errors.Is(plain.TryLock(f), plain.ErrLocked)
 	var old stampRecord
 	_ = binary.Read(io.NewSectionReader(f, 0, int64(binary.Size(old))), binary.BigEndian, &old) // a new file is empty
-	if busy && s.State == Complete && old.State == Complete && old.File == disk.Identity(f) {
+	if busy && s.State == Complete && old.State == Complete && old.File == plain.Identity(f) {
 		return f.Close()
 	}
 	err = movePosition(dir, old.Position, s.Position)
 	if err == nil {
-		err = binary.Write(f, binary.BigEndian, stampRecord{s, ^s.Position, disk.Identity(f)})
+		err = binary.Write(f, binary.BigEndian, stampRecord{s, ^s.Position, plain.Identity(f)})
 	}
 	if err == nil && s.State != Complete {
-		err = errors.Join(f.Sync(), disk.SyncName(path))
+		err = errors.Join(f.Sync(), plain.SyncName(path))
 	}
 	return errors.Join(err, f.Close())
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 	"tidewater.example/sealed/internal/storage/store/segment"
 )
 
@@ -44,7 +45,7 @@ func (s *Store) load(fsys disk.FS, dir string) (err error) {
 		return err
 	}
 	s.lock, err = fsys.Lock(fsys.PathJoin(dir, "lock"))
-	if errors.Is(err, disk.ErrNoLocks) {
+	if errors.Is(err, plain.ErrNoLocks) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("is another process using it? %w", err)

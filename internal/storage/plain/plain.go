@@ -1,4 +1,6 @@
-package disk
+// Package plain durably writes files that hold only the bytes given, on the real file system. People and
+// other programs read these. A node's own files go through package disk, which the SDK must not import, since it links Pebble.
+package plain
 
 import (
 	"errors"
@@ -9,19 +11,16 @@ import (
 	"syscall"
 )
 
-// A plain file holds only the bytes given, on the real file system. People and
-// other programs read these; a node's own go through Replace.
-
-// CreatePlain durably makes a private file that appears whole or not at all, and fails
+// Create durably makes a private file that appears whole or not at all, and fails
 // with fs.ErrExist rather than replace one. It writes through a symbolic link.
-func CreatePlain(path string, data []byte) error {
+func Create(path string, data []byte) error {
 	return place(path, data, nil, func(from, to string) error { return moveToNewName(from, to, os.Link) })
 }
 
-// ReplacePlain durably sets the content of a file. Other processes, which may be replacing it too,
+// Replace durably sets the content of a file. Other processes, which may be replacing it too,
 // see one whole version or another. It writes through a symbolic link. A new file is private, and
 // one that was there keeps its owner and mode, so that whoever read the old content can read the new.
-func ReplacePlain(path string, data []byte) error {
+func Replace(path string, data []byte) error {
 	old, err := os.Stat(path)
 	if err == nil && !old.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", path)
@@ -51,7 +50,7 @@ func place(path string, data []byte, old fs.FileInfo, move func(from, to string)
 	if err != nil {
 		return err
 	}
-	return SyncDir(OS, filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
 }
 
 // moveToNewName gives a file a name that must not exist. No one call does that

@@ -1,6 +1,6 @@
 //go:build !unix
 
-package disk
+package plain
 
 import (
 	"context"
@@ -10,10 +10,10 @@ import (
 	"github.com/rogpeppe/go-internal/lockedfile"
 )
 
-// LockPlain locks the file's whole folder on these systems, where a file that is
+// Lock locks the file's whole folder on these systems, where a file that is
 // open cannot be replaced. It fails with fs.ErrNotExist if there is no file,
 // and with the context's error if that ends first.
-func LockPlain(ctx context.Context, path string) (unlock func(), err error) {
+func Lock(ctx context.Context, path string) (unlock func(), err error) {
 	type outcome struct {
 		unlock func()
 		err    error

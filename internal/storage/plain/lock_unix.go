@@ -1,6 +1,6 @@
 //go:build unix
 
-package disk
+package plain
 
 import (
 	"context"
@@ -12,11 +12,11 @@ import (
 // lockRetry is the pause between tries for a lock. The system's own wait cannot be cancelled.
 const lockRetry = 5 * time.Millisecond
 
-// LockPlain waits for the lock on a plain file, which other processes honour too.
+// Lock waits for the lock on a plain file, which other processes honour too.
 // If all who replace or remove the file take it, the file stays as it is for the
 // holder. It fails with fs.ErrNotExist if there is no file, and with the
 // context's error if that ends while another holds the lock.
-func LockPlain(ctx context.Context, path string) (unlock func(), err error) {
+func Lock(ctx context.Context, path string) (unlock func(), err error) {
 	for {
 		f, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
@@ -45,7 +45,7 @@ func TryLock(f *os.File) error {
 	if err == syscall.EWOULDBLOCK {
 		return ErrLocked
 	}
-	return explainLock(f.Name(), err)
+	return ExplainLock(f.Name(), err)
 }
 
 // lockIfCurrent locks f, and reports whether its path still names it. An earlier

@@ -1,4 +1,4 @@
-package disk
+package plain
 
 import (
 	"errors"
@@ -13,8 +13,8 @@ var (
 	ErrNoLocks = errors.New("its file system gives no locks")
 )
 
-// explainLock turns the system's refusal of all locks on path into ErrNoLocks, and leaves any other error alone.
-func explainLock(path string, err error) error {
+// ExplainLock turns the system's refusal of all locks on path into ErrNoLocks, and leaves any other error alone.
+func ExplainLock(path string, err error) error {
 	if errors.Is(err, syscall.ENOLCK) || errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("cannot lock %s: %w (%w); use a local disk, or start the lock service", path, ErrNoLocks, err)
 	}

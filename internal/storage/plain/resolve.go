@@ -1,4 +1,4 @@
-package disk
+package plain
 
 import (
 	"errors"
@@ -50,10 +50,7 @@ func follow(path string) (string, error) {
 
 // Target returns the name to rename over, in order to replace the file at path. That is path
 // itself unless it is a symbolic link, which a rename would destroy, leaving its target as it was.
-func Target(fsys FS, path string) (string, error) {
-	if fsys != OS {
-		return path, nil // no other has links
-	}
+func Target(path string) (string, error) {
 	if info, err := os.Lstat(path); err != nil || info.Mode()&fs.ModeSymlink == 0 {
 		return path, nil
 	}
@@ -66,5 +63,5 @@ func SyncName(path string) error {
 	if err != nil {
 		return err
 	}
-	return SyncDir(OS, filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
 }
