@@ -16,6 +16,7 @@ package attest
 
 import (
 	"crypto/rand"
+	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
@@ -111,17 +112,28 @@ func (p *TipProof) Verify(v *ledger.Verifier, challenge digest.Hash) error {
 		return code.BadBlock.Errorf("the proof of the tip does not include the challenge")
 	}
 	var signers quorum.Seats
+	signatures := sign.NewBatch(len(p.Claims))
 	for i := range p.Claims {
 		c := &p.Claims[i]
-		if c.Seat >= len(dealers.Seats) || c.Height > p.Tip.Header.Height || !c.Valid(v.Ledger(), p.Epoch, dealers.Seats[c.Seat].Signing, asked) {
-			return code.BadBlock.Errorf("seat %d did not say that the ledger ends by block %d", c.Seat, p.Tip.Header.Height)
+		root, ok := c.Inclusion.root(asked)
+		if !ok || c.Seat >= len(dealers.Seats) || c.Height > p.Tip.Header.Height {
+			return p.falseClaim(i)
 		}
+		signed := TipDigest(v.Ledger(), p.Epoch, c.Height, root)
+		signatures.Add(dealers.Seats[c.Seat].Signing, signed[:], c.Signature)
 		signers.Add(c.Seat)
+	}
+	if all, each := signatures.Verify(); !all {
+		return p.falseClaim(slices.Index(each, false))
 	}
 	if signers.Len() < dealers.Size().Quorum() {
 		return code.BadBlock.Errorf("only %d dealers say that the ledger ends by block %d", signers.Len(), p.Tip.Header.Height)
 	}
 	return nil
+}
+
+func (p *TipProof) falseClaim(i int) error {
+	return code.BadBlock.Errorf("seat %d did not say that the ledger ends by block %d", p.Claims[i].Seat, p.Tip.Header.Height)
 }
 
 // A Denial is one dealer's word that a trade was in no block that it had
