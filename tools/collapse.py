@@ -150,7 +150,7 @@ class Run:
         (self.folder / "workload.json").write_text(json.dumps(workload))
         cores = sorted(os.sched_getaffinity(0))
         cores = cores[self.scene.one_core:] or cores
-        clients = "--real-clients" + " --rostered" * (not self.scene.no_roster)
+        clients = "--real-clients" + " --no-roster" * self.scene.no_roster
         command = f"exec taskset -c {','.join(map(str, cores))} {self.args.lab} load {self.flags} {clients} --start {start}"
         return subprocess.Popen(f"{command} > {self.folder}/record 2> {self.folder}/load.log", shell=True, start_new_session=True)
 
