@@ -80,11 +80,8 @@ func (r *race) judge(now time.Time) {
 func (m *Member) newRace(p policy, now time.Time) *race {
 	all, relisted := m.ledger.listed()
 	first := m.preferred(all, p.duty)
-	patience := m.ledger.options.Patience
-	r := &race{
-		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: make([]lane, len(all)), relisted: relisted,
-		patience: patience, overdue: 2 * m.ledger.usual[p.duty].get(patience), began: now,
-	}
+	r := m.raceOver(make([]lane, len(all)), p, now)
+	r.relisted = relisted
 	seen := func(i int) standing { return r.lanes[i].health[p.duty].get() }
 	calls := 0
 	for i, g := range all {

@@ -23,6 +23,7 @@ const (
 // the whole ledger is slow none come back, and members stay where they are. See docs/spec/overload.md.
 type budget struct {
 	patience time.Duration
+	jittered func(time.Duration) time.Duration // lengthens each wait
 
 	mu        sync.Mutex
 	surplus   float64           // the balance less the reserve

@@ -15,7 +15,7 @@ const usual = 300 * time.Millisecond
 
 // bareMember returns a Ledger that has only what a race needs, and no gateways yet, with a member on it.
 func bareMember() (*Ledger, *Member) {
-	l := &Ledger{options: Options{Patience: time.Second}, budget: budget{patience: time.Second}}
+	l := &Ledger{options: Options{Patience: time.Second}, budget: budget{patience: time.Second, jittered: jittered}}
 	return l, &Member{ledger: l, windows: new([duties]windows)}
 }
 

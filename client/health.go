@@ -59,9 +59,10 @@ func (h *health) end(began time.Time, err error, now time.Time) {
 	h.calls--
 	h.ended = now
 	switch {
+	case err == errAbandoned:
 	case faulty(err):
 		h.shunned = now
-	case err != errAbandoned && !began.Before(h.shunned):
+	case !began.Before(h.shunned):
 		h.shunned = time.Time{}
 	}
 }

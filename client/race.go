@@ -25,8 +25,8 @@ const (
 )
 
 // backoff returns the wait after a failure, which so many others have preceded.
-func backoff(failures int, err error) time.Duration {
-	return jittered(max(min(firstBackoff<<min(failures, 10), maxBackoff), retryAfter(err)))
+func (b *budget) backoff(failures int, err error) time.Duration {
+	return b.jittered(max(min(firstBackoff<<min(failures, 10), maxBackoff), retryAfter(err)))
 }
 
 // A median estimates how long calls of one duty usually take, at any gateway.
@@ -46,6 +46,7 @@ func (m *median) add(took, patience time.Duration) {
 }
 
 // A race decides which gateways one call tries, and when. It reads no clock and does no I/O.
+// TypeScript's race.ts has the same rules, and testdata/traces.txt holds both to them.
 type race struct {
 	policy
 	ledger   *Ledger
@@ -64,6 +65,14 @@ type race struct {
 
 	try   *try          // set if the call fetches a page or an entry of a stream
 	share time.Duration // of the call's time, such that every gateway can be asked in turn, and the last has time to answer
+}
+
+func (m *Member) raceOver(lanes []lane, p policy, now time.Time) *race {
+	patience := m.ledger.options.Patience
+	return &race{
+		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: lanes,
+		patience: patience, overdue: 2 * m.ledger.usual[p.duty].get(patience), began: now,
+	}
 }
 
 // A lane is one gateway's part in a race.
@@ -186,24 +195,31 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	case hedge && r.outrun(next):
 		return true
 	case hedge:
-		return r.spend(0, now) || r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
+		return r.spend(0, now) || r.blackout() && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
 	case next.health[r.duty].get().standsIn(now):
 		return true
 	case further && met(code.Overloaded):
 		return r.spend(0, now)
 	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
-		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, jittered(r.patience), now) // an outage leaves a token for a hedge
+		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
 	return true
 }
 
 // outrun reports whether other calls have shown what a hedge would: since this call's attempts
 // began, the next gateway has served a call promptly, and theirs have served none.
+// On a ledger that is slow for all, that shows only whose batch came first.
 func (r *race) outrun(next *lane) bool {
 	prompt := next.health[r.duty].get().prompt
-	return !slices.ContainsFunc(r.lanes, func(l lane) bool {
+	return r.overdue <= r.patience && !slices.ContainsFunc(r.lanes, func(l lane) bool {
 		return l.running && (prompt.Before(l.began) || l.health[r.duty].get().won.After(l.began))
 	})
+}
+
+// blackout reports whether calls are usually prompt, and yet none has been served since this one began. Gateways
+// may then have hung. A ledger that is serving calls slowly gets no hedge without a token.
+func (r *race) blackout() bool {
+	return r.overdue <= r.patience && !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(r.began) })
 }
 
 func (r *race) spend(keep float64, now time.Time) bool {
@@ -255,7 +271,7 @@ func (r *race) pause(now time.Time) (pause time.Duration, freed <-chan struct{})
 func (r *race) stop(l *lane, err error, now time.Time) {
 	l.running = false
 	l.health[r.duty].end(l.began, err, now)
-	r.windows.end(l.gateway, err, now)
+	r.windows.end(l.gateway, err, r.ledger.budget.backoff, now)
 }
 
 // won shuns the gateways that had a head start and still lost, and gives the call's tokens back if the
@@ -297,7 +313,7 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 		r.ledger.budget.credit(float64(r.spent), now)
 		r.spent = 0
 	}
-	l.resumeAt = now.Add(backoff(l.failures, err))
+	l.resumeAt = now.Add(r.ledger.budget.backoff(l.failures, err))
 	l.failures++
 }
 

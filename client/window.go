@@ -59,7 +59,7 @@ func (ws *windows) begin(g *gateway, now time.Time) {
 }
 
 // end takes the outcome of an attempt at g.
-func (ws *windows) end(g *gateway, err error, now time.Time) {
+func (ws *windows) end(g *gateway, err error, backoff func(int, error) time.Duration, now time.Time) {
 	w := ws.lock(g)
 	defer ws.mu.Unlock()
 	w.calls--

@@ -1,8 +1,10 @@
 // One download of a roster for all of a member's calls. docs/spec/members.md has the rules, and how long a liar can delay it.
 
+import type { RetryBudget } from "./budget.js";
 import type { CallOptions } from "./failover.js";
 import type { Gateway, Service } from "./gateway.js";
 import { MAX_ROSTER_BYTES, type Roster, type RosterRef } from "./roster.js";
+import { isShed } from "./standing.js";
 import { type Bytes, join, SealedError } from "./wire.js";
 
 // The size of every honest page but the last. So a lead is bounded in bytes too.
@@ -27,6 +29,8 @@ const UNWANTED_MS = 600_000;
 export interface Downloader {
   /** How long a leader has the link to itself. */
   turnMs: number;
+  /** Pays for each request to a gateway other than the leader. */
+  budget: RetryBudget;
   /** The gateways in use, the best first. */
   gateways(): Gateway[];
   service(gateway: Gateway, signal: AbortSignal): Pick<Service, "roster">;
@@ -44,6 +48,8 @@ class Source {
   /** It says that it has the roster, and has not failed since. */
   ready = false;
   running = false;
+  /** Its last reply asked the member to come back later. */
+  shedding = false;
   began = 0;
   resumeAt = 0;
   /** In a row. */
@@ -150,15 +156,25 @@ export class Download {
     const leader = this.#lead?.source;
     // A former leader's request may last longer than a trial.
     const trying = this.#sources.filter((s) => s.running && s.ready && s !== leader && now - s.began <= PAGE_TIMEOUT_MS).length;
-    const due = this.#sources.filter((s) => !s.running && now >= s.resumeAt && (s === leader || (!s.ready && now >= this.#widenAt)));
+    const due = this.#sources
+      .filter((s) => !s.running && now >= s.resumeAt && (s === leader || (!s.ready && now >= this.#widenAt)))
+      .filter((s) => s === leader || this.#pay(now));
     // No change of leader affects this order, so liars cannot keep a gateway from its trial.
     const next = this.#least("askedAt");
-    if (next && now - this.#triedAt >= this.#trialGap(next, trying)) {
+    const trialDue = next && now >= next.resumeAt && now - this.#triedAt >= this.#trialGap(next, trying);
+    const paid = trialDue && this.member.budget.take(0, now);
+    if (paid) {
       next.trials++;
       this.#triedAt = now;
       due.push(next);
     }
     for (const source of due) void this.#ask(source);
+  }
+
+  /** Charges for asking a further gateway whether it has the roster. That always takes a token while the leader asks members to wait. */
+  #pay(now: number): boolean {
+    const { budget } = this.member;
+    return budget.take(1, now) || (!this.#lead?.source.shedding && budget.trickle("listing", budget.jittered(budget.promptMs), now));
   }
 
   /** The wait is longer while earlier trials may still be on the link, and once all have had one against this leader. */
@@ -207,7 +223,7 @@ export class Download {
     try {
       if (source.ready) this.#take(source, await service.roster({ atLeast, offset: BigInt(source.size) }, timeoutMs));
       else await service.roster({ atLeast, offset: BigInt(MAX_ROSTER_BYTES) });
-      source.ready = true;
+      [source.ready, source.shedding] = [true, false];
     } catch (err) {
       this.#failed(source, err);
     }
@@ -227,6 +243,7 @@ export class Download {
 
     const [now, lead] = [performance.now(), this.#lead];
     [source.failures, source.error] = [0, undefined];
+    if (source !== lead?.source && now - source.began < this.member.budget.promptMs) this.member.budget.credit(1, now);
     if (!lead) return;
     if (source === lead.source) {
       lead.quickestMs = Math.min(lead.quickestMs ?? Infinity, now - source.began);
@@ -257,8 +274,11 @@ export class Download {
   /** Sets a source aside for a while. A leader that was making progress has a second try, since another would start from nothing. */
   #failed(source: Source, err: unknown) {
     const [now, leads] = [performance.now(), source === this.#lead?.source];
+    const shed = err instanceof SealedError && isShed(err) ? err : undefined;
+    [source.error, source.shedding] = [err instanceof Error ? err.message : String(err), !!shed];
+    source.resumeAt = now + this.member.budget.jittered(Math.max(shed?.retryAfterMs ?? 0, RETRY_MS));
+    if (shed) return; // it keeps its pages and its lead, since the others are probably as busy; a trial will show if they are not
     source.failures++;
-    [source.error, source.resumeAt] = [err instanceof Error ? err.message : String(err), now + RETRY_MS];
     if (leads && source.failures === 1 && source.size > 0 && now - source.began < PAGE_TIMEOUT_MS) return;
     [source.ready, this.#widenAt] = [false, 0];
     if (leads) this.#lead = undefined;

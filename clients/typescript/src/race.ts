@@ -1,6 +1,8 @@
 // One call's way among the gateways: which to try next, and when to give up. Like standing.ts, it reads no clock.
+// Go's client/race.go has the same rules, and client/testdata/traces.txt holds both to them.
 
-import { backOff, type Pace, type Standing } from "./standing.js";
+import { CALLS_PER_TOKEN, RESERVE } from "./budget.js";
+import { MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
 import { SealedError } from "./wire.js";
 
 export interface Policy {
@@ -14,11 +16,10 @@ export interface Policy {
 export const AGAIN = new SealedError("stale_epoch", "the committee has changed");
 
 const REFUSALS_OF_A_MEMBER = ["unknown_member", "unauthenticated"];
-const SHEDS = ["overloaded", "throttled"];
-const FAULTS = ["unavailable", "internal", "bad_receipt", "bad_block", "bad_batch"];
+const NO_ANSWER = new SealedError("unavailable", "no answer in time");
 
-/** How many times the patience a call waits at one gateway, while the others do no better. */
-const FAVOUR = 3;
+/** How many times longer a hedge waits for each token that has been spent. */
+const HEDGE_GROWTH = 3;
 
 /** One gateway's part in a call. */
 export interface Lane {
@@ -32,32 +33,37 @@ export interface Lane {
 }
 
 const opensAt = (lane: Lane) => Math.max(lane.resumeAt, lane.standing.opensAt);
-/** Its gateway has answered no call since its attempt began. */
-const silent = (lane: Lane) => lane.standing.heardAt <= lane.began;
+
+/** Why a lane has not served the call: its last failure, or else what has closed its window. */
+const obstacle = ({ error, running, standing }: Lane, now: number) =>
+  error ?? (!running && standing.opensAt > now ? standing.shed : undefined);
 
 export class Race {
   #lanes: Lane[] = [];
+  #began = Infinity;
+  /** By the pace when the call began. */
+  readonly #overdueMs: number;
+  /** How many attempts may run beside the first. */
+  #hedges = 0;
+  /** Tokens. */
+  #spent = 0;
 
+  /** The gateways are in the order of preference. */
   constructor(
     private readonly policy: Policy,
     private readonly pace: Pace,
     standings: Standing[],
-    now: number,
   ) {
-    this.relist(standings, now);
+    this.#overdueMs = pace.overdueMs;
+    this.relist(standings);
   }
 
-  /**
-   * Sets the gateways. Those that stay keep their lanes, and new ones follow them.
-   * Shunned gateways come last. Calls pile up at one that stalls, so of the rest the least busy leads.
-   */
-  relist(standings: Standing[], now: number) {
+  /** Sets the gateways. Those that stay keep their lanes, and new ones follow them. */
+  relist(standings: Standing[]) {
     const kept = this.#lanes.filter((lane) => standings.includes(lane.standing));
     const added = standings
       .filter((standing) => !kept.some((lane) => lane.standing === standing))
-      .map((standing) => ({ standing, shunned: Number(standing.shunned(now)), load: standing.calls.size + Math.random() }))
-      .sort((a, b) => a.shunned - b.shunned || a.load - b.load)
-      .map(({ standing }) => ({ standing, running: false, began: 0, failures: 0, resumeAt: 0 }));
+      .map((standing) => ({ standing, running: false, began: -Infinity, failures: 0, resumeAt: 0 }));
     this.#lanes = [...kept, ...added];
   }
 
@@ -65,63 +71,127 @@ export class Race {
     return this.#lanes.filter((lane) => lane.running);
   }
 
-  /** Starts the lane that has waited longest, if it is time for one. */
-  start(now: number): Lane | undefined {
-    const ready = this.#lanes.filter((lane) => !lane.running && opensAt(lane) <= now).sort((a, b) => a.resumeAt - b.resumeAt);
-    const next = ready.find((lane) => this.#worthStarting(lane, now));
-    if (!next) return undefined;
-    [next.running, next.began] = [true, now];
-    next.standing.begin(next);
-    return next;
+  /** Whether a further attempt would be a new hedge. */
+  get #full(): boolean {
+    return this.#running.length > this.#hedges;
   }
 
-  #worthStarting(next: Lane, now: number): boolean {
-    const running = this.#running;
-    const began = Math.max(...running.map((lane) => lane.began)); // or -Infinity, if none runs
-    if (now >= began + FAVOUR * this.pace.patienceMs) return true;
-    // If the other gateway is as slow, it is the ledger that is, and hedging only adds load.
-    if (next.standing.lag(now) > (now - began) / 2) return false;
-    if (now >= began + this.pace.patienceMs) return true;
-    if (now < began + this.pace.overdueMs || next.standing.shunned(now)) return false;
-    // To leave a gateway that is known to have stalled takes nothing from the budget.
-    return running.every((lane) => lane.standing.doubted(now) && silent(lane)) || (!next.error && this.pace.spend(now));
+  /** Starts the lane that has waited longest, if it is time for one and the budget allows it. */
+  start(now: number): Lane | undefined {
+    this.#began = Math.min(this.#began, now);
+    const hedge = this.#full;
+    if (hedge && now < this.#hedgeAt(now)) return undefined;
+    const ready = this.#lanes
+      .filter((lane) => !lane.running && opensAt(lane) <= now)
+      .sort((a, b) => a.resumeAt - b.resumeAt || (hedge ? this.#doubt(a) - this.#doubt(b) : 0));
+    for (const lane of ready) {
+      const paid = this.#pay(lane, hedge, now);
+      if (!paid) continue;
+      if (hedge) this.#hedges++;
+      [lane.running, lane.began] = [true, now];
+      lane.standing.begin(now);
+      return lane;
+    }
+    return undefined;
+  }
+
+  /**
+   * Ranks a gateway for a hedge, by what other calls have seen of it since this one began. Calls that are stuck
+   * together so spend their few tokens on different gateways, and all follow the one that gets through.
+   */
+  #doubt({ standing }: Lane): number {
+    if (standing.promptAt >= this.#began) return -1;
+    return Number(standing.shunnedAt > this.#began || standing.calls > 0);
+  }
+
+  /** Reports whether, since this call's attempts began, the next gateway has served a call promptly, and theirs have served none. */
+  #outrun(next: Lane): boolean {
+    if (this.#overdueMs > this.pace.budget.promptMs) return false; // on a ledger that is slow for all, that shows only whose batch came first
+    return this.#running.every(({ began, standing }) => next.standing.promptAt >= began && standing.wonAt <= began);
+  }
+
+  #hedgeAt(now: number): number {
+    const [{ budget }, overdueMs] = [this.pace, this.#overdueMs];
+    const began = Math.max(...this.#running.map((lane) => lane.began));
+    if (this.#lanes.some((lane) => !lane.running && this.#outrun(lane))) return began + overdueMs;
+    const spent = Math.max(this.#hedges, RESERVE - budget.balance(now));
+    return began + Math.min(overdueMs * HEDGE_GROWTH ** spent, MAX_HEDGE_DELAY * budget.promptMs);
+  }
+
+  /**
+   * Charges the budget for an attempt, and reports whether it could. It is free to go on from a gateway that has lied or refused,
+   * since slowness causes neither. It is also free to go to one that has just served a call, if that makes no second copy.
+   */
+  #pay(next: Lane, hedge: boolean, now: number): boolean {
+    const { budget, duty } = this.pace;
+    if (hedge) {
+      return this.#outrun(next) || this.#spend(0, now) || (this.#blackout && budget.trickle(duty, MAX_HEDGE_DELAY * budget.promptMs, now));
+    }
+    if (next.standing.standsIn(now)) return true;
+    const further = next.began === -Infinity && next !== this.#lanes[0];
+    const met = (code: string) => further && this.#lanes.some((lane) => obstacle(lane, now)?.code === code);
+    if (met("overloaded")) return this.#spend(0, now);
+    if (!met("unavailable") && next.error?.code !== "unavailable") return true;
+    return this.#spend(1, now) || budget.trickle(duty, budget.jittered(budget.promptMs), now); // an outage leaves a token for a hedge
+  }
+
+  /** Whether calls are usually prompt, and yet none has been served since this one began. Gateways may then have hung. */
+  get #blackout(): boolean {
+    return this.#overdueMs <= this.pace.budget.promptMs && this.#lanes.every(({ standing }) => standing.wonAt <= this.#began);
+  }
+
+  #spend(keep: number, now: number): boolean {
+    const paid = this.pace.budget.take(keep, now);
+    if (paid) this.#spent++;
+    return paid;
   }
 
   /** Returns when to look again, unless an attempt ends first. */
   changesAt(now: number): number {
-    const waits = [this.pace.overdueMs, this.pace.patienceMs, FAVOUR * this.pace.patienceMs];
-    const times = this.#lanes.flatMap((lane) => (lane.running ? waits.map((wait) => lane.began + wait) : opensAt(lane)));
-    return Math.min(...times.filter((time) => time > now));
+    const { budget, duty } = this.pace;
+    if (this.#full && now < this.#hedgeAt(now)) return Math.min(this.#hedgeAt(now), now + budget.promptMs);
+    // Nothing signals that the budget has a token, so a call looks, but ever less often.
+    const lookAt = now + Math.min(Math.max((now - this.#began) / 4, budget.promptMs / 8), budget.promptMs);
+    const times = [budget.nextTrickle(duty), ...this.#lanes.filter((lane) => !lane.running).map(opensAt)];
+    return Math.min(lookAt, ...times.filter((time) => time > now));
   }
 
-  /** Shuns those that had a head start and lost. A short one may be lost by chance, unless the winner was prompt and they were silent. */
+  /**
+   * Shuns the gateways that had a head start and still lost, and gives the call's tokens back if the winner was prompt.
+   * A loser that served other calls promptly meanwhile was not at fault, so then it does neither.
+   */
   won(winner: Lane, now: number) {
-    const prompt = now < winner.began + this.pace.overdueMs;
-    this.#stop(winner);
-    winner.standing.replied(winner.began, now);
-    this.pace.succeeded(now - winner.began);
+    const [{ budget }, tookMs] = [this.pace, now - winner.began];
+    this.#stop(winner, "served", now);
+    winner.standing.wonAt = now;
+    if (tookMs < this.#overdueMs) winner.standing.promptAt = now;
+    let refund = tookMs < budget.promptMs ? this.#spent : 0;
     for (const lane of this.#running) {
-      const outOfPatience = winner.began >= lane.began + this.pace.patienceMs;
-      if (outOfPatience || (lane.began < winner.began && prompt && silent(lane))) lane.standing.shun(now);
+      if (lane.began < winner.began && lane.standing.promptAt < winner.began) this.#stop(lane, NO_ANSWER, now);
+      else refund--;
     }
+    this.pace.succeeded(tookMs);
+    budget.credit(1 / CALLS_PER_TOKEN + Math.max(refund, 0), now);
   }
 
   failed(lane: Lane, error: SealedError, now: number) {
-    this.#stop(lane);
+    this.#stop(lane, error, now);
     lane.error = error;
-    lane.resumeAt = error === AGAIN ? 0 : backOff(now, lane.failures++, error);
-    if (FAULTS.includes(error.code)) lane.standing.shun(now);
-    else if (SHEDS.includes(error.code)) lane.standing.holdBack(error, now);
-    else lane.standing.replied(lane.began, now);
+    if (error === AGAIN) return;
+    if (this.#refuses(lane) && now - lane.began < this.pace.budget.promptMs) {
+      this.pace.budget.credit(this.#spent, now); // it is a prompt answer too
+      this.#spent = 0;
+    }
+    lane.resumeAt = now + this.pace.backoffMs(lane.failures++, error);
   }
 
-  end() {
-    this.#running.forEach((lane) => this.#stop(lane));
+  end(now: number) {
+    this.#running.forEach((lane) => this.#stop(lane, "abandoned", now));
   }
 
-  #stop(lane: Lane) {
+  #stop(lane: Lane, outcome: Outcome, now: number) {
     lane.running = false;
-    lane.standing.calls.delete(lane);
+    lane.standing.end(lane.began, outcome, now);
   }
 
   #refuses({ error }: Lane): boolean {
@@ -145,9 +215,7 @@ export class Race {
 
   /** Sums up why no gateway succeeded in time. Throttled blames the member, so it takes the word of all, and so does a wait. */
   excuse(now: number): SealedError {
-    const errors = this.#lanes.map(
-      ({ error, running, standing }) => error ?? (!running && standing.opensAt > now ? standing.shed : undefined),
-    );
+    const errors = this.#lanes.map((lane) => obstacle(lane, now));
     const unanimous = ["bad_committee", "stale_committee", ...(this.policy.throttles ? ["throttled"] : [])].find((code) =>
       errors.every((error) => error?.code === code),
     );

@@ -1,110 +1,111 @@
 // What one kind of call has learned of the gateways. It reads no clock: times are given, in milliseconds.
 
+import type { Duty, RetryBudget } from "./budget.js";
 import type { Gateway } from "./gateway.js";
 import type { SealedError } from "./wire.js";
 
-/** How long a gateway that failed comes last. For as long, dealers that made it fail can know the member by that. */
-const SHUN_MS = 10_000;
-/** How long a call may leave such a gateway early for nothing, if it is silent again. */
-const DOUBT_MS = 60_000;
-/** How often a gateway that has no room is given a call all the same, since those that fill it may be stuck. */
-const PROBE_MS = 1000;
+/** How long a call bears on the order of the gateways. For as long, dealers that made one fail can know the member by that. */
+const ORDER_MEMORY_MS = 10_000;
+/** The longest wait for a hedge, in multiples of promptMs. A call so reaches 15 gateways in a minute. */
+export const MAX_HEDGE_DELAY = 4;
+/** The factor by which the usual time of a call moves with each one. */
+const MEDIAN_STEP = 1.125;
 
-/** Early hedges add to the load of a ledger that is slow for everyone. So one is earned by a minute, or by 20 calls that succeed. */
-const HEDGE_MS = 60_000;
-const CALLS_PER_HEDGE = 20;
+const SHEDS = ["overloaded", "throttled"];
+const FAULTS = ["unavailable", "internal", "bad_receipt", "bad_block", "bad_batch", "bad_committee", "stale_committee"];
 
-/** Returns when to try again. The jitter keeps a refused crowd from coming back as one. */
-export const backOff = (now: number, failures: number, { retryAfterMs }: SealedError) =>
-  now + Math.max(Math.min(20 * 2 ** failures, 1000), retryAfterMs) * (1 + Math.random() / 2);
+/** Reports whether a gateway has turned a call away for want of room. */
+export const isShed = ({ code }: SealedError) => SHEDS.includes(code);
+
+/** How an attempt ended. One that was abandoned says nothing of its gateway. */
+export type Outcome = "served" | "abandoned" | SealedError;
 
 /**
- * One gateway's standing. When it sheds a call, all the others wait as it asks, and then one goes ahead. Each that is
- * answered makes room for one more, as when TCP starts. A liar can so hold back only what would have gone to itself.
+ * One gateway's health and window. When it sheds a call, the others wait as long as it asks, and then half as many go ahead.
+ * Each answer makes room for one more, as when TCP starts. A liar can so hold back only what would have gone to itself.
  */
 export class Standing {
-  /** In flight, the oldest first. */
-  readonly calls = new Set<{ began: number }>();
-  /** Its last proper reply. */
-  heardAt = -Infinity;
+  /** In flight. */
+  calls = 0;
+  /** When it last served a call. */
+  wonAt = -Infinity;
+  /** When it last served one before a hedge was due. */
+  promptAt = -Infinity;
+  /** When it last failed, unless it has been redeemed since. */
+  shunnedAt = -Infinity;
   /** Why calls were last held back. */
   shed?: SealedError;
-  #shunnedAt = -Infinity;
-  #room = Infinity;
-  #resumeAt = 0;
-  #calledAt = 0;
+  #window = Infinity;
+  #resumeAt = -Infinity;
+  #calledAt = -Infinity;
   #sheds = 0; // in a row
 
-  constructor(readonly gateway: Gateway) {}
+  constructor(
+    readonly gateway: Gateway,
+    private readonly pace: Pace,
+  ) {}
 
-  /** When it may be given a call, unless one ends first. */
+  /** When it may be given a call, unless one ends first. A full window lets one through now and then, since those in it may be stuck. */
   get opensAt(): number {
-    return this.calls.size < this.#room ? this.#resumeAt : Math.max(this.#resumeAt, this.#calledAt + PROBE_MS);
+    return this.calls < this.#window ? this.#resumeAt : Math.max(this.#resumeAt, this.#calledAt + this.pace.budget.promptMs);
   }
 
-  begin(call: { began: number }) {
-    this.calls.add(call);
-    this.#calledAt = call.began;
+  begin(now: number) {
+    this.calls++;
+    this.#calledAt = now;
   }
 
-  /** How long it has kept its oldest call waiting. */
-  lag(now: number): number {
-    const [oldest] = this.calls;
-    return oldest ? now - oldest.began : 0;
-  }
+  /** Only a proper reply to an attempt begun after the gateway was shunned redeems it. */
+  end(began: number, outcome: Outcome, now: number) {
+    this.calls--;
+    if (outcome === "abandoned") return;
+    if (outcome !== "served" && FAULTS.includes(outcome.code)) this.shunnedAt = now;
+    else if (began >= this.shunnedAt) this.shunnedAt = -Infinity;
 
-  /** Only a call begun after the gateway was shunned redeems it. */
-  replied(began: number, now: number) {
-    this.heardAt = now;
-    this.#sheds = 0;
-    this.#room++;
-    if (began >= this.#shunnedAt) this.#shunnedAt = -Infinity;
-  }
-
-  holdBack(shed: SealedError, now: number) {
-    this.shed = shed;
-    this.#room = 1;
-    this.#resumeAt = Math.max(this.#resumeAt, backOff(now, this.#sheds++, shed));
-  }
-
-  shun(now: number) {
-    this.#shunnedAt = now;
+    if (outcome === "served") {
+      this.#window++;
+      this.#sheds = 0;
+    } else if (isShed(outcome)) {
+      [this.#window, this.shed] = [Math.max(Math.floor(this.calls / 2), 1), outcome];
+      // Calls that are shed together count as one.
+      if (now >= this.#resumeAt) this.#resumeAt = now + this.pace.backoffMs(this.#sheds++, outcome);
+    }
   }
 
   shunned(now: number): boolean {
-    return now - this.#shunnedAt < SHUN_MS;
+    return now - this.shunnedAt < ORDER_MEMORY_MS;
   }
 
-  doubted(now: number): boolean {
-    return now - this.#shunnedAt < DOUBT_MS;
+  /** Reports whether the gateway has just served a call, and so has a connection. */
+  standsIn(now: number): boolean {
+    return now - this.wonAt < ORDER_MEMORY_MS;
   }
 }
 
-/** How long calls usually take, at any gateway, and the budget for hedging those that take much longer. */
+/** How long calls of one duty usually take, at any gateway, with the budget that all duties share. */
 export class Pace {
-  #median: number;
-  #hedgeFrom = -Infinity;
+  #medianMs: number;
 
-  constructor(readonly patienceMs: number) {
-    this.#median = patienceMs / 10;
+  constructor(
+    readonly budget: RetryBudget,
+    readonly duty: Duty,
+  ) {
+    this.#medianMs = budget.promptMs / 4;
   }
 
   /** The wait past which another gateway is likely to do better. */
   get overdueMs(): number {
-    return 2 * this.#median;
+    return 2 * this.#medianMs;
   }
 
   succeeded(tookMs: number) {
-    // A large step, since a controller makes few calls.
-    const moved = this.#median * (tookMs < this.#median ? 7 / 8 : 8 / 7);
-    this.#median = Math.min(Math.max(moved, this.patienceMs / 20), this.patienceMs / 2);
-    this.#hedgeFrom -= HEDGE_MS / CALLS_PER_HEDGE;
+    const { promptMs } = this.budget;
+    const moved = this.#medianMs * (tookMs < this.#medianMs ? 1 / MEDIAN_STEP : MEDIAN_STEP);
+    this.#medianMs = Math.min(Math.max(moved, promptMs / 4), (MAX_HEDGE_DELAY * promptMs) / 2);
   }
 
-  /** Takes one hedge from the budget, if there is one. Two can be saved up. */
-  spend(now: number): boolean {
-    if (now < this.#hedgeFrom) return false;
-    this.#hedgeFrom = Math.max(this.#hedgeFrom + HEDGE_MS, now);
-    return true;
+  /** Returns the wait after a failure, which so many others have preceded. */
+  backoffMs(failures: number, { retryAfterMs }: SealedError): number {
+    return this.budget.jittered(Math.max(Math.min(20 * 2 ** failures, 1000), retryAfterMs));
   }
 }

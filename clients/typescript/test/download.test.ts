@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
+import { RetryBudget } from "../src/budget.js";
 import { Download } from "../src/download.js";
 import type { Gateway, Service } from "../src/gateway.js";
 import { MAX_ROSTER_BYTES, type Roster } from "../src/roster.js";
@@ -36,6 +37,7 @@ function simulate(t: TestContext, gateways: number, pageMs: number, liars: Liar[
   const timed = (page: Promise<Page>, ms = 15_000) => Promise.race([page, new Promise((_, fail) => setTimeout(() => fail("late"), ms))]);
   const download = new Download({
     turnMs: 5000,
+    budget: new RetryBudget(5000),
     gateways: () => all,
     service: (gateway) => ({ roster: ((r, ms) => timed(serve(gateway, Number(r.offset)), ms)) as Service["roster"] }),
     held: () => site.held,

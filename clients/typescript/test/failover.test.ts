@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { RetryBudget } from "../src/budget.js";
 import { Failover } from "../src/failover.js";
 import type { Gateway } from "../src/gateway.js";
 import { SealedError } from "../src/wire.js";
@@ -20,7 +21,7 @@ function inTurn(...parts: (() => Promise<string>)[]) {
 }
 
 const lookUp = (...parts: (() => Promise<string>)[]) =>
-  new Failover(named(parts.length), 500).run({ refusal: "unknown_id", timeoutMs: 3000 }, inTurn(...parts));
+  new Failover(named(parts.length), new RetryBudget(500), "listing").run({ refusal: "unknown_id", timeoutMs: 3000 }, inTurn(...parts));
 
 test("a refusal and a silent gateway do not keep a call from an honest one", async () => {
   assert.equal(await lookUp(deny, hang, () => sleep(10, "receipt")), "receipt");
@@ -53,6 +54,9 @@ for (const [name, throttles, parts, code, retryAfterMs] of [
 ] as const) {
   test(`one gateway cannot choose a call's code: ${name}`, async () => {
     const policy = { refusal: "unknown_id", timeoutMs: 400, throttles };
-    await assert.rejects(new Failover(named(parts.length), 20).run(policy, inTurn(...parts)), { code, retryAfterMs });
+    await assert.rejects(new Failover(named(parts.length), new RetryBudget(20), "listing").run(policy, inTurn(...parts)), {
+      code,
+      retryAfterMs,
+    });
   });
 }

@@ -3,10 +3,10 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
+import { RetryBudget } from "../src/budget.js";
 import { Failover } from "../src/failover.js";
 import type { Gateway } from "../src/gateway.js";
 import { Race } from "../src/race.js";
-import { Pace, Standing } from "../src/standing.js";
 import { range, SealedError } from "../src/wire.js";
 
 const USUAL_MS = 300;
@@ -21,7 +21,7 @@ async function simulate(t: TestContext, times: number[], serve: (gateway: number
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   t.mock.method(performance, "now", () => Date.now());
   const gateways = range(3).map((k) => ({ name: `g${k}` }) as Gateway);
-  const failover = new Failover(gateways, 5000);
+  const failover = new Failover(gateways, new RetryBudget(5000), "saving");
   const attempts: { gateway: number; at: number }[] = [];
   const calls: { tookMs: number; code?: string }[] = [];
   const attempt = (to: Gateway) => {
@@ -108,15 +108,19 @@ test("a call's end does not make every other look again", async (t) => {
 });
 
 // Dealers see by which gateway a call comes, so they could know a member by the one that it avoids.
-test("a gateway that failed is avoided for ten seconds only", () => {
-  const [pace, standings] = [new Pace(5000), range(3).map((k) => new Standing({ name: `g${k}` } as Gateway))];
-  standings[0].shun(0);
-  const leads = (now: number) =>
-    range(200).some(() => {
-      const race = new Race({}, pace, standings, now);
-      const first = race.start(now)!.standing;
-      race.end();
-      return first === standings[0];
-    });
+test("a gateway that failed is avoided for ten seconds only", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const gateways = range(3).map((k) => ({ name: `g${k}` }) as Gateway);
+  const failover = new Failover(gateways, new RetryBudget(5000), "saving");
+  let failed: Gateway | undefined;
+  await failover.run({}, async (gateway) => {
+    failed ??= gateway;
+    if (gateway === failed) throw new SealedError("unavailable", "down");
+  });
+  const leads = (at: number) => {
+    now = at;
+    return range(200).some(() => failover.preferred()[0] === failed);
+  };
   assert.deepEqual([leads(9000), leads(11_000)], [false, true]);
 });
