@@ -25,7 +25,7 @@ const (
 // An affinity is which gateway a Ledger with few calls in flight keeps to.
 //
 // Such a Ledger cannot tell a slow gateway from a slow ledger. It moves on to the next gateway in either case, if
-// its budget allows, because a liar could otherwise answer just before each hedge for ever.
+// its budget allows or another has just been prompt, because a liar could otherwise answer just before each hedge for ever.
 // Gateways are never compared, so none can attract a Ledger by being quick for a while.
 type affinity struct {
 	mu     sync.Mutex
@@ -61,7 +61,8 @@ func (r *race) judge(now time.Time) {
 	case a.score+slowWeight <= leaveAbove || now.Sub(a.moved) < minStay:
 		a.score = min(a.score+slowWeight, leaveAbove)
 	default:
-		paid := r.ledger.budget.take(1, now)
+		beaten := slices.ContainsFunc(r.lanes[1:], func(l lane) bool { return l.health[saving].get().prompt.After(r.began) })
+		paid := beaten || r.ledger.budget.take(1, now)
 		if paid {
 			a.origin, a.score, a.moved = first.rank+1, 0, now
 			r.ledger.release(first)

@@ -20,6 +20,8 @@ const (
 	hedgeGrowth = 3
 	// maxHedgeDelay is the longest wait for a hedge, in multiples of the Patience. A call so reaches 15 gateways in a minute.
 	maxHedgeDelay = 4
+	// detourDelay is how long a call bears full gateways for each token that has been spent, in multiples of the Patience.
+	detourDelay = 14
 	// medianStep is the factor by which the usual time of a call moves with each one.
 	medianStep = 1.125
 )
@@ -199,7 +201,7 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	case next.health[r.duty].get().standsIn(now):
 		return true
 	case further && met(code.Overloaded):
-		return r.spend(0, now)
+		return r.worthADetour(now) && r.spend(0, now)
 	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
 		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
@@ -213,6 +215,16 @@ func (r *race) outrun(next *lane) bool {
 	prompt := next.health[r.duty].get().prompt
 	return r.overdue <= r.patience && !slices.ContainsFunc(r.lanes, func(l lane) bool {
 		return l.running && (prompt.Before(l.began) || l.health[r.duty].get().won.After(l.began))
+	})
+}
+
+// worthADetour reports whether the gateways that are full keep the call waiting long enough to try one more.
+// Each token that has not come back is a sign that all are full, and a detour then only adds a handshake to their load.
+func (r *race) worthADetour(now time.Time) bool {
+	spent := budgetReserve - r.ledger.budget.balance(now)
+	bearable := r.began.Add(time.Duration(math.Round(spent)) * detourDelay * r.patience)
+	return !slices.ContainsFunc(r.lanes, func(l lane) bool {
+		return code.Of(r.obstacle(&l, now)) == code.Overloaded && later(r.opensAt(&l), now).Before(bearable)
 	})
 }
 

@@ -20,6 +20,8 @@ const NO_ANSWER = new SealedError("unavailable", "no answer in time");
 
 /** How many times longer a hedge waits for each token that has been spent. */
 const HEDGE_GROWTH = 3;
+/** How long a call bears full gateways for each token that has been spent, in multiples of promptMs. */
+const DETOUR_DELAY = 14;
 
 /** One gateway's part in a call. */
 export interface Lane {
@@ -130,7 +132,7 @@ export class Race {
     if (next.standing.standsIn(now)) return true;
     const further = next.began === -Infinity && next !== this.#lanes[0];
     const met = (code: string) => further && this.#lanes.some((lane) => obstacle(lane, now)?.code === code);
-    if (met("overloaded")) return this.#spend(0, now);
+    if (met("overloaded")) return this.#worthADetour(now) && this.#spend(0, now);
     if (!met("unavailable") && next.error?.code !== "unavailable") return true;
     return this.#spend(1, now) || budget.trickle(duty, budget.jittered(budget.promptMs), now); // an outage leaves a token for a hedge
   }
@@ -138,6 +140,16 @@ export class Race {
   /** Whether calls are usually prompt, and yet none has been served since this one began. Gateways may then have hung. */
   get #blackout(): boolean {
     return this.#overdueMs <= this.pace.budget.promptMs && this.#lanes.every(({ standing }) => standing.wonAt <= this.#began);
+  }
+
+  /**
+   * Reports whether the gateways that are full keep the call waiting long enough to try one more. Each token that
+   * has not come back is a sign that all are full, and a detour then only adds a handshake to their load.
+   */
+  #worthADetour(now: number): boolean {
+    const { budget } = this.pace;
+    const bearable = this.#began + Math.round(RESERVE - budget.balance(now)) * DETOUR_DELAY * budget.promptMs;
+    return !this.#lanes.some((lane) => obstacle(lane, now)?.code === "overloaded" && Math.max(opensAt(lane), now) < bearable);
   }
 
   #spend(keep: number, now: number): boolean {
