@@ -132,6 +132,27 @@ func TestARosterCrossesTheSlowestLinkFromManyGateways(t *testing.T) {
 	})
 }
 
+func TestADownloadComesBackWhenItsGatewaySays(t *testing.T) {
+	t.Parallel()
+	withRoster(t, 1, 20_000, func(t *testing.T, s *rosterSite) {
+		var sheds, firstPages atomic.Int32
+		opens := time.Now().Add(time.Minute)
+		s.liars = []pager{func(_ context.Context, offset uint64, honest *api.RosterResponse) (*api.RosterResponse, error) {
+			if offset == 0 {
+				firstPages.Add(1)
+			} else if time.Now().Before(opens) {
+				sheds.Add(1)
+				return nil, code.Overloaded.After(20*time.Second, "trades come first")
+			}
+			return honest, nil
+		}}
+		s.fetchWithin(t, 95*time.Second)
+		if sheds.Load() > 3 || firstPages.Load() != 1 {
+			t.Errorf("in a minute %d pages were shed for 20 s each, and the first was fetched %d times", sheds.Load(), firstPages.Load())
+		}
+	})
+}
+
 func TestCallsShareADownloadThatOutlivesThem(t *testing.T) {
 	t.Parallel()
 	withRoster(t, 1, 500, func(t *testing.T, s *rosterSite) {

@@ -62,8 +62,10 @@ type race struct {
 	began    time.Time
 	refused  time.Time // when the first refusal came
 
-	hedges int // how many attempts may run beside the first
-	spent  int // tokens
+	heldByWindow bool // start last found a window closed
+	first        bool // it is the first of the calls that are queued behind closed windows
+	hedges       int  // how many attempts may run beside the first
+	spent        int  // tokens
 
 	try   *try          // set if the call fetches a page or an entry of a stream
 	share time.Duration // of the call's time, such that every gateway can be asked in turn, and the last has time to answer
@@ -83,6 +85,7 @@ type lane struct {
 	running  bool
 	began    time.Time
 	err      error // of its last attempt
+	closedBy error // what last closed its window while the call waited
 	failures int
 	resumeAt time.Time
 
@@ -100,8 +103,13 @@ func (r *race) start(now time.Time) *lane {
 	r.windows.admitting.Lock()
 	defer r.windows.admitting.Unlock()
 	ready := make([]*lane, 0, 8)
+	r.heldByWindow = false
 	for i := range r.lanes {
-		if l := &r.lanes[i]; !l.running && !now.Before(r.opensAt(l)) && !r.heldBack(l, now) {
+		l := &r.lanes[i]
+		switch opensAt, why := r.windows.opensAt(l.gateway, r.patience); {
+		case now.Before(opensAt):
+			r.heldByWindow, l.closedBy = true, why
+		case !l.running && !now.Before(l.resumeAt) && !r.heldBack(l, now):
 			ready = append(ready, l)
 		}
 	}
@@ -188,6 +196,7 @@ func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 //
 // It is free to go on from a gateway that has lied or refused, since slowness causes neither. It is also
 // free to go to one that has just served a call, since that makes neither a connection nor a second copy.
+// One detour to a full gateway pays for all the member's calls, which its window then paces.
 func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	met := func(c code.Code) bool {
 		return slices.ContainsFunc(r.lanes, func(l lane) bool { return code.Of(r.obstacle(&l, now)) == c })
@@ -201,7 +210,7 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	case next.health[r.duty].get().standsIn(now):
 		return true
 	case further && met(code.Overloaded):
-		return r.worthADetour(now) && r.spend(0, now)
+		return r.windows.shedding(next.gateway) || r.worthADetour(now) && r.spend(0, now)
 	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
 		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
@@ -259,13 +268,12 @@ func (r *race) heldBack(other *lane, now time.Time) bool {
 	return slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && r.try.holdsBack(l.gateway, now.Sub(l.began), r.share) })
 }
 
-// pause returns how long nothing will change unless an attempt ends. If the call
-// waits for room in a window, it also returns a channel that says when there is some.
-func (r *race) pause(now time.Time) (pause time.Duration, freed <-chan struct{}) {
+// pause returns how long nothing will change unless an attempt ends.
+func (r *race) pause(now time.Time) time.Duration {
 	// Nothing signals that the budget has a token, so a call looks, but ever less often: a busy process may have thousands waiting.
-	pause = min(max(now.Sub(r.began)/4, r.patience/8), r.patience)
+	pause := min(max(now.Sub(r.began)/4, r.patience/8), r.patience)
 	if at, full := r.hedgeAt(now); full && now.Before(at) {
-		return min(at.Sub(now), r.patience), nil
+		return min(at.Sub(now), r.patience)
 	}
 	if at := r.ledger.budget.nextTrickle(r.duty); now.Before(at) {
 		pause = min(pause, at.Sub(now))
@@ -273,10 +281,10 @@ func (r *race) pause(now time.Time) (pause time.Duration, freed <-chan struct{})
 	for i := range r.lanes {
 		l := &r.lanes[i]
 		if at := r.opensAt(l); !l.running && now.Before(at) {
-			pause, freed = min(pause, at.Sub(now)), r.windows.freed
+			pause = min(pause, at.Sub(now))
 		}
 	}
-	return pause, freed
+	return pause
 }
 
 // stop ends a lane's attempt.
@@ -331,6 +339,7 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 
 // end abandons the attempts that still run, and gives up the connections that the call has made to gateways other than the Ledger's own.
 func (r *race) end(now time.Time) {
+	r.leaveQueue()
 	r.judge(now)
 	for i := range r.lanes {
 		l := &r.lanes[i]

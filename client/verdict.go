@@ -102,6 +102,9 @@ func (r *race) excuse(now time.Time) error {
 	for i := range r.lanes {
 		l := &r.lanes[i]
 		errs[i] = r.obstacle(l, now)
+		if errs[i] == nil && !l.running {
+			errs[i] = l.closedBy
+		}
 		if errs[i] != nil {
 			words = append(words, fmt.Sprintf("%s: %v", l.Name, errs[i]))
 		} else if l.running {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,7 +16,8 @@ type windows struct {
 
 	mu    sync.Mutex
 	at    map[*gateway]*window
-	freed chan struct{} // wakes the call that has waited longest
+	freed chan struct{} // wakes the first of the calls that are queued
+	head  chan struct{} // a lock, which that call holds
 }
 
 // A window bounds a member's calls in flight at one gateway.
@@ -32,7 +34,7 @@ type window struct {
 func (ws *windows) lock(g *gateway) *window {
 	ws.mu.Lock()
 	if ws.at == nil {
-		ws.at, ws.freed = make(map[*gateway]*window), make(chan struct{})
+		ws.at, ws.freed, ws.head = make(map[*gateway]*window), make(chan struct{}, 1), make(chan struct{}, 1)
 	}
 	if ws.at[g] == nil {
 		ws.at[g] = new(window)
@@ -49,6 +51,20 @@ func (ws *windows) opensAt(g *gateway, patience time.Duration) (time.Time, error
 		return w.resumeAt, w.shed
 	}
 	return later(w.resumeAt, w.calledAt.Add(patience)), w.shed
+}
+
+// shedding reports whether g has shed a call, and served none since.
+func (ws *windows) shedding(g *gateway) bool {
+	w := ws.lock(g)
+	defer ws.mu.Unlock()
+	return w.sheds > 0
+}
+
+// backlogged reports whether calls are queued behind closed windows.
+func (ws *windows) backlogged() bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return len(ws.head) > 0
 }
 
 func (ws *windows) begin(g *gateway, now time.Time) {
@@ -75,11 +91,30 @@ func (ws *windows) end(g *gateway, err error, backoff func(int, error) time.Dura
 		w.size++
 		w.sheds = 0
 	}
-	for range min(w.size-w.calls, 2) {
+	if w.calls < w.size {
 		select {
 		case ws.freed <- struct{}{}:
 		default:
 		}
+	}
+}
+
+// queue returns a channel if the call is idle behind a closed window, and another such call may be ahead of it. It must
+// then send on that channel, and set first, before it looks again. Only the first of a member's backlog so keeps a timer.
+func (r *race) queue() chan<- struct{} {
+	switch {
+	case !r.refused.IsZero(), slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running }), !r.heldByWindow:
+		r.leaveQueue()
+	case !r.first:
+		return r.windows.head
+	}
+	return nil
+}
+
+func (r *race) leaveQueue() {
+	if r.first {
+		<-r.windows.head
+		r.first = false
 	}
 }
 

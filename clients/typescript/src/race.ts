@@ -132,7 +132,7 @@ export class Race {
     if (next.standing.standsIn(now)) return true;
     const further = next.began === -Infinity && next !== this.#lanes[0];
     const met = (code: string) => further && this.#lanes.some((lane) => obstacle(lane, now)?.code === code);
-    if (met("overloaded")) return this.#worthADetour(now) && this.#spend(0, now);
+    if (met("overloaded")) return next.standing.shedding || (this.#worthADetour(now) && this.#spend(0, now));
     if (!met("unavailable") && next.error?.code !== "unavailable") return true;
     return this.#spend(1, now) || budget.trickle(duty, budget.jittered(budget.promptMs), now); // an outage leaves a token for a hedge
   }

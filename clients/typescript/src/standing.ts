@@ -50,6 +50,11 @@ export class Standing {
     return this.calls < this.#window ? this.#resumeAt : Math.max(this.#resumeAt, this.#calledAt + this.pace.budget.promptMs);
   }
 
+  /** Whether it has shed a call, and served none since. The detour that found this out has paid for all. */
+  get shedding(): boolean {
+    return this.#sheds > 0;
+  }
+
   begin(now: number) {
     this.calls++;
     this.#calledAt = now;
