@@ -27,3 +27,52 @@ Before any cure it gave this, in one run each on four shared cores:
 | `calm-no-roster` | | falls to 0 | 42.2% | The load was under the capacity |
 
 Settlement is off in these scenes, because its reads would fill one uplink and hide the capacity. `ARGS=--settle` turns it on.
+
+## Reads
+
+Two runs on real processes showed that reads had a loop of their own. Each figure is one run, on shared cores.
+
+**A follower far behind, on narrow links.** Four dealers reach each of two gateways over 10 Mbit/s, and `settle --follow` resumes over 25,000 trades behind. It is watched for 45 s.
+
+| Gateway | Longest time with no receipt | Trades that the follower gave |
+|---|---|---|
+| 8315baf | 37 s, and 23 s in a second run | None, and none for 41 s |
+| Reads on their own connection, cancelled replies withdrawn, and a fair queue that counts bytes | Under 1 s | 1,000 in the first 40 s, and then 12,600 at once |
+| The same, and columns hedged by their own time | Under 1 s | 1,300 in the first 20 s, and 18,100 in all |
+
+We took the second row for the cure, because its simulated test passed. That test gave each dealer a link of its own. On the real link, which they share, the gateway hedged after 300 ms, since look-ups were quick.
+So it asked further dealers for every column, and then gave up the answers that were on their way. `TestHedgesDoNotDivideALinkThatColumnsFill` has the shared link.
+
+A follower can still stand for 13 s. A log of every read showed why: the SDK asks for more than the 6 s that the queue holds, so the entry that it needs next is refused and then waits behind its own later ones.
+Serving a grant's lowest block first was not built, since one settlement of old trades would then starve a follower with the same key. Cutting the SDK's window as after a timeout was not built, since a lying gateway could then end every transfer on a slow link.
+
+**Followers under overload.** Seven dealers and two gateways share one core, and trades of 20 KB come at 2,000 a second. At 8315baf followers stood still for 104, 79, 44 and 37 s, because a grant's holder could wait for a place only while it held none.
+With the fair queue, three followers stood still for at most 2, 8 and 8 s.
+
+## What each limiter is worth
+
+Each was switched off alone, in a build that was not kept, and the gateway's tests were run once.
+
+| Taken out | What got worse | Decision |
+|---|---|---|
+| Preemption | `TestMembersCannotKeepOutAnother`, and four more | Kept |
+| A member's bound of twice what is free | `TestAnswersCountAgainstTheirReader` | Kept |
+| The strangers' own limiter | `TestStrangersTakeNoPlacesFromMembers` | Kept |
+| The grantees' own limiter | `TestNoCrowdCanEndAGrantHoldersPage` | Kept |
+| Leaving the window once a quorum has answered | `TestALargeBatchInDoubtIsListedBeforeItIsGivenUp`, and two more | Kept |
+| A queue for each kind of query, for one in all | `TestOneMemberHasFewFetchesWithTheDealers` | Kept, as instances of one type |
+| The ceiling on queries | `TestReadsYieldToTradesOnlyUnderOverload` | Kept |
+| Short pages in a crowd | `TestHundredsOfMembersCannotStarveSettlementOfNewBlocks` | Kept |
+| The limit on copies of a decree | `TestReplaysDoNotKeepANewDecreeOut` | Kept |
+| A suspect's one trade at a time | `TestAMemberWhoseTradesArePointedOutIsNotThrottled` | Kept |
+| The second check, when a batch is cut | `TestTheQueuedTradesOfAThrottledMemberAreNotDealt` | Kept |
+| Halving credit | `TestTradesThatNeedAnOverloadedDealerOutOfOrderArePaced` | Kept |
+| Credit after trades dealt in vain | No test failed, but the storm of `make test-overloads` had 15,836 cheaters' trades dealt, against 4,719 | Kept |
+| Credit while many trades are in doubt | Nothing, since no test lasted the minute in which the other signal fades | Kept, and given a test |
+| Larger batches in a crowd | No test, and the links were as full in `twice`. Its [measured gain](admission.md) is at 64 seats, which was not repeated | Kept |
+| A shorter grace once a receipt is ready | Nothing | Deleted |
+
+The new window and the fair queue had already replaced the narrowing on slow acks, its raised floor, the limiter for trades in doubt, and five queues by seniority.
+The pause before new HTTP connections went too. No workload overloads a gateway by HTTP, so what that costs is not known.
+
+We had hoped for one type of queue in all, and two types remain. A call that waits for the dealers can queue. A call whose body has not been read cannot, since it would hold up its connection, and one whose caller reads slowly must be ended and not merely passed.

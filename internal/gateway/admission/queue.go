@@ -3,6 +3,7 @@ package admission
 import (
 	"container/list"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type Queue struct {
 	serving list.List // of the times at which the calls that have places got them, oldest first
 	waiting [classes][]*waiter
 	virtual [classes]int64 // the highest tag that has been served
+	quota   int            // how many more places the Crowd may be given in this tick
 	lead    int            // how many more places Grantees have had than the Crowd, while both waited
 }
 
@@ -58,7 +60,7 @@ type waiter struct {
 
 // NewQueue returns an empty queue.
 func NewQueue(b Bounds) *Queue {
-	q := &Queue{window: newWindow(b, querySlack)}
+	q := &Queue{window: newWindow(b, querySlack), quota: math.MaxInt}
 	q.limiter.Resize(q.window.Places(), Patience)
 	return q
 }
@@ -115,6 +117,9 @@ func (q *Queue) join(class Class, w *waiter) {
 // next returns the index of the call whose turn it is within a class, or -1. As in a Limiter,
 // no member of the Crowd may hold more than twice what is free.
 func (q *Queue) next(class Class) int {
+	if class == Crowd && q.quota <= 0 {
+		return -1
+	}
 	first, waiting := -1, q.waiting[class]
 	for i, w := range waiting {
 		if (first < 0 || w.flow.tag < waiting[first].flow.tag) && (class == Grantees || !q.limiter.isHog(&w.flow.held)) {
@@ -155,6 +160,9 @@ func (q *Queue) dispatch() {
 		if !q.limiter.take(&w.flow.held, w.places) {
 			return
 		}
+		if class == Crowd {
+			q.quota -= w.places
+		}
 		switch {
 		case contested && class == Grantees:
 			q.lead += w.places
@@ -178,6 +186,7 @@ func (q *Queue) Book(class Class, now time.Time) time.Duration {
 }
 
 // Adjust ends a tick, and leaves the window no larger than the ceiling, unless that is below its Bounds.
+// The Crowd is given only as many places in the next tick, since quick calls could fill a link through the smallest window.
 func (q *Queue) Adjust(ceiling int, now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -186,6 +195,7 @@ func (q *Queue) Adjust(ceiling int, now time.Time) {
 		oldest = now.Sub(first.Value.(time.Time))
 	}
 	places := q.window.Adjust(q.limiter.Taken(), oldest)
-	q.limiter.Resize(min(places, max(ceiling, q.window.bounds.Least)), Patience)
+	q.quota = max(ceiling, q.window.bounds.Least)
+	q.limiter.Resize(min(places, q.quota), Patience)
 	q.dispatch()
 }

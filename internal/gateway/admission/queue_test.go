@@ -19,13 +19,15 @@ type crowd struct {
 	running sync.WaitGroup
 }
 
-func newCrowd(t *testing.T, b Bounds) *crowd {
+func newCrowd(t *testing.T, b Bounds) *crowd { return newCrowdUnder(t, b, MaxWindow) }
+
+func newCrowdUnder(t *testing.T, b Bounds, ceiling int) *crowd {
 	c := &crowd{Queue: NewQueue(b), ctx: t.Context()}
 	t.Cleanup(c.running.Wait)
 	c.running.Go(func() {
 		for c.ctx.Err() == nil {
 			time.Sleep(Tick)
-			c.Adjust(b.Most, time.Now())
+			c.Adjust(ceiling, time.Now())
 		}
 	})
 	return c
@@ -124,6 +126,20 @@ func TestMembersGetEqualPlacesWhateverTheyAskFor(t *testing.T) {
 			if places < fair*3/4 || places > fair*3/2 {
 				t.Errorf("a member with %s had %d places, and a modest one %d", name, places, fair)
 			}
+		}
+	})
+}
+
+func TestUnderACeilingOnlyGranteesAreServedAsFastAsTheyAsk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, quickly := newCrowdUnder(t, small, small.Least), func() { time.Sleep(10 * time.Millisecond) }
+		reader, settlement := c.member(Crowd, 4, 1, quickly), c.member(Grantees, 4, 1, quickly)
+		time.Sleep(time.Second)
+		reads, settled := reader.served.Load(), settlement.served.Load()
+		time.Sleep(10 * time.Second)
+		reads, settled = reader.served.Load()-reads, settlement.served.Load()-settled
+		if reads < 300 || reads > 340 || settled < 3900 {
+			t.Errorf("in 10 s a member had %d calls served, and a grantee %d", reads, settled)
 		}
 	})
 }
