@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+const (
+	// tipGap is the least time between a member's overlapping proofs of the tip. A gateway asks the dealers no more often.
+	tipGap = 50 * time.Millisecond
+	// backloggedTipGap takes its place while the member's trades are queued, since a new one could not be sent sooner anyway.
+	backloggedTipGap = time.Second
+)
+
+// tipBatches lets a member's concurrent calls share a proof of the tip. A batch is closed
+// before its challenge is drawn, so every call in it began before the dealers were asked.
+type tipBatches struct {
+	mu       sync.Mutex
+	open     *tipBatch // or nil
+	asking   int       // batches that are closed and not done
+	closedAt time.Time // of the latest
+}
+
+type tipBatch struct {
+	done chan struct{}
+	tip  *ledger.Header // once done; nil if the call that asked has failed
+}
+
+// join returns the open batch, and whether the caller has opened it. If so, it must wait, close the batch and finish it.
+func (t *tipBatches) join(backlogged bool) (_ *tipBatch, opened bool, wait time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.open != nil:
+		return t.open, false, 0
+	case backlogged:
+		wait = time.Until(t.closedAt.Add(backloggedTipGap))
+	case t.asking > 0:
+		wait = time.Until(t.closedAt.Add(tipGap))
+	}
+	t.open = &tipBatch{done: make(chan struct{})}
+	return t.open, true, wait
+}
+
+func (t *tipBatches) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.open, t.closedAt = nil, time.Now()
+	t.asking++
+}
+
+func (t *tipBatches) finish(b *tipBatch, tip *ledger.Header) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.asking--
+	b.tip = tip
+	close(b.done)
+}
+
+// freshTip returns a header after which no block was sealed when it was called. The caller must not change it.
+func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
+	ctx, stop := m.timed(ctx)
+	defer stop()
+	ask := func() (*ledger.Header, error) { return anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip) }
+	b, opened, wait := m.tips.join(m.windows[saving].backlogged())
+	if !opened {
+		if tip := b.await(ctx, m.delay); tip != nil {
+			return tip, nil
+		}
+		return ask() // for an error and reports of its own
+	}
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	m.tips.close()
+	tip, err := ask()
+	m.tips.finish(b, tip)
+	return tip, err
+}
+
+// await returns the batch's tip, or nil if it has none when the context ends or a limit that is not zero has passed.
+func (b *tipBatch) await(ctx context.Context, limit time.Duration) *ledger.Header {
+	var late <-chan time.Time
+	if limit > 0 {
+		late = time.After(limit)
+	}
+	select {
+	case <-b.done:
+		return b.tip
+	case <-late:
+	case <-ctx.Done():
+	}
+	return nil
+}
