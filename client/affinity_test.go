@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -175,3 +176,16 @@ func TestOnlyAControllersFirstGatewayLasts(t *testing.T) {
 
 // NeverMoveOn keeps the Ledger to its first gateway, so that a test sees the effect of shunning alone.
 func (l *Ledger) NeverMoveOn() { l.affinity.moved = time.Now().Add(24 * time.Hour) }
+
+// Every trade of so quiet a controller is a probe of its own gateway.
+func TestASilentGatewayCostsItsControllersAQuarterOfASecond(t *testing.T) {
+	waits, _ := controller(t, 50, 20*time.Second, func(gateway int, _ int64) (time.Duration, error) {
+		if gateway == 0 {
+			return time.Hour, nil
+		}
+		return prompt, nil
+	})
+	if worst := slices.Max(waits[1:]); worst > prompt+250*time.Millisecond {
+		t.Errorf("after the first trade, one took %v", worst)
+	}
+}

@@ -39,6 +39,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
+| [client-budget](client-budget.md) | One budget for hedges, detours and redials, and what each of the SDK's devices is worth. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |
 | [refusals](refusals.md) | What a client may conclude from errors that any gateway can make up. |
@@ -46,6 +47,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Speed** | |
 | [baseline](baseline.md) | The first version that worked, and its figures. |
 | [cost-of-cures](cost-of-cures.md) | What checking every byte, proving every answer and replacing keys cost the main number. |
+| [trading-by-name](trading-by-name.md) | What a proof of the roster in force costs each trade. |
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [beat](beat.md) | One beat for batches and blocks that stretches when CPU is short, the reserve, and reads in lists. |
 | [spares-from-dealers](spares-from-dealers.md) | Why slow or silent dealers no longer cost a gateway more bytes. |

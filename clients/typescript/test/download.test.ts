@@ -7,7 +7,7 @@ import { RetryBudget } from "../src/budget.js";
 import { Download } from "../src/download.js";
 import type { Gateway, Service } from "../src/gateway.js";
 import { MAX_ROSTER_BYTES, type Roster } from "../src/roster.js";
-import { ensure } from "../src/wire.js";
+import { ensure, SealedError } from "../src/wire.js";
 
 const [PAGES, PAGE_BYTES, TICK_MS] = [15, 256 << 10, 50];
 const named = { number: 1, digest: new Uint8Array(32) };
@@ -88,6 +88,19 @@ test("a download that no gateway serves ends soon after its last call", async (t
   await run(assert.rejects(download.wait(named, { timeoutMs: 3000 }), { code: "stale_roster", message: /no gateway has served/ }));
   await run(new Promise((resolve) => setTimeout(resolve, 7000)));
   assert.ok(download.ended);
+});
+
+test("a download comes back when its gateway says", async (t) => {
+  let sheds = 0;
+  const busy: Liar = async (honest) => {
+    if (Date.now() < 200 || Date.now() > 60_000) return honest;
+    sheds++;
+    throw new SealedError("overloaded", "trades come first", 20_000);
+  };
+  const { site, download, run } = simulate(t, 1, 50, [busy]);
+  assert.equal(await run(download.wait(named, { timeoutMs: 95_000 })), roster);
+  assert.ok(sheds > 0 && sheds <= 3, `${sheds} pages were shed in a minute`);
+  assert.equal(site.pages, PAGES);
 });
 
 const silent: Liar = () => new Promise(() => {});
