@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -32,6 +33,14 @@ type checkpoints struct {
 	tip         *ledger.Block // when the last one began
 	running     sync.WaitGroup
 	busy        atomic.Bool // one is running; it needs no lock
+}
+
+// staggered returns l with a checkpoint interval that is up to a quarter shorter or longer, at random.
+// Every node counts the same trades, so with one interval all would flush and merge their indexes at the same block.
+func (l limits) staggered() limits {
+	perEpoch := l.checkpointWork / epochsPerCheckpoint
+	l.checkpointWork = (perEpoch*3/4 + rand.IntN(perEpoch/2)) * epochsPerCheckpoint
+	return l
 }
 
 // checkpointIfDue starts a checkpoint in the background. It waits for the last one, so that a slow disk

@@ -50,7 +50,7 @@ type limits struct {
 	checkpointBytes, checkpointWork int
 }
 
-// At the grid's peak a checkpoint comes every 13 s, which is longer than the 8 s
+// At the grid's peak a checkpoint comes every 10 to 16 s, which is longer than the 8 s
 // in which the IDs of one birth arrive.
 var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, pendingBytes: 1 << 30, tableBytes: 128 << 20, checkpointBytes: 128 << 20, checkpointWork: 1 << 18}
 
@@ -58,7 +58,7 @@ var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, pending
 // for 0. The checkpoint interval and the cache keep their proportion to a segment.
 // The size may differ from one start to the next.
 func OpenSized(fsys disk.FS, dir string, segmentBytes uint32) (*Store, error) {
-	l := defaultLimits
+	l := defaultLimits.staggered()
 	if segmentBytes != 0 {
 		scaled := func(n int) int { return int(int64(n) * int64(segmentBytes) / int64(defaultLimits.segmentBytes)) }
 		l.segmentBytes, l.checkpointBytes, l.cacheBytes = segmentBytes, scaled(l.checkpointBytes), scaled(l.cacheBytes)

@@ -41,3 +41,24 @@ func TestHeavyTrafficPutsOffACheckpoint(t *testing.T) {
 		t.Error("the checkpoint that was put off has not begun")
 	}
 }
+
+func TestNodesCheckpointAtDifferentBlocks(t *testing.T) {
+	const nodes, tradesPerBlock, tradesPerBirth = 64, 2000, 8 * 20_000
+	together := make(map[int]int)
+	for range nodes {
+		s, err := OpenSized(disktest.NewMem(), "store", 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Close()
+		if s.limits.checkpointWork <= tradesPerBirth {
+			t.Errorf("an interval of %d trades is shorter than a birth at the peak", s.limits.checkpointWork)
+		}
+		together[s.limits.checkpointWork/tradesPerBlock]++
+	}
+	for block, count := range together {
+		if count > nodes/4 {
+			t.Errorf("%d of %d nodes make their first checkpoint at block %d", count, nodes, block)
+		}
+	}
+}
