@@ -155,7 +155,7 @@ class Run:
         return subprocess.Popen(f"{command} > {self.folder}/record 2> {self.folder}/load.log", shell=True, start_new_session=True)
 
     def play(self, phases: list[Phase]) -> Outcome:
-        start = int(time.time()) + max(3 + self.args.clients * self.args.dealers // 2000, 47 * self.scene.aged)
+        start = int(time.time()) + max(3 + self.args.clients * self.args.dealers // 1300, 47 * self.scene.aged)
         load = self.start_load(phases, start)
 
         def until(second: int) -> None:
