@@ -115,6 +115,7 @@ func TestHedgesDoNotDivideALinkThatColumnsFill(t *testing.T) {
 	const column, reads = 500 * time.Millisecond, 20
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		client, began := r.startGatewayOn(sharedLink{r.fakeDealers, column, make(chan struct{}, 1)}), time.Now()
+		defer time.Sleep(time.Second) // for cancelled answers to leave the link
 		for range reads {
 			for range 10 {
 				r.lookup(client, share.ID{1})
