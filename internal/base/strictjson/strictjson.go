@@ -11,10 +11,12 @@ package strictjson
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"tidewater.example/sealed/internal/base/text"
 )
@@ -24,16 +26,18 @@ const MaxNumber = 1<<53 - 1
 
 // Unmarshal fills document, which must be a pointer to a zero value, from the whole of data.
 func Unmarshal(data []byte, document any) error {
-	data = text.Decode(data)
+	if !bytes.HasPrefix(data, []byte("{")) { // or it has no byte order mark, and needs no copy
+		data = text.Decode(data)
+	}
 	if err := jsonv2.Unmarshal(data, document, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return err
+	}
+	if equalButForSpacing(data, document) {
+		return nil // the usual case, which needs no copy and no sorting
 	}
 	written, err := json.Marshal(document)
 	if err != nil {
 		return err
-	}
-	if equalButForSpacing(data, written) {
-		return nil // the usual case, which needs no copy and no sorting
 	}
 	given, want := jsontext.Value(bytes.Clone(data)), jsontext.Value(written)
 	for _, v := range []*jsontext.Value{&given, &want} {
@@ -52,22 +56,34 @@ func Unmarshal(data []byte, document any) error {
 	return fmt.Errorf("it has %q where %q belongs", near(given), near(want))
 }
 
-// equalButForSpacing reports whether the valid JSON in spaced is compact, once the
-// white space between its tokens is taken out.
-func equalButForSpacing(spaced, compact []byte) bool {
-	inString, escaped := false, false
-	for _, b := range spaced {
-		if !inString && b <= ' ' {
-			continue
+// equalButForSpacing reports whether the valid JSON in spaced is what json.Marshal writes for a document, once the
+// white space between its tokens is taken out. It compares piece by piece, because a roster has megabytes.
+func equalButForSpacing(spaced []byte, document any) bool {
+	m := &matcher{rest: spaced}
+	return jsonv2.MarshalWrite(m, document, jsonv1.DefaultOptionsV1()) == nil && len(bytes.TrimSpace(m.rest)) == 0
+}
+
+// A matcher is a writer of compact JSON that fails where that differs from its own, spaced JSON.
+type matcher struct {
+	rest              []byte
+	inString, escaped bool
+}
+
+func (m *matcher) Write(compact []byte) (int, error) {
+	at := 0
+	for i, b := range compact {
+		for !m.inString && at < len(m.rest) && m.rest[at] <= ' ' {
+			at++
 		}
-		if len(compact) == 0 || compact[0] != b {
-			return false
+		if at == len(m.rest) || m.rest[at] != b {
+			return i, errors.New("the documents differ")
 		}
-		compact = compact[1:]
-		if b == '"' && !escaped {
-			inString = !inString
+		at++
+		if b == '"' && !m.escaped {
+			m.inString = !m.inString
 		}
-		escaped = b == '\\' && !escaped
+		m.escaped = b == '\\' && !m.escaped
 	}
-	return len(compact) == 0
+	m.rest = m.rest[at:]
+	return len(compact), nil
 }
