@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/logqueue"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/gateway"
 	"tidewater.example/sealed/internal/net/peer"
@@ -129,7 +130,7 @@ type process struct {
 	genesis *genesis.Genesis
 	id      sign.PublicKey
 	log     *slog.Logger
-	queue   *logQueue
+	queue   *logqueue.Queue
 	metrics *prometheus.Registry
 	links   *peer.Links
 	network peer.Network
@@ -140,7 +141,7 @@ func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen str
 	if err != nil {
 		return nil, err
 	}
-	queue := newLogQueue(o.Log)
+	queue := logqueue.New(o.Log)
 	p = &process{
 		config:  c,
 		genesis: g,
@@ -155,10 +156,10 @@ func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen str
 	p.metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	supported := prometheus.NewGauge(prometheus.GaugeOpts{Name: "sealed_protocol_supported", Help: "The highest version of the protocol that this build supports."})
 	supported.Set(committee.Version)
-	p.metrics.MustRegister(supported, queue.dropped)
+	p.metrics.MustRegister(supported, droppedLines(queue))
 	p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets})
 	if err != nil {
-		queue.close()
+		queue.Close()
 		return nil, code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	if p.network = p.links; o.Network != nil {
@@ -169,7 +170,7 @@ func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen str
 
 func (p *process) close() {
 	p.links.Close()
-	p.queue.close()
+	p.queue.Close()
 }
 
 func (p *process) run(ctx context.Context, ready func(context.Context) error, serve func() error) error {

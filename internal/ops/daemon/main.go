@@ -6,6 +6,8 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"tidewater.example/sealed/internal/base/logqueue"
 )
 
 // Main calls RunNode or RunGateway as the whole work of this process, which must exit when
@@ -15,7 +17,7 @@ func Main(ctx context.Context, run func(context.Context, string, Options) error,
 	err := run(ctx, path, Options{Log: os.Stderr, alone: true})
 	if err != nil {
 		// The caller prints the error, which may block. Nothing restarts a process that has not exited.
-		time.AfterFunc(logPatience, func() { os.Exit(1) })
+		time.AfterFunc(logqueue.Patience, func() { os.Exit(1) })
 	}
 	return err
 }

@@ -6,15 +6,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"tidewater.example/sealed/internal/base/logqueue"
 )
 
 // RunService gives a program that is neither a node nor a gateway their kind of log, and their monitor
 // if it has an address. It serves until ctx ends, which is no error, or until it cannot go on.
 func RunService(ctx context.Context, o Options, monitor string, ready func(context.Context) error, serve func(*slog.Logger, *prometheus.Registry) error) error {
-	queue := newLogQueue(o.Log)
-	defer queue.close()
+	queue := logqueue.New(o.Log)
+	defer queue.Close()
 	log, metrics := slog.New(slog.NewJSONHandler(queue, nil)), prometheus.NewRegistry()
-	metrics.MustRegister(queue.dropped, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(droppedLines(queue), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if monitor != "" {
 		server, err := startMonitor(monitor, metrics, ready, log)
 		if err != nil {
@@ -29,4 +31,10 @@ func RunService(ctx context.Context, o Options, monitor string, ready func(conte
 	}
 	log.Info("stopped")
 	return nil
+}
+
+func droppedLines(q *logqueue.Queue) prometheus.Collector {
+	return prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "sealed_log_lines_dropped_total", Help: "Lines of the log that were dropped, because its reader was too slow or gone.",
+	}, func() float64 { return float64(q.Dropped()) })
 }

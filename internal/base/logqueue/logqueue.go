@@ -1,4 +1,5 @@
-package daemon
+// Package logqueue keeps a log's reader from holding up the process that writes it.
+package logqueue
 
 import (
 	"bytes"
@@ -6,8 +7,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 const (
@@ -15,35 +14,31 @@ const (
 	maxQueuedLines = 4096
 	maxQueuedBytes = 1 << 20
 
-	// logPatience is how long a process that is ending waits for the log's reader.
-	logPatience = 2 * time.Second
+	// Patience is how long a process that is ending waits for the log's reader.
+	Patience = 2 * time.Second
 )
 
-// A logQueue is a writer that never waits. A line is often logged on the way to a vote or an
+// A Queue is a writer that never waits. A line is often logged on the way to a vote or an
 // erasure, so a reader that has stalled must cost lines and not time. See journal/files.md.
-type logQueue struct {
+type Queue struct {
 	out     io.Writer
 	lines   chan []byte
 	queued  atomic.Int64 // bytes in lines
 	untold  atomic.Int64 // lines dropped since the log last said so
-	dropped prometheus.Counter
+	dropped atomic.Int64
 
 	closing, drained chan struct{}
 }
 
-func newLogQueue(out io.Writer) *logQueue {
-	q := &logQueue{
-		out: out, lines: make(chan []byte, maxQueuedLines), closing: make(chan struct{}), drained: make(chan struct{}),
-		dropped: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "sealed_log_lines_dropped_total", Help: "Lines of the log that were dropped, because its reader was too slow or gone.",
-		}),
-	}
+// New returns a queue that writes to out until it is closed.
+func New(out io.Writer) *Queue {
+	q := &Queue{out: out, lines: make(chan []byte, maxQueuedLines), closing: make(chan struct{}), drained: make(chan struct{})}
 	go q.drain()
 	return q
 }
 
 // Write queues one line, or drops it if the queue is full.
-func (q *logQueue) Write(line []byte) (int, error) {
+func (q *Queue) Write(line []byte) (int, error) {
 	size := int64(len(line))
 	total := q.queued.Add(size)
 	if total <= maxQueuedBytes {
@@ -58,12 +53,15 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (q *logQueue) drop() {
+func (q *Queue) drop() {
 	q.untold.Add(1)
-	q.dropped.Inc()
+	q.dropped.Add(1)
 }
 
-func (q *logQueue) drain() {
+// Dropped counts the lines that were never written.
+func (q *Queue) Dropped() int64 { return q.dropped.Load() }
+
+func (q *Queue) drain() {
 	defer close(q.drained)
 	for {
 		select {
@@ -79,7 +77,7 @@ func (q *logQueue) drain() {
 }
 
 // deliver writes a line. Once the reader has caught up, it also says how many were dropped.
-func (q *logQueue) deliver(line []byte) {
+func (q *Queue) deliver(line []byte) {
 	q.queued.Add(-int64(len(line)))
 	_, err := q.out.Write(line)
 	if err != nil {
@@ -89,11 +87,11 @@ func (q *logQueue) deliver(line []byte) {
 	}
 }
 
-// close waits until the queued lines are written, but for logPatience at most.
-func (q *logQueue) close() {
+// Close waits until the queued lines are written, but for Patience at most.
+func (q *Queue) Close() {
 	close(q.closing)
 	select {
 	case <-q.drained:
-	case <-time.After(logPatience):
+	case <-time.After(Patience):
 	}
 }
