@@ -67,35 +67,47 @@ func (o *Offer) checkOpen() error {
 	return nil
 }
 
+// Reference returns the reference under which Accept keeps the offer in an outbox.
+func (o *Offer) Reference() string {
+	return fmt.Sprint("sealed/accept/", offered(o.Kind, o.Deal, o.Deadline()), "/", o.Key)
+}
+
+// CheckAcceptable refuses, as Accept does, an offer that has expired or is not meant for the member
+// whose outbox this is. It saves nothing, and needs the network only if the roster at hand lacks that member.
+func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error {
+	m := outbox.Member()
+	if o.Ledger != m.Ledger().ID() {
+		return ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
+	}
+	name, err := m.Name(ctx)
+	if err != nil {
+		return err
+	}
+	if name != o.Taker() {
+		return ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
+	}
+	// A trade that is in doubt may have been saved in time, so its outcome is sought even after the deadline.
+	if drafted, _ := outbox.Has(o.Reference()); drafted {
+		return nil
+	}
+	return o.checkOpen()
+}
+
 // Accept saves an offer, of either kind, for the member whose outbox this is. With no error, the offer
 // has taken effect. After a crash or a timeout, call it again: it saves one trade at most.
 //
 // An error that comes with a receipt says that the trade is saved but adds nothing. That is
 // client.ErrReplayed if an earlier call had the receipt already, and ErrExpiredOffer if its block came too late.
 func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Receipt, error) {
-	m := outbox.Member()
 	body, err := o.Body()
 	if err != nil {
 		return nil, err
 	}
-	if o.Ledger != m.Ledger().ID() {
-		return nil, ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
-	}
-	name, err := m.Name(ctx)
-	if err != nil {
+	if err := CheckAcceptable(ctx, outbox, o); err != nil {
 		return nil, err
 	}
-	if name != o.Taker() {
-		return nil, ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
-	}
-
-	// A trade that is in doubt may have been saved in time, so its outcome is sought even after the deadline.
-	reference := fmt.Sprint("sealed/accept/", offered(o.Kind, o.Deal, o.Deadline()), "/", o.Key)
-	drafted, saved := outbox.Has(reference)
-	if err := o.checkOpen(); err != nil && !drafted {
-		return nil, err
-	}
-	receipt, err := outbox.SubmitTo(ctx, reference, o.Maker, func(_, to client.Address) ([]byte, error) {
+	_, saved := outbox.Has(o.Reference())
+	receipt, err := outbox.SubmitTo(ctx, o.Reference(), o.Maker, func(_, to client.Address) ([]byte, error) {
 		if to.Sign != o.Key {
 			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
 		}

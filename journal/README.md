@@ -86,3 +86,5 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [rosters](rosters.md) | Which roster judges a trade, who checks a card's proof, strict JSON, and checking settlement's file. |
 | [console](console.md) | Whom the console believes, and how often it asks. |
 | [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |
+| [agent](agent.md) | HTTP for any language: a queue above the outbox, draining 40,000 of them, and fitting a controller. |
+| [releases](releases.md) | Taking Pebble and Sentry out of the SDK, and how the packages are made and tried. |

@@ -11,7 +11,7 @@ import (
 )
 
 type commands struct {
-	Version versionFlag `help:"Print the release, its commit, and the versions of the protocol that it supports."`
+	Version cli.VersionFlag `help:"Print the release, its commit, and the versions of the protocol that it supports."`
 
 	Submit    submitCommand    `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
 	Read      readCommand      `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`

@@ -28,9 +28,8 @@ const (
 // the exit code. A command's Run method may take a context, which ends at the
 // first interrupt; a second one ends the process.
 func Run(name, description string, grammar any) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := untilInterrupted()
 	defer stop()
-	context.AfterFunc(ctx, stop)
 
 	parser := kong.Must(grammar, append(decimalIntegers(), kong.Name(name), kong.Description(description),
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true}))...)
@@ -40,10 +39,26 @@ func Run(name, description string, grammar any) int {
 		if parse, ok := errors.AsType[*kong.ParseError](err); ok && parse.Context != nil && parse.Context.Selected() != nil {
 			help = parse.Context.Selected().FullPath()
 		}
-		fmt.Fprintf(os.Stderr, "%s: %v\nRun `%s --help` for usage.\n", name, err, help)
-		return wrongUsage
+		return misused(name, help, err)
 	}
-	if err := command.Run(); err != nil {
+	return exitCode(name, command.Run())
+}
+
+func untilInterrupted() (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}
+
+// misused reports wrong usage, and names the command whose help says more.
+func misused(name, command string, err error) int {
+	fmt.Fprintf(os.Stderr, "%s: %v\nRun `%s --help` for usage.\n", name, err, command)
+	return wrongUsage
+}
+
+// exitCode reports how a command ended.
+func exitCode(name string, err error) int {
+	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
 		return failure
 	}

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -10,10 +10,17 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 )
 
-type versionFlag bool
+// A VersionFlag prints the program's release and commit, and exits.
+type VersionFlag bool
 
 // BeforeReset is called by kong as soon as it meets the flag, so that no command is needed.
-func (versionFlag) BeforeReset(app *kong.Kong) error {
+func (VersionFlag) BeforeReset(app *kong.Kong) error {
+	fmt.Fprintln(app.Stdout, version(app.Model.Name))
+	app.Exit(0)
+	return nil
+}
+
+func version(program string) string {
 	var release, commit string
 	if build, ok := debug.ReadBuildInfo(); ok {
 		release = build.Main.Version
@@ -23,7 +30,5 @@ func (versionFlag) BeforeReset(app *kong.Kong) error {
 			}
 		}
 	}
-	fmt.Fprintf(app.Stdout, "sealed %s, commit %s, protocol up to version %d\n", cmp.Or(release, "(devel)"), cmp.Or(commit, "unknown"), committee.Version)
-	app.Exit(0)
-	return nil
+	return fmt.Sprintf("%s %s, commit %s, protocol up to version %d", program, cmp.Or(release, "(devel)"), cmp.Or(commit, "unknown"), committee.Version)
 }

@@ -1,0 +1,103 @@
+// Sealed-agent runs beside a controller, and offers it the ledger as HTTP and JSON. See docs/agent.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strconv"
+	"syscall"
+
+	"tidewater.example/sealed/internal/base/logqueue"
+	"tidewater.example/sealed/internal/ops/agent"
+	"tidewater.example/sealed/internal/ops/cli"
+)
+
+const defaultAddress = "127.0.0.1:7450"
+
+const help = `Usage: sealed-agent --profile=DIR [flags]
+
+Offer one member's saving, reading, deals, proofs and inbox as HTTP, and print
+the URL. Callers send the text of agent.token, which is made in the profile.
+/openapi.json describes every operation.
+
+Flags:
+  --profile=DIR     The member's profile.
+  --listen=ADDRESS  A loopback address. The default is ` + defaultAddress + `, and
+                    port 0 takes a free one.
+  --drain-rate=N    Queued trades to send in a second after an outage. The
+                    default is 10,000 divided by the number of members.
+  --version         Print the release and its commit.
+
+Example:
+  sealed-agent --profile school &
+  curl http://` + defaultAddress + `/openapi.json`
+
+type command struct {
+	agent.Options
+	address netip.AddrPort
+}
+
+func main() {
+	c := &command{address: netip.MustParseAddrPort(defaultAddress)}
+	program := cli.Small{
+		Name: "sealed-agent", Help: help, Required: []string{"profile"},
+		Flags: map[string]func(string) error{"profile": c.setProfile, "listen": c.setAddress, "drain-rate": c.setDrainRate},
+	}
+	os.Exit(program.Run(c.run))
+}
+
+func (c *command) setProfile(dir string) error {
+	c.Profile = dir
+	return nil
+}
+
+func (c *command) setAddress(address string) (err error) {
+	c.address, err = agent.ParseAddress(address)
+	return err
+}
+
+func (c *command) setDrainRate(number string) (err error) {
+	c.DrainRate, err = strconv.ParseFloat(number, 64)
+	if err == nil && c.DrainRate >= 0.01 && c.DrainRate <= 10_000 {
+		return nil
+	}
+	return errors.New("choose a number from 0.01 to 10000")
+}
+
+func (c *command) run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGPIPE)
+	log := logqueue.New(os.Stderr)
+	defer log.Close()
+	c.Log = slog.New(slog.NewJSONHandler(log, nil))
+
+	limitMemory(0)
+	a, err := agent.Open(c.Options)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	limitMemory(len(a.Roster().Cards))
+
+	listener, err := net.Listen("tcp", c.address.String())
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	fmt.Printf("http://%v\n", listener.Addr())
+	return a.Serve(ctx, listener)
+}
+
+// limitMemory has the collector work harder before the process outgrows a controller. The limit is soft, and it
+// grows with the roster, so that a larger cooperative's agent does not spend its time collecting. See journal/agent.md.
+func limitMemory(cards int) {
+	const fixedBytes, bytesPerCard, usualCards = 14_000_000, 600, 40_000
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(fixedBytes + bytesPerCard*int64(max(cards, usualCards)))
+	}
+}

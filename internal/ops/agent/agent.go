@@ -1,0 +1,144 @@
+// Package agent offers one member's saving, reading, deals, proofs and inbox as HTTP and JSON, to
+// programs on the same machine. It verifies everything by the SDK, so its callers need no cryptography.
+//
+// A request to save goes to disk first, and stays in a queue until it is saved or refused. The SDK's
+// outbox lies beneath that queue, and sees to it that no number of attempts makes a second trade.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/plain"
+)
+
+// stateFolder is the agent's own folder in a profile.
+const stateFolder = "agent"
+
+// fleetDrainRate is how many queued trades all agents together send in a second. It is half of the
+// grid's peak, so that a ledger which has just come back keeps room for new trades.
+const fleetDrainRate = 10_000
+
+// Options say whom an Agent acts for.
+type Options struct {
+	Profile string
+	Log     *slog.Logger
+
+	// DrainRate is how many queued trades leave in a second, in place of one member's share of fleetDrainRate. That empties
+	// a long queue sooner: among 40,000 members, 1,000 trades otherwise take 67 minutes. It is off because a fleet that all set
+	// it would flood a ledger that has just come back. Set it for the few members that trade far more than the rest. See journal/agent.md.
+	DrainRate float64
+}
+
+// An Agent serves one profile.
+type Agent struct {
+	options Options
+	member  *client.Member
+	outbox  *client.Outbox
+	token   string
+	queue   *queue
+	answers answers
+	unlock  func()
+}
+
+// Open loads a profile, and makes its token if there is none. It needs no network.
+func Open(o Options) (*Agent, error) {
+	m, err := client.Open(o.Profile)
+	if err != nil {
+		return nil, err
+	}
+	a := &Agent{options: o, member: m, unlock: func() {}}
+	if err := a.openFiles(filepath.Join(o.Profile, stateFolder)); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Agent) openFiles(dir string) error {
+	unlock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	a.unlock = unlock
+	a.token, err = loadToken(filepath.Join(a.options.Profile, TokenFile))
+	if err != nil {
+		return err
+	}
+	a.outbox, err = a.member.Outbox(filepath.Join(a.options.Profile, member.OutboxFolder))
+	if err != nil {
+		return err
+	}
+	a.answers.records, err = openRecords(filepath.Join(dir, "keys"))
+	if err != nil {
+		return err
+	}
+	a.queue, err = openQueue(filepath.Join(dir, "queue"), a, a.options.Log)
+	return err
+}
+
+// lockFolder keeps a second agent out, which would send what the first had withdrawn.
+func lockFolder(dir string) (unlock func(), _ error) {
+	path := filepath.Join(dir, "lock")
+	if err := errors.Join(plain.MakeDir(dir), os.WriteFile(path, nil, 0o600)); err != nil {
+		return nil, client.ErrBadConfig.Errorf("%v; the agent must be able to write to its profile", err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second) // for an agent that is ending
+	defer cancel()
+	unlock, err := plain.Lock(ctx, path)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, client.ErrBadConfig.Errorf("another agent is serving %s; use that one, or stop it", filepath.Dir(dir))
+	}
+	return unlock, err
+}
+
+// Close releases the profile. Serve must have returned.
+func (a *Agent) Close() {
+	a.member.Close()
+	a.unlock()
+}
+
+// Serve answers callers and drains the queue until the context ends. Callers that
+// are waiting for a receipt are then told that their trades are queued.
+func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stop := a.queue.start()
+	defer stop()
+	server := &http.Server{
+		Handler: a.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: callTimeout, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(a.options.Log.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, endGrace := context.WithTimeout(context.Background(), time.Second)
+	defer endGrace()
+	_ = server.Shutdown(grace) // a caller that is cut off can repeat its request
+	return nil
+}
+
+// Roster returns the newest roster that the agent has.
+func (a *Agent) Roster() *client.Roster { return a.member.Ledger().Roster() }
+
+// drainGap returns the mean time between two trades that leave the backlog.
+func (a *Agent) drainGap() time.Duration {
+	if a.options.DrainRate > 0 {
+		return time.Duration(float64(time.Second) / a.options.DrainRate)
+	}
+	return time.Duration(a.Roster().Members()) * time.Second / fleetDrainRate
+}

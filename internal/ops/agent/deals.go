@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+)
+
+func (a *Agent) routeDeals(api huma.API) {
+	route(api, "POST /v1/offers", huma.Operation{
+		OperationID: "offer", Summary: "Sign an offer, to hand to the other party. It saves nothing", MaxBodyBytes: deal.MaxOffer,
+	}, timed(a.offer))
+	route(api, "POST /v1/trades/{id}/cancellation", huma.Operation{
+		OperationID: "offer-to-cancel", Summary: "Sign an offer to cancel the deal that a trade accepted. It saves nothing",
+	}, timed(a.offerToCancel))
+	route(api, "POST /v1/deals", huma.Operation{
+		OperationID: "accept", Summary: "Save the other party's offer of a deal, or of its cancellation", MaxBodyBytes: deal.MaxOffer, Responses: outcomes(api),
+	}, a.accept)
+	describeBody[deal.Offer](api, "/v1/deals")
+}
+
+// Offering holds the parameter of the operations that sign an offer.
+type Offering struct {
+	Key string `header:"Idempotency-Key" doc:"A repeat under this key gets the first offer, so that only one deal can come of it."`
+}
+
+// A Proposal holds the terms of an offer, as its maker sees them.
+type Proposal struct {
+	To       string    `json:"to" doc:"The other party's name on the roster."`
+	Side     string    `json:"side" enum:"sell,buy" doc:"What this member does."`
+	AmountWh uint64    `json:"amount_wh"`
+	Price    *int64    `json:"price_millionths_per_kwh" nullable:"false" doc:"Below zero the seller pays."`
+	Start    time.Time `json:"start" doc:"Of delivery. All times are in whole seconds."`
+	End      time.Time `json:"end"`
+	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is in 15 minutes."`
+	Note     string    `json:"note,omitempty"`
+}
+
+type offerInput struct {
+	Offering
+	Body Proposal
+}
+
+func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer], error) {
+	p := in.Body
+	if p.Price == nil {
+		return nil, client.ErrMalformed.Errorf("the price is null")
+	}
+	name, err := a.member.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	terms := deal.Terms{Seller: name, Buyer: p.To, Price: *p.Price, AmountWh: p.AmountWh, Start: p.Start, End: p.End, Expires: p.Expires, Note: p.Note}
+	if p.Side == "buy" {
+		terms.Seller, terms.Buyer = p.To, name
+	}
+	offer, err := a.answers.once("offer", in.Key, p, func() (*deal.Offer, error) { return deal.Propose(ctx, a.member, terms) })
+	return &reply[*deal.Offer]{offer}, err
+}
+
+type cancelInput struct {
+	Offering
+	TradePath
+	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is in 15 minutes."`
+}
+
+func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*deal.Offer], error) {
+	offer, err := a.answers.once("cancel", in.Key, []any{in.ID, in.Expires.Unix()}, func() (*deal.Offer, error) {
+		_, verdict, err := deal.Read(ctx, a.member, in.ID)
+		if err != nil {
+			return nil, err
+		}
+		if verdict.Terms == nil {
+			return nil, client.ErrMalformed.Errorf("trade %v holds no deal; its kind is %s", in.ID, verdict.Kind)
+		}
+		return deal.ProposeCancel(ctx, a.member, verdict.Terms, in.Expires)
+	})
+	return &reply[*deal.Offer]{offer}, err
+}
+
+type acceptInput struct {
+	Saving
+	RawBody []byte
+}
+
+// accept saves an offer once, with a key or without. The key only tells a retry, which gets the receipt, from a second acceptance.
+func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
+	offer, err := deal.ParseOffer(in.RawBody)
+	if err != nil {
+		return nil, err
+	}
+	checking, cancel := context.WithTimeout(ctx, time.Duration(in.Wait)*time.Second)
+	defer cancel()
+	if err := deal.CheckAcceptable(checking, a.outbox, offer); isFinal(err) {
+		return nil, err
+	}
+	r := &request{OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker}, mustMarshal(offer)}
+	_, err = a.answers.once("accept", in.Key, r.Key, func() (*deal.Offer, error) { return nil, a.checkNotAccepted(ctx, r) })
+	if err != nil {
+		return nil, err
+	}
+	receipt, queued, err := a.submit(ctx, r, in.Wait)
+	if receipt != nil && errors.Is(err, client.ErrReplayed) {
+		err = nil
+	}
+	return outcomeOf(receipt, queued, err)
+}
+
+// checkNotAccepted returns what deal.Accept says of an offer that is saved already, which is always an error.
+func (a *Agent) checkNotAccepted(ctx context.Context, r *request) error {
+	if _, saved := a.outbox.Has(r.Key); !saved {
+		return nil
+	}
+	_, err := outcomeOf(a.submit(ctx, r, 0))
+	return err
+}

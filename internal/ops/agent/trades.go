@@ -1,0 +1,149 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+)
+
+const (
+	outboxPath = "/v1/outbox"
+	// kindTrade is the kind of an entry that accepts no offer.
+	kindTrade = "trade"
+)
+
+// Receipt describes the JSON of a client.Receipt.
+type Receipt struct {
+	Version   int       `json:"version"`
+	Ledger    string    `json:"ledger"`
+	ID        client.ID `json:"id"`
+	Position  uint64    `json:"position"`
+	Epoch     uint64    `json:"epoch"`
+	Height    uint64    `json:"height"`
+	Time      time.Time `json:"time"`
+	Proof     []byte    `json:"proof"`
+	Committee []byte    `json:"committee"`
+}
+
+// Saving holds the parameters of the operations that save.
+type Saving struct {
+	Key  string `header:"Idempotency-Key" doc:"Your name for the request, such as an order number. A repeat under it gets the first receipt."`
+	Wait int    `query:"wait" default:"15" minimum:"0" maximum:"300" doc:"Seconds to wait for the receipt, before answering 202."`
+}
+
+// An outcome is a receipt, or the entry of a request that is still queued.
+type outcome struct {
+	Status int
+	Body   any
+}
+
+func outcomes(api huma.API) map[string]*huma.Response {
+	return map[string]*huma.Response{
+		"200":     {Description: "It is saved.", Content: jsonOf[Receipt](api)},
+		"202":     {Description: "It is not saved yet. It is on the agent's disk, and the agent keeps trying.", Content: jsonOf[OutboxEntry](api)},
+		"default": {Description: "Error", Content: jsonOf[Problem](api)},
+	}
+}
+
+func (a *Agent) routeTrades(api huma.API) {
+	route(api, "POST /v1/trades", huma.Operation{
+		OperationID: "save", Summary: "Save the body, of 1 to 65,536 bytes, as a trade", MaxBodyBytes: client.MaxBody, Responses: outcomes(api),
+	}, a.save)
+	route(api, "GET "+outboxPath, huma.Operation{
+		OperationID: "list-outbox", Summary: "List what is not saved yet, and what has failed while no caller waited",
+	}, a.listOutbox)
+	route(api, "DELETE "+outboxPath+"/{ticket}", huma.Operation{
+		OperationID: "withdraw", Summary: "Remove an entry that has failed, or of which nothing has been sent",
+	}, a.withdraw)
+}
+
+type saveInput struct {
+	Saving
+	To      string `query:"to" required:"true" maxLength:"255" doc:"The counterparty's name on the roster."`
+	RawBody []byte
+}
+
+func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
+	r := &request{OutboxEntry{Key: cmp.Or(in.Key, rand.Text()), Kind: kindTrade, To: in.To}, in.RawBody}
+	return outcomeOf(a.submit(ctx, r, in.Wait))
+}
+
+// submit returns a request's receipt, or its entry if it is still queued after the wait. One that is saved already is not queued again.
+func (a *Agent) submit(ctx context.Context, r *request, waitSeconds int) (*client.Receipt, *OutboxEntry, error) {
+	if _, saved := a.outbox.Has(r.Key); saved {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		receipt, err := a.send(ctx, r)
+		return receipt, nil, err
+	}
+	e, err := a.queue.add(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(waitSeconds)*time.Second)
+	defer cancel()
+	return a.queue.await(ctx, e)
+}
+
+func outcomeOf(receipt *client.Receipt, queued *OutboxEntry, err error) (*outcome, error) {
+	switch {
+	case err != nil:
+		return nil, problemWith(receipt, err)
+	case queued != nil:
+		return &outcome{http.StatusAccepted, queued}, nil
+	}
+	return &outcome{http.StatusOK, receipt}, nil
+}
+
+func (a *Agent) send(ctx context.Context, r *request) (*client.Receipt, error) {
+	receipt, err := a.sendByOutbox(ctx, r)
+	if receipt != nil || !errors.Is(err, client.ErrUnknownMember) {
+		return receipt, err
+	}
+	// Gateways that refuse the member must not make a saved trade pass for a refused one.
+	if _, saved := a.outbox.Has(r.Key); saved {
+		err = client.ErrUnavailable.Errorf("the trade is saved, but the gateways withhold its receipt (%v)", err)
+	}
+	return nil, err
+}
+
+func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, error) {
+	if r.Kind == kindTrade {
+		return a.outbox.SubmitTo(ctx, r.Key, r.To, func(_, _ client.Address) ([]byte, error) { return r.Body, nil })
+	}
+	offer, err := deal.ParseOffer(r.Body)
+	if err != nil {
+		return nil, err
+	}
+	return deal.Accept(ctx, a.outbox, offer)
+}
+
+func (a *Agent) mayBeSaved(key string) bool {
+	drafted, _ := a.outbox.Has(key)
+	return drafted
+}
+
+// An Outbox lists entries, the oldest first.
+type Outbox struct {
+	Entries []OutboxEntry `json:"entries" nullable:"false"`
+}
+
+func (a *Agent) listOutbox(context.Context, *struct{}) (*reply[Outbox], error) {
+	return &reply[Outbox]{Outbox{a.queue.list()}}, nil
+}
+
+type ticketInput struct {
+	Ticket string `path:"ticket"`
+}
+
+func (a *Agent) withdraw(_ context.Context, in *ticketInput) (*struct{}, error) {
+	return nil, a.queue.withdraw(in.Ticket)
+}
