@@ -39,6 +39,8 @@ const (
 	GatewayServiceRegistryProcedure = "/sealed.v1.GatewayService/Registry"
 	// GatewayServiceRosterProcedure is the procedure name of the GatewayService's Roster RPC.
 	GatewayServiceRosterProcedure = "/sealed.v1.GatewayService/Roster"
+	// GatewayServicePutRosterProcedure is the procedure name of the GatewayService's PutRoster RPC.
+	GatewayServicePutRosterProcedure = "/sealed.v1.GatewayService/PutRoster"
 	// GatewayServicePostProcedure is the procedure name of the GatewayService's Post RPC.
 	GatewayServicePostProcedure = "/sealed.v1.GatewayService/Post"
 	// GatewayServiceStatusProcedure is the procedure name of the GatewayService's Status RPC.
@@ -102,6 +104,13 @@ var (
 			Procedure:  GatewayServiceRosterProcedure,
 		}
 	})
+	gatewayServicePutRosterSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("PutRoster"),
+			Procedure:  GatewayServicePutRosterProcedure,
+		}
+	})
 	gatewayServicePostSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -134,8 +143,10 @@ type GatewayServiceClient interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Registry returns the grants and the gateways, with a sealed header that proves them.
 	Registry(context.Context, *RegistryRequest) (*RegistryResponse, error)
-	// Roster returns a page of the gateway's roster.
+	// Roster returns the head of the gateway's roster, or a piece of its log. Another gateway's token will do too.
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
+	// PutRoster hands the gateway a roster that the authority has endorsed. The gateway uses it once a block names it.
+	PutRoster(context.Context, *PutRosterRequest) (*PutRosterResponse, error)
 	// Post relays a decree of the authority to the dealers.
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Status says how the ledger looks from this gateway. It names no member.
@@ -164,8 +175,10 @@ type GatewayServiceHandler interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Registry returns the grants and the gateways, with a sealed header that proves them.
 	Registry(context.Context, *RegistryRequest) (*RegistryResponse, error)
-	// Roster returns a page of the gateway's roster.
+	// Roster returns the head of the gateway's roster, or a piece of its log. Another gateway's token will do too.
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
+	// PutRoster hands the gateway a roster that the authority has endorsed. The gateway uses it once a block names it.
+	PutRoster(context.Context, *PutRosterRequest) (*PutRosterResponse, error)
 	// Post relays a decree of the authority to the dealers.
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Status says how the ledger looks from this gateway. It names no member.
@@ -185,6 +198,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceReadSpec(), Handler: adapter.read},
 		connect.Method{Spec: gatewayServiceRegistrySpec(), Handler: adapter.registry},
 		connect.Method{Spec: gatewayServiceRosterSpec(), Handler: adapter.roster},
+		connect.Method{Spec: gatewayServicePutRosterSpec(), Handler: adapter.putRoster},
 		connect.Method{Spec: gatewayServicePostSpec(), Handler: adapter.post},
 		connect.Method{Spec: gatewayServiceStatusSpec(), Handler: adapter.status},
 	)
@@ -223,6 +237,10 @@ func (UnimplementedGatewayServiceHandler) Registry(context.Context, *RegistryReq
 
 func (UnimplementedGatewayServiceHandler) Roster(context.Context, *RosterRequest) (*RosterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Roster is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) PutRoster(context.Context, *PutRosterRequest) (*PutRosterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.PutRoster is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Post(context.Context, *PostRequest) (*PostResponse, error) {
@@ -296,6 +314,14 @@ func (c *gatewayServiceClient) Registry(ctx context.Context, req *RegistryReques
 func (c *gatewayServiceClient) Roster(ctx context.Context, req *RosterRequest) (*RosterResponse, error) {
 	var res RosterResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceRosterSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) PutRoster(ctx context.Context, req *PutRosterRequest) (*PutRosterResponse, error) {
+	var res PutRosterResponse
+	if err := c.client.CallUnary(ctx, gatewayServicePutRosterSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -409,6 +435,18 @@ func (h gatewayServiceHandler) roster(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.Roster(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) putRoster(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req PutRosterRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PutRoster(ctx, &req)
 	if err != nil {
 		return err
 	}

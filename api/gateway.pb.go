@@ -968,8 +968,11 @@ type RosterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The call fails unless the gateway has a roster of this number, or a later one.
 	AtLeast uint64 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
-	// How many bytes of the roster the caller has already.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The size of the log of the caller's own roster.
+	KnownSize uint64 `protobuf:"varint,3,opt,name=known_size,json=knownSize,proto3" json:"known_size,omitempty"`
+	// If set, the request is for a piece of the log as it was at this size. Otherwise it is for the head.
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Index         uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,18 +1014,34 @@ func (x *RosterRequest) GetAtLeast() uint64 {
 	return 0
 }
 
-func (x *RosterRequest) GetOffset() uint64 {
+func (x *RosterRequest) GetKnownSize() uint64 {
 	if x != nil {
-		return x.Offset
+		return x.KnownSize
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
 
 type RosterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Part  []byte                 `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
-	// More bytes follow this part.
-	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Head  []byte                 `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	// With the head: what the log has beyond known_size, unless that is more than a piece.
+	Events []byte `protobuf:"bytes,4,opt,name=events,proto3" json:"events,omitempty"`
+	// A piece, with its path to the log's root.
+	Piece         []byte `protobuf:"bytes,5,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,18 +1076,131 @@ func (*RosterResponse) Descriptor() ([]byte, []int) {
 	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *RosterResponse) GetPart() []byte {
+func (x *RosterResponse) GetHead() []byte {
 	if x != nil {
-		return x.Part
+		return x.Head
 	}
 	return nil
 }
 
-func (x *RosterResponse) GetMore() bool {
+func (x *RosterResponse) GetEvents() []byte {
 	if x != nil {
-		return x.More
+		return x.Events
 	}
-	return false
+	return nil
+}
+
+func (x *RosterResponse) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+type PutRosterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Head  []byte                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	// The piece that the last response asked for. The first request has none.
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Piece         []byte `protobuf:"bytes,3,opt,name=piece,proto3" json:"piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutRosterRequest) Reset() {
+	*x = PutRosterRequest{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutRosterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutRosterRequest) ProtoMessage() {}
+
+func (x *PutRosterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutRosterRequest.ProtoReflect.Descriptor instead.
+func (*PutRosterRequest) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PutRosterRequest) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *PutRosterRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PutRosterRequest) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+type PutRosterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some of the pieces that the gateway still needs. There are none once it has the roster, or a later one.
+	Missing       []uint32 `protobuf:"varint,1,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutRosterResponse) Reset() {
+	*x = PutRosterResponse{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutRosterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutRosterResponse) ProtoMessage() {}
+
+func (x *PutRosterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutRosterResponse.ProtoReflect.Descriptor instead.
+func (*PutRosterResponse) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PutRosterResponse) GetMissing() []uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 type PostRequest struct {
@@ -1080,7 +1212,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1224,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1237,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PostRequest) GetNote() []byte {
@@ -1123,7 +1255,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1267,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1280,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 type StatusRequest struct {
@@ -1159,7 +1291,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1303,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1316,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 type StatusResponse struct {
@@ -1216,7 +1348,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1360,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1373,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetLedger() []byte {
@@ -1365,7 +1497,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1509,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1522,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seat) GetName() string {
@@ -1482,7 +1614,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1626,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1639,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Second) GetUnix() uint64 {
@@ -1619,13 +1751,23 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x0fRegistryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"(\n" +
 	"\x10RegistryResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"B\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"y\n" +
 	"\rRosterRequest\x12\x19\n" +
-	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"8\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1d\n" +
+	"\n" +
+	"known_size\x18\x03 \x01(\x04R\tknownSize\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\rR\x05indexJ\x04\b\x02\x10\x03\"^\n" +
 	"\x0eRosterResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"!\n" +
+	"\x04head\x18\x03 \x01(\fR\x04head\x12\x16\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\x12\x14\n" +
+	"\x05piece\x18\x05 \x01(\fR\x05pieceJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"R\n" +
+	"\x10PutRosterRequest\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\fR\x04head\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
+	"\x05piece\x18\x03 \x01(\fR\x05piece\"-\n" +
+	"\x11PutRosterResponse\x12\x18\n" +
+	"\amissing\x18\x01 \x03(\rR\amissing\"!\n" +
 	"\vPostRequest\x12\x12\n" +
 	"\x04note\x18\x01 \x01(\fR\x04note\"\x0e\n" +
 	"\fPostResponse\"\x0f\n" +
@@ -1666,7 +1808,7 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\rR\x04shed\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\rR\arefused\x12\x15\n" +
 	"\x06p50_ms\x18\x06 \x01(\rR\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x80\x05\n" +
+	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\xc8\x05\n" +
 	"\x0eGatewayService\x12=\n" +
 	"\x06Submit\x12\x18.sealed.v1.SubmitRequest\x1a\x19.sealed.v1.SubmitResponse\x12=\n" +
 	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x124\n" +
@@ -1675,7 +1817,8 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x127\n" +
 	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x12C\n" +
 	"\bRegistry\x12\x1a.sealed.v1.RegistryRequest\x1a\x1b.sealed.v1.RegistryResponse\x12=\n" +
-	"\x06Roster\x12\x18.sealed.v1.RosterRequest\x1a\x19.sealed.v1.RosterResponse\x127\n" +
+	"\x06Roster\x12\x18.sealed.v1.RosterRequest\x1a\x19.sealed.v1.RosterResponse\x12F\n" +
+	"\tPutRoster\x12\x1b.sealed.v1.PutRosterRequest\x1a\x1c.sealed.v1.PutRosterResponse\x127\n" +
 	"\x04Post\x12\x16.sealed.v1.PostRequest\x1a\x17.sealed.v1.PostResponse\x12=\n" +
 	"\x06Status\x12\x18.sealed.v1.StatusRequest\x1a\x19.sealed.v1.StatusResponseB\x1eZ\x1ctidewater.example/sealed/apib\x06proto3"
 
@@ -1691,7 +1834,7 @@ func file_sealed_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_sealed_v1_gateway_proto_rawDescData
 }
 
-var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*Refusal)(nil),           // 0: sealed.v1.Refusal
 	(*SubmitRequest)(nil),     // 1: sealed.v1.SubmitRequest
@@ -1712,18 +1855,20 @@ var file_sealed_v1_gateway_proto_goTypes = []any{
 	(*RegistryResponse)(nil),  // 16: sealed.v1.RegistryResponse
 	(*RosterRequest)(nil),     // 17: sealed.v1.RosterRequest
 	(*RosterResponse)(nil),    // 18: sealed.v1.RosterResponse
-	(*PostRequest)(nil),       // 19: sealed.v1.PostRequest
-	(*PostResponse)(nil),      // 20: sealed.v1.PostResponse
-	(*StatusRequest)(nil),     // 21: sealed.v1.StatusRequest
-	(*StatusResponse)(nil),    // 22: sealed.v1.StatusResponse
-	(*Seat)(nil),              // 23: sealed.v1.Seat
-	(*Second)(nil),            // 24: sealed.v1.Second
+	(*PutRosterRequest)(nil),  // 19: sealed.v1.PutRosterRequest
+	(*PutRosterResponse)(nil), // 20: sealed.v1.PutRosterResponse
+	(*PostRequest)(nil),       // 21: sealed.v1.PostRequest
+	(*PostResponse)(nil),      // 22: sealed.v1.PostResponse
+	(*StatusRequest)(nil),     // 23: sealed.v1.StatusRequest
+	(*StatusResponse)(nil),    // 24: sealed.v1.StatusResponse
+	(*Seat)(nil),              // 25: sealed.v1.Seat
+	(*Second)(nil),            // 26: sealed.v1.Second
 }
 var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	11, // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
 	14, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
-	23, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
-	24, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
+	25, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
+	26, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
 	1,  // 4: sealed.v1.GatewayService.Submit:input_type -> sealed.v1.SubmitRequest
 	3,  // 5: sealed.v1.GatewayService.Lookup:input_type -> sealed.v1.LookupRequest
 	5,  // 6: sealed.v1.GatewayService.Tip:input_type -> sealed.v1.TipRequest
@@ -1732,20 +1877,22 @@ var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	12, // 9: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
 	15, // 10: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
 	17, // 11: sealed.v1.GatewayService.Roster:input_type -> sealed.v1.RosterRequest
-	19, // 12: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
-	21, // 13: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
-	2,  // 14: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
-	4,  // 15: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
-	6,  // 16: sealed.v1.GatewayService.Tip:output_type -> sealed.v1.TipResponse
-	8,  // 17: sealed.v1.GatewayService.Committee:output_type -> sealed.v1.CommitteeResponse
-	10, // 18: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
-	13, // 19: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
-	16, // 20: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
-	18, // 21: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
-	20, // 22: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
-	22, // 23: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
-	14, // [14:24] is the sub-list for method output_type
-	4,  // [4:14] is the sub-list for method input_type
+	19, // 12: sealed.v1.GatewayService.PutRoster:input_type -> sealed.v1.PutRosterRequest
+	21, // 13: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
+	23, // 14: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
+	2,  // 15: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
+	4,  // 16: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
+	6,  // 17: sealed.v1.GatewayService.Tip:output_type -> sealed.v1.TipResponse
+	8,  // 18: sealed.v1.GatewayService.Committee:output_type -> sealed.v1.CommitteeResponse
+	10, // 19: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
+	13, // 20: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
+	16, // 21: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
+	18, // 22: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
+	20, // 23: sealed.v1.GatewayService.PutRoster:output_type -> sealed.v1.PutRosterResponse
+	22, // 24: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
+	24, // 25: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
+	15, // [15:26] is the sub-list for method output_type
+	4,  // [4:15] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1766,7 +1913,7 @@ func file_sealed_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sealed_v1_gateway_proto_rawDesc), len(file_sealed_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

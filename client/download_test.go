@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,27 +19,29 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/rosters"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
+// rosterPage is the unit in which the liars and the limits of these tests are given.
 const rosterPage = 256 << 10
 
-// A pager answers the request for a page of a roster, given the honest answer.
+// A pager answers the request for a piece of a roster, given the honest answer.
 type pager func(ctx context.Context, offset uint64, honest *api.RosterResponse) (*api.RosterResponse, error)
 
-// A rosterSite has gateways behind one link, which serve a roster of 20,000 cards in pages of the real size.
+// A rosterSite has gateways behind one link, which serve a roster of 20,000 cards.
 type rosterSite struct {
 	*narrowSite
-	listed  []client.Gateway
-	trade   *client.Trade // that needs the roster
-	encoded []byte
-	liars   []pager       // the parts that gateways take, in the order in which they are first asked for a page
-	asked   atomic.Int32  // how many have been
-	once    time.Duration // how long the link takes over one copy
+	listed []client.Gateway
+	trade  *client.Trade // that needs the roster
+	served *member.Served
+	liars  []pager        // the parts that gateways take, in the order in which they are first asked for a piece
+	forged *member.Served // if set, the gateway that is asked first serves this
+	asked  atomic.Int32   // how many have been
+	once   time.Duration  // how long the link takes over one copy
 }
 
 type pagingGateway struct {
@@ -48,20 +52,26 @@ type pagingGateway struct {
 
 func (g pagingGateway) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {
 	s := g.site
-	if r.AtLeast > 1 {
-		return nil, code.Unavailable.Errorf("this gateway has only roster 1")
+	if r.AtLeast > s.served.Number {
+		return nil, code.Unavailable.Errorf("this gateway has only roster %d", s.served.Number)
 	}
-	rest := s.encoded[min(r.Offset, uint64(len(s.encoded))):]
-	page := &api.RosterResponse{Part: rest[:min(len(rest), rosterPage)], More: len(rest) > rosterPage}
-	if r.Offset < 1<<27 && g.part() < len(s.liars) {
-		return s.liars[g.part()](ctx, r.Offset, page)
+	if s.forged != nil && g.part() == 0 {
+		return rosters.Answer(s.forged, r), nil
+	}
+	page := rosters.Answer(s.served, r)
+	if r.Size > 0 && g.part() < len(s.liars) {
+		return s.liars[g.part()](ctx, uint64(r.Index)*member.PieceBytes, page)
 	}
 	return page, nil
 }
 
 func withRoster(t *testing.T, gateways int, kbits int64, test func(*testing.T, *rosterSite)) {
+	withRosterOf(t, false, gateways, kbits, test)
+}
+
+func withRosterOf(t *testing.T, flat bool, gateways int, kbits int64, test func(*testing.T, *rosterSite)) {
 	simulate(t, 0, func(t *testing.T, link *narrowSite) {
-		r := &client.Roster{Ledger: link.Genesis.ID(), Number: 1, Cards: make([]client.Card, 20_000)}
+		r := &client.Roster{Flat: flat, Ledger: link.Genesis.ID(), Number: 1, Cards: make([]client.Card, 20_000)}
 		for i := range r.Cards {
 			card := &r.Cards[i]
 			card.Name = fmt.Sprint("building-", i)
@@ -69,9 +79,9 @@ func withRoster(t *testing.T, gateways int, kbits int64, test func(*testing.T, *
 			copy(card.Read[:], card.Sign[:])
 		}
 		r.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, r.Digest())}
-		s := &rosterSite{narrowSite: link, trade: &client.Trade{Roster: r.Ref()}, encoded: wire.Marshal(r)}
+		s := &rosterSite{narrowSite: link, trade: &client.Trade{Roster: r.Ref()}, served: member.Serve(r)}
 		s.rate.Store(kbits * 125)
-		s.once = time.Duration(len(s.encoded)) * time.Second / time.Duration(kbits*125)
+		s.once = time.Duration(s.served.Size()) * time.Second / time.Duration(kbits*125)
 		for i := range gateways {
 			l := &pipeListener{name: fmt.Sprint("g", i), conns: make(chan net.Conn), closed: make(chan struct{})}
 			key := sign.NewKey()
@@ -114,7 +124,6 @@ func TestARosterCrossesASlowLinkFromManyGateways(t *testing.T) {
 	}
 }
 
-// The leader's page and two trials take this link longer than a trial is allowed.
 func TestARosterCrossesAVerySlowLinkFromManyGateways(t *testing.T) {
 	t.Parallel()
 	fetch := func(t *testing.T, s *rosterSite) { s.fetchWithin(t, 5*s.once) }
@@ -122,13 +131,12 @@ func TestARosterCrossesAVerySlowLinkFromManyGateways(t *testing.T) {
 	t.Run("six", func(t *testing.T) { withRoster(t, 6, 100, fetch) })
 }
 
-// Here they take longer than even the leader is allowed.
 func TestARosterCrossesTheSlowestLinkFromManyGateways(t *testing.T) {
 	t.Parallel()
 	fetch := func(t *testing.T, s *rosterSite) { s.fetchWithin(t, 5*s.once) }
 	t.Run("one", func(t *testing.T) { withRoster(t, 1, 40, fetch) })
 	t.Run("twelve", func(t *testing.T) {
-		knownbug.Fails(t, 162, `after \S+ and \d+ KB: stale_roster`, func(t *testing.T) { withRoster(t, 12, 40, fetch) })
+		withRoster(t, 12, 40, fetch)
 	})
 }
 
@@ -161,7 +169,7 @@ func TestCallsShareADownloadThatOutlivesThem(t *testing.T) {
 		for range 5 {
 			calls.Go(func() {
 				_, err := m.RosterFor(within(t, s.once/2), s.trade)
-				if !errors.Is(err, client.ErrStaleRoster) || !strings.Contains(err.Error(), "KB have come from g0") {
+				if !errors.Is(err, client.ErrStaleRoster) || !strings.Contains(err.Error(), "KB have come, the last from g0") {
 					t.Errorf("halfway: %v", err)
 				}
 			})
@@ -171,8 +179,8 @@ func TestCallsShareADownloadThatOutlivesThem(t *testing.T) {
 		if _, err := m.RosterFor(within(t, time.Second), s.trade); err != nil {
 			t.Error(err)
 		}
-		if carried := int(s.carried.Load()); carried > len(s.encoded)*11/10 {
-			t.Errorf("the link carried %d bytes for a roster of %d", carried, len(s.encoded))
+		if carried := int(s.carried.Load()); carried > int(s.served.Size())*11/10 {
+			t.Errorf("the link carried %d bytes for a roster of %d", carried, int(s.served.Size()))
 		}
 	})
 }
@@ -206,17 +214,17 @@ func dripping(from uint64, delay time.Duration) pager {
 
 // endless serves pages of a size, with a pause before each.
 func endless(size int, delay time.Duration) pager {
-	page := &api.RosterResponse{Part: make([]byte, size), More: true}
+	page := &api.RosterResponse{Piece: make([]byte, size)}
 	return func(ctx context.Context, _ uint64, _ *api.RosterResponse) (*api.RosterResponse, error) {
 		return dripping(0, delay)(ctx, 0, page)
 	}
 }
 
 func junk(_ context.Context, _ uint64, honest *api.RosterResponse) (*api.RosterResponse, error) {
-	return &api.RosterResponse{Part: make([]byte, len(honest.Part)), More: honest.More}, nil
+	return &api.RosterResponse{Piece: make([]byte, len(honest.Piece))}, nil
 }
 
-// The liars are asked first. Each may cost 15 s, and the time that the link takes over the 24 pages of a lead.
+// The liars are asked first. Each may cost 15 s, and the time that the link takes over 24 pages.
 func TestLyingGatewaysCannotHoldUpARoster(t *testing.T) {
 	t.Parallel()
 	silent := dripping(0, time.Hour)
@@ -233,7 +241,7 @@ func TestLyingGatewaysCannotHoldUpARoster(t *testing.T) {
 			t.Run(fmt.Sprint(name, " at ", kbits), func(t *testing.T) {
 				withRoster(t, len(liars)+1, kbits, func(t *testing.T, s *rosterSite) {
 					s.liars = liars
-					lead := s.once * 24 * rosterPage / time.Duration(len(s.encoded))
+					lead := s.once * 24 * rosterPage / time.Duration(s.served.Size())
 					s.fetchWithin(t, 2*s.once+time.Duration(len(liars))*(15*time.Second+lead))
 				})
 			})
@@ -253,7 +261,7 @@ func swapping(liars, size int) (parts []pager) {
 				}
 				time.Sleep(2 * time.Second)
 			}
-			return &api.RosterResponse{Part: make([]byte, size), More: true}, nil
+			return &api.RosterResponse{Piece: make([]byte, size)}, nil
 		})
 	}
 	return parts
@@ -273,8 +281,8 @@ func TestLyingGatewaysCannotPassTheLeadBetweenThem(t *testing.T) {
 	}
 }
 
-// The honest leader's first page is still on its way when the liar is tried.
-func TestOneByteDoesNotWinTheLead(t *testing.T) {
+// The honest gateway is asked first, and the liar then answers at once with a byte, and later with junk.
+func TestALiarDoesNotTakeTheLinkFromAnHonestGateway(t *testing.T) {
 	t.Parallel()
 	withRoster(t, 2, 300, func(t *testing.T, s *rosterSite) {
 		s.liars = []pager{dripping(0, 0), func(ctx context.Context, offset uint64, honest *api.RosterResponse) (*api.RosterResponse, error) {
@@ -329,32 +337,73 @@ func TestCloseDuringADownloadLeavesNoConnection(t *testing.T) {
 	})
 }
 
-// Pages are kept in memory only, so each command starts from the first.
 func TestShortLivedProcessesFetchARosterBetweenThem(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 147, "three runs did not get the roster", func(t *testing.T) {
-		withRoster(t, 1, 500, func(t *testing.T, s *rosterSite) {
-			path := filepath.Join(t.TempDir(), "fetched-roster.json")
-			for range 3 {
-				m := s.open(t, path)
-				_, err := m.RosterFor(within(t, s.once*3/4), s.trade)
-				m.Close()
-				if err == nil {
-					return
-				}
+	withRoster(t, 1, 500, func(t *testing.T, s *rosterSite) {
+		path := filepath.Join(t.TempDir(), "fetched-roster.json")
+		for range 3 {
+			m := s.open(t, path)
+			_, err := m.RosterFor(within(t, s.once*3/4), s.trade)
+			m.Close()
+			if err == nil {
+				return
 			}
-			t.Error("three runs did not get the roster, although each had time for most of it")
-		})
+		}
+		t.Error("three runs did not get the roster, although each had time for most of it")
 	})
 }
 
-// The leader drips, and two more liars end their trials just before the next would be due.
-func TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial(t *testing.T) {
+// Three liars each hold their answers for a different time.
+func TestStaggeredLiarsDoNotPutOffAnHonestGateway(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 147, `after 50s and \d+ KB`, func(t *testing.T) {
-		withRoster(t, 4, 100_000, func(t *testing.T, s *rosterSite) {
-			s.liars = []pager{endless(1, 40*time.Second), endless(1, 57*time.Second), endless(1, 28*time.Second)}
-			s.fetchWithin(t, 50*time.Second) // the specification's 45 s, and time for the download
-		})
+	withRoster(t, 4, 100_000, func(t *testing.T, s *rosterSite) {
+		s.liars = []pager{endless(1, 40*time.Second), endless(1, 57*time.Second), endless(1, 28*time.Second)}
+		s.fetchWithin(t, 50*time.Second)
 	})
+}
+
+// The liar's pieces match its own head, which bears the true digest. Its log is five times as long as the true one.
+func TestAMadeUpHeadOfAFlatRosterOnlySharesTheLink(t *testing.T) {
+	t.Parallel()
+	for _, kbits := range []int64{300, 100_000} {
+		t.Run(fmt.Sprint(kbits), func(t *testing.T) {
+			withRosterOf(t, true, 2, kbits, func(t *testing.T, s *rosterSite) {
+				forged := *s.served.Roster
+				forged.Cards = slices.Repeat(forged.Cards, 5)
+				s.forged = member.Serve(&forged)
+				own := forged.Digest()
+				s.forged.Head = bytes.Replace(s.forged.Head, own[:], s.trade.Roster.Digest[:], 1)
+				s.fetchWithin(t, 3*s.once+2*time.Second)
+			})
+		})
+	}
+}
+
+func TestAChangeOfMembersCostsAMemberUnder4KB(t *testing.T) {
+	t.Parallel()
+	for _, flat := range []bool{false, true} {
+		t.Run(fmt.Sprint("flat ", flat), func(t *testing.T) {
+			withRosterOf(t, flat, 12, 100_000, func(t *testing.T, s *rosterSite) {
+				path := filepath.Join(t.TempDir(), "fetched-roster.json")
+				m, before := s.open(t, path), s.served.Roster
+				if _, err := m.RosterFor(within(t, time.Minute), s.trade); err != nil {
+					t.Fatal(err)
+				}
+				r := &client.Roster{Flat: flat, Ledger: before.Ledger, Number: 2, Earlier: append(before.Earlier, before.Digest()), Gateways: s.listed}
+				r.Cards = append(slices.Clone(before.Cards), client.Card{Name: "new", Address: counterparty, Since: 2})
+				r.Cards[7].Until = 2
+				r.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, r.Digest())}
+				s.served = member.Serve(r)
+				s.carried.Store(0)
+				fetched, err := m.RosterFor(within(t, time.Second), &client.Trade{Roster: r.Ref()})
+				if err != nil || !slices.Equal(fetched.Cards, r.Cards) || s.carried.Load() > 4000 {
+					t.Errorf("after %d bytes: %v", s.carried.Load(), err)
+				}
+				t.Logf("%d bytes", s.carried.Load())
+				if kept, err := client.LoadRoster(path, s.Genesis); err != nil || !kept.Is(r.Ref()) {
+					t.Errorf("a roster with other gateways was not kept: %v", err)
+				}
+			})
+		})
+	}
 }

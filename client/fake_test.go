@@ -24,6 +24,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
 // patience is that of every test's Ledger.
@@ -263,10 +264,10 @@ func (f *fake) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterRes
 	if roster == nil {
 		return nil, code.Unavailable.Errorf("no roster")
 	}
-	if r.Offset > 0 && roster.Number < r.AtLeast { // a first page is served regardless, as by a liar
+	if r.Size > 0 && roster.Number < r.AtLeast { // the head is served regardless, as by a liar
 		return nil, code.Unavailable.Errorf("only roster %d", roster.Number)
 	}
-	return rosterGateway{encoded: wire.Marshal(roster)}.Roster(ctx, r)
+	return rosterGateway{served: member.Serve(roster)}.Roster(ctx, r)
 }
 
 func (f *fake) Committee(_ context.Context, r *api.CommitteeRequest) (_ *api.CommitteeResponse, err error) {

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/rosters"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -240,7 +241,7 @@ func (m *Member) checkRoster(every time.Duration) {
 	})
 }
 
-// seekInForce asks every gateway in the background for the very roster that a proven tip names, if the
+// seekInForce asks the gateways in the background for the very roster that a proven tip names, if the
 // Ledger has only a later one. That may never be ordered, and while it is all that the Ledger has, no gateway is given up.
 func (m *Member) seekInForce(named RosterRef) {
 	l := m.ledger
@@ -254,35 +255,15 @@ func (m *Member) seekInForce(named RosterRef) {
 	if sought != nil && time.Since(*sought) < rosterCheck*l.options.Patience || !l.watch.sought.CompareAndSwap(sought, new(time.Now())) {
 		return
 	}
-	for _, g := range l.inUse() {
-		if g.seeking.Swap(true) {
-			continue
+	l.watch.start(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, rosterCheck*l.options.Patience)
+		defer cancel()
+		fetch := m.rosterDownload(func(need *rosters.Need) { need.Wanted = []RosterRef{named} })
+		fetch.Exact = true
+		if r := fetch.Run(ctx); r != nil {
+			l.useNamed(r, named)
 		}
-		l.watch.start(func(ctx context.Context) {
-			defer g.seeking.Store(false)
-			defer l.release(g)
-			ctx, cancel := context.WithTimeout(ctx, backgroundFetch)
-			defer cancel()
-			if m.servesLater(ctx, g, named) {
-				return
-			}
-			paid := l.budget.take(1, time.Now())
-			if !paid {
-				return
-			}
-			if r, err := m.downloadRoster(ctx, g, named.Number); err == nil && r.Ref() == named {
-				l.useNamed(r, named)
-			}
-		})
-	}
-}
-
-// servesLater reports whether a gateway says that it has a later roster. It asks for a page past the end, which is empty.
-func (m *Member) servesLater(ctx context.Context, g *gateway, named RosterRef) bool {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	_, err := g.api.Roster(ctx, m.credential, named.Number+1, uint64(member.MaxRosterBytes))
-	return err == nil
+	})
 }
 
 // A rosterFile is a roster in a member's profile, which may be replaced while the Ledger runs.

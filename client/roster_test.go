@@ -12,21 +12,21 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/rosters"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
-// A rosterGateway serves one roster in small pages, whatever it is asked for.
+// A rosterGateway serves one roster, whichever it is asked for.
 type rosterGateway struct {
 	api.UnimplementedGatewayServiceHandler
-	encoded []byte
+	served *member.Served
 }
 
 func (g rosterGateway) Roster(_ context.Context, r *api.RosterRequest) (*api.RosterResponse, error) {
-	rest := g.encoded[min(r.Offset, uint64(len(g.encoded))):]
-	return &api.RosterResponse{Part: rest[:min(len(rest), 500)], More: len(rest) > 500}, nil
+	return rosters.Answer(g.served, r), nil
 }
 
 func serveRoster(t *testing.T, r *client.Roster) client.Gateway {
@@ -36,7 +36,7 @@ func serveRoster(t *testing.T, r *client.Roster) client.Gateway {
 	}
 	key := sign.NewKey()
 	admit := func(ctx context.Context, _ api.Call, serve func(context.Context) error) error { return serve(ctx) }
-	server := api.NewServer(key, rosterGateway{encoded: wire.Marshal(r)}, admit, slog.New(slog.DiscardHandler))
+	server := api.NewServer(key, rosterGateway{served: member.Serve(r)}, admit, slog.New(slog.DiscardHandler))
 	go api.Serve(server, listener)
 	t.Cleanup(func() { server.Close() })
 	return client.Gateway{Address: listener.Addr().String(), Key: key.Public()}

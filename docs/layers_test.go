@@ -10,7 +10,7 @@ import (
 // heights is the table of packages in architecture.md.
 var heights = map[string]int{
 	"base": 1, "crypto": 2, "protocol": 3, "net": 4, "storage": 4,
-	"client": 5, "gateway": 5, "node": 5, "ops": 6, "lab": 7,
+	"rosters": 5, "client": 6, "gateway": 6, "node": 6, "ops": 7, "lab": 8,
 }
 
 // layerOf returns the layer of a path in this module, or "" for a program, an example or a tool.

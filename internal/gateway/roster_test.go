@@ -1,16 +1,19 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/stall"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/rosters"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -73,4 +76,59 @@ func TestAGatewaySaysWhenItLacksTheRosterInForceAndServesOn(t *testing.T) {
 		check("once it has come", second.Ref(), false)
 		check("with a roster that is ahead of its blocks", first.Ref(), false)
 	})
+}
+
+func TestAnUploadedRosterIsUsedOnlyOnceABlockNamesIt(t *testing.T) {
+	for _, flat := range []bool{false, true} {
+		t.Run(fmt.Sprint("flat ", flat), func(t *testing.T) {
+			simulate(t, 4, func(t *testing.T, r *rig) {
+				g := r.gateway.Load()
+				before := g.members.roster.Load().Roster
+				upload := func(signer *sign.PrivateKey, newcomers int) (*member.Roster, error) {
+					next := &member.Roster{
+						Flat: flat, Ledger: before.Ledger, Number: 2, Earlier: []digest.Hash{before.Digest()},
+						Cards:    append(slices.Clone(before.Cards), member.Card{Name: "newcomer", Address: r.members[rigMembers].Address(), Since: 2}),
+						Gateways: []genesis.Gateway{{Name: "g", Address: "g:1", Key: g.Key.Public()}},
+					}
+					for i := range newcomers {
+						c := member.Card{Name: fmt.Sprint("building-", i), Since: 2}
+						copy(c.Sign[:], c.Name)
+						copy(c.Read[:], c.Name)
+						next.Cards = append(next.Cards, c)
+					}
+					next.Endorsements = []genesis.Endorsement{genesis.Endorse(signer, next.Digest())}
+					return next, rosters.Upload(r.ctx, r.client, member.Serve(next))
+				}
+				_, err := upload(sign.NewKey(), 0)
+				r.want(code.Malformed, err)
+				ordered, err := upload(r.authority, 4000)
+				r.must(err)
+				_, err = upload(r.authority, 1) // never ordered
+				r.must(err)
+				r.trade(0)
+				r.fails(code.UnknownMember, r.submit(r.client, rigMembers, r.split(r.draft(rigMembers))))
+
+				r.with(func() { r.inForce = ordered.Ref() })
+				time.AfterFunc(rosterWait/2, func() { r.with(func() { r.seal(ledger.Body{}) }) })
+				request := &api.RosterRequest{AtLeast: 2}
+				response, err := r.client.Roster(r.ctx, api.NewCredential(r.members[0].Signer()), request)
+				if err != nil || !slices.Equal(response.Head, member.Serve(ordered).Head) {
+					t.Errorf("a member that hears of the block first does not get its roster: %v", err)
+				}
+				r.trade(rigMembers)
+				if kept, err := member.LoadRoster(r.roster, r.genesis); err != nil || !kept.Is(ordered.Ref()) {
+					t.Errorf("the gateway's file lacks the roster in force: %v", err)
+				}
+
+				_, err = r.client.Roster(r.ctx, api.NewCredential(g.Key), request)
+				r.must(err)
+				_, err = r.client.Roster(r.ctx, api.NewCredential(sign.NewKey()), request)
+				r.want(code.UnknownMember, err)
+				_, err = r.client.Roster(r.ctx, nil, request)
+				r.want(code.Unauthenticated, err)
+				_, err = r.client.Tip(r.ctx, api.NewCredential(g.Key), make([]byte, 32))
+				r.want(code.UnknownMember, err)
+			})
+		})
+	}
 }

@@ -19,7 +19,7 @@ func (g *gateway) waits() (waits []stall.Wait) {
 		waits = append(waits, stall.Wait{For: "links", From: e.committee.Names(down), Detail: "too few dealers that have keys are within reach"})
 	}
 	if number := g.lackedRoster(); number > 0 {
-		detail := fmt.Sprintf("the ledger's roster %d is not in %s, so members that lack it cannot trade; copy it there", number, g.Config.Roster)
+		detail := fmt.Sprintf("the ledger's roster %d is not in %s, and no other gateway has served it; have the authority apply its proposal again, or copy it there", number, g.Config.Roster)
 		waits = append(waits, stall.Wait{For: "roster", Detail: detail})
 	}
 	e.mu.Lock()

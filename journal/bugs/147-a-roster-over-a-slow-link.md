@@ -1,8 +1,10 @@
 # 147. After a change of the roster, a member on a slow link could not trade or settle
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** Two independent testers, of operations and of the clients, on real processes.
+
+**In the end.** The downloader that this page describes has been replaced by [rosters in pieces](../rosters-in-pieces.md). `TestShortLivedProcessesFetchARosterBetweenThem` passes, and the staggered liars cost 3 s where they cost 68. A liar can keep a TypeScript process alive only by sending true pieces. Until a ledger has risen to version 2 and changed its roster once, that roster is flat: a change is still one small call, but a whole download is not kept between commands. TypeScript keeps pieces in memory only.
 
 **How it showed.** With 40,000 cards, which are nearly 4 MB, one admission or removal stopped `submit` and `settle` behind a slow link, in both SDKs. The error said that no gateway had served the roster, while all were sending it. Nothing was lost.
 
@@ -36,7 +38,7 @@ No old, altered or endless roster was accepted. Calls kept their deadlines, and 
 
 **Second fix.** In both SDKs, the next trial goes to the gateway that was asked for a page longest ago, which no change of leader affects. Only a full page wins the lead, and it counts towards the new leader's speed, so a trial that overlaps a change of leader is judged too. A lost trial keeps its page, so an honest gateway makes progress even if it never leads. Go's `Close` now waits for a download's requests and hangs up. Waiting alone still left 2 connections over HTTP/2.
 
-`TestLyingGatewaysCannotPassTheLeadBetweenThem`, `TestOneByteDoesNotWinTheLead`, their TypeScript forms and `TestCloseDuringADownloadLeavesNoConnection` fail without it. TypeScript's simulated pages now have the real size, and take the same time as before. The tester's cases were played again:
+`TestLyingGatewaysCannotPassTheLeadBetweenThem`, `TestALiarDoesNotTakeTheLinkFromAnHonestGateway`, their TypeScript forms and `TestCloseDuringADownloadLeavesNoConnection` fail without it. TypeScript's simulated pages now have the real size, and take the same time as before. The tester's cases were played again:
 
 | Case | After the second fix |
 |---|---|
@@ -53,7 +55,7 @@ Go members were closed 817 times, under 5,684 unfinished submits. Of 9,804 submi
 
 The TypeScript test is as strict with its larger pages: with the takeover or the limit on a lead removed, the same older cases fail as before. The three new Go tests run in simulated time, and passed at least 218 runs each. Under the race detector each runs in a process of its own.
 
-`TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial` is expected to fail, and did so in 50 runs of 50.
+`TestStaggeredLiarsDoNotPutOffAnHonestGateway` is expected to fail, and did so in 50 runs of 50.
 
 **A fix that was not kept.** A gateway's first trial was made due at most 20 s after the last trial began, however many were open. That meets the specification's bound, but on a slow link the trials of honest gateways then pile up and time out. These are the times to fetch 2 MB in Go, in simulated time, which were the same over frames and Connect:
 
@@ -71,4 +73,4 @@ So it would save about 25 s beside three or four liars, and cost minutes with no
 
 No change was made for the TypeScript process that stays alive. Liars that send full pages slowly look like a slow link, on which the download has to outlive its calls. If it no longer kept the process alive, a short-lived program on such a link would never get its roster, as the commands do not. A program that must end can call `process.exit`.
 
-An independent tester checked that `TestStaggeredLiarsDoNotPutOffAnHonestGatewaysTrial` fails for the reason that it names. It passes in 41 s once the wait between trials is capped at 20 s, and a longer timeout for pages leaves it failing. Its expected message would match any failure to have the roster after 50 s.
+An independent tester checked that `TestStaggeredLiarsDoNotPutOffAnHonestGateway` fails for the reason that it names. It passes in 41 s once the wait between trials is capped at 20 s, and a longer timeout for pages leaves it failing. Its expected message would match any failure to have the roster after 50 s.

@@ -1,8 +1,10 @@
 # 162. With several gateways, a roster never crosses a link of 100 kbit/s
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** A developer, in simulated time, while measuring a change for [bug 147](147-a-roster-over-a-slow-link.md).
+
+**In the end.** The downloader that this page describes has been replaced by [rosters in pieces](../rosters-in-pieces.md). With 12 gateways at 40 kbit/s the roster comes in 393 s, where the link needs 362.
 
 **How it showed.** With 6 or 12 honest gateways and a link of 80 or 100 kbit/s, a Go member had no roster of 2 MB after an hour. The link had carried 36 or 45 MB. At 120 kbit/s the roster came in 218 and 303 s. Nothing is lost, and a copy of the roster in the profile gets past it. TypeScript has the same rules, and failed likewise.
 

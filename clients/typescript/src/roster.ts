@@ -2,8 +2,6 @@
 
 import { parseSummary, type Summary } from "./summary.js";
 import {
-  claim,
-  encodeListing,
   endorsedBy,
   type Genesis,
   type Listing,
@@ -14,14 +12,23 @@ import {
   parseDocument,
 } from "./genesis.js";
 import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
+import {
+  encodeGatewaysAndPin,
+  encodeLog,
+  FLAT_VERSION,
+  type Head,
+  headDigest,
+  LogSum,
+  MAX_CARDS,
+  MAX_EARLIER,
+  replay,
+  ROSTER_VERSION,
+} from "./log.js";
 import type { Address } from "./share.js";
-import { type Bytes, checking, decode, type Decoder, ensure, equal, H, hex, join, list, text, u8, u64, unhex, utf8 } from "./wire.js";
+import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
 
-const MAX_CARDS = 1 << 20;
-const MAX_EARLIER = 1 << 20;
-const MAX_ENDORSEMENTS = 32;
-/** Bounds a roster in wire form. */
-export const MAX_ROSTER_BYTES = 150 * MAX_CARDS + 32 * MAX_EARLIER;
+// How many of a roster's last cards may be searched one by one.
+const MAX_UNINDEXED = 64;
 const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
 
 const rosterShape = object({
@@ -36,7 +43,7 @@ const rosterShape = object({
   pin_time_ms: omitted(integer, 0),
   endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
 });
-type RosterFile = ReturnType<typeof rosterShape>;
+export type RosterFile = ReturnType<typeof rosterShape>;
 type Card = RosterFile["cards"][number];
 
 /** Names the roster that is in force at a block. Its number is 0 until a decree has named one, and then nobody is a member. */
@@ -45,35 +52,32 @@ export interface RosterRef {
   digest: Bytes;
 }
 
-/** Turns the form in which a gateway sends a roster into the text of its file. It verifies nothing. */
-export function rosterText(data: Bytes): string {
-  const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
-  const read = (d: Decoder) => {
-    const [key, words] = [() => hex(d.hash()), () => decoder.decode(d.bytes(MAX_TEXT_BYTES))];
-    const unlessEmpty = <T>(items: T[]) => (items.length > 0 ? items : undefined);
-    return {
-      version: 4,
-      ledger: key(),
-      number: d.u64(),
-      earlier: unlessEmpty(d.list(MAX_EARLIER, key)),
-      cards: d.list(MAX_CARDS, () => ({
-        name: words(),
-        sign: key(),
-        read: key(),
-        since: d.u64() || undefined,
-        until: d.u64() || undefined,
-      })),
-      gateways: d.list(MAX_GATEWAYS, () => ({ name: words(), address: words(), key: key() })),
-      removed_gateways: unlessEmpty(d.list(MAX_GATEWAYS, () => ({ name: words(), address: words(), key: key(), until: d.u64() }))),
-      ...d.optional(() => ({ pin: hex(d.fixed(148)), pin_time_ms: d.u64() || undefined })),
-      endorsements: d.list(MAX_ENDORSEMENTS, () => ({ key: key(), signature: hex(d.fixed(64)) })),
-    };
-  };
-  return checking("bad_config", () => JSON.stringify(decode(data, read)));
-}
-
 function rule(holds: unknown, name: string, reason: string): asserts holds {
   ensure(holds, "bad_config", `roster: ${name}: ${reason}`);
+}
+
+function checkSize(r: RosterFile) {
+  const short = [...r.gateways, ...r.removed_gateways].every(
+    (g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES,
+  );
+  const few =
+    r.cards.length <= MAX_CARDS &&
+    r.earlier.length <= MAX_EARLIER &&
+    Math.max(r.gateways.length, r.removed_gateways.length) <= MAX_GATEWAYS;
+  rule(short && few, "size", "a list or a text is too long");
+}
+
+function flatDigest(r: RosterFile): Bytes {
+  const cards = r.cards.map((c) => join(text(c.name), unhex(c.sign), unhex(c.read), u64(c.since), u64(c.until)));
+  return H("roster", unhex(r.ledger), u64(r.number), list(r.earlier.map(unhex)), list(cards), encodeGatewaysAndPin(r));
+}
+
+/** The places of a roster's first cards. It never changes, so later rosters share it until they have many more. */
+interface Index {
+  /** Each name's last card. */
+  name: Map<string, number>;
+  sign: Map<string, number>;
+  read: Map<string, number>;
 }
 
 /** The members, as the authority endorsed them. */
@@ -85,94 +89,117 @@ export class Roster {
   /** When that committee took its seats, in Unix milliseconds. */
   readonly pinTimeMs: number;
   readonly number: number;
-  readonly #removed: RosterFile["removed_gateways"];
+  /** @internal */
+  readonly sum: LogSum;
+  readonly #file: RosterFile;
   readonly #ref: RosterRef;
-  readonly #earlier: string[]; // the digests of the rosters that it descends from, starting with number 1
-  readonly #byName = new Map<string, Card>(); // each name's last card
-  readonly #byKey = new Map<string, Card>();
+  readonly #index: Index = { name: new Map(), sign: new Map(), read: new Map() };
 
-  constructor({ id, authority }: Genesis, json: string) {
+  /** Verifies the text of a roster's file. */
+  static parse({ id, authority }: Genesis, json: string): Roster {
     const r = parseDocument("roster", json, rosterShape);
     rule(r.pin || !r.pin_time_ms, "form", "it has a pin's time and no pin; get a fresh copy");
-    rule(r.version === 4, "version", `is ${r.version}, but this build reads 4; use a matching build`);
+    rule(
+      [FLAT_VERSION, ROSTER_VERSION].includes(r.version),
+      "version",
+      `is ${r.version}, but this build reads 4 and 5; use a matching build`,
+    );
     rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
-    const short = [...r.gateways, ...r.removed_gateways].every(
-      (g) => Math.max(utf8(g.name).length, utf8(g.address).length) <= MAX_TEXT_BYTES,
-    );
-    const few =
-      r.cards.length <= MAX_CARDS &&
-      r.earlier.length <= MAX_EARLIER &&
-      Math.max(r.gateways.length, r.removed_gateways.length) <= MAX_GATEWAYS;
-    rule(short && few, "size", "a list or a text is too long");
-
-    const cards = r.cards.map((c) => join(text(c.name), unhex(c.sign), unhex(c.read), u64(c.since), u64(c.until)));
-    const digest = H(
-      "roster",
-      id,
-      u64(r.number),
-      list(r.earlier.map(unhex)),
-      list(cards),
-      list(r.gateways.map(encodeListing)),
-      list(r.removed_gateways.map((g) => join(encodeListing(g), u64(g.until)))),
-      r.pin ? join(u8(1), unhex(r.pin), u64(r.pin_time_ms)) : u8(0),
-    );
+    checkSize(r);
+    const sum = new LogSum().with(encodeLog(r));
+    const digest = r.version === FLAT_VERSION ? flatDigest(r) : headDigest(r, sum);
     const endorsed = endorsedBy(authority, digest, r.endorsements);
     rule(endorsed, "endorsements", "it is damaged, or the authority did not sign it; get a fresh copy");
+    return new Roster(r, digest, sum);
+  }
 
+  /** Returns the roster of a head, if the events are what its log has beyond that of base. It throws if that roster is not valid. */
+  static extended(base: Roster | undefined, head: Head, events: Bytes): Roster | undefined {
+    if (head.size === 0) base = undefined; // no piece will come to show that the base is of another history
+    const sum = (base?.sum ?? new LogSum()).with(events);
+    if (sum.size !== head.size || !equal(sum.root, head.root)) return;
+    const r = { ...head.file, earlier: base ? [...base.#file.earlier] : [], cards: base ? [...base.#file.cards] : [] };
+    replay(r, events);
+    checkSize(r);
+    rule(head.proven || equal(flatDigest(r), head.ref.digest), "endorsements", "it is not the one that the authority signed");
+    return new Roster(r, head.ref.digest, sum, base);
+  }
+
+  /** Checks the cards, apart from those of the roster that this one extends. */
+  private constructor(r: RosterFile, digest: Bytes, sum: LogSum, base?: Roster) {
+    [this.#file, this.#ref, this.sum] = [r, { number: r.number, digest }, sum];
+    [this.number, this.gateways, this.pinTimeMs] = [r.number, r.gateways, r.pin_time_ms];
     this.pin = r.pin ? parseSummary(unhex(r.pin)) : undefined;
-    this.pinTimeMs = r.pin_time_ms;
-
-    const readKeys = new Set<string>();
-    for (const card of r.cards) {
-      const before = this.#byName.get(card.name);
+    const shares = base && r.cards.length <= base.#index.sign.size + MAX_UNINDEXED;
+    if (shares) this.#index = base.#index;
+    for (let i = shares ? base.#file.cards.length : 0; i < r.cards.length; i++) {
+      const card = r.cards[i];
+      const before = this.#find("name", card.name, i);
       rule(PLAIN_NAME.test(card.name), "name", "a card's name is not a plain one");
       const inOrder = card.since <= r.number && (card.until === 0 || (card.since < card.until && card.until <= r.number));
       rule(inOrder, "period", `a card of ${card.name} has an impossible period`);
       rule(!before || (before.until !== 0 && before.until <= card.since), "name", `${card.name} has two cards at once`);
-      rule(!this.#byKey.has(card.sign) && claim(readKeys, card.read), "key", `a key of ${card.name} is on an earlier card`);
-      this.#byName.set(card.name, card);
-      this.#byKey.set(card.sign, card);
+      rule(!this.#find("sign", card.sign, i) && !this.#find("read", card.read, i), "key", `a key of ${card.name} is on an earlier card`);
+      if (!shares) for (const field of ["name", "sign", "read"] as const) this.#index[field].set(card[field], i);
     }
-    this.number = r.number;
-    this.#removed = r.removed_gateways;
-    [this.gateways, this.#earlier, this.#ref] = [r.gateways, r.earlier, { number: r.number, digest }];
+  }
+
+  /** The last card with a value, among the first so many. */
+  #find(field: keyof Index, value: string, among = this.#file.cards.length): Card | undefined {
+    const { cards } = this.#file;
+    for (let i = among - 1; i >= this.#index.sign.size; i--) if (cards[i][field] === value) return cards[i];
+    return cards[this.#index[field].get(value) ?? -1];
+  }
+
+  /** The text of its file. */
+  text(): string {
+    const omitted = (key: string, value: unknown) =>
+      ["since", "until", "pin", "pin_time_ms"].includes(key)
+        ? !value
+        : ["earlier", "removed_gateways"].includes(key) && !(value as []).length;
+    return JSON.stringify(this.#file, (key, value) => (omitted(key, value) ? undefined : key === "signature" ? hex(value) : value));
+  }
+
+  /** @internal */
+  log(): Bytes {
+    return encodeLog(this.#file);
   }
 
   /** The address of a member under a roster that this one covers. The default is this very one, which may no longer be in force. */
   address(name: string, number = this.number): Address {
-    const last = this.#byName.get(name);
+    const last = this.#find("name", name);
     const admitted = (card: Card) => card.name === name && card.since <= number;
-    const card = !last || admitted(last) ? last : [...this.#byKey.values()].filter(admitted).pop();
+    const card = !last || admitted(last) ? last : this.#file.cards.filter(admitted).pop();
     ensure(card && (card.until === 0 || number < card.until), "unknown_member", "nobody of that name is on the roster");
     return { sign: unhex(card.sign), read: unhex(card.read) };
   }
 
   /** The gateways that were removed after the roster of this number, by this one or one that it descends from. */
   removedAfter(number: number): Listing[] {
-    return this.#removed.filter((g) => g.until > number).map(({ name, address, key }) => ({ name, address, key }));
+    return this.#file.removed_gateways.filter((g) => g.until > number).map(({ name, address, key }) => ({ name, address, key }));
   }
 
   /** How many cards it has, retired ones included. */
   get size(): number {
-    return this.#byKey.size;
+    return this.#file.cards.length;
   }
 
   /** Reports whether this is the roster that a block names, or descends from it. */
   covers(inForce: RosterRef): boolean {
     const { number, digest } = this.#ref;
-    const descends = inForce.number < number && this.#earlier[inForce.number - 1] === hex(inForce.digest);
+    const descends = inForce.number < number && this.#file.earlier[inForce.number - 1] === hex(inForce.digest);
     return descends || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
   }
 
   /** Reports whether a signing key had been retired under a roster that this one covers. */
   retired(signingKey: Bytes, number: number): boolean {
-    const until = this.#byKey.get(hex(signingKey))?.until ?? 0;
+    const until = this.#find("sign", hex(signingKey))?.until ?? 0;
     return until > 0 && until <= number;
   }
 
   /** The member to whom this signing key belongs, even if the key has been retired. */
   nameOf(signingKey: Bytes): string | undefined {
-    return this.#byKey.get(hex(signingKey))?.name;
+    return this.#find("sign", hex(signingKey))?.name;
   }
 
   /** Names the parties of a trade, if both held these very keys under the roster that was in force at its block. */
@@ -183,7 +210,7 @@ export class Roster {
       `the trade was saved under the ledger's roster ${inForce.number}; get that roster or a later one`,
     );
     const holder = (key: Bytes, party: string) => {
-      const card = this.#byKey.get(hex(key));
+      const card = this.#find("sign", hex(key));
       ensure(card && inForce.number > 0 && card.since <= inForce.number, "unknown_member", `unknown_${party}`);
       ensure(card.until === 0 || inForce.number < card.until, "unknown_member", `retired_${party}`);
       return card;

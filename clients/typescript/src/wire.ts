@@ -83,6 +83,10 @@ export class Decoder {
     return this.data.subarray(this.#at, (this.#at += length));
   }
 
+  get more(): boolean {
+    return this.#at < this.data.length;
+  }
+
   #number(length: number, limit: number): number {
     const n = this.fixed(length).reduce((high, byte) => high * 256 + byte, 0);
     ensure(n <= limit, "malformed", `${n} is over the limit of ${limit}`);

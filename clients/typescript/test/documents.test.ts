@@ -17,11 +17,11 @@ const vectors = (name: string) =>
   JSON.parse(readFileSync(new URL(`../../../../internal/storage/member/testdata/${name}.json`, import.meta.url), "utf8"));
 const [geneses, rosters] = [vectors("genesis"), vectors("rosters")];
 const genesis = parseGenesis(geneses[0].text);
-const roster = new Roster(genesis, rosters[0].text);
+const roster = Roster.parse(genesis, rosters[0].text);
 
 for (const [document, list, parse] of [
   ["genesis", geneses, parseGenesis],
-  ["roster", rosters, (text: string) => new Roster(genesis, text)],
+  ["roster", rosters, (text: string) => Roster.parse(genesis, text)],
 ]) {
   for (const v of list) {
     test(`${document}: ${v.name}`, () => {

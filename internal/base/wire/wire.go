@@ -70,6 +70,9 @@ func (c *Codec) Decoding() bool { return c.decoding }
 // Failed reports whether decoding has failed.
 func (c *Codec) Failed() bool { return c.err != nil }
 
+// More reports whether decoding has input left, and has not failed.
+func (c *Codec) More() bool { return len(c.buf) > 0 && c.err == nil }
+
 // Fail rejects the input that is being decoded.
 func (c *Codec) Fail(format string, args ...any) {
 	if c.decoding && c.err == nil {

@@ -39,7 +39,8 @@ type Director struct {
 	stop     context.CancelFunc // the watcher
 	start    time.Time
 
-	acting sync.Mutex // held while processes are signalled or given orders
+	acting    sync.Mutex // held while processes are signalled or given orders
+	decreeing sync.Mutex // held while a decree is offered, since two at once would have one number
 
 	mu     sync.Mutex
 	faults []*fault // in the workload's order
@@ -103,7 +104,7 @@ func (d *Director) Run(ctx context.Context, start time.Time, load func()) []hist
 				d.log.Error("a fault did not take effect", "fault", f.number, "kind", f.Kind, "error", err)
 			}
 		})
-		if f.Who != workload.Incoming && f.Kind != workload.Handover { // those wait for the ledger
+		if f.Who != workload.Incoming && f.Kind != workload.Handover && f.Kind != workload.Roster { // those wait for the ledger
 			before = f
 		}
 	}
@@ -132,7 +133,7 @@ func (d *Director) play(ctx context.Context, f, earlier *fault, over <-chan stru
 		defer d.forgetDisks(f)
 	}
 	d.sleep(ctx, f.At.Duration())
-	if f.Kind == workload.Handover || f.Kind == workload.Theft {
+	if !f.Kind.HasVictims() {
 		return d.playRounds(ctx, f)
 	}
 	if earlier != nil {
@@ -205,13 +206,16 @@ func (f *fault) roll() (names []string) {
 	return names
 }
 
-// playRounds plays a fault that has no victims of the Director's choosing: one handover, or a theft.
+// playRounds plays a fault that has no victims of the Director's choosing: one handover, a theft, or a change of members.
 func (d *Director) playRounds(ctx context.Context, f *fault) (err error) {
 	f.Began = time.Since(d.start)
 	d.log.Info("fault", "at", f.Began.Round(time.Millisecond), "kind", f.Kind)
-	if f.Kind == workload.Theft {
+	switch f.Kind {
+	case workload.Theft:
 		f.Theft, err = d.steal(ctx, f)
-	} else {
+	case workload.Roster:
+		err = d.changeMembers(ctx)
+	default:
 		err = d.handOver(ctx)
 	}
 	if err == nil {
@@ -241,8 +245,10 @@ func (d *Director) handOver(ctx context.Context) error {
 	defer stop()
 	if d.isLocal(d.cluster.Processes[0]) { // one machine speaks for the authority
 		go func() {
-			for d.ledger.sight().Decrees == before.Decrees && calling.Err() == nil {
-				_ = d.cluster.CallRound(calling, before.Decrees+1) // or else again
+			d.decreeing.Lock()
+			defer d.decreeing.Unlock()
+			for decrees := d.ledger.sight().Decrees; d.ledger.sight().Decrees == decrees && calling.Err() == nil; {
+				_ = d.cluster.CallRound(calling, decrees+1) // or else again
 				follow.Sleep(calling, time.Second)
 			}
 		}()
@@ -284,7 +290,7 @@ func Merge(w *workload.Workload, machines [][]history.Fault) []history.Fault {
 		felt := slices.ContainsFunc(all.Victims, func(v history.Victim) bool {
 			return v.Effect > 0 || all.Kind.Stops() && !v.WasDown || all.Kind == workload.WipeDisk || all.Kind == workload.OldDisk
 		})
-		if !felt && all.Kind != workload.Handover && all.Kind != workload.Theft {
+		if !felt && all.Kind.HasVictims() {
 			all.Failure = cmp.Or(all.Failure, "all its victims were down")
 		}
 	}

@@ -121,8 +121,8 @@ func (b *BadClients) check(c *checker) {
 func (f Fault) check(c *checker) {
 	between(c, "at_s", f.At, 0, maxSeconds)
 	between(c, "for_s", f.For, 0, maxSeconds)
-	oneOf(c, "kind", f.Kind, Kill, PowerLoss, Pause, Slow, Partition, WipeDisk, OldDisk, Lie, Handover, Theft)
-	if f.Kind == Handover || f.Kind == Theft {
+	oneOf(c, "kind", f.Kind, Kill, PowerLoss, Pause, Slow, Partition, WipeDisk, OldDisk, Lie, Handover, Theft, Roster)
+	if !f.Kind.HasVictims() {
 		c.that(f.Who == "" && f.Count == 0 && f.For == 0, "kind", "is %q, which takes no who, count or for_s", f.Kind)
 	} else {
 		oneOf(c, "who", f.Who, Dealers, Proposer, Outgoing, Incoming, Standbys, Gateways, All)

@@ -114,7 +114,11 @@ const (
 	Lie       FaultKind = "lie"
 	Handover  FaultKind = "handover"
 	Theft     FaultKind = "theft"
+	Roster    FaultKind = "roster"
 )
+
+// HasVictims reports whether the fault strikes processes that the workload names.
+func (k FaultKind) HasVictims() bool { return k != Handover && k != Theft && k != Roster }
 
 // Stops reports whether the fault ends its victims' processes.
 func (k FaultKind) Stops() bool { return k == Kill || k == PowerLoss || k == WipeDisk || k == OldDisk }

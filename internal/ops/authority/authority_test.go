@@ -305,6 +305,8 @@ func alter(leaf reflect.Value) {
 		leaf.SetInt(leaf.Int() + 1)
 	case leaf.Kind() == reflect.String:
 		leaf.SetString(leaf.String() + "x")
+	case leaf.Kind() == reflect.Bool:
+		leaf.SetBool(!leaf.Bool())
 	case leaf.Len() == 0:
 		leaf.SetBytes([]byte{1})
 	default:
@@ -336,6 +338,9 @@ func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
 		return signed, plan.String(), nil
 	}
 	for act, fill := range map[Act]func(*Proposal){
+		ReplaceKeys: func(p *Proposal) {
+			p.Roster, p.Cards = 3, []member.SignedCard{member.SignCard(p.Ledger, "m0", keys(5))}
+		},
 		AdmitMembers:  func(p *Proposal) { p.Roster, p.Cards = 3, []member.SignedCard{card(l, 2)} },
 		RemoveMembers: func(p *Proposal) { p.Roster, p.Names = 3, []string{"m0"} },
 		AdmitGateway:  func(p *Proposal) { p.Roster, p.Gateway, p.Descriptor = 3, newGateway, listing },

@@ -19,7 +19,9 @@ import (
 const maxPinSteps = 1024
 
 // RenewPin has the proposal move the pin of a roster, which may be nil, toward the committee that o has surveyed.
+// That committee's version decides the new roster's format.
 func (p *Proposal) RenewPin(ctx context.Context, o *status.Observer, before *member.Roster) error {
+	p.InPieces = o.Latest().Version > committee.FirstVersion
 	var pin *committee.Summary
 	if before != nil {
 		pin = before.Pin

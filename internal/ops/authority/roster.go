@@ -20,7 +20,7 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	}
 	r := &member.Roster{
 		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways, Removed: before.Removed,
-		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Endorsements: p.RosterEndorsements,
+		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Endorsements: p.RosterEndorsements, Flat: !p.InPieces,
 	}
 	if before.Number > 0 {
 		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())
@@ -31,6 +31,8 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 		return r, admit(r, p.Cards)
 	case RemoveMembers:
 		return r, retire(r, p.Names)
+	case ReplaceKeys:
+		return r, replaceKeys(r, p.Cards)
 	case AdmitGateway:
 		if slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return g.Key == p.Gateway.Key || g.Name == p.Gateway.Name }) {
 			return nil, errors.New("gateway: its name or key is listed already; make a new gateway")
@@ -67,6 +69,18 @@ func admit(r *member.Roster, cards []member.SignedCard) error {
 		return fmt.Errorf("cards: %w", err)
 	}
 	return nil
+}
+
+// replaceKeys retires the present card of each new card's name, and admits the new one in the same roster.
+func replaceKeys(r *member.Roster, cards []member.SignedCard) error {
+	names := make([]string, len(cards))
+	for i, c := range cards {
+		names[i] = c.Name
+	}
+	if err := retire(r, names); err != nil {
+		return err
+	}
+	return admit(r, cards)
 }
 
 // retire ends the present cards of these members. The cards stay on the roster.

@@ -32,6 +32,10 @@ type Options struct {
 	// would weigh on the lab's figures. `sealed dev up` and the demo turn it on. See journal/office.md.
 	Office bool
 
+	// OwnRosters gives each gateway a roster file of its own, as it has in a deployment. It is off so that
+	// one file shows and sets the roster of a whole cluster. The lab turns it on. See journal/rosters-in-pieces.md.
+	OwnRosters bool
+
 	SegmentKiB        int    // the size of each file of a node's history
 	ScrubEverySeconds uint32 // the time from one pass of a node's scrub to the next
 
@@ -174,7 +178,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 	if err := g.Check(); err != nil {
 		return err
 	}
-	if err := errors.Join(config.Create(c.GenesisPath(), g.JSON(), 0o644), c.enrol()); err != nil {
+	if err := errors.Join(config.Create(c.GenesisPath(), g.JSON(), 0o644), c.enrol(o)); err != nil {
 		return err
 	}
 	if o.Office {
@@ -207,7 +211,11 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	shared := config.Process{Genesis: "../../genesis.json", Key: "key", Listen: at(p.listenHost(), 0), Monitor: at(p.listenHost(), 1)}
 	c.Processes = append(c.Processes, p)
 	if p.IsGateway() {
-		return p, config.Write(c.file(p, "config.toml"), config.Gateway{Process: shared, Roster: "../../roster.json"})
+		gateway := config.Gateway{Process: shared, Roster: "../../roster.json"}
+		if o.OwnRosters {
+			gateway.Roster = "roster.json"
+		}
+		return p, config.Write(c.file(p, "config.toml"), gateway)
 	}
 	return p, config.Write(c.file(p, "config.toml"), config.Node{
 		Process: shared, ID: p.Key, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,

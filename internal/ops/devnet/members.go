@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/config"
@@ -80,12 +81,12 @@ func (c *Cluster) makeSeed() error {
 }
 
 // enrol writes the roster and the profiles.
-func (c *Cluster) enrol() error {
+func (c *Cluster) enrol(o Options) error {
 	seed, err := c.Seed()
 	if err != nil {
 		return err
 	}
-	roster := &member.Roster{Ledger: c.Genesis.ID(), Number: 1}
+	roster := &member.Roster{Ledger: c.Genesis.ID(), Number: 1, Flat: c.Genesis.Version < genesis.Version}
 	roster.Cards = append(roster.Cards, member.Card{Name: Settlement, Address: seed.Keys(Settlement).Address()})
 	for i, keys := range seed.Members(c.Members) {
 		roster.Cards = append(roster.Cards, member.Card{Name: MemberName(i), Address: keys.Address()})
@@ -97,6 +98,11 @@ func (c *Cluster) enrol() error {
 	}
 	if roster.Endorsements, err = c.Endorse(roster.Digest()); err != nil {
 		return err
+	}
+	for _, p := range c.Where(func(p Process) bool { return o.OwnRosters && p.IsGateway() }) {
+		if err := roster.Save(c.file(p, "roster.json")); err != nil {
+			return err
+		}
 	}
 	return roster.Save(c.RosterPath())
 }
@@ -137,12 +143,21 @@ func (c *Cluster) makeAuthority() error {
 // Endorse signs h with as many of the authority's keys as it takes.
 func (c *Cluster) Endorse(h digest.Hash) ([]genesis.Endorsement, error) {
 	var endorsements []genesis.Endorsement
+	holders, err := c.Holders()
+	for _, key := range holders {
+		endorsements = append(endorsements, genesis.Endorse(key, h))
+	}
+	return endorsements, err
+}
+
+// Holders returns as many of the authority's keys as a decree takes.
+func (c *Cluster) Holders() (keys []*sign.PrivateKey, err error) {
 	for i := range c.Genesis.Authority.Threshold {
 		key, err := config.LoadKey(c.authorityKey(i))
 		if err != nil {
 			return nil, err
 		}
-		endorsements = append(endorsements, genesis.Endorse(key, h))
+		keys = append(keys, key)
 	}
-	return endorsements, nil
+	return keys, nil
 }

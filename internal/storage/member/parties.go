@@ -31,11 +31,19 @@ func (r *Roster) Ref() ledger.RosterRef {
 	return ledger.RosterRef{Number: r.Number, Digest: r.Digest()}
 }
 
+// Is reports whether r is verified, and is the very roster that a block names. Unlike Ref, it hashes nothing.
+func (r *Roster) Is(named ledger.RosterRef) bool { return r.Covers(named) && r.Number == named.Number }
+
+// Includes reports whether r is another verified roster, or descends from it.
+func (r *Roster) Includes(other *Roster) bool {
+	return r.Covers(ledger.RosterRef{Number: other.Number, Digest: other.digest})
+}
+
 // Covers reports whether r is verified and tells who held which keys under a roster
 // that a block names. It must be that very roster, or descend from it and so keep all
 // its cards. Under number 0 nobody held any key, which every roster can tell.
 func (r *Roster) Covers(inForce ledger.RosterRef) bool {
-	if r == nil || r.byKey == nil {
+	if !r.verified() {
 		return false
 	}
 	switch n := inForce.Number; {

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/sealed/internal/base/strictjson"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -24,8 +23,11 @@ import (
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
-// rosterVersion is the format of a roster file.
-const rosterVersion = 4
+// The formats of a roster file. They differ only in how the digest is made.
+const (
+	flatVersion   = 4
+	rosterVersion = 5
+)
 
 // MaxCards bounds a roster, retired cards included.
 const MaxCards = 1 << 20
@@ -33,8 +35,8 @@ const MaxCards = 1 << 20
 // maxEarlier bounds how many rosters can come before one.
 const maxEarlier = 1 << 20
 
-// MaxRosterBytes bounds a roster in wire form. A card takes at most 148 bytes.
-const MaxRosterBytes = 150*MaxCards + len(digest.Hash{})*maxEarlier
+// The sizes of a card in wire form, by which room is set aside.
+const leastCardBytes, usualCardBytes = 78, 100
 
 // A Roster lists every card that one ledger has ever admitted, oldest first. One
 // with a higher Number replaces it.
@@ -57,10 +59,15 @@ type Roster struct {
 	PinTimeMs    uint64                `json:"pin_time_ms,omitempty"`      // when it took its seats
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
+	// Flat marks the format of protocol version 1, whose digest is one hash of the whole
+	// roster. No piece of such a roster can be verified before the last has come.
+	Flat bool `json:"-"`
+
 	// Verify sets these.
 	digest digest.Hash
-	byName map[string]int // each name's last card
-	byKey  map[sign.PublicKey]int
+	sum    logSum
+	index  *index
+	next   *successor
 }
 
 // A RemovedGateway stays on a roster as a retired card does. The ledger may never order its removal,
@@ -120,15 +127,20 @@ func parseRoster(data []byte) (*Roster, error) {
 		return nil, errors.New("form: a number is not below 2^53; get a fresh copy")
 	case file.Pin == nil && file.PinTimeMs != 0:
 		return nil, errors.New("form: it has a pin's time and no pin; get a fresh copy")
-	case file.Version != rosterVersion:
-		return nil, fmt.Errorf("version: is %d, but this build reads %d; use a matching build", file.Version, rosterVersion)
+	case file.Version != rosterVersion && file.Version != flatVersion:
+		return nil, fmt.Errorf("version: is %d, but this build reads %d and %d; use a matching build", file.Version, flatVersion, rosterVersion)
 	}
+	file.Flat = file.Version == flatVersion
 	return file.Roster, nil
 }
 
 // JSON returns the content of a roster file.
 func (r *Roster) JSON() []byte {
-	data, err := json.MarshalIndent(rosterFile{rosterVersion, r}, "", " ")
+	file := rosterFile{rosterVersion, r}
+	if r.Flat {
+		file.Version = flatVersion
+	}
+	data, err := json.MarshalIndent(file, "", " ")
 	if err != nil {
 		panic(err)
 	}
@@ -145,30 +157,36 @@ func (r *Roster) Save(path string) error {
 
 // Digest returns what the authority endorses.
 func (r *Roster) Digest() digest.Hash {
-	const usualCardBytes = 100
-	return digest.Sum(digest.Roster, wire.Append(make([]byte, 0, usualCardBytes*len(r.Cards)), (*content)(r)))
+	if r.Flat {
+		return digest.Sum(digest.Roster, wire.Append(make([]byte, 0, usualCardBytes*len(r.Cards)), wire.Func(r.codeFlat)))
+	}
+	return r.digestWith(logSum{}.with(r.log()))
 }
 
-// content is a roster without its endorsements.
-type content Roster
+// digestWith is Digest for a caller that has the sum of the log.
+func (r *Roster) digestWith(sum logSum) digest.Hash {
+	if r.Flat {
+		return r.Digest()
+	}
+	return headOf(r, sum).contentDigest()
+}
 
-func (r *content) Code(c *wire.Codec) {
+// codeFlat codes what the digest of a flat roster covers.
+func (r *Roster) codeFlat(c *wire.Codec) {
 	r.Ledger.Code(c)
 	c.U64(&r.Number)
 	wire.List(c, &r.Earlier, maxEarlier)
 	wire.List(c, &r.Cards, MaxCards)
+	r.codeGatewaysAndPin(c)
+}
+
+func (r *Roster) codeGatewaysAndPin(c *wire.Codec) {
 	wire.List(c, &r.Gateways, genesis.MaxGateways)
 	wire.List(c, &r.Removed, genesis.MaxGateways)
 	wire.Optional(c, &r.Pin)
 	if r.Pin != nil {
 		c.U64(&r.PinTimeMs)
 	}
-}
-
-// Code is the form in which a gateway sends a roster.
-func (r *Roster) Code(c *wire.Codec) {
-	(*content)(r).Code(c)
-	wire.List(c, &r.Endorsements, genesis.MaxAuthorityKeys)
 }
 
 // Verify checks that r is valid and that the ledger's authority endorsed it. Until
@@ -184,52 +202,39 @@ func (r *Roster) verify(g *genesis.Genesis) error {
 	if r.Ledger != g.ID() {
 		return fmt.Errorf("ledger: is not that of this genesis; get the roster of %q", g.Name)
 	}
+	if err := r.checkSize(); err != nil {
+		return err
+	}
+	// The endorsements come before the cards, so that damage is not taken for a mistake of the authority.
+	sum := logSum{}.with(r.log())
+	signed := r.digestWith(sum)
+	if err := g.Authority.Verify(signed, r.Endorsements); err != nil {
+		return fmt.Errorf("endorsements: it is damaged, or the authority did not sign it (%v); get a fresh copy", err)
+	}
+	index, err := newIndex(r)
+	if err != nil {
+		return err
+	}
+	r.digest, r.sum, r.index, r.next = signed, sum, index, new(successor)
+	return nil
+}
+
+func (r *Roster) verified() bool { return r != nil && r.index != nil }
+
+func (r *Roster) checkSize() error {
 	long := func(g genesis.Gateway) bool { return max(len(g.Name), len(g.Address)) > committee.MaxText }
 	if len(r.Cards) > MaxCards || len(r.Earlier) > maxEarlier || max(len(r.Gateways), len(r.Removed)) > genesis.MaxGateways ||
 		slices.ContainsFunc(r.Gateways, long) || slices.ContainsFunc(r.Removed, func(g RemovedGateway) bool { return long(g.Gateway) }) {
 		return fmt.Errorf("size: list at most %d cards, %d earlier rosters and %d gateways, with texts of at most %d bytes",
 			MaxCards, maxEarlier, genesis.MaxGateways, committee.MaxText)
 	}
-	// The endorsements come before the cards, so that damage is not taken for a mistake of the authority.
-	signed := r.Digest()
-	if err := g.Authority.Verify(signed, r.Endorsements); err != nil {
-		return fmt.Errorf("endorsements: it is damaged, or the authority did not sign it (%v); get a fresh copy", err)
-	}
-	byName, byKey, err := r.index()
-	if err != nil {
-		return err
-	}
-	r.digest, r.byName, r.byKey = signed, byName, byKey
 	return nil
 }
 
 // CheckCards applies the rules for cards to a roster that is yet to be signed.
 func (r *Roster) CheckCards() error {
-	_, _, err := r.index()
+	_, err := newIndex(r)
 	return err
-}
-
-// index checks that no key is on two cards, and that no name has two cards at once.
-func (r *Roster) index() (byName map[string]int, byKey map[sign.PublicKey]int, err error) {
-	byName, byKey = make(map[string]int, len(r.Cards)), make(map[sign.PublicKey]int, len(r.Cards))
-	readKeys := make(map[group.Encoded]bool, len(r.Cards))
-	for i, c := range r.Cards {
-		if err := committee.CheckName(c.Name); err != nil {
-			return nil, nil, fmt.Errorf("name: that of cards[%d] %w", i, err)
-		}
-		before, named := byName[c.Name]
-		_, listed := byKey[c.Sign]
-		switch {
-		case c.Since > r.Number || c.Retired() && (c.Until <= c.Since || c.Until > r.Number):
-			return nil, nil, fmt.Errorf("period: a card of %s cannot hold from roster %d until roster %d", c.Name, c.Since, c.Until)
-		case named && (!r.Cards[before].Retired() || r.Cards[before].Until > c.Since):
-			return nil, nil, fmt.Errorf("name: %s would have two cards at once; remove that member first", c.Name)
-		case listed || readKeys[c.Read]:
-			return nil, nil, fmt.Errorf("key: a key of %s is on an earlier card, and no key is admitted twice; ask for a card from a new profile", c.Name)
-		}
-		byName[c.Name], byKey[c.Sign], readKeys[c.Read] = i, i, true
-	}
-	return byName, byKey, nil
 }
 
 // Members counts the cards that are not retired.
@@ -274,10 +279,10 @@ func (r *Roster) SetGateways(g *genesis.Genesis, gateways []genesis.Gateway) {
 
 // ByName finds a member's present card. A nil roster has none.
 func (r *Roster) ByName(name string) (Card, bool) {
-	if r == nil {
+	if !r.verified() {
 		return Card{}, false
 	}
-	if i, ok := r.byName[name]; ok && !r.Cards[i].Retired() {
+	if i := r.index.lastNamed(r.Cards, name); i >= 0 && !r.Cards[i].Retired() {
 		return r.Cards[i], true
 	}
 	return Card{}, false
@@ -286,11 +291,10 @@ func (r *Roster) ByName(name string) (Card, bool) {
 // Holder finds the card that a name has under the roster of this number, which r must cover.
 // Under number 0 that is its card on the first roster. A nil roster has none.
 func (r *Roster) Holder(name string, number uint64) (Card, bool) {
-	if r == nil {
+	if !r.verified() {
 		return Card{}, false
 	}
-	last, ok := r.byName[name]
-	for i := last; ok && i >= 0; i-- {
+	for i := r.index.lastNamed(r.Cards, name); i >= 0; i-- {
 		if c := r.Cards[i]; c.Name == name && c.Since <= number {
 			return c, !c.Retired() || number < c.Until
 		}
@@ -314,10 +318,10 @@ func (r *Roster) AddressesOf(name string) (addresses []share.Address) {
 // ByKey finds the card with this signing key, which may be retired. A nil roster
 // has none. To judge a saved trade, use Parties.
 func (r *Roster) ByKey(key sign.PublicKey) (Card, bool) {
-	if r == nil {
+	if !r.verified() {
 		return Card{}, false
 	}
-	if i, ok := r.byKey[key]; ok {
+	if i := r.index.withKey(r.Cards, key); i >= 0 {
 		return r.Cards[i], true
 	}
 	return Card{}, false

@@ -59,7 +59,7 @@ func draw(g *genesis.Genesis) {
 // vectorRoster is roster 4. Ann's first keys were retired by roster 2, and roster 3
 // gave her new ones. Roster 4 admitted cy.
 func vectorRoster() *member.Roster {
-	r := &member.Roster{Ledger: vectorGenesis().ID(), Number: 4, Cards: []member.Card{card("ann", 1), card("bob", 2), card("ann", 3), card("cy", 4)}}
+	r := &member.Roster{Flat: true, Ledger: vectorGenesis().ID(), Number: 4, Cards: []member.Card{card("ann", 1), card("bob", 2), card("ann", 3), card("cy", 4)}}
 	r.Cards[0].Until, r.Cards[2].Since, r.Cards[3].Since = 2, 3, 4
 	r.Earlier = []digest.Hash{{1}, {2}, {3}}
 	endorse(r)
@@ -155,6 +155,20 @@ func TestRosterVectors(t *testing.T) {
 	signed("a removed gateway with too long a name", "size", func(r *roster) {
 		r.Removed = []member.RemovedGateway{{Gateway: genesis.Gateway{Name: strings.Repeat("é", 128)}, Until: 4}}
 	})
+	signed("version 5", "", func(r *roster) {
+		r.Flat, r.Pin, r.PinTimeMs = false, &committee.Summary{Version: 2, Epoch: 7}, 1_800_000_000_000
+		r.SetGateways(vectorGenesis(), []genesis.Gateway{{Name: "heir", Address: "heir:1", Key: holders[0].Public()}})
+	})
+	inPieces := vectors[len(vectors)-1].Text
+	vectors = append(vectors,
+		documentVector{"version 5 called 4", "endorsements", strings.Replace(inPieces, `"version":5`, `"version":4`, 1)},
+		documentVector{"version 4 called 5", "endorsements", strings.Replace(good, `"version":4`, `"version":5`, 1)},
+		documentVector{"a retirement taken out of version 5", "endorsements", strings.Replace(inPieces, `,"until":2`, "", 1)},
+		documentVector{"another earlier roster in version 5", "endorsements", strings.Replace(inPieces, `"earlier":["01`, `"earlier":["09`, 1)},
+		documentVector{"a later version", "version", strings.Replace(inPieces, `"version":5`, `"version":6`, 1)},
+	)
+	signed("cards out of order in version 5", "", func(r *roster) { r.Flat, r.Cards[3].Since, r.Cards[3].Until = false, 0, 2 })
+	signed("no cards in version 5", "", func(r *roster) { r.Flat, r.Cards, r.Earlier = false, nil, nil })
 	signed("another ledger", "ledger", func(r *roster) { r.Ledger[0]++ })
 	signed("a gateway with too long a name", "size", func(r *roster) { r.Gateways = []genesis.Gateway{{Name: strings.Repeat("é", 128)}} })
 	signed("a name twice", "name", func(r *roster) { r.Cards[3].Name = "bob" })

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sealed/v1/gateway.proto.
  */
 export const file_sealed_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiPgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwSDgoGc2VhbGVkGAMgASgMIjIKDkxvb2t1cFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwSDwoHYWJzZW5jZRgCIAEoDCIfCgpUaXBSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIcCgtUaXBSZXNwb25zZRINCgVwcm9vZhgBIAEoDCJKChBDb21taXR0ZWVSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhMKC2tub3duX2Vwb2NoGAIgASgEEhIKCmdvYWxfZXBvY2gYAyABKAQiNAoRQ29tbWl0dGVlUmVzcG9uc2USEQoJY29tbWl0dGVlGAEgASgMEgwKBHBhZ2UYAiABKAwicgoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA0SEwoLZ3JhbnRfY2xhaW0YBSABKAxCBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCJJCgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGEg4KBnNlYWxlZBgEIAEoDCIyCgxSZWFkUmVzcG9uc2USIgoHYW5zd2VycxgBIAMoCzIRLnNlYWxlZC52MS5BbnN3ZXIiJgoGQW5zd2VyEgwKBHNlYXQYASABKA0SDgoGYW5zd2VyGAIgASgMIiEKD1JlZ2lzdHJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIQoQUmVnaXN0cnlSZXNwb25zZRINCgVwcm9vZhgBIAEoDCIxCg1Sb3N0ZXJSZXF1ZXN0EhAKCGF0X2xlYXN0GAEgASgEEg4KBm9mZnNldBgCIAEoBCIsCg5Sb3N0ZXJSZXNwb25zZRIMCgRwYXJ0GAEgASgMEgwKBG1vcmUYAiABKAgiGwoLUG9zdFJlcXVlc3QSDAoEbm90ZRgBIAEoDCIOCgxQb3N0UmVzcG9uc2UiDwoNU3RhdHVzUmVxdWVzdCKmAgoOU3RhdHVzUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgMEg0KBXJlYWR5GAIgASgIEg0KBXJvdW5kGAMgASgEEg0KBWVwb2NoGAQgASgEEg4KBmhlaWdodBgFIAEoBBITCgtibG9ja19lcG9jaBgGIAEoBBIVCg1ibG9ja190aW1lX21zGAcgASgEEhAKCHBvc2l0aW9uGAggASgEEg8KB3Vuc2F2ZWQYCSABKA0SDgoGd2luZG93GAogASgNEg4KBnJvc3RlchgLIAEoBBIeCgVzZWF0cxgMIAMoCzIPLnNlYWxlZC52MS5TZWF0EiIKB3NlY29uZHMYDSADKAsyES5zZWFsZWQudjEuU2Vjb25kEhQKDHN0YWxlX3Jvc3RlchgOIAEoCCLFAQoEU2VhdBIMCgRuYW1lGAEgASgJEhAKCG9wZXJhdG9yGAIgASgJEgoKAnVwGAMgASgIEhAKCGhhc19rZXlzGAQgASgIEg4KBnNpZ25lZBgFIAEoCBIOCgZhY2tfbXMYBiABKA0SFgoOcXVldWVkX2JhdGNoZXMYByABKA0SFgoObWlzc2VkX2JhdGNoZXMYCCABKAQSFwoPYWNjZXB0ZWRfc2hhcmVzGAkgASgEEhYKDnJlZnVzZWRfc2hhcmVzGAogASgEInUKBlNlY29uZBIMCgR1bml4GAEgASgEEg8KB29yZGVyZWQYAiABKA0SDQoFc2F2ZWQYAyABKA0SDAoEc2hlZBgEIAEoDRIPCgdyZWZ1c2VkGAUgASgNEg4KBnA1MF9tcxgGIAEoDRIOCgZwOTlfbXMYByABKA0ygAUKDkdhdGV3YXlTZXJ2aWNlEj0KBlN1Ym1pdBIYLnNlYWxlZC52MS5TdWJtaXRSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN1Ym1pdFJlc3BvbnNlEj0KBkxvb2t1cBIYLnNlYWxlZC52MS5Mb29rdXBSZXF1ZXN0Ghkuc2VhbGVkLnYxLkxvb2t1cFJlc3BvbnNlEjQKA1RpcBIVLnNlYWxlZC52MS5UaXBSZXF1ZXN0GhYuc2VhbGVkLnYxLlRpcFJlc3BvbnNlEkYKCUNvbW1pdHRlZRIbLnNlYWxlZC52MS5Db21taXR0ZWVSZXF1ZXN0Ghwuc2VhbGVkLnYxLkNvbW1pdHRlZVJlc3BvbnNlEj0KBkJsb2NrcxIYLnNlYWxlZC52MS5CbG9ja3NSZXF1ZXN0Ghkuc2VhbGVkLnYxLkJsb2Nrc1Jlc3BvbnNlEjcKBFJlYWQSFi5zZWFsZWQudjEuUmVhZFJlcXVlc3QaFy5zZWFsZWQudjEuUmVhZFJlc3BvbnNlEkMKCFJlZ2lzdHJ5Ehouc2VhbGVkLnYxLlJlZ2lzdHJ5UmVxdWVzdBobLnNlYWxlZC52MS5SZWdpc3RyeVJlc3BvbnNlEj0KBlJvc3RlchIYLnNlYWxlZC52MS5Sb3N0ZXJSZXF1ZXN0Ghkuc2VhbGVkLnYxLlJvc3RlclJlc3BvbnNlEjcKBFBvc3QSFi5zZWFsZWQudjEuUG9zdFJlcXVlc3QaFy5zZWFsZWQudjEuUG9zdFJlc3BvbnNlEj0KBlN0YXR1cxIYLnNlYWxlZC52MS5TdGF0dXNSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN0YXR1c1Jlc3BvbnNlQh5aHHRpZGV3YXRlci5leGFtcGxlL3NlYWxlZC9hcGliBnByb3RvMw");
+  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiPgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwSDgoGc2VhbGVkGAMgASgMIjIKDkxvb2t1cFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwSDwoHYWJzZW5jZRgCIAEoDCIfCgpUaXBSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIcCgtUaXBSZXNwb25zZRINCgVwcm9vZhgBIAEoDCJKChBDb21taXR0ZWVSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhMKC2tub3duX2Vwb2NoGAIgASgEEhIKCmdvYWxfZXBvY2gYAyABKAQiNAoRQ29tbWl0dGVlUmVzcG9uc2USEQoJY29tbWl0dGVlGAEgASgMEgwKBHBhZ2UYAiABKAwicgoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA0SEwoLZ3JhbnRfY2xhaW0YBSABKAxCBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCJJCgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGEg4KBnNlYWxlZBgEIAEoDCIyCgxSZWFkUmVzcG9uc2USIgoHYW5zd2VycxgBIAMoCzIRLnNlYWxlZC52MS5BbnN3ZXIiJgoGQW5zd2VyEgwKBHNlYXQYASABKA0SDgoGYW5zd2VyGAIgASgMIiEKD1JlZ2lzdHJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIQoQUmVnaXN0cnlSZXNwb25zZRINCgVwcm9vZhgBIAEoDCJYCg1Sb3N0ZXJSZXF1ZXN0EhAKCGF0X2xlYXN0GAEgASgEEhIKCmtub3duX3NpemUYAyABKAQSDAoEc2l6ZRgEIAEoBBINCgVpbmRleBgFIAEoDUoECAIQAyJJCg5Sb3N0ZXJSZXNwb25zZRIMCgRoZWFkGAMgASgMEg4KBmV2ZW50cxgEIAEoDBINCgVwaWVjZRgFIAEoDEoECAEQAkoECAIQAyI+ChBQdXRSb3N0ZXJSZXF1ZXN0EgwKBGhlYWQYASABKAwSDQoFaW5kZXgYAiABKA0SDQoFcGllY2UYAyABKAwiJAoRUHV0Um9zdGVyUmVzcG9uc2USDwoHbWlzc2luZxgBIAMoDSIbCgtQb3N0UmVxdWVzdBIMCgRub3RlGAEgASgMIg4KDFBvc3RSZXNwb25zZSIPCg1TdGF0dXNSZXF1ZXN0IqYCCg5TdGF0dXNSZXNwb25zZRIOCgZsZWRnZXIYASABKAwSDQoFcmVhZHkYAiABKAgSDQoFcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEhMKC2Jsb2NrX2Vwb2NoGAYgASgEEhUKDWJsb2NrX3RpbWVfbXMYByABKAQSEAoIcG9zaXRpb24YCCABKAQSDwoHdW5zYXZlZBgJIAEoDRIOCgZ3aW5kb3cYCiABKA0SDgoGcm9zdGVyGAsgASgEEh4KBXNlYXRzGAwgAygLMg8uc2VhbGVkLnYxLlNlYXQSIgoHc2Vjb25kcxgNIAMoCzIRLnNlYWxlZC52MS5TZWNvbmQSFAoMc3RhbGVfcm9zdGVyGA4gASgIIsUBCgRTZWF0EgwKBG5hbWUYASABKAkSEAoIb3BlcmF0b3IYAiABKAkSCgoCdXAYAyABKAgSEAoIaGFzX2tleXMYBCABKAgSDgoGc2lnbmVkGAUgASgIEg4KBmFja19tcxgGIAEoDRIWCg5xdWV1ZWRfYmF0Y2hlcxgHIAEoDRIWCg5taXNzZWRfYmF0Y2hlcxgIIAEoBBIXCg9hY2NlcHRlZF9zaGFyZXMYCSABKAQSFgoOcmVmdXNlZF9zaGFyZXMYCiABKAQidQoGU2Vjb25kEgwKBHVuaXgYASABKAQSDwoHb3JkZXJlZBgCIAEoDRINCgVzYXZlZBgDIAEoDRIMCgRzaGVkGAQgASgNEg8KB3JlZnVzZWQYBSABKA0SDgoGcDUwX21zGAYgASgNEg4KBnA5OV9tcxgHIAEoDTLIBQoOR2F0ZXdheVNlcnZpY2USPQoGU3VibWl0Ehguc2VhbGVkLnYxLlN1Ym1pdFJlcXVlc3QaGS5zZWFsZWQudjEuU3VibWl0UmVzcG9uc2USPQoGTG9va3VwEhguc2VhbGVkLnYxLkxvb2t1cFJlcXVlc3QaGS5zZWFsZWQudjEuTG9va3VwUmVzcG9uc2USNAoDVGlwEhUuc2VhbGVkLnYxLlRpcFJlcXVlc3QaFi5zZWFsZWQudjEuVGlwUmVzcG9uc2USRgoJQ29tbWl0dGVlEhsuc2VhbGVkLnYxLkNvbW1pdHRlZVJlcXVlc3QaHC5zZWFsZWQudjEuQ29tbWl0dGVlUmVzcG9uc2USPQoGQmxvY2tzEhguc2VhbGVkLnYxLkJsb2Nrc1JlcXVlc3QaGS5zZWFsZWQudjEuQmxvY2tzUmVzcG9uc2USNwoEUmVhZBIWLnNlYWxlZC52MS5SZWFkUmVxdWVzdBoXLnNlYWxlZC52MS5SZWFkUmVzcG9uc2USQwoIUmVnaXN0cnkSGi5zZWFsZWQudjEuUmVnaXN0cnlSZXF1ZXN0Ghsuc2VhbGVkLnYxLlJlZ2lzdHJ5UmVzcG9uc2USPQoGUm9zdGVyEhguc2VhbGVkLnYxLlJvc3RlclJlcXVlc3QaGS5zZWFsZWQudjEuUm9zdGVyUmVzcG9uc2USRgoJUHV0Um9zdGVyEhsuc2VhbGVkLnYxLlB1dFJvc3RlclJlcXVlc3QaHC5zZWFsZWQudjEuUHV0Um9zdGVyUmVzcG9uc2USNwoEUG9zdBIWLnNlYWxlZC52MS5Qb3N0UmVxdWVzdBoXLnNlYWxlZC52MS5Qb3N0UmVzcG9uc2USPQoGU3RhdHVzEhguc2VhbGVkLnYxLlN0YXR1c1JlcXVlc3QaGS5zZWFsZWQudjEuU3RhdHVzUmVzcG9uc2VCHlocdGlkZXdhdGVyLmV4YW1wbGUvc2VhbGVkL2FwaWIGcHJvdG8z");
 
 /**
  * A Refusal says why a call failed.
@@ -461,11 +461,23 @@ export type RosterRequest = Message<"sealed.v1.RosterRequest"> & {
   atLeast: bigint;
 
   /**
-   * How many bytes of the roster the caller has already.
+   * The size of the log of the caller's own roster.
    *
-   * @generated from field: uint64 offset = 2;
+   * @generated from field: uint64 known_size = 3;
    */
-  offset: bigint;
+  knownSize: bigint;
+
+  /**
+   * If set, the request is for a piece of the log as it was at this size. Otherwise it is for the head.
+   *
+   * @generated from field: uint64 size = 4;
+   */
+  size: bigint;
+
+  /**
+   * @generated from field: uint32 index = 5;
+   */
+  index: number;
 };
 
 /**
@@ -480,16 +492,23 @@ export const RosterRequestSchema: GenMessage<RosterRequest> = /*@__PURE__*/
  */
 export type RosterResponse = Message<"sealed.v1.RosterResponse"> & {
   /**
-   * @generated from field: bytes part = 1;
+   * @generated from field: bytes head = 3;
    */
-  part: Uint8Array;
+  head: Uint8Array;
 
   /**
-   * More bytes follow this part.
+   * With the head: what the log has beyond known_size, unless that is more than a piece.
    *
-   * @generated from field: bool more = 2;
+   * @generated from field: bytes events = 4;
    */
-  more: boolean;
+  events: Uint8Array;
+
+  /**
+   * A piece, with its path to the log's root.
+   *
+   * @generated from field: bytes piece = 5;
+   */
+  piece: Uint8Array;
 };
 
 /**
@@ -498,6 +517,54 @@ export type RosterResponse = Message<"sealed.v1.RosterResponse"> & {
  */
 export const RosterResponseSchema: GenMessage<RosterResponse> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 18);
+
+/**
+ * @generated from message sealed.v1.PutRosterRequest
+ */
+export type PutRosterRequest = Message<"sealed.v1.PutRosterRequest"> & {
+  /**
+   * @generated from field: bytes head = 1;
+   */
+  head: Uint8Array;
+
+  /**
+   * The piece that the last response asked for. The first request has none.
+   *
+   * @generated from field: uint32 index = 2;
+   */
+  index: number;
+
+  /**
+   * @generated from field: bytes piece = 3;
+   */
+  piece: Uint8Array;
+};
+
+/**
+ * Describes the message sealed.v1.PutRosterRequest.
+ * Use `create(PutRosterRequestSchema)` to create a new message.
+ */
+export const PutRosterRequestSchema: GenMessage<PutRosterRequest> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 19);
+
+/**
+ * @generated from message sealed.v1.PutRosterResponse
+ */
+export type PutRosterResponse = Message<"sealed.v1.PutRosterResponse"> & {
+  /**
+   * Some of the pieces that the gateway still needs. There are none once it has the roster, or a later one.
+   *
+   * @generated from field: repeated uint32 missing = 1;
+   */
+  missing: number[];
+};
+
+/**
+ * Describes the message sealed.v1.PutRosterResponse.
+ * Use `create(PutRosterResponseSchema)` to create a new message.
+ */
+export const PutRosterResponseSchema: GenMessage<PutRosterResponse> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 20);
 
 /**
  * @generated from message sealed.v1.PostRequest
@@ -514,7 +581,7 @@ export type PostRequest = Message<"sealed.v1.PostRequest"> & {
  * Use `create(PostRequestSchema)` to create a new message.
  */
 export const PostRequestSchema: GenMessage<PostRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 19);
+  messageDesc(file_sealed_v1_gateway, 21);
 
 /**
  * @generated from message sealed.v1.PostResponse
@@ -527,7 +594,7 @@ export type PostResponse = Message<"sealed.v1.PostResponse"> & {
  * Use `create(PostResponseSchema)` to create a new message.
  */
 export const PostResponseSchema: GenMessage<PostResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 20);
+  messageDesc(file_sealed_v1_gateway, 22);
 
 /**
  * @generated from message sealed.v1.StatusRequest
@@ -540,7 +607,7 @@ export type StatusRequest = Message<"sealed.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 21);
+  messageDesc(file_sealed_v1_gateway, 23);
 
 /**
  * @generated from message sealed.v1.StatusResponse
@@ -636,7 +703,7 @@ export type StatusResponse = Message<"sealed.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 22);
+  messageDesc(file_sealed_v1_gateway, 24);
 
 /**
  * A Seat is one dealer, as this gateway has seen it in this epoch.
@@ -708,7 +775,7 @@ export type Seat = Message<"sealed.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 23);
+  messageDesc(file_sealed_v1_gateway, 25);
 
 /**
  * A Second sums up one second.
@@ -763,7 +830,7 @@ export type Second = Message<"sealed.v1.Second"> & {
  * Use `create(SecondSchema)` to create a new message.
  */
 export const SecondSchema: GenMessage<Second> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 24);
+  messageDesc(file_sealed_v1_gateway, 26);
 
 /**
  * A gateway is a member's way to the ledger. Nothing that it returns needs to
@@ -847,7 +914,7 @@ export const GatewayService: GenService<{
     output: typeof RegistryResponseSchema;
   },
   /**
-   * Roster returns a page of the gateway's roster.
+   * Roster returns the head of the gateway's roster, or a piece of its log. Another gateway's token will do too.
    *
    * @generated from rpc sealed.v1.GatewayService.Roster
    */
@@ -855,6 +922,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof RosterRequestSchema;
     output: typeof RosterResponseSchema;
+  },
+  /**
+   * PutRoster hands the gateway a roster that the authority has endorsed. The gateway uses it once a block names it.
+   *
+   * @generated from rpc sealed.v1.GatewayService.PutRoster
+   */
+  putRoster: {
+    methodKind: "unary";
+    input: typeof PutRosterRequestSchema;
+    output: typeof PutRosterResponseSchema;
   },
   /**
    * Post relays a decree of the authority to the dealers.
