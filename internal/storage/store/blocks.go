@@ -108,6 +108,7 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	}
 	for entry, a := range b.Allotments() {
 		id := a.Batch
+		s.pending.credit.repay(id)
 		err = errors.Join(err, s.promote(pendingKey{manifests, id}), s.promote(pendingKey{columns, id}))
 		err = errors.Join(err, s.index.set(entryKey(height, entry), wire.Marshal(&a)))
 		if !s.index.has(ordered.of(id)) {
@@ -123,6 +124,7 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	s.tip.Store(b)
 	s.checkpoints.work += work + recordWork*(1+len(b.Body.Entries))
 	if b.Header.Closes() {
+		s.pending.credit.endEpoch()
 		s.checkpoints.work += s.limits.checkpointWork / epochsPerCheckpoint
 	}
 	s.followTraffic(len(saved))

@@ -19,6 +19,7 @@ import (
 // The history's log is never rewritten, and a gateway need not have its batches ordered. So a
 // batch waits in a second log, and is copied to the history by the block that orders it. A batch
 // can be ordered only in its own epoch, and one that is left at the end of that is dropped.
+// A gateway that has credit (credit.go) skips the second log.
 
 // ErrTooMuchPending means that a gateway's batches that no block has ordered take all the room that they may.
 var ErrTooMuchPending = errors.New("too many of this gateway's batches were never ordered")
@@ -44,6 +45,7 @@ type pending struct {
 	charged    map[sign.PublicKey]int
 	segments   map[uint32]*pendingSegment
 	unreadable []segment.Stretch
+	credit     credit
 	settled    uint64 // no record is of an earlier epoch, unless it could not be read
 }
 
@@ -181,11 +183,12 @@ func (s *Store) PutPending(id batch.ID, m *batch.Manifest, cols []batch.Column) 
 	if parts[columns] != nil && !isOrdered && crammed() {
 		return ErrTooMuchPending
 	}
+	direct := isOrdered || s.pending.credit.lend(m.Gateway, id, len(parts[manifests])+len(parts[columns]))
 	for _, t := range []table{manifests, columns} {
 		var err error
 		switch record := parts[t]; {
 		case record == nil:
-		case isOrdered:
+		case direct:
 			err = s.write(t, record)
 		default:
 			err = s.writePending(t, m.Epoch, m.Gateway, record[segment.HeaderSize:])
@@ -291,6 +294,7 @@ func (s *Store) promote(k pendingKey) error {
 		if err := s.write(k.table, slices.Concat(make([]byte, segment.HeaderSize), record.payload)); err != nil {
 			return err
 		}
+		s.pending.credit.earn(r.gateway, r.size)
 	}
 	s.cache.remove(r.place | pendingBit)
 	s.pending.set(k, nil)

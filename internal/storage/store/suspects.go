@@ -150,7 +150,7 @@ func (s *Store) suspectHeights(t table, limit int) (heights []uint64) {
 
 // Retry reads again each suspect, and each stretch of the log that the disk would
 // not read at a start. It returns how many of both still fail, but for columns that
-// are waived. It first looks for more damage beside any that has come to light.
+// are waived and batches that no block can list. It first looks for more damage beside any that has come to light.
 func (s *Store) Retry() (failing int, err error) {
 	if err := s.enter(); err != nil {
 		return 0, err
@@ -180,6 +180,10 @@ func (s *Store) Retry() (failing int, err error) {
 	waived := 0
 	for _, key := range keys {
 		if s.check(key) == nil {
+			continue
+		}
+		if s.isAbandoned(key) && s.isSuspect(key) {
+			waived++
 			continue
 		}
 		switch table(key[0]) {
