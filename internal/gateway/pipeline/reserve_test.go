@@ -115,3 +115,16 @@ func TestAnOutageDoesNotPutOffTheReserve(t *testing.T) {
 		t.Errorf("%d of %d trades were saved, in %v", len(s.waits), s.trades, s.waits)
 	}
 }
+
+// One batch in twenty has a trade that is bad for 21 seats, and so needs every other seat.
+func TestAFewCheatersDoNotSwitchOffTheReserve(t *testing.T) {
+	const batches, cheats = 100, 5
+	s := newSim(t, sharetest.New(t, 64), 1)
+	s.refuses = func(seat, trade int) bool { return trade%400 == 0 && seat%3 == 1 }
+	s.load(200, batches*batch.ShortestBeat)
+	s.run()
+	t.Logf("%d unsealings, %d call-ups, the slowest trade in %v", s.unsealed, s.callUps, slices.Max(s.waits))
+	if most := 46*batches + 18*3*cheats; len(s.waits) != s.trades || s.unsealed > most {
+		t.Errorf("%d of %d trades were saved, and %d unsealings are allowed", len(s.waits), s.trades, most)
+	}
+}
