@@ -112,6 +112,9 @@ func (s *sim) step() {
 		if c.Late {
 			s.callUps++
 		}
+		if wrong := batch.ForgedStored(s.Scope, c.Batch.ID, c.Trip.Signed, s.Signing); wrong != 0 {
+			s.t.Errorf("a cover has the wrong signatures of seats %b", wrong)
+		}
 		s.spares += c.Seats.Len() * min(int(s.Scope.Size)-len(c.Trip.Signed), s.Scope.Size.Faulty())
 		s.deliver(c.Batch.ID, c.Seats)
 	}
@@ -152,7 +155,7 @@ func (s *sim) ship(trades []Trade[int]) {
 			s.after(delay, func() {
 				var stored *batch.Stored
 				if signs {
-					stored = &batch.Stored{Seat: seat}
+					stored = new(batch.NewStored(s.Scope, b.ID, seat, s.Signers[seat]))
 				}
 				s.p.Stored(b.ID, seat, stored)
 				s.step()

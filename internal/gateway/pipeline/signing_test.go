@@ -99,3 +99,30 @@ func TestDealersThatNeverSignGetABoundedNumberOfBatches(t *testing.T) {
 		t.Errorf("%d batches, and %d deliveries", len(s.batches), s.unsealed)
 	}
 }
+
+// The liars answer first, so with theirs a quorum of signatures has come long before the honest ones.
+func TestWrongSignaturesNeitherEnterACoverNorEndTheFirstTrip(t *testing.T) {
+	const liars = 5
+	s := newSim(t, sharetest.New(t, 64), 1)
+	for seat := range liars {
+		s.Signers[seat] = s.Signers[63]
+	}
+	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(seat/43) * 200 * time.Millisecond, true }
+	s.load(signingRate, batch.ShortestBeat)
+	s.run()
+	if len(s.waits) != s.trades || s.spares != liars*s.unsealed {
+		t.Errorf("%d of %d trades were saved, with %d spares for %d deliveries", len(s.waits), s.trades, s.spares, s.unsealed)
+	}
+}
+
+// Twelve seats take twice as long as the rest. That is too many for relays, so without them each dealer would fetch f columns.
+func TestTheFirstTripWaitsLongerForManySlowSeats(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 64), 1)
+	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(1+seat/52) * 40 * time.Millisecond, true }
+	s.load(signingRate, 10*batch.ShortestBeat)
+	s.run()
+	most := 46 * (12 + 9*batch.MaxRelayed(64)) // in the first batch they may yet be silent
+	if len(s.waits) != s.trades || s.spares > most {
+		t.Errorf("%d of %d trades were saved, with %d spares", len(s.waits), s.trades, s.spares)
+	}
+}

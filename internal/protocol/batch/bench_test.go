@@ -169,3 +169,20 @@ func BenchmarkRebuild(b *testing.B) {
 	}
 	perTrade(b, len(trades))
 }
+
+// BenchmarkStored is a gateway's check of a first trip's 64 signatures.
+func BenchmarkStored(b *testing.B) {
+	w := newWorld(b, 64)
+	_, trades := w.trades(1, 2048)
+	built := w.build(trades)
+	signed := w.signed(built, w.Scope.Size.All())
+	for _, together := range []int{1, 43} {
+		b.Run(fmt.Sprint("together=", together), func(b *testing.B) {
+			for b.Loop() {
+				for some := range slices.Chunk(signed, together) {
+					batch.ForgedStored(w.Scope, built.ID, some, w.Signing)
+				}
+			}
+		})
+	}
+}

@@ -48,16 +48,23 @@ func (a *Ack) Code(c *wire.Codec) {
 }
 
 // forged returns the seats whose acks have wrong signatures.
-func forged(scope share.Scope, id ID, acks []Ack, keys []sign.PublicKey) (seats quorum.Seats) {
+func forged(scope share.Scope, id ID, acks []Ack, keys []sign.PublicKey) quorum.Seats {
+	return wrongSigners(len(acks), keys, func(i int) (int, digest.Hash, sign.Signature) {
+		return acks[i].Seat, acks[i].signed(scope, id), acks[i].Signature
+	})
+}
+
+// wrongSigners checks count signatures together, and returns the seats of those that fail.
+func wrongSigners(count int, keys []sign.PublicKey, claim func(i int) (seat int, signed digest.Hash, signature sign.Signature)) (seats quorum.Seats) {
 	var signatures sign.Batch
-	for i := range acks {
-		signed := acks[i].signed(scope, id)
-		signatures.Add(keys[acks[i].Seat], signed[:], acks[i].Signature)
+	for i := range count {
+		seat, signed, signature := claim(i)
+		signatures.Add(keys[seat], signed[:], signature)
 	}
 	if all, each := signatures.Verify(); !all {
 		for i, ok := range each {
-			if !ok {
-				seats.Add(acks[i].Seat)
+			if seat, _, _ := claim(i); !ok {
+				seats.Add(seat)
 			}
 		}
 	}
