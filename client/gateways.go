@@ -207,6 +207,7 @@ func (r *race) watchRoster(m *Member, stuck bool) {
 		m.checkRoster(0)
 	case suspicious:
 		m.checkRoster(stuckAfter * r.patience)
+	case !turnedAway && m.ledger.budget.balance(time.Now()) < budgetReserve-0.5: // the ledger may be overloaded, and a routine check can wait
 	case r.duty != saving || turnedAway:
 		m.checkRoster(m.ledger.watch.interval)
 	}
