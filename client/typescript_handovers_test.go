@@ -54,7 +54,11 @@ func TestTypeScriptBelievesNoCommitteeThatAPagePassesOver(t *testing.T) {
 	s, thief, early := newRobbedSite(t)
 	id := thief.passesOverItsForgery(t, s, early)
 	ts, lookup := newScript(t), request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 1000}
-	for thief.count(reads) == 0 {
-		ts.expect(code.Unavailable, lookup)
+	// The first attempt fails as stale_committee, and on a busy machine the time may run out before the second has ended.
+	for got := (reply{}); thief.count(reads) == 0 || got.Code != code.Unavailable; {
+		got = ts.call(lookup)
+		if got.Code != code.Unavailable && got.Code != code.StaleCommittee {
+			t.Fatalf("the look-up of a forged trade gave %q: %s", got.Code, got.Message)
+		}
 	}
 }

@@ -87,12 +87,18 @@ func must(t *testing.T, errs ...error) {
 }
 
 // expect makes a call, which must end in the given code, or succeed if that is empty.
-func (s *script) expect(want code.Code, r request) (got reply) {
+func (s *script) expect(want code.Code, r request) reply {
 	s.Helper()
-	must(s.T, s.in.Encode(r), s.out.Decode(&got))
+	got := s.call(r)
 	if got.Code != want {
 		s.Fatalf("%s by road %q: got %q, want %q", r.Verb, r.Road, got.Message, want)
 	}
+	return got
+}
+
+func (s *script) call(r request) (got reply) {
+	s.Helper()
+	must(s.T, s.in.Encode(r), s.out.Decode(&got))
 	return got
 }
 
