@@ -38,6 +38,11 @@ func (m *Member) Name(ctx context.Context) (string, error) {
 	return "", code.UnknownMember.Errorf("this member's key is not on the roster in force; have its card admitted")
 }
 
+// RosterInForce names the roster that a quorum of dealers says is in force during the call, and returns one that covers it.
+func (m *Member) RosterInForce(ctx context.Context) (*Roster, RosterRef, error) {
+	return m.rosterInForce(ctx)
+}
+
 // A Grant lets the holder of a grant key read a range of positions.
 type Grant = genesis.Grant
 

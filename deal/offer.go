@@ -91,6 +91,8 @@ func (o *Offer) body(refusal client.Code) (*body, error) {
 	switch {
 	case o.Version != offerVersion:
 		return nil, refusal.Errorf("the offer's version is %d, but this build reads %d", o.Version, offerVersion)
+	case o.Kind != KindDeal && o.Kind != KindCancel:
+		return nil, refusal.Errorf("the offer's kind is %q, and neither %s nor %s", o.Kind, KindDeal, KindCancel)
 	case o.Taker() == "":
 		return nil, refusal.Errorf("the offer's maker, %q, is neither its seller nor its buyer", o.Maker)
 	}

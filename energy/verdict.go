@@ -8,7 +8,7 @@ import (
 // A Kind is what settlement makes of a saved trade.
 type Kind string
 
-// The kinds. Only the first is a debt.
+// The kinds. Package deal adds those that both parties sign, which alone are billed.
 const (
 	KindEnergy     Kind = "energy"      // a sale of energy between two members
 	KindOther      Kind = "other"       // between two members, with a body of another type
@@ -40,7 +40,7 @@ type Verdict struct {
 // [client.Member.RosterFor] always can. So nothing that an author writes stops a reader.
 //
 // Only the author has signed. The other party can find the trade and dispute it, but
-// the ledger does not show that it agreed.
+// the ledger does not show that it agreed. For that, see package deal.
 func Judge(saved *client.Trade, roster *client.Roster) (Verdict, error) {
 	if saved.WrittenOff {
 		return Verdict{Kind: KindWrittenOff}, nil

@@ -38,7 +38,7 @@ type Contact struct {
 
 // A Client is one member's way to an office. It is safe for concurrent use.
 type Client struct {
-	// Wait is how long a call waits for an office that is behind the ledger. It starts at 30 seconds.
+	// Wait is how long a call waits for an office that is behind the ledger, or silent. It starts at 30 seconds.
 	Wait time.Duration
 
 	member  *client.Member
@@ -75,8 +75,25 @@ func newRequest[Query any](ctx context.Context, c *Client, q Query) (*officeapi.
 	return &officeapi.Request[Query]{Ledger: c.member.Ledger().ID(), Through: end - 1, WaitMs: c.Wait.Milliseconds(), Query: q}, err
 }
 
-// connectTimeout keeps an office that has hung from holding a call that has no deadline.
-const connectTimeout = 30 * time.Second
+// A watchedConn fails a read that gets nothing for a while. A long answer, or a caller that is slow to take it, is no failure.
+type watchedConn struct {
+	net.Conn
+	silence time.Duration
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	c.SetReadDeadline(time.Now().Add(c.silence))
+	return c.Conn.Read(p)
+}
+
+func (c *Client) dial(ctx context.Context, address string) (net.Conn, error) {
+	silence := max(c.Wait, 3*officeapi.Heartbeat)
+	conn, err := (&net.Dialer{Timeout: silence}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return watchedConn{conn, silence}, nil
+}
 
 // post sends a request on a connection of its own, on which each side proves its key.
 func (c *Client) post(ctx context.Context, path string, request any) (*http.Response, error) {
@@ -97,9 +114,7 @@ func (c *Client) post(ctx context.Context, path string, request any) (*http.Resp
 	transport := &http.Transport{
 		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 		DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-			defer cancel()
-			return pin.Dial(ctx, address, settings)
+			return pin.Dialer(c.dial).Dial(ctx, address, settings)
 		},
 	}
 	response, err := transport.RoundTrip(post)
@@ -121,6 +136,7 @@ func call[End, Item any](ctx context.Context, c *Client, path string, request an
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		var f officeapi.Frame[Item, End]
 		switch err := json.Unmarshal(lines.Bytes(), &f); {
+		case len(lines.Bytes()) == 0: // a heartbeat
 		case err == nil && f.Code != "":
 			return nil, code.Received(string(f.Code), f.Message, 0)
 		case err == nil && f.End != nil:

@@ -98,6 +98,9 @@ func (c *dealAccept) Run(ctx context.Context) error {
 
 // withTerms gives do the terms of the deal in a trade.
 func (f idFlags) withTerms(ctx context.Context, do func(context.Context, *client.Member, *deal.Terms) error) error {
+	if new(deal.ID).UnmarshalText([]byte(f.ID)) == nil {
+		return code.Malformed.Errorf("that is a deal's ID; give the ID of the trade that accepted it, which its receipt and `sealed inbox` show")
+	}
 	return f.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
 		_, verdict, err := deal.Read(ctx, member, id)
 		if err != nil {

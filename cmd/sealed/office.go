@@ -24,7 +24,7 @@ func (c *officeCommand) Run(ctx context.Context) error {
 
 type officeFlags struct {
 	profileFlag
-	Timeout time.Duration `default:"30s" help:"How long to wait for the ledger, or for an office that is behind it."`
+	Timeout time.Duration `default:"30s" help:"How long to wait for the ledger, or for an office that is silent or behind."`
 
 	// JSON gives output that a program can read: turn it on in scripts. It is off because the text is for people.
 	// It only changes the format, so nothing was measured, and the journal has no entry on it.

@@ -2,9 +2,11 @@ package stored
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -100,6 +102,11 @@ func rebuildEach(t *testing.T, trades []trade) {
 			if reader != removed && as(t, reader, "read", trade.ID) != file(t, trade.body) {
 				t.Errorf("%s rebuilt other bytes for %v", reader, trade.place)
 			}
+		}
+		disclosure := filepath.Join(t.TempDir(), "disclosure.json")
+		check(t, os.WriteFile(disclosure, []byte(as(t, "settlement", "prove", trade.ID)), 0o600))
+		if !strings.Contains(run(t, "sealed", "verify", genesis, disclosure), base64.StdEncoding.EncodeToString([]byte(file(t, trade.body)))) {
+			t.Errorf("the disclosure of %v proves other bytes", trade.place)
 		}
 	}
 }

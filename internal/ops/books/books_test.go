@@ -357,3 +357,27 @@ func TestTheBooksRefuseAGapAnotherLedgerAndASecondWriter(t *testing.T) {
 		}
 	})
 }
+
+func TestNoTradeFallsBetweenTwoStretchesOfAnIndex(t *testing.T) {
+	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
+		const skipped = 1<<20 - 4
+		m := markettest.New(t, names...)
+		var trades []*client.Trade
+		for i := range 8 {
+			trades = append(trades, m.Deal(markettest.Terms("ann", "bob", 1<<i)))
+		}
+		b := open(t, newDatabase(t), m)
+		must(t, b.SkipTo(skipped))
+		must(t, b.Follow(t.Context(), source{m.Roster, markettest.Number(skipped+1, trades...)}))
+		page, err := b.Inbox(t.Context(), "ann", office.Query{}, b.Position())
+		must(t, err)
+		p := days(time.June, 1, 1, 0)
+		p.Member = "bob"
+		lines, _ := statement(t, b, p)
+		p.AsOf = 1
+		_, summary := statement(t, b, p)
+		if len(page) != 8 || lines[0].BoughtWh != office.SumOf(255) || summary.Corrections != 8 {
+			t.Errorf("%d entries, %v, %+v", len(page), lines, summary)
+		}
+	})
+}

@@ -17,3 +17,10 @@ func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []d
 	}
 	return b.commit(ctx, batch)
 }
+
+// SkipTo moves empty books to a position, as if the trades before it concerned nobody.
+func (b *Books) SkipTo(position uint64) error {
+	b.advance(position)
+	_, err := b.writer.Exec(`UPDATE office SET position = $1`, position)
+	return err
+}

@@ -163,20 +163,21 @@ func (t *tally) post(s sheet, w span, sold *sale, oneSided bool) {
 	}
 }
 
-// scan posts the sales that count, that end after a window's start, and that meet a condition on the parameters from $3 on.
+// scan posts the sales that count, that end after a window's start, and that meet a condition on three parameters.
 func (t *tally) scan(ctx context.Context, s sheet, w span, oneSided bool, condition string, args ...any) error {
-	query := `SELECT ` + saleColumns + ` FROM ` + saleTables[oneSided] + ` AS d WHERE position <= $1 AND end_s > $2 AND ` + condition
+	// Adding zero keeps SQLite from bounding its index by the window, where the condition has a tighter bound.
+	query := `SELECT ` + saleColumns + ` FROM ` + saleTables[oneSided] + ` AS d WHERE position <= $4 AND end_s > $5 AND start_s + 0 < $6 AND ` + condition
 	if !oneSided {
-		query += ` AND NOT EXISTS (SELECT 1 FROM endings AS e WHERE e.deal = d.deal AND e.position <= $1)`
+		query += ` AND NOT EXISTS (SELECT 1 FROM endings AS e WHERE e.deal = d.deal AND e.position <= $4)`
 	}
 	var sold sale
-	return t.books.query(ctx, query, append([]any{t.asOf, w.from}, args...), sold.fields(), func() { t.post(s, w, &sold, oneSided) })
+	return t.books.query(ctx, query, append(args, t.asOf, w.from, w.to), sold.fields(), func() { t.post(s, w, &sold, oneSided) })
 }
 
 // scanStarts posts the sales that overlap a window and start within a span.
 func (t *tally) scanStarts(ctx context.Context, s sheet, w, starts span) error {
 	for _, c := range t.classes {
-		err := t.scan(ctx, s, w, c.oneSided, `class_s = $3 AND start_s >= $4 AND start_s < $5`, c.seconds, max(starts.from, w.from-c.seconds+1), starts.to)
+		err := t.scan(ctx, s, w, c.oneSided, `class_s = $1 AND start_s >= $2 AND start_s < $3`, c.seconds, max(starts.from, w.from-c.seconds+1), starts.to)
 		if err != nil {
 			return err
 		}
@@ -186,11 +187,12 @@ func (t *tally) scanStarts(ctx context.Context, s sheet, w, starts span) error {
 
 // oneMember goes by the member's own trades, so that its cost follows those.
 func (t *tally) oneMember(ctx context.Context, each func(*office.Line) error) error {
-	const own = `start_s < $3 AND position IN (SELECT position FROM trades WHERE author = $4 UNION SELECT position FROM trades WHERE counterparty = $4)`
 	s := make(sheet)
-	for oneSided := range saleTables {
-		if err := t.scan(ctx, s, t.period, oneSided, own, t.period.to, t.member); err != nil {
-			return err
+	for first, last := range stretches(0, uint64(t.asOf), stretchBits) {
+		for oneSided := range saleTables {
+			if err := t.scan(ctx, s, t.period, oneSided, `position IN (`+ownTrades+`)`, first, last, t.member); err != nil {
+				return err
+			}
 		}
 	}
 	return s.emit(each)

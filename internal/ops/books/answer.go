@@ -1,0 +1,49 @@
+package books
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/net/officeapi"
+)
+
+// An answerWriter writes the frames of one answer, and heartbeats between them until it is closed.
+type answerWriter struct {
+	mu      sync.Mutex
+	frames  *json.Encoder
+	closed  chan struct{}
+	beating sync.WaitGroup
+}
+
+func newAnswerWriter(w http.ResponseWriter) *answerWriter {
+	w.Header().Set("Content-Type", "application/jsonl")
+	a := &answerWriter{frames: json.NewEncoder(w), closed: make(chan struct{})}
+	a.beating.Go(func() {
+		for ticks := time.Tick(officeapi.Heartbeat); ; {
+			select {
+			case <-a.closed:
+				return
+			case <-ticks:
+			}
+			a.mu.Lock()
+			io.WriteString(w, "\n")
+			http.NewResponseController(w).Flush()
+			a.mu.Unlock()
+		}
+	})
+	return a
+}
+
+func (a *answerWriter) write(frame any) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.frames.Encode(frame)
+}
+
+func (a *answerWriter) close() {
+	close(a.closed)
+	a.beating.Wait()
+}
