@@ -165,11 +165,12 @@ func (t *tally) post(s sheet, w span, sold *sale, oneSided bool) {
 
 // scan posts the sales that count, that end after a window's start, and that meet a condition on three parameters.
 func (t *tally) scan(ctx context.Context, s sheet, w span, oneSided bool, condition string, args ...any) error {
-	// Adding zero keeps SQLite from bounding its index by the window, where the condition has a tighter bound.
-	query := `SELECT ` + saleColumns + ` FROM ` + saleTables[oneSided] + ` AS d WHERE position <= $4 AND end_s > $5 AND start_s + 0 < $6 AND ` + condition
-	if !oneSided {
-		query += ` AND NOT EXISTS (SELECT 1 FROM endings AS e WHERE e.deal = d.deal AND e.position <= $4)`
+	standing := `deals AS d LEFT JOIN endings AS e ON e.deal = d.deal AND e.position <= $4 WHERE e.deal IS NULL AND`
+	if oneSided {
+		standing = `one_sided AS d WHERE`
 	}
+	// Adding zero keeps SQLite from bounding its index by the window, where the condition has a tighter bound.
+	query := `SELECT ` + saleColumns + ` FROM ` + standing + ` d.position <= $4 AND end_s > $5 AND start_s + 0 < $6 AND ` + condition
 	var sold sale
 	return t.books.query(ctx, query, append(args, t.asOf, w.from, w.to), sold.fields(), func() { t.post(s, w, &sold, oneSided) })
 }
@@ -177,7 +178,11 @@ func (t *tally) scan(ctx context.Context, s sheet, w span, oneSided bool, condit
 // scanStarts posts the sales that overlap a window and start within a span.
 func (t *tally) scanStarts(ctx context.Context, s sheet, w, starts span) error {
 	for _, c := range t.classes {
-		err := t.scan(ctx, s, w, c.oneSided, `class_s = $1 AND start_s >= $2 AND start_s < $3`, c.seconds, max(starts.from, w.from-c.seconds+1), starts.to)
+		condition := `class_s = $1 AND start_s >= $2 AND start_s < $3`
+		if t.books.dialect == sqlite { // it would fetch the rows in the index's order, and so each page again and again
+			condition = `d.position IN (SELECT position FROM ` + saleTables[c.oneSided] + ` WHERE ` + condition + `)`
+		}
+		err := t.scan(ctx, s, w, c.oneSided, condition, c.seconds, max(starts.from, w.from-c.seconds+1), starts.to)
 		if err != nil {
 			return err
 		}
@@ -190,7 +195,7 @@ func (t *tally) oneMember(ctx context.Context, each func(*office.Line) error) er
 	s := make(sheet)
 	for first, last := range stretches(0, uint64(t.asOf), stretchBits) {
 		for oneSided := range saleTables {
-			if err := t.scan(ctx, s, t.period, oneSided, `position IN (`+ownTrades+`)`, first, last, t.member); err != nil {
+			if err := t.scan(ctx, s, t.period, oneSided, `d.position IN (`+ownTrades+`)`, first, last, t.member); err != nil {
 				return err
 			}
 		}
