@@ -26,6 +26,7 @@ Each figure is from one run. The scenes ran on four cores of a machine whose loa
 | Detours while tokens last | In `dip` each client spent all three at once: 9,083 new connections | Further detours wait: 5,846. Receipts in the dip rose from 150 to 195 a second, and the scene still failed |
 | A timer for every waiting trade | Waiting and waking took about 12% of the load's CPU, and splits 25%, many of them for trades that could not be sent | A queue in which only the first looks, and splits wait for their turn. Its gain was not measured alone |
 | That queue, with detours paid by each call | The call that had paid was stuck behind one that could not pay | One detour pays for all of the member's calls |
+| A routine check of the roster for any token | `twice-no-roster` failed, with 78% of the capacity in its worst 10 s, and 1,479 `Tip` calls. An earlier run, whose load was 39 s late, had 30% | The check waits while a token is spent: 535 calls, and 91% and 88% in two runs. Those also had a new bound on gateways' reads |
 
 `dip` passed only once [each column was sent once](spares-from-dealers.md), which took a trade from 20.6 to 14.1 KB. Before that even a perfect client could not have cleared the backlog in time: about 4,600 trades, at 220 a second above the load.
 
