@@ -43,7 +43,17 @@ A dealer that fans out could spoil shares and have members blamed, so that was n
 
 ## On real processes
 
-Both runs had four cores of a machine that other work shared, and their data in memory.
+The first two runs had four cores of a machine that other work shared, and their data in memory.
 
 - `make test-collapse SCENE=silent` saved every trade at 800 a second, with a worst p99 of 328 ms. An earlier cure, which only waited longer for late seats, had 3.2 s in a like scene.
 - `dead_third` with 16 dealers, five of them killed, and 1,000 trades a second saved all 65,849, with a worst p99 of 349 ms and no violation.
+- `dead_third` with 64 dealers, 21 of them killed, and 400 trades a second saved all 26,218, but **missed its limit**: the worst p99 was 4.9 s against 2 s, and the median 401 ms.
+  Saving dipped 10 to 20 s after the kill, when the shared machine had a run queue of over 200. Starvation is the likely cause, but no run on a quiet machine has shown that.
+
+To separate the two, that run was repeated beside a build whose gateway sends the spares of 21 silent seats itself. Both starved before the kill, with a worst p99 of 57 and 53 s, so the pair
+says nothing about waits. Both saved every trade, and it shows where the cost has moved. The gateway's bytes include its members'.
+
+| For each trade | The gateway sends | Dealers send | The gateway's µs | Dealers' µs |
+|---|---|---|---|---|
+| Spares from the gateway | 128 KB | 11 KB | 634 | 4,288 |
+| Spares from dealers | 40 KB | 104 KB | 470 | 4,688 |
