@@ -27,6 +27,7 @@ func (p Pacer) Adjust(yield bool, now time.Time) {
 	switch {
 	case yield:
 		limit = max(limit/2, leastBulk)
+		p.AllowN(now, max(int(p.TokensAt(now))-leastBulk, 0)) // a burst that was saved up in calm would take seconds of a narrow link
 	case limit < restingBulk || p.TokensAt(now) < BulkBurst/2:
 		limit *= 1.1
 	default:

@@ -25,3 +25,11 @@ func TestBulkDataTakesWhatTradesLeave(t *testing.T) {
 		t.Errorf("beside slow trades, %d bytes were sent in a second", sent)
 	}
 }
+
+func TestNoBurstOfBulkDataPassesSlowTrades(t *testing.T) {
+	p := NewPacer()
+	p.Adjust(true, start)
+	if p.AllowN(start, 2*leastBulk) || !p.AllowN(start, leastBulk) {
+		t.Error("want one page to go at once, and no more")
+	}
+}
