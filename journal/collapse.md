@@ -28,6 +28,56 @@ Before any cure it gave this, in one run each on four shared cores:
 
 Settlement is off in these scenes, because its reads would fill one uplink and hide the capacity. `ARGS=--settle` turns it on.
 
+## Each cure's own gain
+
+A prototype was tried first, on earlier forms of two scenes with no roster. These are receipts a second from second 20 to 45, one run each, where the capacity was about 1,140.
+
+| | After a dip | At double the load |
+|---|---|---|
+| No cure | 24 | |
+| The client's budget alone | 52 | |
+| The pacer for rosters alone | 482 | |
+| A window that closes to 64, alone | 856 | 0 |
+| A bound on handshakes alone | 39 | |
+| All but the budget | | 838 |
+| All but the pacer | | 4 |
+| All but the window | 777 | |
+| All, with a wait for late seats that was later dropped | 1,028 | 1,042 |
+
+The rest is of the code that was kept. Other work shared the cores throughout.
+
+**Connections.** A bound on all handshakes would let strangers use it up. So a gateway pauses only after it has closed members' last connections, and replaces at most a sixteenth of its members in a second.
+Beside the client's budget this gains little here. `twice` had 10,408 new connections and 86% with it, and 11,162 and 80% without, which is within the noise. It is kept as the bound on clients that have no budget.
+
+**The rate of reads.** The lab's reads follow the trades that fall due, so five times the load brings five times the reads. We had bounded only how many run at once, and quick reads passed through eight places at any rate.
+With their rate bounded too, `fivefold` on eight cores went from 68% to 82%. The cost is that 5,669 of its 28,168 reads failed, where none had.
+
+**The pacer's burst.** Halving its rate left the megabytes that it had saved up in calm, and those went out just as an overload began. It now drops them. The first 5 s of `twice-no-roster` went from 716 and 700 receipts a second to 1,160, though on freer cores.
+
+**A window that is never wide open** was tried, with 8,192 places free. It shed 11,808 of a burst of 20,000, and was undone. So an overload's first seconds still let in more than the target allows.
+
+## Where the scenes stand
+
+A scene's figure is its worst 10 s, of the capacity. Runs are in order, and the code changed between most of them. *Starved* means that builds or tests were seen to take the load's cores.
+
+| Scene | Earlier runs | Last run |
+|---|---|---|
+| `twice` | 62, 37 and 28%, all starved; 81% | 86% |
+| `twice-no-roster` | 60%, starved; 84%; 78% | 106%, since roster downloads lower its capacity in calm |
+| `fivefold` | 65%, starved; 68%; 66% on four cores | 82% on eight cores, before clients traded by name |
+| `cpu` | 44%, starved | **28%: fails** |
+| `dip` | Passed | Passes, at 1,162 a second in the 5 s after it |
+| `dip-no-roster` | Cleared its backlog too late, starved | Passes, at 1,174 |
+| `flood` | Cleared its backlog too late, starved | Passes, with little time to spare |
+| `dead`, `slow`, `calm-no-roster` | Failed, starved: receipts were under the load before any trouble began | Pass, with a worst p99 of 1.3, 1.4 and 0.8 s |
+| `silent`, `calm` | | Pass |
+
+**Where CPU binds, the goal is missed.** `cpu` no longer stays down, but it is slow to rise: against a capacity of 2,945, each 5 s had 442, 1,210, 1,555, 1,870, 2,081, 2,318 and 2,584.
+Our guess is that handshakes, tips and up to 1,000 refusals a second at each gateway take the one core, which the dealers share. No profile has checked that.
+
+`TestOverload` fails too, with eight shared cores for its load where it asks for sixteen. It saved 28% of its best while the SDK woke every waiting trade whenever a window opened, and 59% once that was mended.
+Both runs met its limits on memory and on telling members when to return. It has not run on an idle machine.
+
 ## Reads
 
 Two runs on real processes showed that reads had a loop of their own. Each figure is one run, on shared cores.
