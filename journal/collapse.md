@@ -74,6 +74,7 @@ A scene's figure is its worst 10 s, of the capacity. Runs are in order, and the 
 
 **Where CPU binds, the goal is missed.** `cpu` no longer stays down, but it is slow to rise: against a capacity of 2,945, each 5 s had 442, 1,210, 1,555, 1,870, 2,081, 2,318 and 2,584.
 Our guess is that handshakes, tips and up to 1,000 refusals a second at each gateway take the one core, which the dealers share. No profile has checked that.
+One run that called back at least 100 refused members a second, in place of 1,000, had 68%. But its capacity came out as 1,614, so it shows little, and it would slow a crowd's return after a stall. It was not kept.
 
 `TestOverload` fails too, with eight shared cores for its load where it asks for sixteen. It saved 28% of its best while the SDK woke every waiting trade whenever a window opened, and 59% once that was mended.
 Both runs met its limits on memory and on telling members when to return. It has not run on an idle machine.
