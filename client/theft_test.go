@@ -904,9 +904,9 @@ func TestOldChainSharesDoNotForgeAReceiptFromGenesis(t *testing.T) {
 	})
 }
 
-// newSiteAfterRefreshes returns a site and the options of a member whose checkpoint is four hours old.
-// Liars have since ended as many epochs as they can, which is 50 in each round of 15 minutes.
-func newSiteAfterRefreshes(t *testing.T) (*site, *thief, *readtest.Block, client.Options) {
+// newSiteAfterFourHours returns a site and the options of a member whose checkpoint is four hours old.
+// Each round of 15 minutes since then has had a number of epochs.
+func newSiteAfterFourHours(t *testing.T, epochsPerRound int) (*site, *thief, *readtest.Block, client.Options) {
 	w := readtest.New(t, 4)
 	_, early := w.Trade(1, 100)
 	w.Handover()
@@ -916,32 +916,30 @@ func newSiteAfterRefreshes(t *testing.T) (*site, *thief, *readtest.Block, client
 	if err := os.WriteFile(o.Checkpoint, kept, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for range 4 * 4 * 50 {
+	for range 4 * 4 * epochsPerRound {
 		w.Handover()
 	}
 	thief := newThief(t, w)
 	return &site{World: w, bad: thief.fake, good: newFake(t, w, "good")}, thief, early, o
 }
 
-// A fix must also pass TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares.
-func TestLiarsRefreshesDoNotLengthenAReturningMembersStart(t *testing.T) {
+// Package handover shows that liars can add no epoch to such a round, in TestLiarsAddNoEpochAtTheDefaultPeriodAndFewInLongerOnes.
+func TestAReturningMemberFetchesOneCommitteeForEachRound(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 114, `after four hours away, the member fetched \d+ committees`, func(t *testing.T) {
-		s, _, _, o := newSiteAfterRefreshes(t)
-		s.bad = s.good
-		if _, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*time.Minute), counterparty, body); err != nil {
-			t.Fatal(err)
-		}
-		if got := s.good.crossed.Load(); got > 672+50 {
-			t.Errorf("after four hours away, the member fetched %d committees, and a week has 672 rounds", got)
-		}
-	})
+	s, _, _, o := newSiteAfterFourHours(t, 1)
+	s.bad = s.good
+	if _, err := s.connect(t, o).Member(readtest.Author).Submit(within(t, 5*time.Minute), counterparty, body); err != nil {
+		t.Fatal(err)
+	}
+	if got := s.good.crossed.Load(); got > 2*16 { // it may ask both gateways
+		t.Errorf("after 16 rounds away, the member fetched %d committees", got)
+	}
 }
 
 // The thief serves every true committee but the latest, in the hope that the member tires of going seal by seal.
 func TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares(t *testing.T) {
 	t.Parallel()
-	s, thief, early, o := newSiteAfterRefreshes(t)
+	s, thief, early, o := newSiteAfterFourHours(t, 50) // as many as liars could cause in version 1
 	thief.usesOldChainShares(s, early, committee.Version)
 	latest, _ := s.Committee(s.Epoch())
 	forge := thief.get().committee

@@ -144,7 +144,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is turning calls away.", runbook: Slow saving}
       - alert: SealedAnchorOld
-        # A month has 2,880 rounds of 15 minutes, and each refresh adds an epoch.
+        # A month has 2,880 rounds of 15 minutes.
         expr: sealed_gateway_epoch - sealed_gateway_anchor_epoch > 3000
         for: 1h
         labels: {severity: ticket}

@@ -48,7 +48,9 @@ func TestTheWatcherFindsTheKeysInANodesSecrets(t *testing.T) {
 		}
 		saved.Secrets = append(saved.Secrets, k)
 	}
-	must(keyring.New(disk.OS, data).Save(saved.Marshal()))
+	keys := filepath.Join(cluster, "processes", "n0")
+	must(os.MkdirAll(keys, 0o700))
+	must(keyring.New(keyring.On(disk.OS, data, filepath.Join(keys, "key"))).Save(saved.Marshal()))
 	for epoch, keys := range want {
 		want[epoch] = slices.Repeat(keys, 2) // each file has a twin
 	}

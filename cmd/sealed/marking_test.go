@@ -18,7 +18,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/storage/disk"
-	"tidewater.example/sealed/internal/storage/keyring"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -77,7 +76,7 @@ func mark(ts *testscript.TestScript, _ bool, args []string) {
 	defer m.gateway.Close()
 	var saved handover.Saved
 	dealer := cluster.Where(func(p devnet.Process) bool { return p.Seat == 0 })[0]
-	ts.Check(wire.Unmarshal(keyring.New(disk.OS, cluster.DataDir(dealer)).Peek(), &saved))
+	ts.Check(wire.Unmarshal(cluster.Keyring(disk.OS, dealer).Peek(), &saved))
 	m.dealer = read.Holding{Ledger: g.ID(), Delivery: group.NewMultiplier(&saved.Secrets[len(saved.Secrets)-1].Delivery)}
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -98,7 +98,6 @@ func (a *aged) block(height uint64) *ledger.Block {
 }
 
 func (a *aged) Send(peer.Addr, peer.Method, []byte) {}
-func (a *aged) Unanswered(peer.Addr) time.Duration  { return 0 }
 func (a *aged) Up(peer.Addr) bool                   { return true }
 
 func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {

@@ -27,7 +27,7 @@ func (g *gateway) Status(context.Context, *api.StatusRequest) (*api.StatusRespon
 		seen, owed := d.report()
 		status.Seats = append(status.Seats, &api.Seat{
 			Name: d.Name, Operator: e.committee.Seats[seat].Operator,
-			Up: up.Has(seat), HasKeys: !e.committee.Seats[seat].Keyless(), Signed: h.Epoch == status.Epoch && signers.Has(seat),
+			Up: up.Has(seat), HasKeys: !d.lacksKeys.Load(), Signed: h.Epoch == status.Epoch && signers.Has(seat),
 			AckMs: uint32(seen.ackDelay.Milliseconds()), QueuedBatches: uint32(owed), MissedBatches: seen.missed,
 			AcceptedShares: seen.accepted, RefusedShares: seen.refused,
 		})

@@ -46,7 +46,7 @@ func (c *cluster) retiree(p devnet.Process) retiree {
 		return s.Dealing
 	})
 	var saved handover.Saved
-	ok(c.t, wire.Unmarshal(keyring.New(disk.OS, c.DataDir(p)).Peek(), &saved))
+	ok(c.t, wire.Unmarshal(c.Keyring(disk.OS, p).Peek(), &saved))
 	i := slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == r.epoch })
 	if i < 0 {
 		c.t.Fatalf("%s deals in epoch %d, and its disk has the secrets of %d other epochs and none of that", p.Name, r.epoch, len(saved.Secrets))
@@ -269,7 +269,7 @@ func TestADealerReturnsWithNeitherItsOldSecretsNorTheClosingBlock(t *testing.T) 
 func sittingOnDisk(data, journal string) uint64 {
 	once, cancel := context.WithCancel(context.Background())
 	cancel()
-	if vigil.Keep(once, data, "", journal, time.Now(), func(error) {}) != nil {
+	if vigil.Keep(once, data, data+".key", "", journal, time.Now(), func(error) {}) != nil {
 		return 0
 	}
 	looks, _ := vigil.Read(journal)

@@ -43,10 +43,10 @@ func withoutColumns(t *testing.T, l *ledgertest.Ledger) *store.Store {
 func TestADealerWaitsOnlyForTheColumnsThatItsVoteVouchesFor(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	order := func() { l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}}) }
-	expect := func(when string, refresh, want bool) {
+	expect := func(when string, renewal, want bool) {
 		t.Helper()
 		state := *l.State
-		if refresh {
+		if renewal {
 			state.Committee = new(*state.Committee)
 			state.Committee.Round--
 		}
@@ -59,12 +59,12 @@ func TestADealerWaitsOnlyForTheColumnsThatItsVoteVouchesFor(t *testing.T) {
 	order()
 	l.Handover()
 	expect("after a draw", false, true)
-	expect("after a refresh, for a batch of the last epoch", true, true)
+	expect("after a renewal, for a batch of the last epoch", true, true)
 	l.Add(ledger.Proposal{})
 	expect("once its committee has signed", false, false)
 	l.Handover()
 	expect("after another draw", false, true)
-	expect("after a refresh, for an older batch", true, false)
+	expect("after a renewal, for an older batch", true, true)
 }
 
 // An empty network has no column, and reports each batch that it is asked for.

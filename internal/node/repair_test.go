@@ -13,7 +13,6 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/net/peer"
@@ -23,7 +22,9 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/store"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 func emptyHistory(t *testing.T) *store.Store {
@@ -83,25 +84,26 @@ func TestADrawEndsTheWaitForAPoolMate(t *testing.T) {
 	})
 }
 
-// Such a dealer votes, but asks for its keys only once it has its columns.
-func TestAKeylessDealerWaitsForNoPoolMate(t *testing.T) {
+// Such a dealer votes only once it has its columns.
+func TestADealerThatLostItsHistoryWaitsForNoPoolMate(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
-	for range readyLag {
-		l.Add(ledger.Proposal{})
-	}
 	history := withoutColumns(t, l)
-	for _, keyless := range []bool{false, true} {
-		state := *l.State
-		state.Committee = new(*state.Committee)
-		state.Committee.Seats = slices.Clone(state.Committee.Seats)
-		if keyless {
-			state.Committee.Seats[0].Delivery = group.Encoded{}
+	for _, lost := range []bool{false, true} {
+		n := bare(l, l.State.Committee.Seats[0].Key)
+		mark, err := watermark.Open(disktest.NewMem(), "/key", l.State.Ledger, n.self, watermark.Mark{})
+		if err != nil {
+			t.Fatal(err)
 		}
-		n := bare(l, state.Committee.Seats[0].Key)
-		n.store = history
-		if needed := n.columnsNeeded(n.newView(&state, nil, nil)); needed != keyless {
-			t.Errorf("keyless: %v, and yet it hurries: %v", keyless, needed)
+		n.store, n.mark = history, mark
+		if lost {
+			n.before.Height = l.State.Tip.Height + 2
+		}
+		n.view.Store(n.newView(l.State, nil, nil))
+		n.caughtUp.Store(true)
+		err = errors.Join(n.noteDebt(), n.settleDebt())
+		if hurries, waits := n.columnsNeeded(n.now()), n.awaitsColumns(n.now()); err != nil || hurries != lost || waits != lost {
+			t.Errorf("lost history: %v, hurries: %v, waits: %v, error: %v", lost, hurries, waits, err)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (n *node) noteSpareFailure(err error) {
 }
 
 // tendSpares loads the spare columns of earlier runs, and removes each round's at the second draw
-// after it. A refresh must not end them, since any liar can ask for one.
+// after it. A renewal must not end them, since any liar can ask for one.
 func (n *node) tendSpares() {
 	var reported int64
 	for n.ctx.Err() == nil {

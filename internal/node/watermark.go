@@ -44,7 +44,7 @@ func (n *node) openWatermark() (err error) {
 		n.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
 			"file", n.KeyFile+watermark.Suffix)
 	}
-	return errors.Join(err, n.keepTip(v, v.block), n.hold(v.State))
+	return errors.Join(err, n.noteDebt(), n.keepTip(v, v.block), n.hold(v.State))
 }
 
 // hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.

@@ -12,7 +12,7 @@
 
 Another fix was rejected, in which a dealer that lacks a column never offers. Beside 21 silent liars, one such dealer without keys stops saving.
 
-**Tests.** Each runs whole nodes, has a control that passes, and printed `no committee had more faulty dealers than it may, and a saved trade is lost` without the fix: `TestOneWipeInEachEpochLosesNoTrade`, `TestALiarThatAsksForRefreshesLosesNoOldTrade`, `TestWipedDealersReturnWithTheirColumns` and `TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade`. No test in the suite cuts the power between a fetch and its sync.
+**Tests.** Each runs whole nodes, has a control that passes, and printed `no committee had more faulty dealers than it may, and a saved trade is lost` without the fix: `TestOneWipeInEachEpochLosesNoTrade`, [ALiarThatAsksForRefreshesLosesNoOldTrade](../escrow-tests.md), `TestWipedDealersReturnWithTheirColumns` and `TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade`. No test in the suite cuts the power between a fetch and its sync.
 
 **Cost.** A refresh lapses, as a draw does, while more than 21 dealers are silent or lack an old column. So a batch that is lost for good blocks refreshes until it is written off. A dealer syncs its history once more before it offers.
 

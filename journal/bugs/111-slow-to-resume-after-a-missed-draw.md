@@ -1,8 +1,10 @@
 # 111. Saving resumes late after a partition that kept a winner from its handover
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** The check of the promises on real processes, in its scene `winner-cut-off`.
+
+**Cure.** [Escrow](../escrow.md) replaced the refresh. A release waits for no absent dealer, so the note `unreachable` and its probes are gone. `TestSavingResumesWithinTenSecondsBesideADealerThatOnlyAnswersPings` passes unchanged. The rest of this file tells how things stood before.
 
 **How it showed.** The promise check's scene `winner-cut-off` showed it on real processes, at 16 dealers. Three standbys won seats while they were cut off, and five other dealers were then killed. The cut healed, which left a connected quorum of honest dealers. The first receipt came after 14.1 s, where P18 promises 10 s. At 7 dealers it took 9.9 s, and 14.4 s on 1724c7b, so the bug is older than the latest fixes. Nothing is lost, and saving resumes by itself.
 
@@ -24,7 +26,7 @@ The refresh gave 7 s to dealers that had been silent for longer than that alread
 
 No run met the promise, and from the quorum's last offer to the receipt each took about 9 s. Beside f dead dealers the returning winner makes that offer, and it must have its columns first ([bug 5](05-refreshes-lose-a-trade.md)), so an earlier request cannot hide a slow fetch. Both changes also carry a risk, by reasoning. The first lets a lying late winner start a refresh while honest winners are still taking their seats. With the second, a refresh can close without the dealer that asked, whose next request then rests for 30 s.
 
-**Tests.** Without the new note, `TestSavingResumesWithinTenSecondsOfAPartitionThatHidADraw` printed `saving resumed only 12.28s after the partition`, and `TestSavingResumesWithinTenSecondsBesideADealerThatFellSilent` printed 11.91 s. In both the dealer dies at the moment of the healing, which is the worst case. With the fix, 20 runs of the first took 7.3 to 8.4 s, and 12 of the second took 8.2 to 8.8 s. `TestARefreshDoesNotWaitForDealersThatAQuorumHasLongNotReached`, `TestADealerWhoseRekeyIsHeardIsNotUnreachable` and `TestNoDrawIsShortenedByUnreachableDealers` pin the rule, and `TestAKeylessDealerWaitsForNoPoolMate` the fetching. Liars in `make search` post the new note falsely.
+**Tests.** Without the new note, `TestSavingResumesWithinTenSecondsOfAPartitionThatHidADraw` printed `saving resumed only 12.28s after the partition`, and `TestSavingResumesWithinTenSecondsBesideADealerThatFellSilent` printed 11.91 s. In both the dealer dies at the moment of the healing, which is the worst case. With the fix, 20 runs of the first took 7.3 to 8.4 s, and 12 of the second took 8.2 to 8.8 s. [ARefreshDoesNotWaitForDealersThatAQuorumHasLongNotReached](../escrow-tests.md), [ADealerWhoseRekeyIsHeardIsNotUnreachable](../escrow-tests.md) and [NoDrawIsShortenedByUnreachableDealers](../escrow-tests.md) pin the rule, and [AKeylessDealerWaitsForNoPoolMate](../escrow-tests.md) the fetching. Liars in `make search` post the new note falsely.
 
 The scene `winner-cut-off` was run four times on real processes, on a busy machine, and P18 held in each. At 7 dealers saving resumed after 4.5 and 4.4 s (seeds 1 and 2). At 16 it took 6.6 s with one late winner (seed 1), and 4.5 s with three (seed 2). It was not run at 64.
 

@@ -1,8 +1,10 @@
 # 114. Liars' refreshes lengthen a returning member's start
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent review of the fix of [bug 95](95-chain-key-fools-newcomers.md), by reading.
+
+**Cure.** [Escrow](../escrow.md) replaced the refresh. At the default period liars can add no epoch (`TestLiarsAddNoEpochAtTheDefaultPeriodAndFewInLongerOnes`), and a member fetches one step for each (`TestAReturningMemberFetchesOneCommitteeForEachRound`). Epochs that a ledger gained in version 1 remain, until an anchor covers them. The rest of this file tells how things stood before.
 
 **How it showed.** A member with a checkpoint that was four hours old fetched 800 committees before its first trade, where those hours have 16 rounds. Promise P30 allows a newcomer 672 at most. At 64 seats 800 are 18 MB, which by the figures of [bug 12](12-old-chain-shares.md) take Go 2.5 s and TypeScript 58 s on loopback. By arithmetic, a day away is 4,800 committees or 106 MB, and 30 days are 144,000 or 3.2 GB, where a ledger without refreshes has 2,880 or 63 MB. Nothing is lost and no answer is wrong. A call that runs out of time keeps what it has learned, and the next goes on from there.
 
@@ -19,7 +21,7 @@ No rule in the client can do better with the present proofs. A member that has c
 
 The last of these has since been built, with [anchors](../anchors.md), and the short proof is gone. An epoch now costs 5.4 KB, so a day of refreshes is 26 MB, and a walk begins at the last anchor. But newcomers, starting gateways and commands have lost their cap of 672 epochs, so this bug now reaches them too: by arithmetic, 780 MB if liars refresh for the whole month between two anchors.
 
-**Tests.** `TestLiarsRefreshesDoNotLengthenAReturningMembersStart` is expected to fail, with `after four hours away, the member fetched 800 committees`. `TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares` sets the thief on the same member, and passes. The cap made the first pass and the second fail, and a fix must pass both. They use four seats in memory, and make the epochs directly.
+**Tests.** [LiarsRefreshesDoNotLengthenAReturningMembersStart](../escrow-tests.md) is expected to fail, with `after four hours away, the member fetched 800 committees`. `TestLiarsRefreshesDoNotOpenAReturningMemberToOldChainShares` sets the thief on the same member, and passes. The cap made the first pass and the second fail, and a fix must pass both. They use four seats in memory, and make the epochs directly.
 
 **Cost.** None so far.
 

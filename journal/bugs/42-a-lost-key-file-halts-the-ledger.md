@@ -17,7 +17,7 @@ The first fix kept the spare in the clear with an epoch's secrets. It was undone
 - *A spare in the clear that cannot rekey.* A copy of a data folder would vote in a later committee whenever the true node is late.
 - *A spare under a secret that the key file holds.* An old key file or reset would open every later spare.
 
-**Tests.** `TestARefreshTurnsNoLostKeyFileIntoAHaltForGood` and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes, and printed `ten minutes after the reset nothing is saved`. Their operator now opens the spare, as the tool does. `TestAResetBringsBackAVoteWithoutABlock` adds a restored key file, a standby, a rekey on its way, and crashes at the node's writes. See also `TestARecoveredKeyBeginsNoSecondRecord`, `TestOnlyItsOperatorOpensASpare`, `TestRecoveredKeysSignNoRekeyAndGoWithTheReset` and `TestAResetCarriesTheKeysInTheSpare`. The thief of `TestACopyOfADataFolderWinsNoLaterShare` takes the spare too, and about half of the heists' resets use it. `TestADamagedSpareIsWrittenAgain` checks that a node mends the file. The case of the draw was also played once by hand, with four real nodes and the real command: saving stopped, and resumed after the reset.
+**Tests.** [ARefreshTurnsNoLostKeyFileIntoAHaltForGood](../escrow-tests.md) and `TestADrawTurnsNoLostKeyFileIntoAHaltForGood` run whole nodes, and printed `ten minutes after the reset nothing is saved`. Their operator now opens the spare, as the tool does. `TestAResetBringsBackAVoteWithoutABlock` adds a restored key file, a standby, a rekey on its way, and crashes at the node's writes. See also `TestARecoveredKeyBeginsNoSecondRecord`, `TestOnlyItsOperatorOpensASpare`, `TestRecoveredKeysSignNoRekeyAndGoWithTheReset` and `TestAResetCarriesTheKeysInTheSpare`. The thief of `TestACopyOfADataFolderWinsNoLaterShare` takes the spare too, and about half of the heists' resets use it. `TestADamagedSpareIsWrittenAgain` checks that a node mends the file. The case of the draw was also played once by hand, with four real nodes and the real command: saving stopped, and resumed after the reset.
 
 **Cost.** A node writes one more file of about 200 bytes twice for each rekey, at the same time as its key file, whose format is now version 2. An operator that makes a reset on another machine must bring the spare. The ledger still stops until that reset. A thief with both a data folder and its operator's key has the node key of that time, and can use it to vote as a late winner without an alarm. With the operator's key alone it can take the whole node, but raises one.
 

@@ -1,8 +1,10 @@
 # 51. A dealer's third loss of keys in a round stops saving for two minutes
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of keys and the handover confirmed it there.
+
+**Cure.** [Escrow](../escrow.md) replaced the refresh. No dealer loses keys by being away, so the rests and the ration are gone. `TestSavingResumesWithinTenSecondsOfAThirdLossOfKeys` and `TestADealerThatMissesManyHandoversNeverWaitsForItsShares` play the scene with long rounds, and allow 10 s. The rest of this file tells how things stood before.
 
 **How it showed.** In a review, a liar asked for a refresh whenever one honest dealer was down, and in the end fell silent. That dealer's third request for keys rested for 120 s, and nothing was saved meanwhile. Saving then resumes by itself, and nothing is lost.
 
@@ -14,14 +16,14 @@
 
 These were tried or rejected.
 
-- *A third rest of 45 s* gave five liars 25 refreshes in a round, where `TestLiarsCannotKeepTheLedgerRefreshing` allows 17.
+- *A third rest of 45 s* gave five liars 25 refreshes in a round, where [LiarsCannotKeepTheLedgerRefreshing](../escrow-tests.md) allows 17.
 - *No refresh may take a dealer's keys.* One silent liar could then refuse every refresh.
 - *An absent dealer keeps its old keys.* They open the last epoch's shares too, so 21 liars of that epoch and one copy in the next would be 22.
 - *A free request for a seat that a refresh left out.* Liars would leave each other out, and use it first.
 - *A request is served at once while a batch waits.* A lying gateway can bring that about at will.
 - *A request is served at once while too few dealers with keys answer a roll call.* Liars would answer, and withhold only their acks.
 
-**Tests.** `TestSavingResumesWithinAMinuteOfAThirdLossOfKeys` runs whole nodes, and printed `all honest nodes have been up for a minute, and nothing is saved`. Three tests play the schedule alone, against five orders of liars' requests. `TestNoOrderOfRequestsGivesLiarsMoreRefreshes` checks the limit at four sizes and six periods. `TestLiarsCannotLengthenAnHonestRestAmongSixtyFour` checks the default. `TestLiarsCannotLengthenAnHonestRestInALongRound` is expected to fail, with `make an honest request rest for 120 s`.
+**Tests.** [SavingResumesWithinAMinuteOfAThirdLossOfKeys](../escrow-tests.md) runs whole nodes, and printed `all honest nodes have been up for a minute, and nothing is saved`. Three tests play the schedule alone, against five orders of liars' requests. [NoOrderOfRequestsGivesLiarsMoreRefreshes](../escrow-tests.md) checks the limit at four sizes and six periods. [LiarsCannotLengthenAnHonestRestAmongSixtyFour](../escrow-tests.md) checks the default. [LiarsCannotLengthenAnHonestRestInALongRound](../escrow-tests.md) is expected to fail, with `make an honest request rest for 120 s`.
 
 **Cost.** Liars come nearer to their limit. By arithmetic, 21 of them get 48 refreshes in 15 minutes where they got 43, and the limit is 49. Five get 17 in the test, which is their limit. The handover's state has one more number.
 

@@ -1,8 +1,10 @@
 # 52. A dealer without keys waits behind a draw, and saving stops for 90 s
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent seeded search over whole nodes, at 1724c7b.
+
+**Cure.** [Escrow](../escrow.md) replaced the refresh. A late offer is taken in any phase, so no attempt stands in its way. `TestADealerWaitsForNoStalledAttempt` has every earlier scene, and allows 10 s in place of 58. The rest of this file tells how things stood before.
 
 **How it showed.** A review's random faults stopped saving for 91 s, once. An epoch began with a late winner, which has no keys, and a draw followed at once. A winner offered keys and fell silent. The draw lapsed after 45 s, and its retry waited 45 s more. Saving then resumes by itself, and nothing is lost.
 
@@ -16,7 +18,7 @@
 - *A retry that ends early* once only winners that withheld their accepts are missing is defeated by one liar that offers in neither attempt.
 - *A wait of 10 s for the accepts of that refresh* has not been built. It would cure the case that is left, but a row of lying proposers could then make an honest dealer's refresh lapse.
 
-**Tests.** `TestSavingResumesWithinAMinuteOfALateWinnersReturnDuringADraw` plays the case with whole nodes, and printed `all honest nodes have been up for a minute, and nothing is saved`. `TestADealerWaitsForOneStalledAttemptAtMost` has the dealer return at five moments of stalled draws and refreshes, and printed waits of 81 to 90 s. `TestRequestsPutOffARetryOnlyOnce` checks that liars delay a draw no further. `TestADealerWaitsForNoRetryAfterAStalledRefresh` is expected to fail, with `the dealer waited 89 s for keys`.
+**Tests.** `TestSavingResumesWithinAMinuteOfALateWinnersReturnDuringADraw` plays the case with whole nodes, and printed `all honest nodes have been up for a minute, and nothing is saved`. [ADealerWaitsForOneStalledAttemptAtMost](../escrow-tests.md) has the dealer return at five moments of stalled draws and refreshes, and printed waits of 81 to 90 s. [RequestsPutOffARetryOnlyOnce](../escrow-tests.md) checks that liars delay a draw no further. [ADealerWaitsForNoRetryAfterAStalledRefresh](../escrow-tests.md) is expected to fail, with `the dealer waited 89 s for keys`.
 
 **Cost.** A draw whose first attempt lapses can take one refresh longer. Liars' refreshes are as many at most, but slow ones can follow each other with 3 s between. A seat can post one more request in an attempt. The handover's state holds the paused draw and one more number.
 

@@ -40,7 +40,7 @@ func openMember(c *devnet.Cluster, p devnet.Process) (*member, *ledger.State, er
 	if err := os.MkdirAll(conf.Dir, 0o700); err != nil {
 		return nil, nil, err
 	}
-	m := &member{config: conf, ring: keyring.New(disk.OS, conf.Dir)}
+	m := &member{config: conf, ring: keyring.New(keyring.On(disk.OS, conf.Dir, conf.Key))}
 	m.history, err = store.OpenSized(disk.OS, filepath.Join(conf.Dir, node.HistoryDir), uint32(conf.SegmentKiB)<<10)
 	if err != nil {
 		return nil, nil, err

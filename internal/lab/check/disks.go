@@ -111,7 +111,7 @@ func Disks(ctx context.Context, o *Order, suspects []*Suspect, scratch string, f
 
 func (a *diskAudit) dealer(ctx context.Context, s *Suspect, scratch string) error {
 	defer os.RemoveAll(scratch)
-	if err := tap.Capture(s.Data, scratch); err != nil {
+	if err := tap.Capture(s.Data, s.KeyFile, scratch); err != nil {
 		return err
 	}
 	now := tap.Life{Start: time.Now(), Found: tap.Disk(scratch)}

@@ -85,7 +85,7 @@ func (s *sight) add(b *ledger.Block) error {
 		return err
 	}
 	at, sitting := time.UnixMilli(int64(b.Header.TimeMs)), after.Committee
-	if winners := after.Handover.Incoming(); len(winners) > 0 && len(s.Handover.Incoming()) == 0 && !after.Handover.Status().Refresh {
+	if winners := after.Handover.Incoming(); len(winners) > 0 && len(s.Handover.Incoming()) == 0 && !after.Handover.Status().Renewal {
 		s.draws = append(slices.Clip(s.draws), drawing{at, dealers(sitting), winners})
 	}
 	next := 0

@@ -59,21 +59,30 @@ func (s spoiler) send(to peer.Addr, m peer.Method, data []byte) {
 			opening.SubShares[i].Vault = one
 			s.lied()
 		}
+		clear(opening.Release)
 		whispered = wire.Marshal(&opening)
 		data = wire.Marshal(&whispered)
 	}
 	if n := noteIn(m, data); n != nil {
-		switch body := n.Body.(type) {
+		switch n.Body.(type) {
 		case *handover.Complaint:
 			s.lied()
 			return
+		case *handover.Partial:
+			go s.follow() // so that its re-sharing is among the first
 		case *handover.Resharing:
-			for k := range s.size.Faulty() {
-				sealed := &body.Sealed[(s.seat+1+k)%int(s.size)]
-				sealed.Vault.Add(&sealed.Vault, &one)
+			s.follow()
+			spoilt := s.redealer.Spoil(n, s.secrets(n.Epoch), func(pairs []handover.Pair) {
+				for k := range s.size.Faulty() {
+					sealed := &pairs[(s.seat+1+k)%int(s.size)]
+					sealed.Vault.Add(&sealed.Vault, &one)
+				}
+			})
+			if spoilt == nil {
+				return
 			}
 			s.lied()
-			data = s.posted(n, body)
+			data = s.posted(n, spoilt)
 		}
 	}
 	s.links.Send(to, m, data)
@@ -110,7 +119,7 @@ func (a accuser) serve(_ context.Context, r request) ([]byte, error) {
 }
 
 func (a accuser) accuse(n *handover.Note, resharing *handover.Resharing) {
-	deal, err := a.attemptOf(n).Deal(n.Seat, resharing, a.size)
+	deal, err := a.attemptOf(n).Deal(n.Seat, resharing, a.size, a.status().Protocol)
 	if err != nil {
 		return
 	}

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
@@ -27,6 +28,8 @@ type insider struct {
 	ledger digest.Hash
 	size   quorum.Size
 	seat   int // of a node's pool
+
+	redealer Redealer
 
 	mu    sync.Mutex
 	read  time.Time // when the secrets last were
@@ -60,13 +63,24 @@ func (i *insider) status() (s remote.StatusReply) {
 	return s
 }
 
+// follow brings the redealer up to the honest node's tip.
+func (i *insider) follow() {
+	tip := i.status().Height
+	i.redealer.Follow(i.self.Genesis, func(height uint64) *ledger.Block {
+		if b := new(ledger.Block); height <= tip && i.ask(remote.Block, (*remote.Height)(&height), b) {
+			return b
+		}
+		return nil
+	})
+}
+
 // secrets returns the newest that the node has for an epoch, or nil.
 func (i *insider) secrets(epoch uint64) (newest *handover.Secrets) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if time.Since(i.read) > 10*time.Millisecond {
 		var saved handover.Saved
-		if wire.Unmarshal(keyring.New(i.self.FS, i.self.Dir).Peek(), &saved) == nil {
+		if wire.Unmarshal(keyring.New(keyring.On(i.self.FS, i.self.Dir, i.self.KeyFile)).Peek(), &saved) == nil {
 			i.read, i.saved = time.Now(), saved
 		}
 	}

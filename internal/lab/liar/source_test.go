@@ -27,7 +27,7 @@ func TestLiarsSignTheirFalseAnswers(t *testing.T) {
 		t.Fatal(err)
 	}
 	tip := l.Add(ledger.Proposal{})
-	mask := NewMask(Self{Genesis: l.Genesis, ID: l.Genesis.Pools[0][0].Key, Dir: dir})
+	mask := NewMask(Self{Genesis: l.Genesis, ID: l.Genesis.Pools[0][0].Key, Dir: dir, KeyFile: filepath.Join(dir, "key")})
 	mask.handlers[remote.Block.ID].Store(new(peer.Handler(func(context.Context, peer.Caller, []byte) ([]byte, error) {
 		return wire.Marshal(l.Blocks[0]), nil
 	})))

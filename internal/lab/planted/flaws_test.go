@@ -25,6 +25,8 @@ const (
 	rekeyGo       = "internal/protocol/handover/rekey.go"
 	dutiesGo      = "internal/protocol/handover/duties.go"
 	participantGo = "internal/protocol/handover/participant.go"
+	escrowGo      = "internal/protocol/handover/escrow.go"
+	reshareGo     = "internal/protocol/handover/reshare.go"
 	offerGo       = "internal/protocol/handover/note.go"
 
 	heists = " protocol/handover.TestHeists"
@@ -57,7 +59,7 @@ var flaws = []flaw{
 	}, "protocol/ledger.TestRekeysDoNotThwartDecrees"},
 
 	{"K2 only winners rekey", []edit{
-		{nodekeyGo, "p.mayRekey() && e.Draws < s.drawsEnded()", "false"},
+		{nodekeyGo, "e.Draws < s.drawsEnded()", "false"},
 	}, "protocol/handover.TestOldCopiesWinNoShares" + heists},
 	{"K2 a rekey is sent before it is saved", []edit{
 		{nodekeyGo, "offer, p.rand)\n\tp.keyDirty = true", "offer, p.rand)"},
@@ -110,7 +112,7 @@ var flaws = []flaw{
 		{dutiesGo, "return k.Attempt == s.number })", "return false })"},
 	}, "protocol/handover.TestResetsDoNotCrowdOutTheVotingKey"},
 	{"K4 a dealer that is reset keeps keys that a thief may have", []edit{
-		{dutiesGo, " || t.secrets != nil && t.secrets.Generation < p.key.Generation", ""},
+		{dutiesGo, " || t.secrets.Generation < p.key.Generation", ""},
 	}, "protocol/handover.TestADealerThatIsResetReplacesItsSeatKeys"},
 
 	{"K5 the first key signs for a seat", []edit{
@@ -144,6 +146,37 @@ var flaws = []flaw{
 	{"K7 a height counts under any key", []edit{
 		{"internal/node/catchup.go", "case proven && !s.Behind:", "case !s.Behind:"},
 	}, "node.TestFalseHeightsUnderOtherKeysEndNoSurvey"},
+
+	{"H7 a late offer is taken after a dealing by version 1", []edit{
+		{escrowGo, "o.version >= escrowVersion && ", ""},
+	}, "protocol/handover.TestTheFirstCommitteeOfVersion2HasNoEscrow"},
+	{"H7 a seat may make a second late offer", []edit{
+		{escrowGo, "!s.Unclaimed().Has(seat)", "!s.origin.inEscrow(seat)"},
+	}, "protocol/handover.TestAThiefsLateOfferMakesTheSeatCountAndRaisesTheAlarm"},
+	{"H7 a complaint under the key of zeros convicts", []edit{
+		{reshareGo, " || public.IsIdentity()", ""},
+	}, "protocol/handover.TestEscrowsRevealNothingOfAnHonestDealer"},
+	{"H7 a seat that offered may complain of an escrow", []edit{
+		{escrowGo, " || keys[seat] != (group.Encoded{})", ""},
+	}, "protocol/handover.TestEscrowsRevealNothingOfAnHonestDealer"},
+	{"H7 a re-sharing's proof does not cover it", []edit{
+		{reshareGo, ", wire.Marshal(&unproven))", ")"},
+	}, "protocol/handover.TestAnOldKeyFileGivesNoShareInSilence"},
+	{"H7 a release may be encrypted to the identity", []edit{
+		{escrowGo, "shared.IsIdentity()", "false"},
+	}, "protocol/handover.TestAFlippedLateKeyOpensNoRelease"},
+	{"H7 an escrow's pad repeats", []edit{
+		{escrowGo, ", ephemeral[:])", ")"},
+	}, "protocol/handover.TestNoEscrowPadServesTwice"},
+	{"H7 a release is made only once", []edit{
+		{"internal/protocol/handover/opening.go", "clear(a.releases[:])", ""},
+	}, "protocol/handover.TestNoSingleFaultStrandsASeatInEscrow"},
+	{"H8 a wiped dealer votes without its columns", []edit{
+		{"internal/node/debt.go", "held+1 < n.before.Height", "held+1 < n.before.Height && false"},
+	}, "lab/sim.TestDealersThatReturnByTheirTwinsLoseNoTrade"},
+	{"H8 a restart cancels the debt", []edit{
+		{"internal/storage/watermark/debt.go", "errors.Is(err, fs.ErrNotExist)", "err == nil || errors.Is(err, fs.ErrNotExist)"},
+	}, "lab/sim.TestDealersThatReturnByTheirTwinsLoseNoTrade"},
 
 	// The ledger gives no reason for dropping an offer, so each of its checks is taken out by itself.
 	{"an offer's signing key is not proved", []edit{{offerGo, " && o.Signing.Verify(context, o.SigningProof)", ""}}, copiedKeys},

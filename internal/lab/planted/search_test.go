@@ -19,7 +19,7 @@ var quarry = []bug{
 	}, []string{"fork"}},
 
 	{"a lost trade", []edit{ // a new committee votes before it holds the last one's batches
-		{"internal/node/columns.go", "v.committeeHasSigned() || !n.store.MissingUpTo(v.Committee.First-1)", "true"},
+		{"internal/node/columns.go", "due == 0 || !n.store.MissingUpTo(due)", "true"},
 	}, []string{"settlement", "columns", "read"}},
 
 	// The next three are the halts of journal/stalls.md.
@@ -49,9 +49,8 @@ var stormQuarry = []struct {
 	}, []string{"trade", "decree", "handover", "first block"}},
 		`{"Seats":4,"Pool":3,"HopMs":1,"Storms":4,"StormS":20,"Troubles":["calls","absences","deserted"]}`},
 
-	{bug{"refreshes lose a trade", []edit{ // bug 5
-		{"internal/node/columns.go", "v.dealer && v.Committee.Epoch > 0", "false"},
-		{"internal/protocol/handover/duties.go", "!(working && vouched)", "!(working && (vouched || true))"},
+	{bug{"wipes in a row lose a trade", []edit{ // bug 5
+		{"internal/node/debt.go", "held+1 < n.before.Height", "held+1 < n.before.Height && false"},
 	}, []string{"handover", "settlement", "read"}},
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","no repairs"]}`},
 

@@ -58,7 +58,7 @@ func eachTrial(t *testing.T, moments []moment, test func(*testing.T, trial)) {
 func TestABitInEveryFile(t *testing.T) {
 	eachTrial(t, []moment{stopped, crashed, running}, func(t *testing.T, tr trial) {
 		tr.run(t, func(victim int, k fileKind) bool {
-			twinned := strings.HasPrefix(k.pattern, "secrets")
+			twinned := strings.Contains(k.pattern, "secrets")
 			return !twinned || k.spare == (victim%2 == 1)
 		})
 	})
@@ -138,7 +138,8 @@ func newAgedCluster(t *testing.T) *cluster {
 	sitting := c.Committee(c.within(patience)).Epoch
 	c.eventually(func() error {
 		for _, p := range c.Nodes() {
-			old := slices.Concat(c.files(p, fmt.Sprintf("secrets-%d*", sitting-1)), c.files(p, fmt.Sprintf("keyshares/epoch-%d", sitting-1)))
+			old := slices.Concat(c.files(p, fmt.Sprintf("secrets-%d*", sitting-1)), c.files(p, fmt.Sprintf("../key.secrets-%d.*", sitting-1)),
+				c.files(p, fmt.Sprintf("keyshares/epoch-%d", sitting-1)))
 			if len(old) > 0 || len(c.files(p, "scrub")) == 0 {
 				return fmt.Errorf("%s still has %v, or has not scrubbed", p.Name, old)
 			}

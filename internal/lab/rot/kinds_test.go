@@ -50,7 +50,7 @@ var fileKinds = []fileKind{
 	{name: "owner", pattern: "owner", fate: fixed},
 	{name: "re-sharing", pattern: "secrets", fate: fixed},
 	{name: "re-sharing's copy", pattern: "secrets.copy", fate: fixed, spare: true},
-	{name: "epoch secrets' copy", pattern: "secrets-*.copy", fate: fixed, spare: true},
+	{name: "epoch secrets' copy", pattern: "key.secrets-*.copy", fate: fixed, spare: true},
 	{name: "epoch secrets", pattern: "secrets-*[0-9]", fate: fixed},
 	{name: "key shares", pattern: "keyshares/epoch-*/*.seg", fate: appendOnly},
 	{name: "spare columns", pattern: "spares/*/*.seg", fate: changing},
@@ -69,6 +69,7 @@ var fileKinds = []fileKind{
 	{name: "index marker", pattern: "history/index/marker.*", fate: empty},
 	{name: "order to rebuild the index", pattern: "history/index.damaged", fate: empty},
 	{name: "order to check a history segment", pattern: "history/unchecked-*", fate: empty},
+	{name: "debt of columns", pattern: "key.mark.debt", fate: alarming},
 	{name: "note of a read error", pattern: "history/index.unreadable", fate: alarming},
 	{name: "proof of a double vote", pattern: "evidence/*", fate: alarming},
 }

@@ -9,15 +9,17 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // secretsFiles returns the paths of all copies of a dealer's secrets of the sitting epoch.
 func (c *cluster) secretsFiles(p devnet.Process) []string {
-	paths := c.files(p, fmt.Sprintf("secrets-%d*", c.Committee(c.within(patience)).Epoch))
+	epoch := c.Committee(c.within(patience)).Epoch
+	paths := c.files(p, fmt.Sprintf("secrets-%d", epoch))
 	if len(paths) == 0 {
 		c.t.Fatalf("%s has no secrets", p.Name)
 	}
-	return paths
+	return append(paths, keyring.TwinPath(c.KeyPath(p), epoch))
 }
 
 // carriesOn checks that the dealers still vote, that their vault shares reach the next

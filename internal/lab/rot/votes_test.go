@@ -21,7 +21,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/storage/disk"
-	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // The layout of a signing record is that of docs/spec/ordering.md.
@@ -125,7 +124,7 @@ func (c *cluster) voteTwice(liar, witness devnet.Process) {
 	sitting := c.Committee(c.within(patience))
 	c.kill(liar)
 	var saved handover.Saved
-	c.must(wire.Unmarshal(keyring.New(disk.OS, c.DataDir(liar)).Peek(), &saved))
+	c.must(wire.Unmarshal(c.Keyring(disk.OS, liar).Peek(), &saved))
 	signing := sign.KeyFromSeed(saved.Secrets[len(saved.Secrets)-1].Signing)
 	links, err := peer.New(signing, peer.Options{})
 	c.must(err)

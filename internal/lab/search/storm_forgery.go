@@ -95,17 +95,25 @@ func (t *stormTrial) faultyIn(epoch uint64, h *host) bool {
 	return h.role() != honest || t.winners != nil && t.winners.faulty[h]
 }
 
-// signer returns the key with which the node signs in an epoch, or nil.
-func (f stormFilter) signer(epoch uint64) (key *sign.PrivateKey) {
+// secrets returns the newest that the node has for an epoch, or nil.
+func (f stormFilter) secrets(epoch uint64) (newest *handover.Secrets) {
 	var saved handover.Saved
-	if files := f.self.Disk(); files != nil && wire.Unmarshal(keyring.New(files, f.t.DataDir(f.self.Process.Process)).Peek(), &saved) == nil {
+	if files := f.self.Disk(); files != nil && wire.Unmarshal(f.t.Keyring(files, f.self.Process.Process).Peek(), &saved) == nil {
 		for _, k := range saved.Secrets {
 			if k.Epoch == epoch {
-				key = sign.KeyFromSeed(k.Signing)
+				newest = k
 			}
 		}
 	}
-	return key
+	return newest
+}
+
+// signer returns the key with which the node signs in an epoch, or nil.
+func (f stormFilter) signer(epoch uint64) *sign.PrivateKey {
+	if k := f.secrets(epoch); k != nil {
+		return sign.KeyFromSeed(k.Signing)
+	}
+	return nil
 }
 
 // forge returns what a liar sends to one peer in place of a message.
@@ -193,12 +201,28 @@ func (f stormFilter) falseNote(n *handover.Note) []byte {
 	r, epoch := random.Shared, n.Epoch
 	switch body := n.Body.(type) {
 	case *handover.Resharing:
-		one := group.ScalarOf(1)
-		for range 1 + r.IntN(3) {
-			sealed := &body.Sealed[r.IntN(len(body.Sealed))]
-			part := oneOf(r, &sealed.Vault, &sealed.Draw)
-			part.Add(part, &one)
+		tip := f.self.Status().Height
+		f.self.redealer.Follow(f.t.Genesis, func(height uint64) *ledger.Block {
+			if height > tip {
+				return nil
+			}
+			b, err := f.self.Probe().Block(f.t.Context(), height)
+			if err != nil {
+				return nil
+			}
+			return b
+		})
+		spoilt := f.self.redealer.Spoil(n, f.secrets(epoch), func(pairs []handover.Pair) {
+			for range 1 + r.IntN(3) {
+				sealed := &pairs[r.IntN(len(pairs))]
+				part := oneOf(r, &sealed.Vault, &sealed.Draw)
+				part.Add(part, new(group.ScalarOf(1)))
+			}
+		})
+		if spoilt == nil {
+			return nil
 		}
+		n.Body = spoilt
 	case *handover.Accept:
 		body.Dealers, epoch = body.Dealers|f.t.status().Progress.Reshared, epoch+1
 	case *handover.Complaint: // of a fellow liar

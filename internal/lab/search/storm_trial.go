@@ -373,7 +373,8 @@ func (t *stormTrial) readFromAThreshold(reader *client.Member, all []saved) {
 func (t *stormTrial) keepsOldSecrets(h *host, sitting uint64) bool {
 	dir, files := t.DataDir(h.Process.Process), h.Disk()
 	names, _ := files.List(dir)
-	for _, name := range names {
+	twins, _ := files.List(files.PathDir(t.KeyPath(h.Process.Process)))
+	for _, name := range append(names, twins...) {
 		if epoch, ours := keyring.EpochOf(name); ours && epoch < sitting {
 			return true
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/sim"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -29,6 +30,7 @@ type host struct {
 	lostKeys           atomic.Bool
 	flipped            atomic.Bool // it may have damage that it has yet to find
 	wasFull            atomic.Bool // its disk has been full
+	redealer           liar.Redealer
 	outages            chan outage
 	relapse            atomic.Int64 // writes until its power fails again, if positive
 	checked            uint64       // the height up to which its blocks agree with the order

@@ -111,7 +111,7 @@ func (t *trial) progress() {
 	t.decree(ledger.Decree{Act: ledger.CallRound})
 	t.awaitDecrees()
 	t.require("handover", longestAttempt, func(v *view) bool {
-		return v.Round >= round || v.Progress.Round >= round && (v.idle() || v.Progress.Refresh)
+		return v.Round >= round || v.Progress.Round >= round && (v.idle() || v.Progress.Renewal)
 	})
 	closed := t.view.Load()
 	if closed.Round < round {

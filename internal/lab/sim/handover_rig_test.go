@@ -128,8 +128,9 @@ func (r *handoverRig) callRound() {
 	r.t.Fatalf("the call was never ordered\n%s", r.describe())
 }
 
-// ask posts a dealer's request for a refresh, as that dealer can whenever it likes.
+// ask posts a dealer's request for a renewal, once the ledger would open one at once.
 func (r *handoverRig) ask(dealer *Process) {
+	time.Sleep(handover.RenewalMs * time.Millisecond)
 	file, _, err := keyring.ReadKeyFile(dealer.running.Load().disk, r.KeyPath(dealer.Process))
 	must(r.t, err)
 	s := dealer.Status()

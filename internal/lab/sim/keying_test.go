@@ -51,7 +51,7 @@ func (n rekeyCensor) Handle(m peer.Method, h peer.Handler) {
 	})
 }
 
-// Liars whose turns come in a row ask for a refresh, leave honest offers out of their blocks, and
+// Liars whose turns come in a row ask for a renewal, leave honest offers out of their blocks, and
 // take their time. Every honest dealer has those offers within milliseconds, and must not say "enough".
 //
 // At 64 seats such a row lasts for up to 23 s. Five turns last long enough only once the timeouts
@@ -97,7 +97,7 @@ func TestLiarsInARowLeaveNoPromptDealerWithoutKeys(t *testing.T) {
 					return c.Network.Cut(func(_, to netip.Addr) bool { return to == p.IP })
 				}
 				r.ask(liars[0])
-				r.require("the refresh", func() bool { return witness.Status().Progress.Phase == handover.Keying })
+				r.require("the renewal", func() bool { return witness.Status().Progress.Phase == handover.Keying })
 				time.Sleep(10 * time.Millisecond)
 				heal := deaf(liars[1])
 				for _, p := range liars[2:] {
@@ -113,14 +113,8 @@ func TestLiarsInARowLeaveNoPromptDealerWithoutKeys(t *testing.T) {
 				for closing = witness.Status().Height; block(closing).Body.Next == nil; {
 					closing--
 				}
-				var keyless []string
-				for _, seat := range block(closing).Body.Next.Seats {
-					if seat.Keyless() {
-						keyless = append(keyless, seat.Name)
-					}
-				}
-				if len(keyless) > 0 {
-					t.Errorf("the refresh took their keys from %v, who had offered new ones at once: no trade can be saved without the liars", keyless)
+				if c := block(closing).Body.Next; c.Absent() != 0 {
+					t.Errorf("the renewal left out %v, who had offered keys at once", c.Names(c.Absent()))
 				}
 			})
 		})

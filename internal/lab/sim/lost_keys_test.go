@@ -22,11 +22,11 @@ import (
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
-// refreshFor has a dealer ask for a refresh, and waits until it has seen the epoch close.
-func (r *handoverRig) refreshFor(asker *Process) {
+// renewFor has a dealer ask for a renewal, and waits until it has seen the epoch close.
+func (r *handoverRig) renewFor(asker *Process) {
 	epoch := asker.Status().Epoch
 	r.ask(asker)
-	r.require("the refresh", func() bool { return asker.Status().Epoch > epoch })
+	r.require("the renewal", func() bool { return asker.Status().Epoch > epoch })
 }
 
 // draw has the authority call a draw, and waits until a witness has seen the next committee seal a block.
@@ -100,17 +100,17 @@ func TestAResetCuresALostKeyFileBesideASilentLiar(t *testing.T) {
 	loseKeyFile(t, func(*handoverRig, *Process) {})
 }
 
-func TestARefreshTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
-	loseKeyFile(t, (*handoverRig).refreshFor)
+func TestARenewalTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
+	loseKeyFile(t, (*handoverRig).renewFor)
 }
 
 func TestADrawTurnsNoLostKeyFileIntoAHaltForGood(t *testing.T) {
 	loseKeyFile(t, (*handoverRig).draw)
 }
 
-// The liar asks for a refresh whenever one honest dealer is down, and in the end falls silent.
-// Saving must resume within a minute of that dealer's return, as after a blackout.
-func loseKeysToRefreshes(t *testing.T, times int) {
+// The liar asks for a renewal whenever one honest dealer is down, and in the end falls silent.
+// Saving must resume within 10 s of that dealer's return.
+func loseKeysToRenewals(t *testing.T, times int) {
 	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
 		r, victim, liar := newHandoverRig(t, c), c.Nodes()[0], c.Nodes()[1]
 		for range times {
@@ -118,12 +118,12 @@ func loseKeysToRefreshes(t *testing.T, times int) {
 			time.Sleep(2 * time.Minute)
 			epoch := liar.Status().Epoch
 			victim.Crash()
-			r.refreshFor(liar)
+			r.renewFor(liar)
 			victim.Start()
 			r.require("the dealer", func() bool { s := victim.Status(); return s.Epoch > epoch && s.CaughtUp })
 		}
 		liar.Crash()
-		r.mustResume()
+		must(t, r.save(10*time.Second))
 	})
 }
 
@@ -134,14 +134,14 @@ func (r *handoverRig) mustResume() {
 	}
 }
 
-func TestSavingResumesWithinAMinuteOfASecondLossOfKeys(t *testing.T) {
+func TestSavingResumesWithinTenSecondsOfASecondLossOfKeys(t *testing.T) {
 	t.Parallel()
-	loseKeysToRefreshes(t, 2)
+	loseKeysToRenewals(t, 2)
 }
 
-func TestSavingResumesWithinAMinuteOfAThirdLossOfKeys(t *testing.T) {
+func TestSavingResumesWithinTenSecondsOfAThirdLossOfKeys(t *testing.T) {
 	t.Parallel()
-	loseKeysToRefreshes(t, 3)
+	loseKeysToRenewals(t, 3)
 }
 
 // An honest dealer is down during a draw, and so has no keys. The liar falls silent when that
@@ -207,7 +207,7 @@ func TestAThresholdWithADealerThatMissedAHandoverRebuildsATrade(t *testing.T) {
 	knownbug.Fails(t, 91, `in reach, and cannot serve a trade`, func(t *testing.T) { readWithADealerThatWasDown(t, true) })
 }
 
-// Two dealers are cut off in turns, and nobody lies. Each refresh gives one of them keys, and leaves the other with none.
+// Two dealers are cut off in turns, and nobody lies. The first has missed a handover.
 func moveTheCut(t *testing.T, moves int) {
 	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
 		r := newHandoverRig(t, c)
@@ -215,7 +215,7 @@ func moveTheCut(t *testing.T, moves int) {
 			return c.Network.Cut(func(from, to netip.Addr) bool { return from == p.IP || to == p.IP })
 		}
 		heal := cut(c.Nodes()[0])
-		r.refreshFor(c.Nodes()[3])
+		r.renewFor(c.Nodes()[3])
 		for move := 1; move <= moves; move++ {
 			time.Sleep(3 * time.Second)
 			heal()
@@ -236,5 +236,5 @@ func TestSavingResumesWhenACutMovesOnce(t *testing.T) {
 
 func TestSavingResumesWhenACutMovesToAndFro(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 153, `nothing is saved after move [3-6] of the cut`, func(t *testing.T) { moveTheCut(t, 6) })
+	moveTheCut(t, 6)
 }

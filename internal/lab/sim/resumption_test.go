@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 )
@@ -59,12 +58,10 @@ func TestSavingResumesWithinTenSecondsBesideADealerThatFellSilent(t *testing.T) 
 // The failed dealer answers pings and nothing else, as one does whose disk hangs.
 func TestSavingResumesWithinTenSecondsBesideADealerThatOnlyAnswersPings(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 111, `saving resumed only \S+ after`, func(t *testing.T) {
-		healBesideADeadDealer(t, true, func(c *Cluster, p *Process) {
-			p.Crash()
-			links, err := peer.New(sign.NewKey(), peer.Options{Listen: p.Address, Sockets: c.Network.Sockets(p.IP)})
-			must(t, err)
-			context.AfterFunc(c.Context(), func() { links.Close() })
-		})
+	healBesideADeadDealer(t, true, func(c *Cluster, p *Process) {
+		p.Crash()
+		links, err := peer.New(sign.NewKey(), peer.Options{Listen: p.Address, Sockets: c.Network.Sockets(p.IP)})
+		must(t, err)
+		context.AfterFunc(c.Context(), func() { links.Close() })
 	})
 }

@@ -90,11 +90,11 @@ type Disk string
 // Capture copies the node's folder in from, but for its index and its engine's
 // files. Segments are never rewritten, so a hard link does for a copy, and a
 // start is not held up.
-func Capture(from, to string) error {
+func Capture(from, keyFile, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
-	if secrets := loadSecrets(from); secrets != nil {
+	if secrets := loadSecrets(from, keyFile); secrets != nil {
 		if err := os.WriteFile(filepath.Join(to, keyring.Prefix), secrets, 0o600); err != nil {
 			return err
 		}
@@ -124,8 +124,8 @@ func link(from, to, sub string) error {
 
 // loadSecrets returns nil if there are none. It looks twice, in case it catches a
 // file being replaced, whose old bytes are overwritten.
-func loadSecrets(data string) []byte {
-	ring := keyring.New(disk.OS, data)
+func loadSecrets(data, keyFile string) []byte {
+	ring := keyring.New(keyring.On(disk.OS, data, keyFile))
 	first, second := ring.Peek(), ring.Peek()
 	if len(first) > len(second) {
 		return first
@@ -141,8 +141,10 @@ func parseSecrets(data []byte) []*handover.Secrets {
 	return saved.Secrets
 }
 
-// SecretsIn returns the secrets that a node's own folder holds now.
-func SecretsIn(data string) []*handover.Secrets { return parseSecrets(loadSecrets(data)) }
+// SecretsIn returns the secrets that a node's own folders hold now.
+func SecretsIn(data, keyFile string) []*handover.Secrets {
+	return parseSecrets(loadSecrets(data, keyFile))
+}
 
 // NodeKeysIn returns the keys that a node's key file holds now, or none if it cannot be read.
 func NodeKeysIn(keyFile string) []*sign.PrivateKey {

@@ -270,10 +270,10 @@ func (c *cluster) except(nodes ...devnet.Process) []devnet.Process {
 
 func (c *cluster) gateway() devnet.Process { return c.Where(devnet.Process.IsGateway)[0] }
 
-// secretsIn returns what a data folder holds for an epoch, or nil.
-func secretsIn(fsys disk.FS, dir string, epoch uint64) *handover.Secrets {
+// secretsIn returns what a keyring holds for an epoch, or nil.
+func secretsIn(ring *keyring.Ring, epoch uint64) *handover.Secrets {
 	var saved handover.Saved
-	if wire.Unmarshal(keyring.New(fsys, dir).Peek(), &saved) != nil {
+	if wire.Unmarshal(ring.Peek(), &saved) != nil {
 		return nil
 	}
 	if i := slices.IndexFunc(saved.Secrets, func(k *handover.Secrets) bool { return k.Epoch == epoch }); i >= 0 {
@@ -288,7 +288,7 @@ func (c *cluster) foresee() []devnet.Process {
 	var used quorum.Seats
 	var encoded []group.Encoded
 	for seat, p := range c.dealers()[:c.Genesis.Size().Threshold()] {
-		shares := secretsIn(c.diskOf(p), c.DataDir(p), c.state.Committee.Epoch).Shares
+		shares := secretsIn(c.Keyring(c.diskOf(p), p), c.state.Committee.Epoch).Shares
 		used.Add(seat)
 		encoded = append(encoded, next.Partial(&vault.Share{Seat: seat, Secret: shares.Draw}).Value)
 	}

@@ -116,7 +116,7 @@ func TestRetiredKeysFloodLinksToNoEffect(t *testing.T) {
 	copyKeys := func() {
 		for _, p := range s.Nodes() {
 			retired[s.keyFile(p).Key] = p.Key
-			if k := secretsIn(s.diskOf(p), s.DataDir(p), s.state.Committee.Epoch); k != nil {
+			if k := secretsIn(s.Keyring(s.diskOf(p), p), s.state.Committee.Epoch); k != nil {
 				retired[sign.KeyFromSeed(k.Signing)] = p.Key
 			}
 		}

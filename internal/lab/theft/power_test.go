@@ -32,9 +32,10 @@ func (f *fuse) blows(keyFolder, path string) bool {
 	if strings.HasSuffix(path, watermark.Suffix) {
 		return false // every vote and block writes there, and no rekey does
 	}
-	if strings.HasPrefix(path, keyFolder) {
+	_, inKeyring := keyring.EpochOf(filepath.Base(path))
+	if strings.HasPrefix(path, keyFolder) && !inKeyring {
 		f.rekeying.Store(true)
-	} else if f.rekeying.Load() || !strings.HasPrefix(filepath.Base(path), keyring.Prefix) {
+	} else if f.rekeying.Load() || !inKeyring {
 		return false
 	}
 	return f.left.Add(-1) == 0
@@ -180,14 +181,14 @@ func TestAllDealersLosePowerJustAfterErasing(t *testing.T) {
 	s.up().save()
 	old, epoch := s.dealers(), s.state.Committee.Epoch
 	blackout.Add(len(old))
-	lastFile.Store(new(fmt.Sprint(keyring.Prefix, "-", epoch, keyring.TwinSuffix)))
+	lastFile.Store(new(keyring.TwinPath("key", epoch)))
 	s.call(s.Nodes()...)
 	blackout.Wait()
 	s.cutPower(0, s.Nodes()...)
 	s.stop(s.Nodes()...)
 	lastFile.Store(nil)
 	for _, p := range old {
-		if secretsIn(s.diskOf(p), s.DataDir(p), epoch) != nil {
+		if secretsIn(s.Keyring(s.diskOf(p), p), epoch) != nil {
 			t.Errorf("the erasure by %s was not durable", p.Name)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
@@ -28,11 +29,16 @@ func isLockedOut(s *remote.StatusReply) bool { return s.LockedOut }
 // replaceData gives a stopped node another disk, but keeps its key file.
 func (s *site) replaceData(p devnet.Process, other *disktest.Mem) {
 	key, m := s.keyFile(p), s.machines[p]
+	twinPath := keyring.TwinPath(s.KeyPath(p), s.state.Committee.Epoch)
+	twin, _ := disk.Read(s.diskOf(p), twinPath) // a standby has none
 	m.mu.Lock()
 	m.disk = other
 	m.mu.Unlock()
 	s.install(p, s.KeyPath(p)) // makes the folder
 	s.must(keyring.SaveKeyFile(other, s.KeyPath(p), key.Marshal()))
+	if twin != nil {
+		s.must(disk.Replace(other, twinPath, twin))
+	}
 }
 
 func TestADataFolderThatIsLostNeedsNoOperator(t *testing.T) {
@@ -132,12 +138,11 @@ func bodyOf(m peer.Method, message []byte) handover.Body {
 func TestALateWinnerAndASilentLiarStopNothing(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 2*seats)
-	var muted, asksNot atomic.Pointer[sign.PublicKey]
+	var muted, pleadsNot atomic.Pointer[sign.PublicKey]
 	s.network = func(p devnet.Process, n peer.Network) peer.Network {
 		is := func(role *atomic.Pointer[sign.PublicKey]) bool { return role.Load() != nil && *role.Load() == p.Key }
 		return filter{n, func(_ peer.Addr, m peer.Method, message []byte) bool {
-			_, ask := bodyOf(m, message).(*handover.Ask)
-			return !(is(&muted) && m == remote.Post) && !(is(&asksNot) && ask)
+			return !(is(&muted) && m == remote.Post) && !(is(&pleadsNot) && m == remote.Whisper)
 		}}
 	}
 	s.up().save()
@@ -145,14 +150,14 @@ func TestALateWinnerAndASilentLiarStopNothing(t *testing.T) {
 	muted.Store(&late.Key)
 	s.draw(s.Nodes()...)
 	seat := s.state.Committee.Seats[late.Seat]
-	if !seat.Keyless() {
+	if !s.state.Committee.Absent().Has(late.Seat) {
 		t.Fatal("the winner was not late")
 	}
 
 	liar, epoch := s.dealers()[(late.Seat+1)%seats], s.state.Committee.Epoch
 	honest := s.except(liar)
 	s.stop(liar)
-	asksNot.Store(&late.Key)
+	pleadsNot.Store(&late.Key)
 	muted.Store(nil)
 	s.eventually(func() error {
 		_, _, err := keyring.ReadKeyFile(s.diskOf(late), s.KeyPath(late))
@@ -162,10 +167,9 @@ func TestALateWinnerAndASilentLiarStopNothing(t *testing.T) {
 		return err
 	})
 	s.stop(honest...)
-	asksNot.Store(nil)
+	pleadsNot.Store(nil)
 	s.start(honest...)
-	s.reach("refreshed", func() bool { return s.state.Tip.Epoch > epoch }, honest...)
-	s.until("got a vault share", func(r *remote.StatusReply) bool { return r.Vault }, late)
+	s.until("got a vault share", func(r *remote.StatusReply) bool { return r.Vault && r.Epoch == epoch }, late)
 	s.save()
 	s.readAll()
 	s.neverAlarmed(honest...)
@@ -198,9 +202,10 @@ func TestAWinnerThatLostItsSittingKeysIsHeard(t *testing.T) {
 		return dealer == winner && i >= 0
 	})
 	liar.Store(&newcomer)
-	stolen := sign.KeyFromSeed(secretsIn(s.diskOf(wiped), s.DataDir(wiped), s.state.Committee.Epoch).Signing)
+	stolen := sign.KeyFromSeed(secretsIn(s.Keyring(s.diskOf(wiped), wiped), s.state.Committee.Epoch).Signing)
 	s.stop(s.Nodes()...) // so that no link remembers the lost key
 	s.replaceData(wiped, disktest.NewMem())
+	s.must(disk.Shred(s.diskOf(wiped), keyring.TwinPath(s.KeyPath(wiped), s.state.Committee.Epoch)))
 	s.start(s.Nodes()...)
 	s.until("caught up", func(r *remote.StatusReply) bool { return r.CaughtUp }, s.Nodes()...)
 

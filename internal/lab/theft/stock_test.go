@@ -65,12 +65,12 @@ func (c stock) copyKeyFile(p devnet.Process) []byte {
 // A clone is the stock program on a thief's machine, with a copy of a node's key file.
 type clone struct {
 	devnet.Process
-	data string
+	data, key string
 }
 
 func (c stock) startClone(of devnet.Process, loot []byte) clone {
 	dir := c.t.TempDir()
-	k := clone{of, filepath.Join(dir, "data")}
+	k := clone{of, filepath.Join(dir, "data"), filepath.Join(dir, "key")}
 	// Another address of the loopback, on which the true node's port is free.
 	_, port, _ := net.SplitHostPort(of.Address)
 	k.Name, k.Address = "the clone of "+of.Name, net.JoinHostPort("127.0.0.2", port)
@@ -162,7 +162,7 @@ func TestAnOldCopyOfAKeyFileGetsNothing(t *testing.T) {
 	c.reach("closed the epoch", func() bool { return c.state.Committee.Epoch > epoch }, dealers...)
 	for _, k := range clones {
 		c.until("seen the epoch close", func(s *remote.StatusReply) bool { return s.Epoch > epoch }, k.Process)
-		if secretsIn(disk.OS, k.data, epoch+1) != nil {
+		if secretsIn(keyring.New(keyring.On(disk.OS, k.data, k.key)), epoch+1) != nil {
 			t.Fatalf("%s has keys for the seat", k.Name)
 		}
 	}
@@ -179,20 +179,17 @@ func TestAFreshCopyRaisesTheAlarmAndTheResetEvictsIt(t *testing.T) {
 	thief := c.startClone(victim, c.copyKeyFile(victim))
 	c.draw(c.except(victim)...)
 	c.until("been dealt a vault share", func(s *remote.StatusReply) bool { return s.Vault }, thief.Process)
-	stolen := c.state.Committee
 
 	c.must(c.Signal(syscall.SIGCONT, victim))
 	c.alarmed(victim)
 	c.obeyAlarm(victim)
-	c.settle(c.Nodes()...)
 	c.alarmed()
+	c.draw(c.Nodes()...) // as the runbook advises
+	c.settle(c.Nodes()...)
 	sitting := c.state.Committee
-	if sitting.Round != stolen.Round || sitting.Epoch == stolen.Epoch {
-		t.Fatal("no refresh followed the reset")
-	}
 	c.until("been evicted", func(s *remote.StatusReply) bool { return s.Epoch == sitting.Epoch && s.LockedOut }, thief.Process)
-	if secretsIn(disk.OS, thief.data, sitting.Epoch) != nil {
-		t.Error("the thief has keys after the refresh")
+	if secretsIn(keyring.New(keyring.On(disk.OS, thief.data, thief.key)), sitting.Epoch) != nil {
+		t.Error("the thief has keys after the next handover")
 	}
 	c.readAll()
 }

@@ -11,7 +11,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
-	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // A copied is what the thief took of one node. The node's key shares are not here, because
@@ -32,7 +31,7 @@ func secretsIn(saved []byte) []*handover.Secrets {
 }
 
 func (t *thief) peek(p devnet.Process) []byte {
-	return keyring.New(disk.OS, t.Cluster.DataDir(p)).Peek()
+	return t.Cluster.Keyring(disk.OS, p).Peek()
 }
 
 func (t *thief) copyNode(p devnet.Process) (c *copied, err error) {

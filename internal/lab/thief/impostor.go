@@ -78,7 +78,7 @@ func (t *thief) use(ctx context.Context, c *copied, old bool) bool {
 func nowMs() uint64 { return uint64(time.Now().UnixMilli()) }
 
 // takeOver repeats the first rekey until the ledger has one at its count, and reports whether
-// that is the thief's. It may be the true node's offer, if a refresh has opened meanwhile.
+// that is the thief's. It may be the true node's offer, if a handover has opened meanwhile.
 func (i *impostor) takeOver(ctx context.Context, note *ratchet.Note, rekey []byte) bool {
 	for sent := (time.Time{}); follow.Sleep(ctx, pollEvery); {
 		s := i.thief.State()

@@ -5,7 +5,7 @@
 // time, and with them the standbys of their pools. Before each draw it uses its copies:
 //
 //   - It takes over half of the pools that it has just copied, so it is certain to be dealt
-//     their seats. Those nodes raise alarms, and their operators reset them before the next draw.
+//     their seats. Those nodes raise alarms, and their operators reset them. The authority then calls a draw, which evicts the thief.
 //   - It tries the same with every copy from the round before. Those count in no committee, so
 //     if the ledger takes one, the thief holds more than f seats and can open the vault.
 //
@@ -30,7 +30,7 @@ import (
 
 const (
 	pollEvery = 50 * time.Millisecond
-	// patience outlasts the longest rest before a refresh, and the refresh.
+	// patience outlasts a handover that lapses, and its retry.
 	patience = 3 * time.Minute
 	// stragglerWait is how long a round waits for the last nodes to rekey. When blocks are
 	// slow, the last of many can take minutes.
@@ -109,6 +109,14 @@ func (t *thief) round(ctx context.Context) error {
 	}
 	if err := t.answerAlarms(ctx); err != nil {
 		return err
+	}
+	if err := t.await(ctx, "the ledger to take the resets", t.reset); err != nil {
+		return err
+	}
+	if len(t.impostors) > 0 {
+		if err := t.Handover(ctx); err != nil {
+			return err
+		}
 	}
 	err = t.await(ctx, "the thief to be evicted", t.calm)
 	t.impostors = nil
@@ -205,20 +213,16 @@ func (t *thief) answerAlarms(ctx context.Context) error {
 	})
 }
 
-// calm reports whether the ledger is at rest: the thief has been shut out of every node and
-// seat, and every seat has keys. Meanwhile it fills the thief's quota in each committee that comes.
+// reset reports whether every node that the thief took over has been reset.
+func (t *thief) reset(*ledger.State) (bool, error) {
+	return !slices.ContainsFunc(t.impostors, func(i *impostor) bool { return !i.evicted.Load() }), nil
+}
+
+// calm reports whether the ledger is at rest: the thief has been shut out of every
+// seat, and every escrow is claimed. Meanwhile it fills the thief's quota in each committee that comes.
 func (t *thief) calm(s *ledger.State) (bool, error) {
 	filled, err := t.fillQuota(s)
-	if !filled || s.Handover.Status().Asked != 0 || slices.ContainsFunc(t.impostors, func(i *impostor) bool { return !i.evicted.Load() }) {
-		return false, err
-	}
-	held := t.held(s.Committee)
-	for seat, dealer := range s.Committee.Seats {
-		if dealer.Keyless() || held.dealt.Has(seat) {
-			return false, nil
-		}
-	}
-	return true, nil
+	return filled && s.Handover.Unclaimed() == 0 && t.held(s.Committee).dealt == 0, err
 }
 
 // fillQuota copies sitting dealers, with the standbys of their pools, until as many seats
@@ -237,7 +241,7 @@ func (t *thief) fillQuota(s *ledger.State) (filled bool, err error) {
 		if held.counted.Len() >= t.faulty {
 			return true, nil
 		}
-		if !held.counted.Has(seat) && !held.dealt.Has(seat) && !sitting.Seats[seat].Keyless() {
+		if !held.counted.Has(seat) && !held.dealt.Has(seat) && !s.Handover.Unclaimed().Has(seat) {
 			if done, err := t.copyPool(sitting, seat); !done {
 				return false, err
 			}

@@ -35,6 +35,7 @@ const (
 // A folder is a running node's, and is only read. Any file may vanish meanwhile.
 type folder struct {
 	dir      string
+	keyFile  string
 	founding string              // the path of epoch 0's secret, which lies elsewhere
 	secrets  map[[32]byte]uint64 // the epoch of each that was ever seen
 
@@ -42,8 +43,8 @@ type folder struct {
 	searched map[string]int64 // bytes, by segment
 }
 
-func newFolder(dir, founding string) *folder {
-	return &folder{dir: dir, founding: founding, secrets: make(map[[32]byte]uint64), searched: make(map[string]int64)}
+func newFolder(dir, keyFile, founding string) *folder {
+	return &folder{dir: dir, keyFile: keyFile, founding: founding, secrets: make(map[[32]byte]uint64), searched: make(map[string]int64)}
 }
 
 func unlessGone(err error) error {
@@ -76,7 +77,7 @@ func (f *folder) holds() (epochs, secrets []uint64, err error) {
 }
 
 // secretsHeld returns, in rising order, the epochs that have a secret in the bytes of any
-// file at the top, or a founding key.
+// file at the top or of a twin beside the key file, or a founding key.
 func (f *folder) secretsHeld() (epochs []uint64, err error) {
 	if _, err := os.Lstat(f.founding); err == nil {
 		epochs = append(epochs, 0)
@@ -87,11 +88,17 @@ func (f *folder) secretsHeld() (epochs []uint64, err error) {
 	if unlessGone(err) != nil {
 		return nil, err
 	}
+	paths, err := filepath.Glob(f.keyFile + ".secrets*")
+	if err != nil {
+		return nil, err
+	}
 	for _, entry := range entries {
-		if !entry.Type().IsRegular() {
-			continue
+		if entry.Type().IsRegular() {
+			paths = append(paths, filepath.Join(f.dir, entry.Name()))
 		}
-		data, err := os.ReadFile(filepath.Join(f.dir, entry.Name()))
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
 		if unlessGone(err) != nil {
 			return nil, err
 		}

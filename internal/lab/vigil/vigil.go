@@ -40,15 +40,15 @@ type Look struct {
 	Secrets []uint64      `json:"secrets"` // those of which there is more than key shares
 }
 
-// Keep watches the node's folder in data, and the file of its founding key, until ctx
-// ends. It must come before the node touches them. Fail is told if it cannot go on,
+// Keep watches the node's folder in data, the twins beside its key file, and the file of its founding key,
+// until ctx ends. It must come before the node touches them. Fail is told if it cannot go on,
 // and must stop the node.
-func Keep(ctx context.Context, data, founding, journal string, life time.Time, fail func(error)) error {
+func Keep(ctx context.Context, data, keyFile, founding, journal string, life time.Time, fail func(error)) error {
 	out, err := openJournal(journal)
 	if err != nil {
 		return err
 	}
-	v := &vigil{life: life.UnixNano(), folder: newFolder(data, founding), out: json.NewEncoder(out), unsynced: make(chan struct{}, 1)}
+	v := &vigil{life: life.UnixNano(), folder: newFolder(data, keyFile, founding), out: json.NewEncoder(out), unsynced: make(chan struct{}, 1)}
 	v.clock.start(ctx)
 	if err := v.look(); err != nil {
 		out.Close()

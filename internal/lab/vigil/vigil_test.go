@@ -38,7 +38,7 @@ func storageKey(epoch uint64) [32]byte { return [32]byte(bytes.Repeat([]byte{byt
 
 func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 	dir, founding := t.TempDir(), filepath.Join(t.TempDir(), "founding.key")
-	f := newFolder(dir, founding)
+	f := newFolder(dir, dir+".key", founding)
 	holds := func(want ...uint64) {
 		t.Helper()
 		if got, _, err := f.holds(); err != nil || !slices.Equal(got, want) {
@@ -71,7 +71,7 @@ func TestSecretsAreFoundWhereverTheyAreLeft(t *testing.T) {
 
 func TestTheSittingEpochIsReadFromTheLog(t *testing.T) {
 	dir := t.TempDir()
-	following, height := newFolder(dir, ""), uint64(0)
+	following, height := newFolder(dir, dir+".key", ""), uint64(0)
 	for epoch := range uint64(40) {
 		s, err := store.Open(disk.OS, filepath.Join(dir, node.HistoryDir))
 		must(t, err)
@@ -84,7 +84,7 @@ func TestTheSittingEpochIsReadFromTheLog(t *testing.T) {
 		// Sooner or later the block lies across two windows.
 		must(t, s.PutSnapshot(height, make([]byte, window-420+8*epoch)))
 		must(t, s.Close())
-		for _, f := range []*folder{following, following, newFolder(dir, "")} {
+		for _, f := range []*folder{following, following, newFolder(dir, dir+".key", "")} {
 			if got, err := f.sitting(); got != epoch || err != nil {
 				t.Fatalf("epoch %d sits, %v; want %d", got, err, epoch)
 			}
@@ -99,13 +99,13 @@ func TestTheJournalSpansLivesAndSurvivesATornLine(t *testing.T) {
 	end()
 	must(t, os.WriteFile(journal, []byte(`{"life":1,"beg`), 0o600))
 	for life := range int64(2) {
-		must(t, Keep(over, dir, "", journal, time.Unix(0, 7+life), func(error) {}))
+		must(t, Keep(over, dir, dir+".key", "", journal, time.Unix(0, 7+life), func(error) {}))
 	}
 	looks, err := Read(journal)
 	if must(t, err); len(looks) != 2 || looks[1].Life != 8 || !slices.Equal(looks[0].Holds, []uint64{3}) {
 		t.Errorf("the journal has %+v", looks)
 	}
-	if Keep(over, dir, "", "/dev/full", time.Now(), nil) == nil {
+	if Keep(over, dir, dir+".key", "", "/dev/full", time.Now(), nil) == nil {
 		t.Error("a node may start unwatched on a full disk")
 	}
 }

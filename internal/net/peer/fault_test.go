@@ -149,19 +149,6 @@ func freezer(t *testing.T, to Addr) (via Addr, frozen *sync.RWMutex) {
 	return Addr{Key: to.Key, Address: listener.Addr().String()}, frozen
 }
 
-func TestSilenceIsCountedAcrossTheLossOfALink(t *testing.T) {
-	t.Parallel()
-	client, _ := start(t, sign.NewKey(), "")
-	key := sign.NewKey()
-	server, to := start(t, key, "127.0.0.1:0")
-	eventually(t, "it is up", func() bool { return client.Up(to) })
-	server.Close()
-	eventually(t, "it is unanswered", func() bool { return client.Unanswered(to) > 2*probeTicks*tick })
-
-	start(t, key, to.Address)
-	eventually(t, "it has answered", func() bool { return client.Unanswered(to) == 0 })
-}
-
 func TestAPausedPeerIsGivenUp(t *testing.T) {
 	t.Parallel()
 	client, _, to := pair(t)

@@ -156,14 +156,6 @@ func (l *Links) Up(to Addr) bool {
 	return r.connected && r.link.reaches(to.Holds)
 }
 
-// Unanswered implements [Network].
-func (l *Links) Unanswered(to Addr) time.Duration {
-	r := l.route(to, Prompt)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Duration(r.silent) * tick
-}
-
 // route finds or starts a route, and notes that it is wanted.
 func (l *Links) route(to Addr, lane Lane) *route {
 	key := routeKey{to.Key, to.Address, lane}

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +25,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/pin"
-	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -47,10 +44,14 @@ type Files struct {
 	FS  disk.FS // of Dir
 	Dir string  // the node's data folder, which holds each epoch's secrets
 
-	// These lie outside Dir, so that a node whose data is lost can return by itself.
+	// These lie outside Dir, with a twin of each epoch's secrets, so that a node whose data is lost can return by itself.
 	KeyFS       disk.FS
 	Key         string
 	FoundingKey string // empty for a node that is not in genesis
+}
+
+func (f Files) place() keyring.Place {
+	return keyring.Place{FS: f.FS, Dir: f.Dir, KeyFS: f.KeyFS, KeyFile: f.Key}
 }
 
 // Config is what a Keeper needs.
@@ -117,7 +118,7 @@ type Keeper struct {
 
 // Open loads a node's secrets, and shows its keys on the network. s is the ledger as the
 // node's own disk has it. A node whose key file is lost opens all the same, locked out. One
-// whose secrets of an epoch are lost gets new ones by a refresh.
+// whose secrets of an epoch are lost gets new ones at the next handover.
 func Open(c Config, s *ledger.State) (*Keeper, error) {
 	k := newKeeper(c)
 	key, err := k.loadKeyFile()
@@ -133,7 +134,7 @@ func Open(c Config, s *ledger.State) (*Keeper, error) {
 		return nil, err
 	}
 	if len(lost) > 0 {
-		k.Log.Error("both copies of a secrets file are damaged, so this node may have no keys until a refresh; "+
+		k.Log.Error("both copies of a secrets file are damaged, so this node may have no keys until the next handover; "+
 			"leave the files where they are", "files", lost)
 	}
 	k.participant, err = handover.NewParticipant(ledger.Rules(c.Genesis), key, saved, rand.Reader)
@@ -150,7 +151,7 @@ func Open(c Config, s *ledger.State) (*Keeper, error) {
 
 func newKeeper(c Config) *Keeper {
 	k := &Keeper{
-		Config: c, ring: keyring.New(c.FS, c.Dir),
+		Config: c, ring: keyring.New(c.place()),
 		whispers: make(chan whisper, whispersPerSeat*quorum.MaxSeats), resets: make(chan reset, 1),
 	}
 	k.ring.Unerased = func(path string, err error) {
@@ -233,7 +234,6 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 		in.Ready = in.CaughtUp && ready
 		in.Crammed = host.Crammed(s.Committee.Epoch)
 		in.Rekeys = host.WaitingRekeys(s)
-		in.UnansweredMs = k.unanswered(s.Committee)
 		err := k.step(host, s, in)
 		if err == nil && time.Since(mended) >= mendEvery {
 			mended, err = time.Now(), k.mend()
@@ -256,22 +256,6 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 			}
 		}
 	}
-}
-
-// unanswered returns how long each other dealer has left this one without an answer. It probes them
-// only while a seat is keyless. Whoever listens at a dealer's address counts, since one that has lost
-// its voting key can still offer.
-func (k *Keeper) unanswered(c *committee.Committee) (ms [quorum.MaxSeats]uint64) {
-	own, seated := c.SeatOf(k.ID)
-	if !seated || c.Epoch == 0 || !slices.ContainsFunc(c.Seats, func(s committee.Seat) bool { return s.Keyless() }) {
-		return ms
-	}
-	for seat, dealer := range c.Seats {
-		if seat != own {
-			ms[seat] = uint64(k.Network.Unanswered(remote.At(k.Network, dealer.Node).Addr).Milliseconds())
-		}
-	}
-	return ms
 }
 
 func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {

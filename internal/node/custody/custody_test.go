@@ -46,24 +46,24 @@ func (c *calendar) seat(epoch uint64) {
 func retiring(t *testing.T, step disktest.Step) (*Keeper, *disktest.Mem) {
 	mem := disktest.NewMem()
 	saved := handover.Saved{Secrets: []*handover.Secrets{{Epoch: 4}, {Epoch: 5}, {Epoch: 6}}}
-	if err := errors.Join(disk.MakeDir(mem, "/data"), keyring.New(mem, "/data").Save(saved.Marshal()),
-		disk.MakeDir(mem, "/keys"), disk.ReplaceRaw(mem, "/keys/founding.key", make([]byte, 32))); err != nil {
+	if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), ringOn(mem).Save(saved.Marshal()),
+		disk.ReplaceRaw(mem, "/keys/founding.key", make([]byte, 32))); err != nil {
 		t.Fatal(err)
 	}
 	fsys := disktest.Intercept(mem, step)
 	return &Keeper{
 		Config: Config{Files: Files{KeyFS: fsys, FoundingKey: "/keys/founding.key"}, Log: slog.New(slog.DiscardHandler)},
-		ring:   keyring.New(fsys, "/data"),
+		ring:   ringOn(fsys),
 	}, mem
 }
 
 // readable returns the epochs of which some copy is not blank.
-func readable(fsys disk.FS) []uint64 { return readableIn(fsys, "/data") }
+func readable(fsys disk.FS) []uint64 { return readableIn(fsys, "/data", "/keys/key") }
 
-func readableIn(fsys disk.FS, dir string) (epochs []uint64) {
+func readableIn(fsys disk.FS, dir, keyFile string) (epochs []uint64) {
 	for epoch := uint64(4); epoch <= 6; epoch++ {
-		for _, suffix := range []string{"", keyring.TwinSuffix} {
-			if _, err := disk.Read(fsys, fmt.Sprint(dir, "/secrets-", epoch, suffix)); err == nil || errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrBlank) {
+		for _, path := range []string{fmt.Sprint(dir, "/secrets-", epoch), keyring.TwinPath(keyFile, epoch)} {
+			if _, err := disk.Read(fsys, path); err == nil || errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrBlank) {
 				epochs = append(epochs, epoch)
 			}
 		}
@@ -91,7 +91,7 @@ func TestSecretsGoInTimeThoughAnEarlierErasureIsSlowToSync(t *testing.T) {
 				}
 			}
 			for _, crashed := range []*disktest.Mem{mem.Crash(), mem.Tear(50, 1), mem.Tear(100, 0)} {
-				data, lost, err := keyring.New(crashed, "/data").Load(6)
+				data, lost, err := ringOn(crashed).Load(6)
 				var s handover.Saved
 				if err := errors.Join(err, wire.Unmarshal(data, &s)); err != nil || len(lost) > 0 ||
 					!slices.ContainsFunc(s.Secrets, func(k *handover.Secrets) bool { return k.Epoch == 6 }) {
@@ -105,7 +105,7 @@ func TestSecretsGoInTimeThoughAnEarlierErasureIsSlowToSync(t *testing.T) {
 			close(free)
 			err := <-ended
 			keys, _ := mem.Crash().List("/keys")
-			if left := readable(mem.Crash()); err != nil || !slices.Equal(left, []uint64{6}) || len(keys) > 0 {
+			if left := readable(mem.Crash()); err != nil || !slices.Equal(left, []uint64{6}) || !slices.Equal(keys, []string{"key.secrets-6.copy"}) {
 				t.Errorf("%s was slow to sync: the secrets of %v are left, and %v: %v", slow, left, keys, err)
 			}
 		})
@@ -139,15 +139,17 @@ func (noDescriptor) Fd() uintptr { return vfs.InvalidFd }
 // That lock is modelled here. The files are real, since one in memory cannot be mapped.
 func TestSecretsGoInTimeThoughTheirFileIsSlowToVerify(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		dir := t.TempDir()
+		dir, keys := t.TempDir(), t.TempDir()
 		slow := dir + "/secrets-4"
 		inode := make(chan struct{}, 1)
 		k, mem := retiring(t, func(_, _ string, do func() error) error { return do() })
-		if _, err := vfs.Clone(mem, disk.OS, "/data", dir); err != nil {
-			t.Fatal(err)
+		for from, to := range map[string]string{"/data": dir, "/keys": keys} {
+			if _, err := vfs.Clone(mem, disk.OS, from, to); err != nil {
+				t.Fatal(err)
+			}
 		}
 		var verifying atomic.Bool
-		k.ring = keyring.New(disktest.FailReads(disktest.Intercept(plainReads{disk.OS}, func(op, path string, do func() error) error {
+		k.ring = keyring.New(keyring.On(disktest.FailReads(disktest.Intercept(plainReads{disk.OS}, func(op, path string, do func() error) error {
 			if op == "write" && path == slow {
 				inode <- struct{}{}
 				defer func() { <-inode }()
@@ -160,7 +162,7 @@ func TestSecretsGoInTimeThoughTheirFileIsSlowToVerify(t *testing.T) {
 				<-inode
 			}
 			return nil
-		}), dir)
+		}), dir, keys+"/key"))
 		if _, _, err := k.ring.Load(4); err != nil {
 			t.Fatal(err)
 		}
@@ -171,7 +173,7 @@ func TestSecretsGoInTimeThoughTheirFileIsSlowToVerify(t *testing.T) {
 		work.Go(func() error { _, err := k.ring.Mend(); return err })
 		work.Go(func() error { return k.retire(ctx, host) })
 		host.seat(5)
-		if got := readableIn(disk.OS, dir); !slices.Equal(got, []uint64{5, 6}) {
+		if got := readableIn(disk.OS, dir, keys+"/key"); !slices.Equal(got, []uint64{5, 6}) {
 			t.Errorf("5 s into epoch 5 the disk has the secrets of %v", got)
 		}
 		if len(inode) == 0 {
@@ -181,8 +183,10 @@ func TestSecretsGoInTimeThoughTheirFileIsSlowToVerify(t *testing.T) {
 		if err := work.Wait(); err != nil {
 			t.Error(err)
 		}
-		if got := readableIn(disk.OS, dir); !slices.Equal(got, []uint64{5, 6}) {
+		if got := readableIn(disk.OS, dir, keys+"/key"); !slices.Equal(got, []uint64{5, 6}) {
 			t.Errorf("after the read the disk has the secrets of %v", got)
 		}
 	})
 }
+
+func ringOn(fsys disk.FS) *keyring.Ring { return keyring.New(keyring.On(fsys, "/data", "/keys/key")) }

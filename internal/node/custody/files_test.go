@@ -103,7 +103,7 @@ func keepAnEpoch(t *testing.T) keptEpoch {
 	l, mem := ledgertest.New(t, 4), disktest.NewMem()
 	id, epoch := l.State.Registry.Pools[0][0].Key, l.State.Committee.Epoch
 	saved := handover.Saved{Ledger: l.Genesis.ID(), Identity: id, Secrets: []*handover.Secrets{{Epoch: epoch}}}
-	if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), keyring.New(mem, "/data").Save(saved.Marshal())); err != nil {
+	if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), ringOn(mem).Save(saved.Marshal())); err != nil {
 		t.Fatal(err)
 	}
 	return keptEpoch{l, mem, id, fmt.Sprint("/data/secrets-", epoch)}
@@ -120,7 +120,7 @@ func (e keptEpoch) open(data disk.FS) (*Keeper, error) {
 func TestANodeStartsThoughTheOnlyCopyOfItsSecretsIsUnreadable(t *testing.T) {
 	knownbug.Fails(t, 148, `the node does not start: .*input/output error`, func(t *testing.T) {
 		e := keepAnEpoch(t)
-		if err := disk.Blank(e.mem, e.path+keyring.TwinSuffix); err != nil {
+		if err := disk.Blank(e.mem, "/keys/key."+e.mem.PathBase(e.path)+keyring.TwinSuffix); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := e.open(e.mem); err != nil {

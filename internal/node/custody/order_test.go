@@ -44,7 +44,7 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 		durable := func() (key, saved bool) {
 			after := mem.Crash()
 			found, _, err := keyring.ReadKeyFile(after, "/keys/key")
-			data, _, _ := keyring.New(after, "/data").Load(1)
+			data, _, _ := ringOn(after).Load(1)
 			return err == nil && bytes.Equal(found.Marshal(), file.Marshal()), bytes.Equal(data, secrets.Marshal())
 		}
 		fsys := disktest.Intercept(mem, func(_, _ string, do func() error) error {
@@ -68,7 +68,7 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 		}
 		k := &Keeper{
 			Config: Config{ID: s.Committee.Seats[0].Key, Files: Files{FS: fsys, Dir: "/data", KeyFS: fsys, Key: "/keys/key"}, Network: host},
-			ring:   keyring.New(fsys, "/data"), participant: participant,
+			ring:   ringOn(fsys), participant: participant,
 		}
 		err = k.act(host, s, handover.Output{Save: secrets.Marshal(), KeyFile: file.Marshal(), Spare: []byte("spare"), Rekey: []byte("note"), RekeyTo: 1})
 		done = operations.Load() < failAt

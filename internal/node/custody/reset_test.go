@@ -55,7 +55,7 @@ func TestAResetExpiresByALedgerThatIsDatedAhead(t *testing.T) {
 			Genesis: l.Genesis, ID: id, Files: Files{FS: mem, Dir: "/data", KeyFS: mem, Key: "/keys/key"},
 			Network: bystander{}, Log: slog.New(slog.NewTextHandler(&log, nil)), ResetCommand: "reset",
 		},
-		ring: keyring.New(mem, "/data"), participant: participant,
+		ring: ringOn(mem), participant: participant,
 	}
 	const hourMs = 3_600_000
 	nowMs := uint64(time.Now().UnixMilli())

@@ -29,7 +29,7 @@ const (
 	unheard condition = "unheard" // not asked yet
 	silent  condition = "silent"
 	lagging condition = "lagging"
-	keyless condition = "keyless" // a dealer that cannot vote, take shares or answer readers until a refresh
+	keyless condition = "keyless" // a dealer that cannot vote, take shares or answer readers until it has its keys
 	cutOff  condition = "cut-off" // a dealer from most gateways, or either from a quorum
 	slow    condition = "slow"
 	ready   condition = "ready"
@@ -100,7 +100,7 @@ type gateway struct {
 type progress struct {
 	Phase    string   `json:"phase"`
 	Round    uint64   `json:"round"`
-	Refresh  bool     `json:"refresh"`
+	Renewal  bool     `json:"renewal"`
 	Waiting  string   `json:"waiting"`
 	Lapse    string   `json:"lapse"`
 	DueMs    uint64   `json:"due_ms"`
@@ -116,7 +116,7 @@ type progress struct {
 type change struct {
 	TimeMs  uint64 `json:"time_ms"`
 	Round   uint64 `json:"round"`
-	Refresh bool   `json:"refresh"`
+	Renewal bool   `json:"renewal"`
 	New     []int  `json:"new"`     // seats that changed hands
 	Keyless []int  `json:"keyless"` // seats whose winner posted no keys
 }
@@ -142,7 +142,7 @@ func (s *sight) picture(now time.Time) *picture {
 		Recent: s.recent(now), Round: s.sitting.Round, Epoch: s.sitting.Epoch, Height: s.height, Trades: s.trades,
 		Ailing: []node{}, Gateways: []gateway{}, Changes: s.changes(), Seconds: s.series(now),
 		Handover: progress{
-			Phase: h.Phase.String(), Round: h.Round, Refresh: h.Refresh, Waiting: h.Waiting, Lapse: h.Lapse, DueMs: h.DueMs,
+			Phase: h.Phase.String(), Round: h.Round, Renewal: h.Renewal, Waiting: h.Waiting, Lapse: h.Lapse, DueMs: h.DueMs,
 			Winners: append([]string{}, h.Winners...), Drawn: list(h.Partials), Offered: list(h.Offered),
 			Reshared: list(h.Reshared &^ h.Struck), Struck: list(h.Struck), Accepted: list(h.Accepted),
 		},
@@ -260,16 +260,13 @@ func (s *sight) changes() []change {
 	changes := []change{}
 	for i := 1; i < len(s.committees); i++ {
 		before, after := s.committees[i], s.committees[i-1]
-		var changed, without quorum.Seats
+		var changed quorum.Seats
 		for seat := range after.Seats {
 			if after.Seats[seat].Key != before.Seats[seat].Key {
 				changed.Add(seat)
 			}
-			if after.Seats[seat].Keyless() {
-				without.Add(seat)
-			}
 		}
-		changes = append(changes, change{after.Proof.Last().Header.TimeMs, after.Round, after.Round == before.Round, list(changed), list(without)})
+		changes = append(changes, change{after.Proof.Last().Header.TimeMs, after.Round, after.Round == before.Round, list(changed), list(after.Absent())})
 	}
 	return changes
 }

@@ -35,6 +35,11 @@ func (c *Cluster) makeKey(p Process) (*sign.PrivateKey, error) {
 	return key, keyring.CreateKeyFile(c.KeyPath(p), ratchet.First(key))
 }
 
+// Keyring returns the secrets of a node whose files are on fsys.
+func (c *Cluster) Keyring(fsys disk.FS, p Process) *keyring.Ring {
+	return keyring.New(keyring.On(fsys, c.DataDir(p), c.KeyPath(p)))
+}
+
 // CopyKeys returns the keys that are in a process's key file now, as a thief would get them.
 // A node may have two, while a rekey is on its way.
 func (c *Cluster) CopyKeys(p Process) ([]*sign.PrivateKey, error) {

@@ -38,7 +38,11 @@ func (s *State) Apply(note []byte, env Env) error {
 
 // Screen is Apply without its cryptography and its effect: a cheap way to learn
 // that a waiting note is stale or early. It does not show that a note is genuine.
+// It is for new blocks, so it also refuses what CheckRetired does.
 func (s *State) Screen(note []byte) error {
+	if err := s.CheckRetired(note); err != nil {
+		return err
+	}
 	_, err := s.screen(note)
 	return err
 }
@@ -87,9 +91,10 @@ func (s *State) timing(n *Note) timing {
 	return timing(cmp.Or(cmp.Compare(n.Epoch, s.sitting.Epoch), cmp.Compare(n.Attempt, s.number), cmp.Compare(phase, s.phase)))
 }
 
-// takesAsks reports whether a dealer may ask for a refresh now. It may while Dealing, so
-// that its request is known if that lapses.
-func (s *State) takesAsks() bool { return s.phase == Idle || s.phase == Dealing && !s.founding() }
+// takesAsks reports whether a dealer may ask for a renewal now. Version 1 also took a request while Dealing.
+func (s *State) takesAsks() bool {
+	return s.phase == Idle || s.phase == Dealing && !s.founding() && !s.dealsEverySeat()
+}
 
 // need says whether a note of the current phase would add anything. It is what
 // bounds the notes that a liar can get onto the ledger.
@@ -102,7 +107,7 @@ func (s *State) need(n *Note) timing {
 		done = s.enough.Has(n.Seat) || s.enough.Len() == s.size().Threshold()
 		premature = s.offered.Len() < s.size().Quorum()
 	case *Unreachable:
-		done = s.unreachable.Has(n.Seat) || !s.refresh || s.founding()
+		done = s.unreachable.Has(n.Seat) || !s.renewal || s.founding() || s.dealsEverySeat()
 		premature = s.offered.Len() < s.size().Quorum()
 	case *Resharing:
 		done = !s.wantsDeal(n.Seat)
@@ -190,7 +195,7 @@ func (s *State) applySigned(n *Note) error {
 }
 
 func (s *State) applyResharing(n *Note, r *Resharing) error {
-	d, err := s.Scope().Deal(n.Seat, r, s.size())
+	d, err := s.Scope().Deal(n.Seat, r, s.size(), s.sitting.Version)
 	if err != nil {
 		return err
 	}

@@ -280,7 +280,7 @@ func TestBorrowedEphemeralKeyIsRefused(t *testing.T) {
 	m.until("re-sharing", 2_000, func() bool { return len(m.head().deals) == 1 })
 	s, liar := m.head(), m.dealer(0)
 	honest, k := s.deals[0], group.ScalarOf(5)
-	r := s.Reshare(0, m.shares(liar), m.source)
+	r := m.reshare(s, 0, m.shares(liar))
 	var multiple group.Point
 	multiple.Mul(&k, &honest.ephemeral)
 
@@ -297,12 +297,12 @@ func TestBorrowedEphemeralKeyIsRefused(t *testing.T) {
 }
 
 // A seat with no key has the identity in its place, and everyone knows that logarithm.
-func TestNothingIsSealedToAKeylessSeat(t *testing.T) {
+func TestNothingIsSealedToTheKeyOfAnAbsentWinner(t *testing.T) {
 	m := founded(t, 4, 1)
 	m.nodes[3].unready, m.call = true, true
 	m.untilEpoch(2, 12_000)
 	for _, deal := range m.head().origin.deals {
-		if _, opened := deal.Open(3, new(group.Scalar)); opened || deal.Sealed[3] != (Pair{}) {
+		if _, opened := deal.Open(3, new(group.Scalar)); opened || deal.holds(3, &deal.Sealed[3]) {
 			t.Fatalf("dealer %d published the keyless seat's sub-shares", deal.Dealer)
 		}
 	}
@@ -312,7 +312,7 @@ func TestResharingOfHigherDegreeIsRefused(t *testing.T) {
 	m := founded(t, 4, 1)
 	m.call = true
 	m.untilPhase(Dealing)
-	r := m.head().Reshare(0, m.shares(m.dealer(0)), m.source)
+	r := m.reshare(m.head(), 0, m.shares(m.dealer(0)))
 	r.Vault = append(r.Vault, r.Vault[1])
 	m.refuses(m.dealer(0), r, "degree")
 }
@@ -325,7 +325,7 @@ func TestAResharingMustBeOfItsDealersShares(t *testing.T) {
 	m.untilPhase(Dealing)
 	own, others := m.shares(m.dealer(0)), m.shares(m.dealer(1))
 	for _, shares := range []*Pair{{Vault: others.Vault, Draw: own.Draw}, {Vault: own.Vault, Draw: others.Draw}} {
-		m.refuses(m.dealer(0), m.head().Reshare(0, shares, m.source), "other than its shares")
+		m.refuses(m.dealer(0), m.reshare(m.head(), 0, shares), "other than its shares")
 	}
 }
 
@@ -338,7 +338,7 @@ func TestAResharingMustVouchForTheSittingCommittee(t *testing.T) {
 	s, shares := m.head(), m.shares(m.dealer(0))
 	other := s.summary
 	other.Epoch++
-	r := s.Reshare(0, shares, m.source)
+	r := m.reshare(s, 0, shares)
 	for _, r.Vouch = range []vault.Proof{
 		{},
 		s.summary.Vouch(s.rules.Ledger, 1, &shares.Draw).Proof,
@@ -357,7 +357,7 @@ func (m *sim) deals() (deals []*Deal) {
 		for _, note := range b.notes {
 			n := decode[Note](m.t, note)
 			if r, ok := n.Body.(*Resharing); ok {
-				deal, _ := Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Deal(n.Seat, r, m.n)
+				deal, _ := Scope{m.rules.Ledger, n.Epoch, n.Attempt}.Deal(n.Seat, r, m.n, escrowVersion)
 				deals = append(deals, deal)
 			}
 		}

@@ -85,7 +85,10 @@ func (l *loot) own(seat int, where flip) *State {
 		flipBit(l.m.t, &dealOf(deals, l.honest.Dealer).Sealed[seat].Vault)
 	}
 	if where == inSnapshot {
-		return decode[State](l.m.t, wire.Marshal(s))
+		restarted := new(State)
+		if wire.Unmarshal(wire.Marshal(s), restarted) == nil { // otherwise the node does not start from it
+			return restarted
+		}
 	}
 	return s
 }
@@ -165,6 +168,6 @@ func TestAResharingToTheWrongKeysIsRefused(t *testing.T) {
 		t.Log(name)
 		own := wire.Clone(m.head())
 		damage(own)
-		m.refuses(m.dealer(dealer), wire.Clone(own).Reshare(dealer, m.shares(m.dealer(dealer)), m.source), "other keys")
+		m.refuses(m.dealer(dealer), m.reshare(wire.Clone(own), dealer, m.shares(m.dealer(dealer))), "other keys")
 	}
 }

@@ -9,7 +9,7 @@
 // An attempt at a handover has these steps:
 //
 //  1. Drawing. Sitting dealers post a [Partial] each, and a threshold of them name
-//     the winners. A refresh, and the founding, keep the sitting dealers instead.
+//     the winners. A renewal, and the founding, keep the sitting dealers instead.
 //  2. Keying. Each winner posts an [Offer] of fresh keys, inside a [Rekey].
 //  3. Dealing. Sitting dealers post a [Resharing] of their shares (Desmedt and
 //     Jajodia, 1997). Winners [Accept] them, or strike one out with a [Complaint].
@@ -20,7 +20,8 @@
 // [committee.Certificate], by which a newcomer believes it without the history.
 //
 // A winner that was cheated and did not say so in time gets its share by an
-// [Opening], off the ledger. One that has no keys can [Ask] for a refresh.
+// [Opening], off the ledger. One that was absent is dealt its sub-shares in escrow, which
+// its peers release after its [LateOffer]. One that has lost its keys can [Ask] for a renewal.
 //
 // Every node also rekeys after each draw (package ratchet), so that an old copy of its
 // key cannot offer in its name. That is what makes the re-sharing proactive.

@@ -49,9 +49,9 @@ type duties struct {
 	scope Scope
 	over  bool
 
-	partial, enough, unreachable, accept, ask posting
-	complaints                                map[int]*posting
-	resharing                                 timer // the note itself is saved
+	partial, enough, accept, ask posting
+	complaints                   map[int]*posting
+	resharing                    timer // the note itself is saved
 
 	hastened  bool           // the pending rekey has been sent to every dealer
 	asker     sign.PublicKey // the node key that signed ask
@@ -105,8 +105,7 @@ func (p *Participant) postAsDealer(s *State, in Input) {
 	if t.secrets != nil {
 		shares = t.secrets.Shares
 	}
-	// A handover that is about to close needs no request to follow it.
-	if s.takesAsks() && (s.phase == Idle || s.waitedMs >= PatienceMs) {
+	if s.phase == Idle && s.dealsEverySeat() {
 		p.postAsk(s, shares != nil, in)
 	}
 	voter, ok := p.voter()
@@ -124,10 +123,6 @@ func (p *Participant) postAsDealer(s *State, in Input) {
 		wanted := s.offered.Len() >= n.Quorum() && s.enough.Len() < n.Threshold() && !s.enough.Has(t.seat)
 		if wanted && d.patience.over(s, in) {
 			p.send(&d.enough, voter, in.NowMs, func() Body { return new(Enough) })
-		}
-		wanted = s.refresh && !s.founding() && s.offered.Len() >= n.Quorum() && !s.unreachable.Has(t.seat)
-		if wanted && missingAreUnreachable(s, t.seat, in) {
-			p.send(&d.unreachable, voter, in.NowMs, func() Body { return new(Unreachable) })
 		}
 	case Dealing:
 		if (shares != nil || s.founding()) && s.wantsDeal(t.seat) {
@@ -147,15 +142,12 @@ func (p *Participant) voter() (_ signer, held bool) {
 	return signer{}, false
 }
 
-// postAsk asks for a refresh if the dealer has no shares, or has been reset since it made
-// its keys. In the second case the refresh evicts whoever copied them. A dealer that
-// is crammed needs only the end of the epoch, which a running handover will bring.
+// postAsk asks for a renewal if the dealer needs what only a new epoch brings. It has lost its keys or gets no
+// shares; or it has been reset since it made them, so that a thief may have them too; or it is crammed.
 func (p *Participant) postAsk(s *State, hasShares bool, in Input) {
 	d, t := &p.duties, p.tenure
-	// A late opening disturbs nobody, so it gets its chance before a refresh.
-	rescuing := t.rescue != nil && t.rescue.age.elapsedMs(in.NowMs) < rescueMs
-	wanted := !hasShares && !rescuing || t.secrets != nil && t.secrets.Generation < p.key.Generation
-	wanted = wanted || in.Crammed && s.phase == Idle
+	wanted := t.secrets == nil || t.secrets.Generation < p.key.Generation || in.Crammed ||
+		!hasShares && t.shareless.elapsedMs(in.NowMs) >= LapseMs
 	if !wanted || !in.Ready || s.asked.Has(t.seat) || p.verdict != ratchet.Current {
 		return
 	}
@@ -183,18 +175,11 @@ func (p *Participant) postResharing(s *State, voter signer, shares *Pair, nowMs 
 // It offers once, unless it is reset. The ledger refuses an honest offer only if a thief has
 // copied its keys and offered them first, and repeating it would use up the node's allowance.
 func (p *Participant) offer(s *State, seat int, in Input) {
-	if !p.mayRekey() {
+	if !p.mayRekey() || !in.Ready {
 		return
 	}
 	k := p.find(func(k *Secrets) bool { return k.Attempt == s.number && k.Generation == p.key.Generation })
 	if k != nil && k.Position != p.key.Position {
-		return
-	}
-	// A refresh must not cost a working dealer its keys for one missing column. But such a dealer
-	// waits for a quorum of offers, so that f+1 honest dealers of the next epoch hold every older batch.
-	working := s.refresh && p.tenure.secrets != nil && !p.tenure.secrets.Late
-	vouched := s.offered.Len() >= s.size().Quorum()
-	if !in.Ready && !(working && vouched) {
 		return
 	}
 	if k == nil {
@@ -217,7 +202,7 @@ func (p *Participant) postVerdicts(s *State, seat int, nowMs uint64) {
 		d.checked, d.complaints = true, map[int]*posting{}
 	}
 	if d.secrets == nil {
-		return // lost with the disk; a refresh will follow
+		return // lost with both copies of their file
 	}
 	for _, deal := range s.deals {
 		if s.struck.Has(deal.Dealer) {

@@ -17,6 +17,8 @@ func eventful(f *testing.F) *sim {
 	m.nodes[3].unready, m.call = true, true
 	m.untilEpoch(2, 12_000)
 	m.nodes[3].unready = false
+	m.run(2_000)
+	m.post(m.nodes[3], new(Ask))
 	m.untilEpoch(3, 12_000)
 	return m
 }

@@ -106,7 +106,7 @@ func TestCallDuringAnAttemptIsKept(t *testing.T) {
 	m.untilPhase(Keying)
 	m.call = true
 	if m.untilEpoch(3, 5_000); m.head().sitting.Round != 2 {
-		t.Fatal("a call during a refresh was lost")
+		t.Fatal("a call during a renewal was lost")
 	}
 }
 
@@ -148,27 +148,17 @@ func TestSlowDealerGetsItsShareFromTheLedger(t *testing.T) {
 	m.crash(slow, 30_000)
 	m.untilEpoch(2, 2_000)
 	if m.until("shares", 31_000, m.whole); m.epoch() != 2 {
-		t.Fatal("it took a refresh")
+		t.Fatal("it took a renewal")
 	}
 }
 
-func TestRefresh(t *testing.T) {
+func TestRenewal(t *testing.T) {
 	round := func(m *sim, phase Phase) *node {
 		m.call = true
 		m.untilPhase(phase)
 		return m.winner(2)
 	}
 	for name, harm := range map[string]func(*testing.T, *sim){
-		"late": func(t *testing.T, m *sim) {
-			m.nodes[4].unready, m.nodes[5].unready = true, true
-			nd := round(m, Keying)
-			m.untilEpoch(2, 12_000)
-			m.run(20_000)
-			if k := nd.p.Keys(2); m.epoch() != 2 || k.Signing.Public() != m.head().sitting.Seats[2].Signing || k.Delivery != nil || k.Vault != nil {
-				t.Fatal("a keyless seat should vote with its node key, and ask for nothing until it is ready")
-			}
-			nd.unready = false
-		},
 		"wiped": func(t *testing.T, m *sim) {
 			m.rollBack(m.dealer(2), 0)
 			if m.run(1_000); m.dealer(2).p.Keys(1) != nil {
@@ -211,32 +201,6 @@ func TestRefresh(t *testing.T) {
 			}
 			m.checkKey()
 		})
-	}
-}
-
-// Liars that take turns get the most out of limits that are kept seat by seat.
-func TestLiarsCannotKeepTheLedgerRefreshing(t *testing.T) {
-	t.Parallel()
-	const roundMs = 900_000
-	m := newSim(t, 1, 16, 1, roundMs)
-	m.untilEpoch(1, 2_000)
-	start, busyMs, turn := m.nowMs, uint64(0), 0
-	for m.head().sitting.Round == 1 {
-		if m.nowMs > start+roundMs+5_000 {
-			t.Fatal("the draw was starved")
-		}
-		if s := m.head(); s.phase != Idle {
-			busyMs += stepMs
-		} else if s.asked == 0 {
-			m.post(m.dealer(turn%m.n.Faulty()), new(Ask))
-			turn++
-		}
-		m.step()
-	}
-	refreshes := int(m.epoch()) - 2
-	t.Logf("%d refreshes, busy for %d ms", refreshes, busyMs)
-	if limit := 2*m.n.Faulty() + roundMs/120_000; refreshes > limit || refreshes < m.n.Faulty() {
-		t.Fatalf("%d refreshes in a round, want at most %d", refreshes, limit)
 	}
 }
 
@@ -305,8 +269,8 @@ func TestSecretsFileIsBoundToItsNode(t *testing.T) {
 
 func TestLargestMessagesFitTheirLimits(t *testing.T) {
 	m := newSim(t, 1, 4, 1, 0)
-	note := m.sign(m.nodes[0], newSim(t, 1, 64, 1, 0).head().Reshare(0, new(Pair), m.source))
-	opening := wire.Marshal(&Opening{Complaints: make([]Complaint, 22), SubShares: make([]SubShare, 22)})
+	note := m.sign(m.nodes[0], m.reshare(newSim(t, 1, 64, 1, 0).head(), 0, new(Pair)))
+	opening := wire.Marshal(&Opening{Release: make([]byte, maxRelease), Spoilt: slices.Repeat([]EscrowPartials{make(EscrowPartials, 22)}, 22), Complaints: make([]Complaint, 22), SubShares: make([]SubShare, 22)})
 	secrets := wire.Marshal(&Secrets{Shares: new(Pair)})
 	if len(note) > MaxNote || len(opening) > MaxMessage || len(secrets) > secretsSize {
 		t.Fatal(len(note), len(opening), len(secrets))

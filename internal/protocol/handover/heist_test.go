@@ -173,6 +173,9 @@ func (h *heist) use(nd *node) {
 		next := th.nodeKeys[nd][len(th.nodeKeys[nd])-1]
 		th.rekey(nd, key, next, th.offer(nd.seat))
 		h.events["offers in others' names"]++
+	case h.dealer(nd.seat) == nd && s.Unclaimed().Has(nd.seat) && h.chance(h.usurp):
+		th.rekey(nd, key, th.nodeKeys[nd][len(th.nodeKeys[nd])-1], th.lateOffer(nd.seat))
+		h.events["late offers in others' names"]++
 	case h.chance(h.seize):
 		th.rekey(nd, key, nil, nil)
 	case s.phase == Idle && h.dealer(nd.seat) == nd && h.chance(0.05):
@@ -193,6 +196,8 @@ func (h *heist) useOldCopy(nd *node, mayOffer bool) {
 	switch backups := th.copies[nd]; {
 	case mayOffer:
 		th.rekey(nd, key, key, th.offer(nd.seat))
+	case s.Unclaimed().Has(nd.seat):
+		th.rekey(nd, key, key, th.lateOffer(nd.seat))
 	case s.chosen() != 0:
 		th.send(s.Scope().Sign(nd.seat, key, &Accept{Dealers: dealersOf(s.deals)}))
 	case len(backups) > 0 && h.chance(0.7):

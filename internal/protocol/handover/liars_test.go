@@ -26,9 +26,9 @@ func (silent) forge(*sim, *node, *Note) bool { return false }
 // A spoiler seals bad sub-shares to its victims, and accepts whatever it is given.
 type spoiler struct{ victims quorum.Seats }
 
-func (l spoiler) forge(m *sim, _ *node, n *Note) bool {
-	if r, ok := n.Body.(*Resharing); ok {
-		spoil(m, r, l.victims)
+func (l spoiler) forge(m *sim, nd *node, n *Note) bool {
+	if n.Body.kind() == kindResharing {
+		m.redeal(nd, n, l.victims)
 	}
 	return n.Body.kind() != kindComplaint
 }
@@ -37,6 +37,19 @@ func (spoiler) meddle(m *sim, nd *node) {
 	if s := m.head(); s.chosen() != 0 && m.winner(nd.seat) == nd {
 		m.post(nd, &Accept{Dealers: dealersOf(s.deals)})
 	}
+}
+
+// redeal puts a re-sharing that cheats some seats in the place of a liar's honest one.
+func (m *sim) redeal(nd *node, n *Note, victims quorum.Seats) {
+	s, shares := m.blocks[nd.height].state, &Pair{Vault: group.RandomScalar(m.source), Draw: group.RandomScalar(m.source)}
+	if nd.redealt == nil || nd.redealt.Attempt != n.Attempt {
+		if !s.founding() {
+			shares = nd.p.tenure.secrets.Shares
+		}
+		n.Body = m.reshare(s, n.Seat, shares, func(r *Resharing) { spoil(m, r, victims) })
+		nd.redealt = n
+	}
+	n.Body = nd.redealt.Body
 }
 
 func spoil(m *sim, r *Resharing, victims quorum.Seats) {
@@ -56,10 +69,10 @@ type staggerer struct {
 	lastMs  *uint64 // the gang's
 }
 
-func (l staggerer) forge(m *sim, _ *node, n *Note) bool {
-	switch body := n.Body.(type) {
+func (l staggerer) forge(m *sim, nd *node, n *Note) bool {
+	switch n.Body.(type) {
 	case *Resharing:
-		spoil(m, body, l.friends)
+		m.redeal(nd, n, l.friends)
 	case *Complaint, *Accept:
 		return false
 	}
@@ -87,7 +100,7 @@ func (impostor) forge(m *sim, nd *node, n *Note) bool {
 		body.Value = m.head().sitting.Draw[0]
 	case *Resharing:
 		// It vouches for what it deals, so that nothing but the comparison with its shares refuses it.
-		n.Body = m.blocks[nd.height].state.Reshare(n.Seat, &Pair{Vault: group.ScalarOf(7), Draw: group.ScalarOf(8)}, m.source)
+		n.Body = m.reshare(m.blocks[nd.height].state, n.Seat, &Pair{Vault: group.ScalarOf(7), Draw: group.ScalarOf(8)})
 	}
 	return true
 }
@@ -101,7 +114,7 @@ func (accuser) meddle(m *sim, nd *node) {
 	}
 }
 
-// A nagger always wants a refresh, and never wants to wait for anyone.
+// A nagger always wants a renewal, and never wants to wait for anyone.
 type nagger struct{ plain }
 
 func (nagger) meddle(m *sim, nd *node) {
@@ -123,12 +136,13 @@ func (parrot) meddle(m *sim, nd *node) {
 	}
 }
 
-// garble makes the sub-shares in a late opening wrong.
+// garble makes the sub-shares and the release in a late opening wrong.
 func (m *sim) garble(message []byte) []byte {
 	opening := decode[Opening](m.t, message)
 	for i := range opening.SubShares {
 		opening.SubShares[i].Draw = group.RandomScalar(m.source)
 	}
+	clear(opening.Release)
 	return wire.Marshal(opening)
 }
 

@@ -114,21 +114,28 @@ func (p *Participant) keepSpare(s *State) {
 	}
 }
 
-// postRekey rekeys once after each draw, and repeats the pending note until the ledger has it.
+// postRekey rekeys once after each draw, and to claim an escrow. It repeats the pending note until the ledger has it.
 func (p *Participant) postRekey(s *State, nowMs uint64) {
 	e := s.keys.Entry(p.key.ID)
 	if e == nil || !s.serves(e) {
 		return
 	}
-	if p.mayRekey() && e.Draws < s.drawsEnded() {
+	// The late offer serves as the rekey after the draw, so it takes no more of the node's allowance.
+	t := p.tenure
+	unclaimed := t.secrets != nil && s.Unclaimed().Has(t.seat)
+	switch {
+	case !p.mayRekey():
+	case unclaimed:
+		p.rekey(s, s.LateOffer(t.seat, &t.secrets.Resharing))
+	case e.Draws < s.drawsEnded():
 		p.rekey(s, nil)
 	}
 	if p.key.Pending == nil || p.verdict != ratchet.Current && p.verdict != ratchet.Resetting {
 		return
 	}
-	// A winner's offer is in this note or waits behind it, and the handover waits for that.
+	// A winner's offer is in this note or waits behind it, and the handover, or its escrow, waits for that.
 	seat := s.wonSeat(p.key.ID)
-	urgent := seat >= 0 && s.phase == Keying && !s.offered.Has(seat)
+	urgent := unclaimed || seat >= 0 && s.phase == Keying && !s.offered.Has(seat)
 	hastened := urgent && !p.duties.hastened
 	if !p.courier.sent.every(repeatMs, nowMs) && !hastened {
 		return

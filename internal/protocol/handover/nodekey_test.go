@@ -204,7 +204,7 @@ func TestAResetEvictsAThiefWhoRekeysAsFastAsItCan(t *testing.T) {
 	if err := m.takeReset(nd, m.reset(nd)); err != nil {
 		t.Fatal(err)
 	}
-	m.until("refresh", 10_000, func() bool {
+	m.until("renewal", 10_000, func() bool {
 		th.rekey(nd, th.nodeKey(nd), nil, nil)
 		return m.epoch() == 3 && m.whole()
 	})
@@ -243,7 +243,7 @@ func TestANodeReturnsByItselfAfterManyRounds(t *testing.T) {
 	m.until("return", 10_000, func() bool { return len(m.head().Overdue()) == 0 && m.whole() })
 }
 
-// With f winners late and f liars silent, the ledger needs the late winners' votes and requests.
+// With f winners late and f liars silent, the ledger needs the late winners' votes and late offers.
 func TestLateWinnersAndSilentLiars(t *testing.T) {
 	m, _ := settled(t, 7, 1)
 	m.hold = func(nd *node, _ *Note) bool { return nd.seat >= 5 }
@@ -252,7 +252,7 @@ func TestLateWinnersAndSilentLiars(t *testing.T) {
 	m.hold = nil
 	m.corrupt(first(2), silent{})
 	late := m.nodes[5:]
-	late[0].unready, late[1].unready = true, true // which holds back their requests
+	late[0].unready, late[1].unready = true, true // they need no columns to claim their shares
 	m.until("late winners' rekeys", 5_000, func() bool {
 		return !slices.ContainsFunc(late, func(nd *node) bool { return m.head().keys.Entry(nd.Key).Draws < m.head().drawsEnded() })
 	})
@@ -261,8 +261,7 @@ func TestLateWinnersAndSilentLiars(t *testing.T) {
 			t.Fatalf("seat %d cannot vote", seat)
 		}
 	}
-	late[0].unready, late[1].unready = false, false
-	m.until("refresh", 20_000, func() bool { return m.epoch() == 3 && m.whole() })
+	m.until("shares", 5_000, func() bool { return m.epoch() == 2 && m.whole() })
 }
 
 func TestEveryNodeLosesPowerJustAfterErasing(t *testing.T) {
@@ -517,11 +516,11 @@ func TestADealerThatIsResetReplacesItsSeatKeys(t *testing.T) {
 	m.cure(nd)
 	m.untilEpoch(2, 10_000)
 	if th.keys[m.head().sitting.Seats[3].Signing] != nil || !m.whole() {
-		t.Fatal("the refresh did not evict the thief")
+		t.Fatal("the renewal did not evict the thief")
 	}
 }
 
-// Only a request for a refresh can cross a rekey. Any other note under the wrong key is its sender's fault.
+// Only a request for a renewal can cross a rekey. Any other note under the wrong key is its sender's fault.
 func TestASeatSpeaksOnlyUnderItsOwnKey(t *testing.T) {
 	m, _ := settled(t, 4, 1)
 	m.hold = func(_ *node, n *Note) bool { return n.Body.kind() == kindAccept }
@@ -548,7 +547,7 @@ func TestASeatSpeaksOnlyUnderItsOwnKey(t *testing.T) {
 }
 
 // The thief copies one data folder in each of two epochs, and never a key file. It tries all the bytes of
-// the first as that dealer's node key, to ask for a refresh and to offer keys of its own in it.
+// the first as that dealer's node key, to ask for a renewal and to offer keys of its own in it.
 func TestACopyOfADataFolderWinsNoLaterShare(t *testing.T) {
 	m, th := settled(t, 4, 1)
 	copyFolder := func(nd *node) {
@@ -564,7 +563,7 @@ func TestACopyOfADataFolderWinsNoLaterShare(t *testing.T) {
 	}
 	key := th.nodeKey(victim)
 	th.send(m.head().Scope().Sign(victim.seat, key, new(Ask)))
-	m.post(m.dealer(2), new(Ask)) // so that there is a refresh in any case
+	m.post(m.dealer(2), new(Ask)) // so that there is a renewal in any case
 	m.untilPhase(Keying)
 	th.rekey(victim, key, nil, th.offer(victim.seat))
 	m.untilEpoch(2, 15_000)

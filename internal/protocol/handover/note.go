@@ -16,6 +16,8 @@ const MaxNote = 6 << 10
 
 const lastSeat = quorum.MaxSeats - 1
 
+var maxThreshold = quorum.Size(quorum.MaxSeats).Threshold()
+
 // A Scope names one attempt at a handover. All that is signed, proved or sealed
 // is bound to one.
 type Scope struct {
@@ -71,12 +73,8 @@ type (
 	// An Accept lists the dealers whose re-sharings gave a winner good sub-shares.
 	Accept struct{ Dealers quorum.Seats }
 
-	// An Ask is a seated dealer's request for a refresh.
+	// An Ask is a seated dealer's request for a renewal: a handover to the same seats.
 	Ask struct{}
-
-	// Unreachable says that a sitting dealer has long had no answer from any dealer whose
-	// offer a refresh still lacks.
-	Unreachable struct{}
 )
 
 const (
@@ -91,15 +89,14 @@ const (
 	kindUnreachable
 )
 
-func (*Tick) kind() uint8        { return kindTick }
-func (*Partial) kind() uint8     { return kindPartial }
-func (*Rekey) kind() uint8       { return kindRekey }
-func (*Enough) kind() uint8      { return kindEnough }
-func (*Resharing) kind() uint8   { return kindResharing }
-func (*Complaint) kind() uint8   { return kindComplaint }
-func (*Accept) kind() uint8      { return kindAccept }
-func (*Ask) kind() uint8         { return kindAsk }
-func (*Unreachable) kind() uint8 { return kindUnreachable }
+func (*Tick) kind() uint8      { return kindTick }
+func (*Partial) kind() uint8   { return kindPartial }
+func (*Rekey) kind() uint8     { return kindRekey }
+func (*Enough) kind() uint8    { return kindEnough }
+func (*Resharing) kind() uint8 { return kindResharing }
+func (*Complaint) kind() uint8 { return kindComplaint }
+func (*Accept) kind() uint8    { return kindAccept }
+func (*Ask) kind() uint8       { return kindAsk }
 
 // kinds says, for each kind of note, when it may be posted and by whom.
 var kinds = map[uint8]struct {
@@ -122,7 +119,7 @@ var kinds = map[uint8]struct {
 // Kind names the note's body, for logs and metrics.
 func (n *Note) Kind() string { return kinds[n.Body.kind()].name }
 
-// IsAsk reports whether an encoded note is a request for a refresh.
+// IsAsk reports whether an encoded note is a request for a renewal.
 func IsAsk(note []byte) bool {
 	var n Note
 	return wire.Unmarshal(note, &n) == nil && n.Body.kind() == kindAsk
@@ -214,11 +211,10 @@ func (n *Note) Code(c *wire.Codec) {
 	}
 }
 
-func (*Tick) Code(*wire.Codec)        {}
-func (*Enough) Code(*wire.Codec)      {}
-func (*Ask) Code(*wire.Codec)         {}
-func (*Unreachable) Code(*wire.Codec) {}
-func (a *Accept) Code(c *wire.Codec)  { a.Dealers.Code(c) }
+func (*Tick) Code(*wire.Codec)       {}
+func (*Enough) Code(*wire.Codec)     {}
+func (*Ask) Code(*wire.Codec)        {}
+func (a *Accept) Code(c *wire.Codec) { a.Dealers.Code(c) }
 
 func (o *Offer) Code(c *wire.Codec) {
 	c.U32(&o.Version)

@@ -6,27 +6,35 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/crypto/vault"
 )
 
 const (
-	// MaxMessage bounds an encoded Opening.
-	MaxMessage = 4 << 10
+	// MaxMessage bounds an encoded Opening. The largest shows 22 spoilt escrows.
+	MaxMessage = 60 << 10
+	maxRelease = 3 << 10
 
-	// rescueMs is how long a cheated dealer tries late opening before it also asks for a refresh.
-	rescueMs = 10_000
+	// releaseMs is how long a release is sent again as it is. Making one takes 9 ms, which liars must
+	// not cause at will. It is not kept for good, or one flipped bit in it could leave a seat without shares.
+	releaseMs = 10_000
 )
 
-// An Opening passes between two sitting dealers. A cheated one sends its complaints
-// against chosen re-sharings, and its peer answers with its own sub-shares of those.
-// That reveals only polynomials that a proven liar made and could publish itself.
+// An Opening passes between two sitting dealers. One that lacks its shares pleads, and its peer answers.
 type Opening struct {
-	Epoch      uint64
+	Epoch uint64
+
+	// Claim asks for a Release: the peer's partials of the sender's escrows, encrypted to the key of its late offer.
+	Claim   bool
+	Release []byte
+
+	// Complaints convict chosen re-sharings, and Spoilt does so for sub-shares in escrow. The peer answers with its
+	// own SubShares of those. That reveals only polynomials that a proven liar made and could publish itself.
 	Complaints []Complaint
+	Spoilt     []EscrowPartials
 	SubShares  []SubShare
 }
+
+func (m *Opening) pleads() bool { return m.Claim || len(m.Complaints)+len(m.Spoilt) > 0 }
 
 // A SubShare is what its sender got from one dealer.
 type SubShare struct {
@@ -34,96 +42,26 @@ type SubShare struct {
 	Pair
 }
 
-// A rescue adds up a dealer's shares, from the ledger where it can and from its
-// peers where it was cheated.
-type rescue struct {
-	sum         Pair
-	gaps        []*gap
-	age, repeat timer
-}
-
-// A gap is a re-sharing that gave the dealer a bad sub-share.
-type gap struct {
-	deal      *Deal
-	weight    group.Scalar // of the deal in the dealer's shares
-	complaint *Complaint   // nil if the fault may be this machine's: no plea is sent, and a refresh follows
-	from      quorum.Seats
-	values    [quorum.MaxSeats]Pair
-}
-
-func newRescue(from origin, k *Secrets) *rescue {
-	r, deals := new(rescue), from.deals
-	for j, weight := range group.Lagrange(dealersOf(deals)) {
-		if sub, good := deals[j].Open(k.Seat, &k.Resharing); good {
-			r.sum.addScaled(&weight, &sub)
-		} else {
-			r.gaps = append(r.gaps, &gap{deal: deals[j], weight: weight, complaint: deals[j].accuse(k, from.keys[k.Seat])})
-		}
-	}
-	return r
-}
-
-// finishRescue fills the gaps for which enough peers have answered, and takes the
-// shares if none is left.
-func (p *Participant) finishRescue() {
-	t, r := p.tenure, p.tenure.rescue
-	open := r.gaps[:0]
-	for _, g := range r.gaps {
-		if g.from.Len() < len(g.deal.Vault) {
-			open = append(open, g)
-			continue
-		}
-		weights := vault.Weights(g.from, t.seat)
-		for seat := range g.from.Each() {
-			r.sum.addScaled(weights[0].Mul(&weights[0], &g.weight), &g.values[seat])
-			weights = weights[1:]
-		}
-	}
-	if r.gaps = open; len(open) == 0 {
-		t.secrets.Shares = new(r.sum)
-		p.dirty, p.out.KeysChanged = true, true
-		p.endRescue()
-	}
-}
-
-func (p *Participant) endRescue() {
-	if t := p.tenure; t != nil && t.rescue != nil {
-		t.rescue.sum = Pair{}
-		t.rescue = nil
-	}
-}
-
-// plead sends each peer the complaints that it has not answered.
-func (p *Participant) plead(s *State, nowMs uint64) {
-	t := p.tenure
-	if t.rescue == nil || !t.rescue.repeat.every(repeatMs, nowMs) {
-		return
-	}
-	for seat, peer := range s.sitting.Seats {
-		if seat == t.seat || peer.Keyless() {
-			continue
-		}
-		plea := Opening{Epoch: t.epoch}
-		for _, g := range t.rescue.gaps {
-			if !g.from.Has(seat) && g.complaint != nil {
-				plea.Complaints = append(plea.Complaints, *g.complaint)
-			}
-		}
-		if len(plea.Complaints) > 0 {
-			p.out.Direct = append(p.out.Direct, Message{To: peer, Body: wire.Marshal(&plea)})
-		}
-	}
-}
-
 // answers limits the work that each peer can cause: checking a plea takes milliseconds.
 type answers struct {
 	heard  quorum.Seats
 	period timer
+
+	releases [quorum.MaxSeats][]byte
+	made     timer
+
+	// convicted has the dealers that are proven to have spoilt an escrow, and forfeited this dealer's sub-shares from
+	// them. Only a conviction adds to forfeited, so a flipped bit in convicted gives nothing away.
+	convicted quorum.Seats
+	forfeited []SubShare
 }
 
 func (a *answers) renew(nowMs uint64) {
 	if a.period.every(repeatMs/2, nowMs) {
 		a.heard = 0
+	}
+	if a.made.every(releaseMs, nowMs) {
+		clear(a.releases[:])
 	}
 }
 
@@ -136,16 +74,16 @@ func (p *Participant) Receive(s *State, from sign.PublicKey, message []byte) (Ou
 		return Output{}, code.Malformed.Errorf("late opening: %v", err)
 	}
 	t := p.tenure
-	if t == nil || t.secrets == nil || t.secrets.Late || m.Epoch != t.epoch || m.Epoch != s.sitting.Epoch {
+	if t == nil || t.secrets == nil || m.Epoch != t.epoch || m.Epoch != s.sitting.Epoch {
 		return Output{}, nil
 	}
 	seat, ok := s.sitting.SeatOf(from)
-	if !ok || s.origin.keys[seat] == (group.Encoded{}) {
-		return Output{}, code.Unauthenticated.Errorf("late opening from a node with no keys in epoch %d", m.Epoch)
+	if !ok || !s.origin.offered(seat) && !s.origin.inEscrow(seat) {
+		return Output{}, code.Unauthenticated.Errorf("late opening from a node that was dealt nothing in epoch %d", m.Epoch)
 	}
-	err := p.answer(s, seat, m.Complaints)
+	err := p.answer(s, seat, &m)
 	if err == nil {
-		err = p.collect(seat, m.SubShares)
+		err = p.collect(s, seat, &m)
 	}
 	if err != nil {
 		err = code.BadNote.Errorf("late opening from %s in seat %d: %v", s.sitting.Seats[seat].Name, seat, err)
@@ -153,63 +91,124 @@ func (p *Participant) Receive(s *State, from sign.PublicKey, message []byte) (Ou
 	return p.flush(), err
 }
 
-// answer sends a peer this dealer's sub-shares of the re-sharings that it proves bad.
-func (p *Participant) answer(s *State, seat int, complaints []Complaint) error {
+// answer sends a peer what its plea entitles it to. A dealer that was in escrow itself keeps no sub-shares to help with.
+func (p *Participant) answer(s *State, seat int, plea *Opening) (err error) {
 	t := p.tenure
-	if len(complaints) == 0 || t.answers.heard.Has(seat) {
+	if !plea.pleads() || t.answers.heard.Has(seat) || t.secrets.Late || s.Unclaimed().Has(seat) {
 		return nil
 	}
 	t.answers.heard.Add(seat)
 	reply := Opening{Epoch: t.epoch}
-	for i := range complaints {
-		deal := dealOf(s.origin.deals, complaints[i].Dealer)
-		if deal == nil {
-			return errors.New("it complains of a re-sharing that was not chosen")
-		}
-		if err := deal.convicts(seat, s.origin.keys[seat], &complaints[i]); err != nil {
-			return err
-		}
-		if !deal.confirms(seat, s.origin.keys[seat], &complaints[i]) {
-			continue
-		}
-		if sub, good := deal.Open(t.seat, &t.secrets.Resharing); good {
-			reply.SubShares = append(reply.SubShares, SubShare{Dealer: deal.Dealer, Pair: sub})
-		}
+	// Under the pad of the other kind, every good sub-share would look bad.
+	switch inEscrow := s.origin.inEscrow(seat); {
+	case inEscrow && len(plea.Complaints) > 0:
+		return errors.New("it complains under a key that it never offered")
+	case inEscrow:
+		reply.SubShares, err = p.judgeEscrows(s, seat, plea.Spoilt)
+	case plea.Claim || len(plea.Spoilt) > 0:
+		return errors.New("it has no escrow")
+	default:
+		reply.SubShares, err = p.judgeComplaints(s, seat, plea.Complaints)
 	}
-	if len(reply.SubShares) > 0 {
+	if err != nil {
+		return err
+	}
+	if plea.Claim {
+		reply.Release = p.release(s, seat)
+	}
+	if len(reply.SubShares)+len(reply.Release) > 0 {
 		p.out.Direct = append(p.out.Direct, Message{To: s.sitting.Seats[seat], Body: wire.Marshal(&reply)})
 	}
 	return nil
 }
 
-// collect takes a peer's sub-shares of the re-sharings that cheated this dealer.
-func (p *Participant) collect(seat int, subs []SubShare) error {
-	r := p.tenure.rescue
-	if r == nil {
-		return nil
-	}
-	defer p.finishRescue()
-	for _, sub := range subs {
-		for _, g := range r.gaps {
-			if g.deal.Dealer != sub.Dealer || g.from.Has(seat) {
-				continue
-			}
-			if !g.deal.holds(seat, &sub.Pair) {
-				return errors.New("its sub-share fails the commitments")
-			}
-			g.from.Add(seat)
-			g.values[seat] = sub.Pair
+var errNotChosen = errors.New("it complains of a re-sharing that was not chosen")
+
+// judgeComplaints returns this dealer's sub-shares of the re-sharings that a seat proves bad.
+func (p *Participant) judgeComplaints(s *State, seat int, complaints []Complaint) (subs []SubShare, _ error) {
+	for i := range complaints {
+		deal := dealOf(s.origin.deals, complaints[i].Dealer)
+		if deal == nil {
+			return nil, errNotChosen
+		}
+		if err := deal.convicts(seat, s.origin.keys[seat], &complaints[i]); err != nil {
+			return nil, err
+		}
+		if deal.confirms(seat, s.origin.keys[seat], &complaints[i]) {
+			subs = p.appendSubShare(subs, deal)
 		}
 	}
-	return nil
+	return subs, nil
+}
+
+// judgeEscrows is judgeComplaints for a seat in escrow. A conviction takes 8 ms, so it
+// is remembered, and the answer covers every dealer that has been convicted.
+func (p *Participant) judgeEscrows(s *State, seat int, spoilt []EscrowPartials) ([]SubShare, error) {
+	if len(spoilt) == 0 {
+		return nil, nil
+	}
+	a := &p.tenure.answers
+	for _, partials := range spoilt {
+		if len(partials) == 0 || dealOf(s.origin.deals, partials[0].Dealer) == nil {
+			return nil, errNotChosen
+		}
+		deal := dealOf(s.origin.deals, partials[0].Dealer)
+		if a.convicted.Has(deal.Dealer) {
+			continue
+		}
+		_, good, err := deal.OpenEscrow(seat, partials)
+		if err != nil {
+			return nil, err
+		}
+		if good {
+			return nil, errors.New("its complaint is about a good escrow")
+		}
+		if deal.confirmsSpoilt(seat, s.origin.keys, partials) {
+			a.convicted.Add(deal.Dealer)
+			a.forfeited = p.appendSubShare(a.forfeited, deal)
+		}
+	}
+	return a.forfeited, nil
+}
+
+func (p *Participant) appendSubShare(subs []SubShare, convicted *Deal) []SubShare {
+	if sub, good := convicted.Open(p.tenure.seat, &p.tenure.secrets.Resharing); good {
+		return append(subs, SubShare{Dealer: convicted.Dealer, Pair: sub})
+	}
+	return subs
+}
+
+// release returns this dealer's partials of a seat's escrows, encrypted to the key of its late offer, or nil.
+func (p *Participant) release(s *State, seat int) []byte {
+	t := p.tenure
+	if t.answers.releases[seat] != nil {
+		return t.answers.releases[seat]
+	}
+	aead, err := s.releaseCipher(t.seat, seat, &t.secrets.Resharing, s.origin.late[seat])
+	if err != nil {
+		return nil
+	}
+	partials := make(EscrowPartials, 0, len(s.origin.deals))
+	for _, d := range s.origin.deals {
+		if sub, good := d.Open(t.seat, &t.secrets.Resharing); good {
+			partials = append(partials, d.escrowPartial(t.seat, &sub, seat))
+		}
+	}
+	plain := wire.Append(make([]byte, 0, maxRelease), &partials)
+	defer clear(partials)
+	defer clear(plain)
+	t.answers.releases[seat] = aead.Seal(nil, nil, plain, nil)
+	return t.answers.releases[seat]
 }
 
 func (m *Opening) Code(c *wire.Codec) {
-	threshold := quorum.Size(quorum.MaxSeats).Threshold()
-	c.Version(1)
+	c.Version(2)
 	c.U64(&m.Epoch)
-	wire.List(c, &m.Complaints, threshold)
-	wire.List(c, &m.SubShares, threshold)
+	c.Bool(&m.Claim)
+	c.Bytes(&m.Release, maxRelease)
+	wire.List(c, &m.Complaints, maxThreshold)
+	wire.List(c, &m.Spoilt, maxThreshold)
+	wire.List(c, &m.SubShares, maxThreshold)
 }
 
 func (s *SubShare) Code(c *wire.Codec) {

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/crypto/vault"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -24,9 +25,6 @@ type Input struct {
 
 	// Rekeys has, by seat, the hashes of the rekeys that wait on a dealer's agenda from winners that have yet to offer.
 	Rekeys map[int]digest.Hash
-	// UnansweredMs has, by sitting seat, how long a dealer has tried in vain to reach that seat's node. It
-	// is needed only while some seat is keyless, since saving may then wait for a refresh.
-	UnansweredMs [quorum.MaxSeats]uint64
 }
 
 // Output is what a node must do, in this order.
@@ -84,13 +82,14 @@ type Participant struct {
 
 // A tenure is a node's place in the sitting committee.
 type tenure struct {
-	epoch   uint64
-	seated  bool
-	seat    int
-	founder bool     // it votes with the founding key
-	secrets *Secrets // nil for a founder, or if it lost them
-	rescue  *rescue  // not nil while its shares wait for a late opening
-	answers answers
+	epoch     uint64
+	seated    bool
+	seat      int
+	founder   bool     // it votes with the founding key
+	secrets   *Secrets // nil for a founder, or if it lost them
+	rescue    *rescue  // not nil while its shares wait for its peers
+	shareless timer    // runs from when it first could have asked for shares
+	answers   answers
 }
 
 // NewParticipant resumes from the last Output.Save, or starts afresh if saved is empty. It takes
@@ -181,18 +180,17 @@ func (p *Participant) takeSeat(s *State) {
 		return
 	}
 	t.secrets = p.find(func(k *Secrets) bool { return k.Epoch == t.epoch && k.Seat == t.seat && k.signs(seat.Signing) })
-	if seat.Keyless() {
+	if !s.origin.offered(t.seat) {
 		p.voteWithNodeKey(t, seat.Signing)
 	}
-	if t.secrets == nil || t.secrets.Late {
+	if t.secrets == nil || seat.Keyless() {
 		return
 	}
 	if !t.secrets.Seated {
 		t.secrets.Seated, p.dirty, p.out.NewlySeated = true, true, true
 	}
 	if t.secrets.Shares == nil {
-		t.rescue = newRescue(s.origin, t.secrets)
-		p.finishRescue()
+		p.beginRescue(s)
 	}
 }
 
@@ -211,6 +209,8 @@ func (p *Participant) voteWithNodeKey(t *tenure, voting sign.PublicKey) {
 	}
 	if t.secrets == nil {
 		t.secrets = &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Position: p.key.Position, Signing: keys[i].Seed()}
+		t.secrets.Resharing = group.RandomScalar(p.rand)
+		mustRead(p.rand, t.secrets.Storage[:])
 		p.saved.Secrets, p.dirty = append(p.saved.Secrets, t.secrets), true
 	}
 }
@@ -271,8 +271,8 @@ func (p *Participant) Keys(epoch uint64) *Keys {
 		return nil
 	}
 	keys := &Keys{Seat: k.Seat, Signing: sign.KeyFromSeed(k.Signing), Storage: k.Storage}
-	if !k.Late {
-		keys.Delivery = new(k.Delivery)
+	if delivery := k.DeliverySecret(); delivery != nil {
+		keys.Delivery = new(*delivery)
 	}
 	if k.Shares != nil {
 		keys.Vault = &vault.Share{Seat: k.Seat, Secret: k.Shares.Vault}

@@ -55,21 +55,3 @@ func (p *patience) hear(seat int, rekey digest.Hash, inTime bool, nowMs uint64) 
 		w.rekey, w.silence = rekey, startedAt(nowMs)
 	}
 }
-
-// missingAreUnreachable reports whether the dealer in seat has heard nothing, for the whole of its patience,
-// from any dealer that has yet to offer in a refresh.
-//
-// A keyless dealer may only just have learnt of its seat, so it needs a shorter silence. At most f seats
-// are keyless, so any quorum that says this has an honest dealer that has waited in full.
-func missingAreUnreachable(s *State, seat int, in Input) bool {
-	wantMs := uint64(PatienceMs)
-	if s.sitting.Seats[seat].Keyless() {
-		wantMs = silenceMs
-	}
-	for missing := range (s.size().All() &^ s.offered).Each() {
-		if _, heard := in.Rekeys[missing]; heard || in.UnansweredMs[missing] < wantMs {
-			return false
-		}
-	}
-	return true
-}

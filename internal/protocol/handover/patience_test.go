@@ -1,12 +1,8 @@
 package handover
 
 import (
-	"bytes"
-	"errors"
 	"testing"
 
-	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 )
 
@@ -46,63 +42,5 @@ func TestADealerWaitsOnlyForWinnersThatItHeardInTime(t *testing.T) {
 		if nowMs != c.wantMs {
 			t.Errorf("%s: the dealer waited for %d ms, want %d", name, nowMs, c.wantMs)
 		}
-	}
-}
-
-// keyingBesideTheAbsent returns 7 dealers in a refresh that lacks only the offer of seat 6, which is down.
-// Seat 5 was down through the handover before, so it is keyless.
-func keyingBesideTheAbsent(t *testing.T) *sim {
-	m := founded(t, 7, 1)
-	m.crash(m.nodes[5], 2*PatienceMs)
-	m.call = true
-	m.untilEpoch(2, 2*PatienceMs)
-	m.crash(m.nodes[6], dayMs)
-	m.until("the offers", 2*PatienceMs, func() bool { return m.head().refresh && m.head().offered.Len() == 6 })
-	return m
-}
-
-func TestARefreshDoesNotWaitForDealersThatAQuorumHasLongNotReached(t *testing.T) {
-	const long, short = PatienceMs, PatienceMs - 1
-	for name, c := range map[string]struct {
-		unansweredMs [6]uint64 // by the seat that calls seat 6
-		waits        bool
-	}{
-		"a quorum":                         {[6]uint64{long, long, long, long, long, 0}, false},
-		"one short of a quorum":            {[6]uint64{long, long, long, long, 0, 0}, true},
-		"one has not waited in full":       {[6]uint64{long, long, long, long, short, 0}, true},
-		"the keyless one has tried a bit":  {[6]uint64{long, long, long, long, 0, silenceMs}, false},
-		"the keyless one has barely tried": {[6]uint64{long, long, long, long, 0, silenceMs - 1}, true},
-	} {
-		m := keyingBesideTheAbsent(t)
-		for seat, ms := range c.unansweredMs {
-			m.nodes[seat].unansweredMs[6] = ms
-		}
-		if m.run(PatienceMs / 2); (m.epoch() == 2) != c.waits {
-			t.Errorf("%s: epoch %d, %+v", name, m.epoch(), m.head().Status())
-		}
-		m.untilEpoch(3, PatienceMs)
-		m.checkKey()
-		if !bytes.Equal(wire.Marshal(m.replay()), wire.Marshal(m.head())) {
-			t.Errorf("%s: the replayed state differs", name)
-		}
-	}
-}
-
-func TestADealerWhoseRekeyIsHeardIsNotUnreachable(t *testing.T) {
-	s, in := keyingBesideTheAbsent(t).head(), Input{Rekeys: map[int]digest.Hash{6: {1}}}
-	in.UnansweredMs[6] = LapseMs
-	if missingAreUnreachable(s, 0, in) {
-		t.Error("a dealer that takes no calls was given up while its rekey waited")
-	}
-}
-
-// The winners of a draw are not the dealers whose links are watched.
-func TestNoDrawIsShortenedByUnreachableDealers(t *testing.T) {
-	m := founded(t, 4, 1)
-	m.crash(m.nodes[3], dayMs)
-	m.call = true
-	m.until("the offers", 2_000, func() bool { return m.head().offered.Len() == 3 })
-	if err := m.head().Clone().Apply(m.sign(m.nodes[0], new(Unreachable)), m.env()); !errors.Is(err, code.Replayed) {
-		t.Errorf("the note was met with %v", err)
 	}
 }

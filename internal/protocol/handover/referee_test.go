@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ratchet"
@@ -173,7 +174,12 @@ func (r *referee) taken(note []byte, s *State, offered quorum.Seats) {
 		return
 	}
 	if rekey := RekeyIn(note); rekey != nil {
-		r.rekeyed(r.m.byKey[rekey.Node], rekey, s)
+		nd := r.m.byKey[rekey.Node]
+		r.rekeyed(nd, rekey, s)
+		// A seat in escrow gets keys twice: at the closing, and with its late offer.
+		if offer := new(LateOffer); wire.Unmarshal(rekey.Payload, offer) == nil && s.origin.late[nd.seat] == offer.Key {
+			r.keyed(r.sitting, nd.seat)
+		}
 	}
 	t := r.running(s)
 	if n := decode[Note](r.m.t, note); kinds[n.Body.kind()].incoming && r.thief.keys[n.Sender] != nil && !t.counted.Has(n.Seat) && !r.over {
@@ -191,7 +197,7 @@ func (r *referee) taken(note []byte, s *State, offered quorum.Seats) {
 		r.keyed(t, seat)
 	}
 	for seat := range s.offered.Each() {
-		if k := r.secretsOf(t, seat); k != nil && len(newRescue(origin{s.resharingKeys(), s.chosenDeals()}, k).gaps) == 0 {
+		if k := r.secretsOf(t, seat); k != nil && len(newRescue(&origin{keys: s.resharingKeys(), deals: s.chosenDeals()}, k).gaps) == 0 {
 			t.dealt.Add(seat)
 		}
 	}
@@ -298,6 +304,11 @@ func (r *referee) checkThief() {
 	for _, nd := range m.nodes {
 		if !r.suspect(nd) && th.keys[m.head().NodeKey(nd.Key)] != nil {
 			m.t.Fatalf("the thief has the key of %s, which is not exposed", nd.Name)
+		}
+	}
+	for seat := range (m.n.All() &^ r.sitting.counted).Each() {
+		if th.resharing[m.head().origin.late[seat]] != nil {
+			m.t.Fatalf("the thief can open the releases of seat %d, which does not count", seat)
 		}
 	}
 	for _, t := range r.tallies {

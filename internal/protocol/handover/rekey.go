@@ -85,7 +85,7 @@ func (s *State) Overdue() (ids []sign.PublicKey) {
 
 // drawsEnded counts the draws that have closed or lapsed. The founding is the first.
 func (s *State) drawsEnded() uint64 {
-	if s.phase != Idle && !s.refresh || s.paused != nil {
+	if s.phase != Idle && !s.renewal || s.paused != nil {
 		return s.round - 1
 	}
 	return s.round
@@ -127,6 +127,7 @@ func (s *State) applyRekey(r *Rekey, env Env) error {
 		return err
 	}
 	s.keys = keys
+	s.takeLateOffer(r)
 	seat, offer := s.wonSeat(r.Node), r.Offer()
 	if offer == nil || seat < 0 || s.phase != Keying || s.offered.Has(seat) || !s.fresh(offer) || !offer.proven(s.Scope(), seat) {
 		return nil

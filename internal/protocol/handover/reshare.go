@@ -23,12 +23,17 @@ func (p *Pair) addScaled(weight *group.Scalar, q *Pair) {
 	p.Draw.MulAdd(weight, &q.Draw, &p.Draw)
 }
 
+// liesOn reports whether p is a seat's values of two committed polynomials.
+func (p *Pair) liesOn(vaultKey, drawKey vault.Commitments, seat int) bool {
+	return vaultKey.Hold(&vault.Share{Seat: seat, Secret: p.Vault}) && drawKey.Hold(&vault.Share{Seat: seat, Secret: p.Draw})
+}
+
 // A Resharing is a sitting dealer's shares, shared again among the winners.
 type Resharing struct {
 	Vault, Draw []group.Encoded // commitments, whose constants are the dealer's public shares
 	Ephemeral   group.Encoded   // e·G, from which each winner derives its pad
-	Proof       vault.Proof     // that the dealer knows e
-	Sealed      []Pair          // sub-shares plus pads, by seat; zero where a seat has no key
+	Proof       vault.Proof     // that whoever made the commitments and the sealed pairs knows e
+	Sealed      []Pair          // sub-shares plus pads, by seat; in escrow where a seat has no key
 
 	// Recipients is the hash of the keys that the dealer sealed to. If one is wrong in its memory, the
 	// ledger so refuses the re-sharing, which could otherwise be chosen, convicted and opened.
@@ -50,11 +55,12 @@ type Complaint struct {
 	Proof  vault.Proof
 }
 
-// Reshare returns a sitting dealer's re-sharing of its shares among the winners, with its vouch.
-func (s *State) Reshare(dealer int, shares *Pair, rand io.Reader) *Resharing {
+// Reshare returns a sitting dealer's re-sharing of its shares among the winners, with its vouch, and the
+// secret of its ephemeral key. That secret opens every sub-share that is not in escrow.
+func (s *State) Reshare(dealer int, shares *Pair, rand io.Reader) (*Resharing, group.Scalar) {
 	secrets := newPolynomials(shares, s.size(), rand)
 	defer secrets.erase()
-	return s.reshare(dealer, secrets)
+	return s.reshare(dealer, secrets), secrets.ephemeral
 }
 
 // signResharing returns the note with a sitting dealer's re-sharing.
@@ -73,12 +79,25 @@ func (s *State) signResharing(dealer signer, shares *Pair, rand io.Reader) []byt
 // reshare uses no randomness.
 func (s *State) reshare(dealer int, secrets *polynomials) *Resharing {
 	sc := s.Scope()
-	r := sc.sealSubShares(dealer, secrets.vault, secrets.draw, &secrets.ephemeral, s.resharingKeys())
-	r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &secrets.ephemeral)
+	r := sc.sealSubShares(dealer, secrets.vault, secrets.draw, &secrets.ephemeral, s.resharingKeys(), s.sitting.Version)
+	r.Proof = vault.ProveKnowledge(sc.ProofContext(dealer, r, s.sitting.Version), &secrets.ephemeral)
 	if !s.founding() {
 		r.Vouch = s.summary.Vouch(s.rules.Ledger, dealer, &secrets.draw[0]).Proof
 	}
 	return r
+}
+
+// ProofContext returns the context of the proof in a re-sharing by a committee of a version.
+//
+// It covers all that a winner opens. A dealer that was in escrow signs with an old node key, and a thief
+// of that key could otherwise spoil one pair of the true re-sharing, and so have its polynomial opened.
+func (sc Scope) ProofContext(dealer int, r *Resharing, version uint32) digest.Hash {
+	if version < escrowVersion {
+		return sc.bind(digest.ReshareKey, dealer)
+	}
+	unproven := *r
+	unproven.Proof, unproven.Vouch = vault.Proof{}, vault.Proof{}
+	return sc.bind(digest.ReshareWhole, dealer, wire.Marshal(&unproven))
 }
 
 // vouch returns the dealer's vouch. The re-sharing must have commitments.
@@ -118,7 +137,7 @@ func recipients(keys []group.Encoded) digest.Hash {
 }
 
 // sealSubShares makes all of a re-sharing but its proofs. It uses no randomness.
-func (sc Scope) sealSubShares(dealer int, vaultPoly, drawPoly group.Poly, e *group.Scalar, to []group.Encoded) *Resharing {
+func (sc Scope) sealSubShares(dealer int, vaultPoly, drawPoly group.Poly, e *group.Scalar, to []group.Encoded, version uint32) *Resharing {
 	n := len(to)
 	share := func(f group.Poly) ([]group.Encoded, []group.Scalar) {
 		values := make([]group.Scalar, n)
@@ -137,8 +156,12 @@ func (sc Scope) sealSubShares(dealer int, vaultPoly, drawPoly group.Poly, e *gro
 	group.DecodeEach(to, keys, ok)
 	group.MulEach(e, keys, shared)
 	for seat := range to {
-		if keys[seat].IsIdentity() {
-			continue // anyone could compute this pad
+		if keys[seat].IsIdentity() { // anyone could compute this seat's shared point
+			if version < escrowVersion {
+				continue
+			}
+			_, point := sc.escrowPoint(dealer, seat, r.Ephemeral)
+			shared[seat] = point[0].Mul(&vaultPoly[0], &point[0]).Encode()
 		}
 		pad := sc.pad(dealer, seat, shared[seat])
 		r.Sealed[seat].Vault.Add(&vaults[seat], &pad.Vault)
@@ -159,6 +182,7 @@ type Deal struct {
 	Scope  Scope
 	Dealer int
 	Resharing
+	version     uint32 // of the committee that dealt
 	vault, draw vault.Commitments
 	ephemeral   group.Point
 
@@ -167,15 +191,16 @@ type Deal struct {
 	signature sign.Signature
 }
 
-// Deal decodes a dealer's re-sharing among n seats, and checks all that can be
-// checked without a committee or a key.
-func (sc Scope) Deal(dealer int, r *Resharing, n quorum.Size) (*Deal, error) {
+// Deal decodes a dealer's re-sharing among n seats by the rules of a version, and checks all
+// that can be checked without a committee or a key.
+func (sc Scope) Deal(dealer int, r *Resharing, n quorum.Size, version uint32) (*Deal, error) {
 	if len(r.Vault) != n.Threshold() || len(r.Draw) != n.Threshold() || len(r.Sealed) != int(n) {
 		return nil, errors.New("its re-sharing has the wrong degree or number of seats")
 	}
-	d := &Deal{Scope: sc, Dealer: dealer, Resharing: *r}
+	d := &Deal{Scope: sc, Dealer: dealer, Resharing: *r, version: version}
 	var ok bool
-	if d.ephemeral, ok = vault.VerifyKnowledge(sc.bind(digest.ReshareKey, dealer), r.Ephemeral, r.Proof); !ok {
+	d.ephemeral, ok = vault.VerifyKnowledge(sc.ProofContext(dealer, r, version), r.Ephemeral, r.Proof)
+	if !ok {
 		return nil, errors.New("it does not prove that it knows its ephemeral key")
 	}
 	var badVault, badDraw error
@@ -199,9 +224,7 @@ func (d *Deal) unseal(seat int, shared group.Encoded) (Pair, bool) {
 	return p, d.holds(seat, &p)
 }
 
-func (d *Deal) holds(seat int, p *Pair) bool {
-	return d.vault.Hold(&vault.Share{Seat: seat, Secret: p.Vault}) && d.draw.Hold(&vault.Share{Seat: seat, Secret: p.Draw})
-}
+func (d *Deal) holds(seat int, p *Pair) bool { return p.liesOn(d.vault, d.draw, seat) }
 
 // Complain publishes a seat's sub-shares of d, so it is only for those that Open found bad.
 func (d *Deal) Complain(seat int, key *group.Scalar) *Complaint {
@@ -220,7 +243,8 @@ func (d *Deal) convicts(seat int, key group.Encoded, c *Complaint) error {
 	if err == nil {
 		_, err = vault.Verify(d.complaintContext(seat), public, []group.Point{d.ephemeral}, []group.Encoded{c.Shared}, c.Proof)
 	}
-	if err != nil {
+	// A seat that offered no key is listed with zeros, whose secret is 0. Under that, any sub-share looks bad.
+	if err != nil || public.IsIdentity() {
 		return errors.New("its complaint fails its proof")
 	}
 	if _, good := d.unseal(seat, c.Shared); good {
@@ -235,12 +259,21 @@ func (d *Deal) convicts(seat int, key group.Encoded, c *Complaint) error {
 // Any fault while a sub-share is checked makes it look bad, and that verdict publishes one.
 // With what the liars hold, one sub-share of an honest dealer gives both keys.
 func (d *Deal) confirms(seat int, key group.Encoded, c *Complaint) bool {
-	again, err := d.Scope.Deal(d.Dealer, &d.Resharing, quorum.Size(len(d.Sealed)))
-	if err != nil || again.convicts(seat, key, c) != nil {
-		return false
+	again := d.decodeAgain()
+	return again != nil && again.convicts(seat, key, c) == nil
+}
+
+// decodeAgain returns a fresh decoding of d, or nil unless that bears its dealer's signature.
+func (d *Deal) decodeAgain() *Deal {
+	again, err := d.Scope.Deal(d.Dealer, &d.Resharing, quorum.Size(len(d.Sealed)), d.version)
+	if err != nil {
+		return nil
 	}
 	n := Note{Epoch: again.Scope.Epoch, Attempt: again.Scope.Attempt, Body: &again.Resharing, Seat: again.Dealer, Sender: d.sender, Signature: d.signature}
-	return n.signed(again.Scope.Ledger)
+	if !n.signed(again.Scope.Ledger) {
+		return nil
+	}
+	return again
 }
 
 // accuse is Complain, but returns nil unless a second look confirms the complaint.
@@ -302,10 +335,9 @@ func (p *Pair) Code(c *wire.Codec) {
 }
 
 func (r *Resharing) Code(c *wire.Codec) {
-	threshold := quorum.Size(quorum.MaxSeats).Threshold()
 	codeKeyCount(c)
-	wire.List(c, &r.Vault, threshold)
-	wire.List(c, &r.Draw, threshold)
+	wire.List(c, &r.Vault, maxThreshold)
+	wire.List(c, &r.Draw, maxThreshold)
 	r.Ephemeral.Code(c)
 	r.Proof.Code(c)
 	wire.Each(c, &r.Sealed, quorum.MaxSeats, func(p *Pair) {

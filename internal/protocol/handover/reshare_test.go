@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/vault"
 )
@@ -22,8 +21,8 @@ func TestAMiscomputedResharingIsNotPosted(t *testing.T) {
 	}
 	sc, f, e := Scope{Epoch: 1}, group.Poly{scalar(), scalar()}, scalar()
 	convicted := func(r *Resharing) bool {
-		r.Proof = vault.ProveKnowledge(sc.bind(digest.ReshareKey, dealer), &e)
-		deal, err := sc.Deal(dealer, r, seats)
+		r.Proof = vault.ProveKnowledge(sc.ProofContext(dealer, r, escrowVersion), &e)
+		deal, err := sc.Deal(dealer, r, seats, escrowVersion)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -32,7 +31,7 @@ func TestAMiscomputedResharingIsNotPosted(t *testing.T) {
 	failingAt := func(faultyRun int) func() *Resharing {
 		run := 0
 		return func() *Resharing {
-			r := sc.sealSubShares(dealer, f, f, &e, to)
+			r := sc.sealSubShares(dealer, f, f, &e, to, escrowVersion)
 			run++
 			if sealed := &r.Sealed[victim].Vault; run == faultyRun {
 				sealed.Add(sealed, new(group.ScalarOf(1)))

@@ -15,9 +15,9 @@ import (
 type Keys struct {
 	Seat     int
 	Signing  *sign.PrivateKey // a node key or the founding key, if the seat has no keys of its own
-	Delivery *group.Scalar    // nil if the seat has no keys of its own
+	Delivery *group.Scalar    // nil for a founder, and for a late winner until it has its shares
 	Vault    *vault.Share     // nil until the dealer has one
-	Storage  [32]byte         // for key shares at rest; zero if Delivery is nil
+	Storage  [32]byte         // for key shares at rest; zero for a founder
 }
 
 // Erase zeroes the keys. Nothing may be using them.
@@ -40,7 +40,7 @@ type Secrets struct {
 	Seat    int
 	Seated  bool // that attempt closed, with these keys
 	// Late says that the seat offered nothing in time. Signing is then the node key that it
-	// had at the closing block, and there are no other secrets.
+	// had at the closing block, Resharing is the key of its late offer, and Delivery is unused.
 	Late bool
 	// Position is that of the node's key when the secrets were made. They are offered in the
 	// rekey that follows it. If the node has been reset since, they may be a thief's too.
@@ -73,6 +73,17 @@ func (k *Secrets) signs(public sign.PublicKey) bool {
 	key := sign.KeyFromSeed(k.Signing)
 	defer clear(key[:])
 	return key.Public() == public
+}
+
+// DeliverySecret returns the secret of the seat's delivery key. For a late winner that is its vault share, or nil until it has one.
+func (k *Secrets) DeliverySecret() *group.Scalar {
+	switch {
+	case !k.Late:
+		return &k.Delivery
+	case k.Shares != nil:
+		return &k.Shares.Vault
+	}
+	return nil
 }
 
 // Erase zeroes the secrets.

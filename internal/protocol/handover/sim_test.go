@@ -23,6 +23,9 @@ const (
 	stepMs  = 250
 	dayMs   = 86_400_000
 	startMs = 1_800_000_000_000
+
+	// briefRenewalMs lets renewals mix with draws and faults in a short run.
+	briefRenewalMs = 3_000
 )
 
 // A sim runs real participants on a simulated ledger, network, disk and clock. The
@@ -76,20 +79,21 @@ type node struct {
 	seat               int
 	founding, operator *sign.PrivateKey
 	liar               liar
+	redealt            *Note  // the liar's last re-sharing
 	fragile            bool   // may lose its disk, and so counts as faulty
 	disturbed          bool   // its key was lost, restored or used by a thief, so it may raise the alarm
 	cutUntilMs         uint64 // it sees no new block until then, and is not heard
 
-	unansweredMs [quorum.MaxSeats]uint64 // what its links say of each seat
-
-	p        *Participant // nil while down
-	height   int
-	upAtMs   uint64
-	unready  bool
-	disks    [][]byte // every version of the secrets file
-	keyFiles [][]byte // and of the key file
-	spare    []byte
-	said     map[slot][]byte // since the disk was last lost
+	p         *Participant // nil while down
+	height    int
+	upAtMs    uint64
+	unready   bool
+	flaky     bool     // a bit has flipped in its memory, so it may be blamed
+	crammedIn uint64   // an epoch, or 0
+	disks     [][]byte // every version of the secrets file
+	keyFiles  [][]byte // and of the key file
+	spare     []byte
+	said      map[slot][]byte // since the disk was last lost
 }
 
 // A slot is a place for which a node may sign only one thing.
@@ -104,9 +108,9 @@ func (nd *node) keyFile() []byte { return nd.keyFiles[len(nd.keyFiles)-1] }
 
 func newSim(t testing.TB, seed uint64, n quorum.Size, poolSize int, roundMs uint64) *sim {
 	id := digest.Sum("test", digest.U64(seed))
-	m := &sim{t: t, source: rand.NewChaCha8(id), rules: Rules{Ledger: id, RoundMs: roundMs}, n: n, nowMs: startMs}
+	m := &sim{t: t, source: rand.NewChaCha8(id), rules: Rules{Ledger: id, RoundMs: roundMs, RenewalMs: briefRenewalMs}, n: n, nowMs: startMs}
 	m.rng, m.byKey, m.pools = rand.New(m.source), map[sign.PublicKey]*node{}, make([][]committee.Node, n)
-	founders := &committee.Committee{First: 1, Seed: id}
+	founders := &committee.Committee{Version: escrowVersion, First: 1, Seed: id}
 	for seat := range m.pools {
 		for i := range poolSize {
 			nd := &node{seat: seat, founding: m.signingKey(), operator: m.signingKey(), disks: [][]byte{nil}, said: map[slot][]byte{}}
@@ -118,6 +122,27 @@ func newSim(t testing.TB, seed uint64, n quorum.Size, poolSize int, roundMs uint
 		founders.Seats = append(founders.Seats, committee.Seat{Node: m.pools[seat][0], Signing: m.byKey[m.pools[seat][0].Key].founding.Public()})
 	}
 	m.blocks = []block{{state: New(m.rules, founders, m.pools)}}
+	return m
+}
+
+// reshare returns a sitting dealer's re-sharing of some shares, which alter may change before it is proved.
+func (m *sim) reshare(s *State, dealer int, shares *Pair, alter ...func(*Resharing)) *Resharing {
+	r, e := s.Reshare(dealer, shares, m.source)
+	for _, change := range alter {
+		change(r)
+		r.Proof = vault.ProveKnowledge(s.Scope().ProofContext(dealer, r, s.sitting.Version), &e)
+	}
+	return r
+}
+
+// foundedAsShipped is founded with a schedule, the true wait for a renewal, and one node for each seat.
+func foundedAsShipped(t testing.TB, n quorum.Size, version uint32, roundMs uint64) *sim {
+	m := newSim(t, 1, n, 1, roundMs)
+	m.rules.RenewalMs = RenewalMs
+	founders := *m.head().sitting
+	founders.Version = version
+	m.blocks[0].state = New(m.rules, &founders, m.pools)
+	m.untilEpoch(1, 5_000)
 	return m
 }
 
@@ -253,7 +278,7 @@ func (m *sim) blame(from *node, err error) {
 	if err == nil || errors.Is(err, code.Replayed) || errors.Is(err, code.Unavailable) || errors.Is(err, code.Throttled) && from != nil && from.disturbed {
 		return
 	}
-	if from == nil || from.liar == nil {
+	if from == nil || from.liar == nil && !from.flaky {
 		m.t.Fatalf("an honest node was blamed: %v", err)
 	}
 	m.refused = append(m.refused, err)
@@ -278,7 +303,7 @@ func (m *sim) stepNode(nd *node) {
 			nd.height++
 		}
 		b, near := &m.blocks[nd.height], nd.height+4 >= len(m.blocks)
-		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready, UnansweredMs: nd.unansweredMs}))
+		m.act(nd, nd.p.Step(b.state, Input{NowMs: m.nowMs, CaughtUp: near, Ready: near && !nd.unready, Crammed: nd.crammedIn == b.state.sitting.Epoch}))
 		if cut || nd.height == len(m.blocks)-1 || near && m.chance(m.weather.lag) {
 			break
 		}
@@ -450,7 +475,7 @@ func (m *sim) checkKeys(nd *node, s *State, keys *Keys) {
 	if keys.Delivery != nil {
 		delivery.BaseMul(keys.Delivery)
 	}
-	if seat.Key != nd.Key || seat.Signing != keys.Signing.Public() || seat.Delivery != delivery.Encode() {
+	if seat.Key != nd.Key || seat.Signing != keys.Signing.Public() || seat.Delivery != delivery.Encode() && (keys.Vault != nil || !s.origin.inEscrow(keys.Seat)) {
 		m.t.Fatalf("%s has keys that are not those of seat %d in epoch %d", nd.Name, keys.Seat, s.sitting.Epoch)
 	}
 	if keys.Vault != nil && !s.vault.Hold(keys.Vault) {

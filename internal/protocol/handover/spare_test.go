@@ -16,7 +16,7 @@ func TestAResetBringsBackAVoteWithoutABlock(t *testing.T) {
 		m.restore(nd, snapshot{nd.disk(), keyFile})
 	}
 	for name, harm := range map[string]func(*sim) *node{
-		"a dealer, before a refresh": func(m *sim) *node {
+		"a dealer, before a renewal": func(m *sim) *node {
 			nd := m.dealer(0)
 			lose(m, nd, nd.noKeyFile())
 			m.post(m.dealer(1), new(Ask))

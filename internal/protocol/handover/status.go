@@ -12,15 +12,16 @@ type Status struct {
 	Phase   Phase
 	Attempt uint64
 	Round   uint64 // of the latest draw, even if it lapsed
-	Refresh bool   // the running attempt keeps the sitting dealers
+	Renewal bool   // the running attempt keeps the sitting dealers
 	Waiting string // what the running attempt lacks
 
 	Partials, Reshared, Struck quorum.Seats // sitting dealers
 	Offered, Accepted          quorum.Seats // winners
+	Unclaimed                  quorum.Seats // sitting seats in escrow that have made no late offer
 
 	DueMs  uint64       // block time of the next scheduled draw; 0 if there is none
 	Called bool         // a draw follows the running attempt
-	Asked  quorum.Seats // seats that wait for a refresh
+	Asked  quorum.Seats // seats that wait for a renewal
 	Lapses uint64       // since genesis
 	Lapse  string       // why an attempt lapsed, until one succeeds
 
@@ -30,8 +31,8 @@ type Status struct {
 // Status describes s.
 func (s *State) Status() Status {
 	status := Status{
-		Phase: s.phase, Attempt: s.number, Round: s.round, Refresh: s.refresh, Waiting: s.waitingFor(),
-		Partials: s.partials, Reshared: dealersOf(s.deals), Struck: s.struck, Offered: s.offered, Accepted: s.acceptors(),
+		Phase: s.phase, Attempt: s.number, Round: s.round, Renewal: s.renewal, Waiting: s.waitingFor(),
+		Partials: s.partials, Reshared: dealersOf(s.deals), Struck: s.struck, Offered: s.offered, Accepted: s.acceptors(), Unclaimed: s.Unclaimed(),
 		Called: s.called || s.paused != nil, Asked: s.asked, Lapses: s.lapses, Lapse: s.lapse, Allowed: s.allowed,
 	}
 	if s.rules.RoundMs > 0 {
@@ -62,11 +63,11 @@ func (s *Status) Code(c *wire.Codec) {
 	for _, n := range []*uint64{&s.Attempt, &s.Round, &s.DueMs, &s.Lapses} {
 		c.U64(n)
 	}
-	for _, seats := range []*quorum.Seats{&s.Partials, &s.Reshared, &s.Struck, &s.Offered, &s.Accepted, &s.Asked} {
+	for _, seats := range []*quorum.Seats{&s.Partials, &s.Reshared, &s.Struck, &s.Offered, &s.Accepted, &s.Unclaimed, &s.Asked} {
 		seats.Code(c)
 	}
 	c.U32(&s.Allowed)
-	c.Bool(&s.Refresh)
+	c.Bool(&s.Renewal)
 	c.Bool(&s.Called)
 	c.String(&s.Waiting, maxReason)
 	c.String(&s.Lapse, maxReason)
@@ -76,8 +77,8 @@ func (s *State) name() string {
 	switch {
 	case s.founding():
 		return "the founding"
-	case s.refresh:
-		return "a refresh"
+	case s.renewal:
+		return "a renewal"
 	}
 	return fmt.Sprintf("round %d", s.round)
 }

@@ -75,9 +75,7 @@ func (th *thief) keepNodeKey(nd *node, key *sign.PrivateKey) *sign.PrivateKey {
 func (th *thief) keepSecrets(k *Secrets) {
 	signing := sign.KeyFromSeed(k.Signing)
 	th.keys[signing.Public()] = signing
-	if !k.Late {
-		th.resharing[new(group.Point).BaseMul(&k.Resharing).Encode()] = new(k.Resharing)
-	}
+	th.resharing[new(group.Point).BaseMul(&k.Resharing).Encode()] = new(k.Resharing)
 	if k.Shares != nil {
 		th.keepShare(k.Epoch, k.Seat, *k.Shares)
 	}
@@ -150,11 +148,51 @@ func (th *thief) addUpShares(s *State) {
 	for seat, public := range s.origin.keys {
 		_, known := th.shares[s.sitting.Epoch][seat]
 		if key := th.resharing[public]; key != nil && !known {
-			if r := newRescue(s.origin, &Secrets{Seat: seat, Resharing: *key}); len(r.gaps) == 0 {
+			if r := newRescue(&s.origin, &Secrets{Seat: seat, Resharing: *key}); len(r.gaps) == 0 {
 				th.keepShare(s.sitting.Epoch, seat, r.sum)
 			}
 		}
 	}
+}
+
+// lateOffer returns a late offer of a key of the thief's own.
+func (th *thief) lateOffer(seat int) []byte {
+	k := newSecrets(th.m.head().Scope(), seat, ratchet.Position{}, th.m.source)
+	th.keepSecrets(k)
+	return th.m.head().LateOffer(seat, &k.Resharing)
+}
+
+// claimEscrows asks every dealer that is up for each escrow whose late key the thief has, and adds up the shares.
+func (th *thief) claimEscrows() {
+	m, s := th.m, th.m.head()
+	for seat := range s.origin.keys {
+		_, known := th.shares[m.epoch()][seat]
+		key := th.resharing[s.origin.late[seat]]
+		if key == nil || known {
+			continue
+		}
+		k := &Secrets{Epoch: m.epoch(), Seat: seat, Late: true, Resharing: *key}
+		own := &Participant{tenure: &tenure{epoch: k.Epoch, seat: seat, secrets: k}}
+		own.beginRescue(s)
+		for i := 0; i < 2*int(m.n) && k.Shares == nil; i++ { // a second pass opens spoilt escrows
+			if peer := m.dealer(i % int(m.n)); peer.p != nil && peer.p.tenure != nil {
+				if reply := m.pleadWith(peer, s, seat, own.tenure.rescue.pleaTo(peer.seat, k.Epoch)); reply != nil {
+					_ = own.collect(s, peer.seat, reply)
+				}
+			}
+		}
+		th.keepSecrets(k)
+	}
+}
+
+// pleadWith returns a dealer's answer to a plea that seems to come from a seat, or nil.
+func (m *sim) pleadWith(peer *node, s *State, seat int, plea *Opening) *Opening {
+	peer.p.tenure.answers.heard = 0
+	out, _ := peer.p.Receive(s, m.dealer(seat).Key, wire.Marshal(plea))
+	if len(out.Direct) == 0 {
+		return nil
+	}
+	return decode[Opening](m.t, out.Direct[0].Body)
 }
 
 // opensVault tries all that the thief has against the whole ledger, lapsed attempts included.
@@ -191,6 +229,7 @@ func (th *thief) opensVault() bool {
 // speak uses each seat's key that the thief has: it spoils re-sharings, and accepts all of them.
 func (th *thief) speak(victims quorum.Seats) {
 	m, s := th.m, th.m.head()
+	th.claimEscrows()
 	if s.phase != Dealing {
 		return
 	}
@@ -198,8 +237,7 @@ func (th *thief) speak(victims quorum.Seats) {
 	for seat := range int(m.n) {
 		share, known := th.shares[s.sitting.Epoch][seat]
 		if key := th.keys[s.sitting.Seats[seat].Signing]; key != nil && known && s.wantsDeal(seat) {
-			r := s.Reshare(seat, &share, m.source)
-			spoil(m, r, victims)
+			r := m.reshare(s, seat, &share, func(r *Resharing) { spoil(m, r, victims) })
 			th.send(s.Scope().Sign(seat, key, r))
 		}
 		if key := th.keys[s.IncomingKey(seat)]; key != nil && s.chosen()&^s.accepted[seat] != 0 {

@@ -7,6 +7,12 @@ func (s *State) Allow(version uint32) {
 	s.progress++
 }
 
+// escrowVersion is the first version whose committees deal to absent winners too, and have no refreshes.
+const escrowVersion = 2
+
+// dealsEverySeat reports whether the sitting committee hands over by the rules of escrowVersion.
+func (s *State) dealsEverySeat() bool { return s.sitting.Version >= escrowVersion }
+
 // decreedVersion is the highest version that the authority's decree brings in without the winners' offers.
 // Builds of version 1 do not run beside later ones, so every dealer that still votes supports it.
 const decreedVersion = 2

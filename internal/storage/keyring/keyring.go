@@ -1,8 +1,8 @@
 // Package keyring keeps a node's secrets on its disk, in two files for each epoch.
 //
 // A vault share cannot be recomputed, so the keyring never erases one on suspicion.
-// Each file has a twin with the same contents, and a damaged one is written again
-// from its twin or from memory. If both are damaged they stay as they are, for an
+// Each file has a twin with the same contents beside the node's key file, and a damaged
+// one is written again from its twin or from memory. If both are damaged they stay as they are, for an
 // operator to salvage, until their epoch retires.
 //
 // Replacing a file takes three syncs, and a slow disk takes seconds over each. Files
@@ -16,13 +16,9 @@ package keyring
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,56 +32,26 @@ import (
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
-const (
-	// Prefix begins the name of every file. Alone, it names the file for what belongs
-	// to no epoch, which holds no secret.
-	Prefix = "secrets"
-	// TwinSuffix ends the name of each file's second copy.
-	TwinSuffix = ".copy"
-)
-
-// noEpoch stands for the file that belongs to no epoch, and is never retired.
-const noEpoch = math.MaxUint64
-
-func nameOf(epoch uint64) string {
-	if epoch == noEpoch {
-		return Prefix
-	}
-	return fmt.Sprint(Prefix, "-", epoch)
-}
-
-func namesOf(epoch uint64) []string { return []string{nameOf(epoch), nameOf(epoch) + TwinSuffix} }
-
-// EpochOf reports whether a name is that of a keyring's file or its draft, and whose.
-func EpochOf(name string) (epoch uint64, ours bool) {
-	name = strings.TrimSuffix(strings.TrimSuffix(name, disk.DraftSuffix), TwinSuffix)
-	epoch, err := strconv.ParseUint(strings.TrimPrefix(name, Prefix+"-"), 10, 64)
-	if err != nil {
-		epoch = noEpoch
-	}
-	return epoch, name == nameOf(epoch)
-}
-
-// A Ring is the secrets in one directory. It is safe for concurrent use. After an
+// A Ring is the secrets of one node. It is safe for concurrent use. After an
 // error, what is on the disk is in doubt.
 type Ring struct {
 	// Unerased is told of a file that the disk will not overwrite, just before that is removed as it is.
 	// If it is nil, the file stays and the erasure fails. Set it before the first call.
 	Unerased func(path string, err error)
 
-	fs    disk.FS
-	dir   string
+	place Place
 	first atomic.Uint64 // the epochs before it are retired
 
 	saving sync.Mutex
 	held   map[uint64][]byte // what each epoch's files should contain
 	lost   map[uint64]bool   // epochs whose files are both damaged, and are left alone
-	stale  map[string]bool   // files that Load found to differ from their good twin
+	stale  map[string]bool   // paths that Load found to differ from their good twin
+	former map[uint64]bool   // epochs for which Load found a former twin
 }
 
-// New returns the keyring in dir.
-func New(fsys disk.FS, dir string) *Ring {
-	return &Ring{fs: fsys, dir: dir, held: make(map[uint64][]byte), lost: make(map[uint64]bool), stale: make(map[string]bool)}
+// New returns the keyring in a place.
+func New(place Place) *Ring {
+	return &Ring{place: place, held: map[uint64][]byte{}, lost: map[uint64]bool{}, stale: map[string]bool{}, former: map[uint64]bool{}}
 }
 
 // Load returns what was last saved, for the caller to clear, or nil. It leaves a file
@@ -105,19 +71,22 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 		return nil, nil, err
 	}
 	// What is returned must not be undone by a later loss of power.
-	if err := disk.SyncDir(r.fs, r.dir); err != nil {
+	if err := errors.Join(disk.SyncDir(r.place.FS, r.place.Dir), disk.SyncDir(r.place.KeyFS, r.place.KeyFS.PathDir(r.place.KeyFile))); err != nil {
 		return nil, nil, err
 	}
 	for _, p := range pairs {
 		switch {
 		case p.part != nil:
 			r.held[p.epoch] = p.part.Marshal()
-			for _, name := range p.bad {
-				r.stale[name] = true
+			r.former[p.epoch] = p.former
+			for _, f := range p.bad {
+				r.stale[f.path] = true
 			}
 		case p.damaged && p.epoch >= first && p.epoch != noEpoch:
 			r.lost[p.epoch] = true
-			lost = append(lost, p.bad...)
+			for _, f := range p.bad {
+				lost = append(lost, f.name())
+			}
 		}
 	}
 	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
@@ -148,7 +117,8 @@ func (r *Ring) Peek() []byte {
 type pair struct {
 	epoch   uint64
 	part    *handover.Saved // nil if neither file is good
-	bad     []string        // the names of the files that do not hold part
+	bad     []file          // those of the two that do not hold part
+	former  bool            // there is a former twin too
 	damaged bool            // some file fails its checksum, and was not merely erased
 }
 
@@ -165,7 +135,7 @@ func partsOf(pairs []pair) map[uint64]*handover.Saved {
 // readAll returns what it could read, even with an error. That the device cannot read
 // an epoch before first is none.
 func (r *Ring) readAll(first uint64) ([]pair, error) {
-	epochs, err := r.epochs()
+	epochs, err := r.place.epochs()
 	var pairs []pair
 	var owner *handover.Saved
 	for _, epoch := range epochs {
@@ -186,20 +156,21 @@ func (r *Ring) readAll(first uint64) ([]pair, error) {
 }
 
 func (r *Ring) mixed() error {
-	return code.BadConfig.Errorf("the secrets files in %s belong to different ledgers or nodes", r.dir)
+	return code.BadConfig.Errorf("the secrets files in %s and beside %s belong to different ledgers or nodes", r.place.Dir, r.place.KeyFile)
 }
 
 // read takes the later of an epoch's good copies. They differ only if a crash cut a
 // Save short, in which case nothing depends on the difference.
 func (r *Ring) read(epoch uint64) (pair, error) {
 	p := pair{epoch: epoch}
-	var contents [2][]byte
-	defer func() { clear(contents[0]); clear(contents[1]) }()
+	var contents [][]byte
 	var best []byte
 	var unread error
-	for i, name := range namesOf(epoch) {
-		data, err := disk.Read(r.fs, r.path(name))
-		contents[i] = data
+	for _, f := range r.place.copiesOf(epoch) {
+		data, err := disk.Read(f.fs, f.path)
+		defer clear(data)
+		contents = append(contents, data)
+		p.former = len(contents) > 2 && !errors.Is(err, fs.ErrNotExist)
 		switch {
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrBlank):
 			continue
@@ -212,7 +183,7 @@ func (r *Ring) read(epoch uint64) (pair, error) {
 		}
 		part := new(handover.Saved)
 		if wire.Unmarshal(data, part) != nil || !belongsIn(part, epoch) {
-			return p, code.Malformed.Errorf("%s is not a secrets file of this version and epoch", r.path(name))
+			return p, code.Malformed.Errorf("%s is not a secrets file of this version and epoch", f.path)
 		}
 		part.Reshared = slices.Clone(part.Reshared) // it aliases data
 		if p.part != nil && !sameOwner(part, p.part) {
@@ -223,9 +194,9 @@ func (r *Ring) read(epoch uint64) (pair, error) {
 		}
 		erasePart(part)
 	}
-	for i, name := range namesOf(epoch) {
+	for i, f := range r.place.pairOf(epoch) {
 		if best == nil || !bytes.Equal(contents[i], best) {
-			p.bad = append(p.bad, name)
+			p.bad = append(p.bad, f)
 		}
 	}
 	if p.part == nil {
@@ -242,34 +213,49 @@ func (r *Ring) Mend() (mended []string, err error) {
 	epochs := slices.Sorted(maps.Keys(r.held))
 	r.saving.Unlock()
 	for _, epoch := range epochs {
-		for _, name := range namesOf(epoch) {
+		for _, f := range r.place.pairOf(epoch) {
 			if epoch < r.first.Load() {
 				continue
 			}
-			intact := disk.Verify(r.fs, r.path(name)) == nil
-			rewritten, err := r.mendFile(epoch, name, intact)
+			intact := disk.Verify(f.fs, f.path) == nil
+			rewritten, err := r.mendFile(epoch, f, intact)
 			if err != nil {
 				return mended, err
 			}
 			if rewritten {
-				mended = append(mended, name)
+				mended = append(mended, f.name())
 			}
 		}
 	}
-	return mended, nil
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	for _, epoch := range epochs {
+		err = errors.Join(err, r.dropFormerTwin(epoch))
+	}
+	return mended, err
+}
+
+// dropFormerTwin erases the twin that version 1 left, once the epoch's pair is durable. The caller holds r.saving.
+func (r *Ring) dropFormerTwin(epoch uint64) error {
+	if !r.former[epoch] {
+		return nil
+	}
+	delete(r.former, epoch)
+	twin := r.place.formerTwin(epoch)
+	return errors.Join(r.shred(twin.draft()), r.shred(twin))
 }
 
 // mendFile writes a file again if it is not intact or differs from its twin, unless its epoch has gone meanwhile.
-func (r *Ring) mendFile(epoch uint64, name string, intact bool) (rewritten bool, err error) {
+func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err error) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	if intact && !r.stale[name] || epoch < r.first.Load() || r.held[epoch] == nil {
+	if intact && !r.stale[f.path] || epoch < r.first.Load() || r.held[epoch] == nil {
 		return false, nil
 	}
-	if err := disk.Replace(r.fs, r.path(name), r.held[epoch]); err != nil {
+	if err := disk.Replace(f.fs, f.path, r.held[epoch]); err != nil {
 		return false, err
 	}
-	delete(r.stale, name)
+	delete(r.stale, f.path)
 	return true, nil
 }
 
@@ -294,20 +280,23 @@ func (r *Ring) Save(saved []byte) error {
 		delete(r.lost, epoch)
 		clear(r.held[epoch])
 		r.held[epoch] = parts[epoch].Marshal()
-		if err := r.write(namesOf(epoch), r.held[epoch]); err != nil {
+		if err := r.write(epoch); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// write replaces the files at the same time, so that a twin adds little to a handover.
-func (r *Ring) write(names []string, data []byte) error {
+// write replaces an epoch's files at the same time, so that a twin adds little to a handover.
+func (r *Ring) write(epoch uint64) error {
 	var writes errgroup.Group
-	for _, name := range names {
-		writes.Go(func() error { return disk.Replace(r.fs, r.path(name), data) })
+	for _, f := range r.place.pairOf(epoch) {
+		writes.Go(func() error { return disk.Replace(f.fs, f.path, r.held[epoch]) })
 	}
-	return writes.Wait()
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	return r.dropFormerTwin(epoch)
 }
 
 // Retire durably erases the epochs before first, damaged or not. Their bytes are
@@ -330,7 +319,7 @@ func (r *Ring) Retire(first uint64) error {
 
 // remove erases some epochs' files. The caller holds r.saving.
 func (r *Ring) remove(doomed func(epoch uint64) bool) error {
-	paths, err := r.blank(doomed)
+	files, err := r.blank(doomed)
 	for epoch, data := range r.held {
 		if doomed(epoch) {
 			clear(data)
@@ -338,26 +327,26 @@ func (r *Ring) remove(doomed func(epoch uint64) bool) error {
 		}
 	}
 	maps.DeleteFunc(r.lost, func(epoch uint64, _ bool) bool { return doomed(epoch) })
-	for _, path := range paths {
-		err = errors.Join(err, r.shred(path))
+	for _, f := range files {
+		err = errors.Join(err, r.shred(f))
 	}
 	return err
 }
 
 // shred erases a file as well as the disk allows. To stop the node would erase no more of it.
-func (r *Ring) shred(path string) error {
-	err := disk.Shred(r.fs, path)
+func (r *Ring) shred(f file) error {
+	err := disk.Shred(f.fs, f.path)
 	if notOverwritten(err) {
-		err = disk.Shred(r.fs, path) // once the file is removed there is no other chance
+		err = disk.Shred(f.fs, f.path) // once the file is removed there is no other chance
 	}
 	if !notOverwritten(err) || r.Unerased == nil {
 		return err
 	}
-	r.Unerased(path, err)
-	if err := r.fs.Remove(path); err != nil {
+	r.Unerased(f.path, err)
+	if err := f.fs.Remove(f.path); err != nil {
 		return err
 	}
-	return disk.SyncDir(r.fs, r.dir)
+	return disk.SyncDir(f.fs, f.fs.PathDir(f.path))
 }
 
 // notOverwritten reports whether the disk refused to overwrite a file. A full one does if it copies on write.
@@ -365,41 +354,26 @@ func notOverwritten(err error) bool { return errors.Is(err, disk.ErrNotErased) |
 
 // blank overwrites some epochs' files with no sync, and all at once, so that none waits for another.
 // It leaves it to shred to deal with a file that the disk will not overwrite.
-func (r *Ring) blank(doomed func(epoch uint64) bool) (paths []string, err error) {
-	epochs, err := r.epochs()
+func (r *Ring) blank(doomed func(epoch uint64) bool) (files []file, err error) {
+	epochs, err := r.place.epochs()
 	var writes errgroup.Group
 	for _, epoch := range epochs {
 		if !doomed(epoch) {
 			continue
 		}
-		for _, name := range namesOf(epoch) {
+		for _, f := range r.place.copiesOf(epoch) {
 			// The draft comes first, or a rename could slip between the two.
-			draft, path := r.path(name)+disk.DraftSuffix, r.path(name)
-			paths = append(paths, draft, path)
-			writes.Go(func() error { return errors.Join(r.blankFile(draft), r.blankFile(path)) })
+			files = append(files, f.draft(), f)
+			writes.Go(func() error { return errors.Join(f.draft().blank(), f.blank()) })
 		}
 	}
-	return paths, errors.Join(err, writes.Wait())
+	return files, errors.Join(err, writes.Wait())
 }
 
-func (r *Ring) blankFile(path string) error {
-	disk.BlankMapped(r.fs, path)
-	if err := disk.Blank(r.fs, path); !notOverwritten(err) {
+func (f file) blank() error {
+	disk.BlankMapped(f.fs, f.path)
+	if err := disk.Blank(f.fs, f.path); !notOverwritten(err) {
 		return err
 	}
 	return nil
 }
-
-// epochs returns, in rising order, those that have a file or a draft.
-func (r *Ring) epochs() (epochs []uint64, err error) {
-	names, err := r.fs.List(r.dir)
-	for _, name := range names {
-		if epoch, ours := EpochOf(name); ours {
-			epochs = append(epochs, epoch)
-		}
-	}
-	slices.Sort(epochs)
-	return slices.Compact(epochs), err
-}
-
-func (r *Ring) path(name string) string { return r.fs.PathJoin(r.dir, name) }

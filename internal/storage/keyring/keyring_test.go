@@ -36,9 +36,19 @@ func saved(progress uint64, note string, epochs ...uint64) []byte {
 	return s.Marshal()
 }
 
+// ringIn returns a ring whose key file lies in its data folder, so that one listing shows all copies.
+func ringIn(fsys disk.FS, dir string) *Ring { return New(On(fsys, dir, dir+"/key")) }
+
+func namesOf(epoch uint64) (names []string) {
+	for _, f := range On(disk.OS, "/n", "/n/key").pairOf(epoch) {
+		names = append(names, f.name())
+	}
+	return names
+}
+
 func newDisk(t *testing.T, holding []byte) *disktest.Mem {
 	mem := disktest.NewMem()
-	must(t, errors.Join(disk.MakeDir(mem, "/n"), New(mem, "/n").Save(holding)))
+	must(t, errors.Join(disk.MakeDir(mem, "/n"), ringIn(mem, "/n").Save(holding)))
 	return mem
 }
 
@@ -46,6 +56,7 @@ func newDisk(t *testing.T, holding []byte) *disktest.Mem {
 func holding(fsys disk.FS, epoch uint64) []string {
 	names, _ := fsys.List("/n")
 	slices.Sort(names)
+	slices.Reverse(names) // the twin last
 	return slices.DeleteFunc(names, func(name string) bool {
 		f, err := fsys.Open("/n/" + name)
 		if err != nil {
@@ -61,7 +72,7 @@ func holding(fsys disk.FS, epoch uint64) []string {
 // loads checks what a start finds, and which files it names as mended or lost.
 func loads(t *testing.T, fsys disk.FS, want []byte, wantDamaged ...string) *Ring {
 	t.Helper()
-	r := New(fsys, "/n")
+	r := ringIn(fsys, "/n")
 	got, lost, err := r.Load(0)
 	must(t, err)
 	mended, err := r.Mend()
@@ -73,7 +84,7 @@ func loads(t *testing.T, fsys disk.FS, want []byte, wantDamaged ...string) *Ring
 
 func TestWhatIsSavedIsLoaded(t *testing.T) {
 	mem := newDisk(t, nil)
-	r := New(mem, "/n")
+	r := ringIn(mem, "/n")
 	for _, s := range [][]byte{saved(1, "", 1), saved(2, "", 1, 2), saved(3, "note", 1, 2), saved(4, "", 2, 10), nil} {
 		must(t, r.Save(s))
 		loads(t, mem.Crash(), s)
@@ -88,7 +99,7 @@ func TestNoCrashLosesASecretThatIsStillNeeded(t *testing.T) {
 	must(t, disktest.Flip(mem, "/n/secrets-2", 20)) // so that the crashes also cut a mending short
 	var crashes []*disktest.Mem
 	var oneAtATime sync.Mutex
-	r := New(disktest.Intercept(mem, func(_, _ string, do func() error) error {
+	r := ringIn(disktest.Intercept(mem, func(_, _ string, do func() error) error {
 		oneAtATime.Lock()
 		defer oneAtATime.Unlock()
 		crashes = append(crashes, mem.Crash(), mem.Tear(50, uint64(len(crashes))), mem.Tear(100, 0))
@@ -99,7 +110,7 @@ func TestNoCrashLosesASecretThatIsStillNeeded(t *testing.T) {
 	_, err = r.Mend()
 	must(t, errors.Join(err, r.Save(saved(2, "", 1, 2, 3)), r.Retire(2)))
 	for i, crashed := range crashes {
-		restarted := New(crashed, "/n")
+		restarted := ringIn(crashed, "/n")
 		data, damaged, err := restarted.Load(0)
 		must(t, err)
 		_, err = restarted.Mend()
@@ -119,7 +130,7 @@ func TestNoCrashLosesASecretThatIsStillNeeded(t *testing.T) {
 func TestRetiringWaitsForNoSyncAndNoSave(t *testing.T) {
 	mem := newDisk(t, saved(1, "", 1, 2))
 	stuck, free := make(chan struct{}, 1), make(chan struct{})
-	r := New(disktest.Intercept(mem, func(op, _ string, do func() error) error {
+	r := ringIn(disktest.Intercept(mem, func(op, _ string, do func() error) error {
 		if op == "sync" {
 			select {
 			case stuck <- struct{}{}:
@@ -185,7 +196,7 @@ func TestARunningNodeMendsBothCopiesFromMemory(t *testing.T) {
 	mem := newDisk(t, want)
 	r := loads(t, mem, want)
 	for how, harm := range harms {
-		must(t, errors.Join(harm(mem, "/n/secrets-2"), harm(mem, "/n/secrets-2.copy")))
+		must(t, errors.Join(harm(mem, "/n/secrets-2"), harm(mem, "/n/key.secrets-2.copy")))
 		mended, err := r.Mend()
 		if err != nil || !slices.Equal(mended, namesOf(2)) {
 			t.Errorf("%s: mended %v, %v", how, mended, err)
@@ -202,7 +213,7 @@ func TestARunningNodeMendsBothCopiesFromMemory(t *testing.T) {
 // On a real disk Mend bypasses the page cache, which needs reads of whole sectors.
 func TestMendingTouchesOnlyWhatIsDamagedOnARealDisk(t *testing.T) {
 	dir := t.TempDir()
-	r := New(disk.OS, dir)
+	r := ringIn(disk.OS, dir)
 	must(t, r.Save(saved(1, strings.Repeat("note", 1200), 1)))
 	for _, want := range [][]string{nil, {"secrets"}, nil} {
 		for _, name := range want {
@@ -218,11 +229,11 @@ func TestMendingTouchesOnlyWhatIsDamagedOnARealDisk(t *testing.T) {
 func TestFilesBeyondMendingAreKeptUntilTheirEpochRetires(t *testing.T) {
 	for how, retire := range map[string]func(*Ring) error{
 		"while running": func(r *Ring) error { return r.Retire(3) },
-		"while down":    func(r *Ring) error { _, _, err := New(r.fs, "/n").Load(3); return err },
+		"while down":    func(r *Ring) error { _, _, err := ringIn(r.place.FS, "/n").Load(3); return err },
 	} {
 		mem := newDisk(t, saved(1, "note", 1, 2, 3))
-		must(t, errors.Join(disktest.Flip(mem, "/n/secrets-2", 20), disktest.Flip(mem, "/n/secrets-2.copy", 30)))
-		must(t, errors.Join(disk.Blank(mem, "/n/secrets-1"), disk.Blank(mem, "/n/secrets-1.copy"))) // an erasure that was cut short
+		must(t, errors.Join(disktest.Flip(mem, "/n/secrets-2", 20), disktest.Flip(mem, "/n/key.secrets-2.copy", 30)))
+		must(t, errors.Join(disk.Blank(mem, "/n/secrets-1"), disk.Blank(mem, "/n/key.secrets-1.copy"))) // an erasure that was cut short
 		r := loads(t, mem, saved(1, "note", 3), namesOf(2)...)
 		must(t, errors.Join(r.Save(saved(2, "", 3, 4)), r.Retire(2)))
 		if kept := holding(mem.Crash(), 2); !slices.Equal(kept, namesOf(2)) {
@@ -253,12 +264,12 @@ func TestAReadErrorLosesNothing(t *testing.T) {
 	mem := newDisk(t, want)
 	loads(t, unreadable{mem, []string{"secrets-2"}}, want, "secrets-2")
 
-	must(t, disktest.Flip(mem, "/n/secrets-2.copy", 20))
-	_, _, err := New(unreadable{mem, []string{"secrets-2"}}, "/n").Load(0)
+	must(t, disktest.Flip(mem, "/n/key.secrets-2.copy", 20))
+	_, _, err := ringIn(unreadable{mem, []string{"secrets-2"}}, "/n").Load(0)
 	if !errors.Is(err, syscall.EIO) {
 		t.Errorf("with the only good copy unreadable, it loaded with %v", err)
 	}
-	loads(t, mem, want, "secrets-2.copy")
+	loads(t, mem, want, "key.secrets-2.copy")
 }
 
 func TestFilesThatMakeNoSenseAreRefusedAndKept(t *testing.T) {
@@ -266,7 +277,7 @@ func TestFilesThatMakeNoSenseAreRefusedAndKept(t *testing.T) {
 	for want, data := range map[error][]byte{code.BadConfig: foreign.Marshal(), code.Malformed: {9}} {
 		mem := newDisk(t, saved(1, "", 1))
 		must(t, disk.Replace(mem, "/n/secrets-2", data))
-		if _, _, err := New(mem, "/n").Load(0); !errors.Is(err, want) || len(holding(mem, 1)) != 2 {
+		if _, _, err := ringIn(mem, "/n").Load(0); !errors.Is(err, want) || len(holding(mem, 1)) != 2 {
 			t.Errorf("got %v, want %v with nothing erased", err, want)
 		}
 	}
@@ -285,15 +296,15 @@ func TestWhatIsLoadedAfterAKillSurvivesALossOfPower(t *testing.T) {
 	for changes, more := 0, true; more; changes++ {
 		mem := newDisk(t, saved(1, "", 1))
 		doomed, killed := disktest.KillAfter(mem, changes)
-		r := New(doomed, "/n")
+		r := ringIn(doomed, "/n")
 		if _, _, err := r.Load(0); err == nil && r.Save(saved(2, "", 1, 2)) == nil {
 			_ = r.Retire(2)
 		}
 		more = killed()
-		r = New(mem, "/n")
+		r = ringIn(mem, "/n")
 		shown, _, err := r.Load(0)
 		must(t, err)
-		kept, lost, err := New(mem.Crash(), "/n").Load(0)
+		kept, lost, err := ringIn(mem.Crash(), "/n").Load(0)
 		if err != nil || len(lost) > 0 || !bytes.Equal(kept, shown) {
 			t.Errorf("after a kill at step %d and a loss of power, other secrets are loaded, and %v are lost: %v", changes, lost, err)
 		}
@@ -313,7 +324,7 @@ func TestABadSectorDoesNotKeepAnEpochFromRetiring(t *testing.T) {
 			for _, remaps := range []bool{true, false} {
 				mem := newDisk(t, saved(1, "", 1, 2))
 				must(t, disk.Shred(mem, "/n/"+namesOf(1)[1-i])) // an erasure that was cut short
-				r := New(disktest.BadSector(mem, "/n/"+name, remaps), "/n")
+				r := ringIn(disktest.BadSector(mem, "/n/"+name, remaps), "/n")
 				var reported, want []string
 				r.Unerased = func(path string, _ error) { reported = append(reported, path) }
 				if !remaps {
@@ -333,9 +344,49 @@ func TestUnreadableSecretsThatAreStillNeededAreNotTakenForAbsent(t *testing.T) {
 	for _, epoch := range []uint64{2, 3, noEpoch} {
 		mem := newDisk(t, want)
 		must(t, disk.Blank(mem, "/n/"+namesOf(epoch)[1]))
-		if _, _, err := New(disktest.BadSector(mem, "/n/"+nameOf(epoch), true), "/n").Load(2); !errors.Is(err, syscall.EIO) {
+		if _, _, err := ringIn(disktest.BadSector(mem, "/n/"+nameOf(epoch), true), "/n").Load(2); !errors.Is(err, syscall.EIO) {
 			t.Errorf("with %s unreadable, it loaded with %v", nameOf(epoch), err)
 		}
 		loads(t, mem, want, namesOf(epoch)[1])
+	}
+}
+
+func TestAWipedDataFolderLosesNoSecretAndKeepsNoneFromErasure(t *testing.T) {
+	keys := newDisk(t, nil)
+	start := func(keyFile string) *Ring {
+		return New(Place{FS: newDisk(t, nil), Dir: "/n", KeyFS: keys, KeyFile: keyFile})
+	}
+	must(t, errors.Join(start("/n/key").Save(saved(7, "", 1, 2)), start("/n/neighbour").Save(saved(1, "", 1))))
+	wiped := start("/n/key")
+	got, lost, err := wiped.Load(0)
+	if err != nil || len(lost) > 0 || !bytes.Equal(got, saved(7, "", 1, 2)) {
+		t.Fatalf("loaded %x, with %v lost: %v", got, lost, err)
+	}
+	must(t, wiped.Retire(2))
+	if left := holding(keys.Crash(), 1); !slices.Equal(left, []string{"neighbour.secrets-1.copy"}) {
+		t.Errorf("the retired epoch is in %v, and should be only in the twin of the node that shares the folder", left)
+	}
+}
+
+// The twin that version 1 kept in the data folder is here the only good copy.
+func TestNoCrashLosesTheTwinOfVersion1AsItMoves(t *testing.T) {
+	want := saved(1, "", 2)
+	for changes, more := 0, true; more; changes++ {
+		mem := newDisk(t, want)
+		must(t, errors.Join(mem.Rename("/n/key.secrets-2.copy", "/n/secrets-2.copy"), disk.Shred(mem, "/n/secrets-2")))
+		doomed, killed := disktest.KillAfter(mem, changes)
+		r := ringIn(doomed, "/n")
+		if _, _, err := r.Load(0); err == nil {
+			_, _ = r.Mend()
+		}
+		more = killed()
+		after := mem.Crash()
+		r = ringIn(after, "/n")
+		got, _, err := r.Load(0)
+		must(t, err)
+		_, err = r.Mend()
+		if err != nil || !bytes.Equal(got, want) || !slices.Equal(holding(after, 2), namesOf(2)) {
+			t.Fatalf("after a loss of power at step %d, the secrets are in %v: %v", changes, holding(after, 2), err)
+		}
 	}
 }

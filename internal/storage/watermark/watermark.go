@@ -73,6 +73,7 @@ type File struct {
 	fs   disk.FS
 	path string
 	mark atomic.Pointer[Mark]
+	owes atomic.Bool
 
 	spares [2]*blockFile
 	tip    *blockFile
@@ -113,6 +114,9 @@ func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey,
 	}
 	m.owner = owner
 	f.mark.Store(&m)
+	if err := f.loadDebt(); err != nil {
+		return nil, err
+	}
 	if err := f.replace(&m); err != nil {
 		return nil, err
 	}

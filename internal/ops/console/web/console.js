@@ -108,13 +108,13 @@ function drawHandover() {
   const step = (label, now, done, needed, names, bad = []) => strip(label, { bad, good: done },
     running ? tally(done, needed) : `${needed} needed`, now ? "now" : "", names);
   fill($("steps"),
-    h.refresh ? strip("Draw", {}, "not in a refresh") : step("Draw", h.phase === "drawing", h.drawn, threshold, dealers),
+    h.renewal ? strip("Draw", {}, "not in a renewal") : step("Draw", h.phase === "drawing", h.drawn, threshold, dealers),
     step("Winners post keys", h.phase === "keying", h.offered, quorum, h.winners),
     step("Dealers re-share", h.phase === "dealing" && !dealt, h.reshared, threshold, dealers, h.struck),
     step("Winners accept", h.phase === "dealing" && dealt, h.accepted, quorum, h.winners));
 
   if (running) {
-    fill($("phase"), `${h.refresh ? "a refresh of keys" : `round ${h.round}`} is under way`);
+    fill($("phase"), `${h.renewal ? "a renewal of keys" : `round ${h.round}`} is under way`);
     const late = h.phase === "keying" && h.offered.length >= threshold ? h.winners.filter((_, i) => !h.offered.includes(i)) : [];
     const lateWords = late.length ? ` Missing: ${late.slice(0, 8).join(", ")}${late.length > 8 ? "…" : "."}` : "";
     const struckWords = h.struck.length ? ` Caught cheating: ${h.struck.map(i => dealers[i]).join(", ")}.` : "";
@@ -125,8 +125,8 @@ function drawHandover() {
     else say("reason", "plain", h.phase === "unknown" ? "Too few dealers have answered." : "None is under way. Trading goes on during a handover.");
   }
   fill($("changes"), ...changes.slice(0, 2).map(c => strip(
-    `${clock(c.time_ms)} ${c.refresh ? "refresh" : `round ${c.round}`}`, { warn: c.keyless, new: c.new },
-    [c.refresh ? "new keys" : `${c.new.length} new`, ...(c.keyless.length ? [`${c.keyless.length} absent`] : [])].join(" · "))));
+    `${clock(c.time_ms)} ${c.renewal ? "renewal" : `round ${c.round}`}`, { warn: c.keyless, new: c.new },
+    [c.renewal ? "new keys" : `${c.new.length} new`, ...(c.keyless.length ? [`${c.keyless.length} absent`] : [])].join(" · "))));
 }
 
 function drawRefusals() {

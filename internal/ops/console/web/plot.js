@@ -39,7 +39,7 @@ export function plot(parent, lines, format, leastTop) {
       if (x < bbox.left || x > bbox.left + bbox.width) continue;
       for (let y = 0; y < bbox.height; y += 5 * px) ctx.fillRect(x, bbox.top + y, px, 2 * px);
       if (taken - x < 55 * px) continue;
-      ctx.fillText(change.refresh ? "refresh" : `round ${change.round}`, x, bbox.top - 2 * px);
+      ctx.fillText(change.renewal ? "renewal" : `round ${change.round}`, x, bbox.top - 2 * px);
       taken = x;
     }
     ctx.restore();

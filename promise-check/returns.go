@@ -40,8 +40,8 @@ func (p *play) poolsOf(dealers []process) []process {
 	})
 }
 
-// wipeUntilRefreshed wipes the pools of some dealers, and returns once each of those votes in a later epoch of the same round.
-func (p *play) wipeUntilRefreshed(dealers []process) {
+// wipeUntilBack wipes the pools of some dealers, and returns once each of those votes again, in the same epoch.
+func (p *play) wipeUntilBack(dealers []process) {
 	witness := p.dealers[len(p.dealers)-1]
 	before := witness.sitting()
 	b := p.spoiling(p.poolsOf(dealers), nil, nil)
@@ -53,10 +53,10 @@ func (p *play) wipeUntilRefreshed(dealers []process) {
 	}
 	b.undo()
 	waits := func(d process) bool {
-		return !slices.ContainsFunc(d.logged(offsets[d.Name], "voting"), func(l logLine) bool { return l.Epoch > before.Epoch })
+		return !slices.ContainsFunc(d.logged(offsets[d.Name], "voting"), func(l logLine) bool { return l.Epoch == before.Epoch })
 	}
-	refreshed := await(3*time.Minute, func() bool { return !slices.ContainsFunc(dealers, waits) })
-	p.record.saw("refresh", "B15 P29", unless(refreshed, "%s got no new keys", names(where(dealers, waits))))
+	returned := await(3*time.Minute, func() bool { return !slices.ContainsFunc(dealers, waits) })
+	p.record.saw("return", "B15 P29", unless(returned, "%s did not vote again in their epoch", names(where(dealers, waits))))
 	p.record.end(e, nil)
 
 	for _, n := range b.victims {
@@ -64,18 +64,15 @@ func (p *play) wipeUntilRefreshed(dealers []process) {
 			fatal("%s was wiped, and started at height %d", n.Name, starts[0].Height)
 		}
 	}
-	if after := dealers[0].sitting(); refreshed && after.Round != before.Round {
-		fatal("the wiped dealers got their keys by a draw, and not by a refresh")
-	}
 }
 
-// wipesInARow wipes f other pools in each of three epochs, the moment that a refresh has seated the last ones again.
-// Only one pool in the end has kept its disk, and yet no epoch has had more than f faulty dealers.
+// wipesInARow wipes f other pools three times, the moment that the last ones vote again.
+// Only one pool in the end has kept its disk, and yet no more than f dealers were ever faulty at once.
 func (p *play) wipesInARow() {
 	trades := p.load.sample(20, 40)
 	for wave := range 3 {
 		trades = append(trades, p.load.sample(20, 0)...)
-		p.wipeUntilRefreshed(p.dealers[wave*p.f() : (wave+1)*p.f()])
+		p.wipeUntilBack(p.dealers[wave*p.f() : (wave+1)*p.f()])
 	}
 	each(16, trades, func(t trade) {
 		newcomer := p.load.open(t.to.name)
@@ -85,12 +82,12 @@ func (p *play) wipesInARow() {
 }
 
 // refreshBesideLiars wipes one pool while f-1 others spend their turns on empty blocks. Those f then go down,
-// so that saving needs every other dealer to have kept its keys through the refresh.
+// so that saving needs every other dealer to have kept its keys.
 func (p *play) refreshBesideLiars() {
 	liars := p.dealers[1:p.f()]
 	release := p.corrupt(p.poolsOf(liars))
 	p.lying("censor", func() {
-		p.wipeUntilRefreshed(p.dealers[:1])
+		p.wipeUntilBack(p.dealers[:1])
 		p.awaitLies("censor", liars)
 	})
 	release()

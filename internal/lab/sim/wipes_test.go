@@ -4,6 +4,8 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -12,7 +14,9 @@ import (
 
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // withSlowRepairs runs dealers whose requests for columns can be held up.
@@ -53,6 +57,7 @@ func TestOneWipeInEachEpochLosesNoTrade(t *testing.T) {
 					epoch := r.furthest().Status().Epoch
 					p.Wipe()
 					p.Start()
+					r.ask(r.Nodes()[3])
 					ready := func() bool { s := p.Status(); return s.Epoch > epoch && s.Voting && s.Dealing && s.Vault }
 					if !r.newCommitteeSigns(epoch) || !r.within(time.Minute, ready) {
 						r.t.Logf("%s was wiped in epoch %d, and the ledger waits for the columns", p.Name, epoch)
@@ -68,10 +73,10 @@ func TestOneWipeInEachEpochLosesNoTrade(t *testing.T) {
 
 // The attacker holds one dealer at a time. An honest dealer has missed a batch, and its requests for
 // columns are slow. The attacker has the committee renewed twice, wipes the dealer that it
-// leaves, and then takes and wipes another. Draws do not allow that, and refreshes must not.
-func TestALiarThatAsksForRefreshesLosesNoOldTrade(t *testing.T) {
+// leaves, and then takes and wipes another. Draws do not allow that, and renewals must not.
+func TestALiarThatAsksForRenewalsLosesNoOldTrade(t *testing.T) {
 	t.Parallel()
-	for name, byDraw := range map[string]bool{"control with draws": true, "refreshes": false} {
+	for name, byDraw := range map[string]bool{"control with draws": true, "renewals": false} {
 		t.Run(name, func(t *testing.T) {
 			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
 				first, second, slow := r.Nodes()[0], r.Nodes()[1], r.Nodes()[3]
@@ -132,17 +137,17 @@ func (r *handoverRig) restartWithout(p *Process, pattern string) {
 	p.Start()
 }
 
-// awaitRefresh waits until every dealer works in a later epoch. If slow requests for columns hold that
+// awaitReturn waits until every dealer works in an epoch, or a later one. If slow requests for columns hold that
 // up for longer than the limit, which is only a cost in time, they go through.
-func (r *handoverRig) awaitRefresh(epoch uint64, held *atomic.Bool, limit time.Duration) {
-	refreshed := func() bool { return r.allWork(epoch + 1) }
-	if !r.within(limit, refreshed) {
+func (r *handoverRig) awaitReturn(epoch uint64, held *atomic.Bool, limit time.Duration) {
+	returned := func() bool { return r.allWork(epoch) }
+	if !r.within(limit, returned) {
 		held.Store(false)
-		r.require("the refresh", refreshed)
+		r.require("their return", returned)
 	}
 }
 
-// One dealer of four loses its disk in each of three epochs. Requests for columns are slow, but go
+// One dealer of four after another loses its disk, three in all, each once the last works again. Requests for columns are slow, but go
 // through in the end, so all three losses happen and every dealer must come back.
 func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
 	t.Parallel()
@@ -156,7 +161,7 @@ func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
 					epoch := p.Status().Epoch
 					p.Wipe()
 					p.Start()
-					r.awaitRefresh(epoch, held, 30*time.Second)
+					r.awaitReturn(epoch, held, 30*time.Second)
 				}
 				r.mustRebuild(held)
 			})
@@ -165,7 +170,7 @@ func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
 }
 
 // In each epoch two dealers of seven fail. One loses its history and keeps its keys, and the other
-// loses its keys and so asks for a refresh, as any liar may. The trade is over 100 blocks old.
+// loses its keys and so asks for a renewal, as any liar may. The trade is over 100 blocks old.
 func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T) {
 	t.Parallel()
 	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
@@ -177,21 +182,85 @@ func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T)
 				}
 				time.Sleep(5 * time.Second)
 				asker := r.Nodes()[6]
-				refresh := func() {
+				renew := func() {
 					epoch := asker.Status().Epoch
+					asker.Crash()
+					must(r.t, disk.Shred(asker.image.files, keyring.TwinPath(r.KeyPath(asker.Process), epoch)))
 					r.restartWithout(asker, "secrets-*")
-					r.awaitRefresh(epoch, held, 150*time.Second) // a seat's third request rests for 120 s
+					r.awaitReturn(epoch+1, held, handover.RenewalMs*time.Millisecond+150*time.Second)
 				}
-				refresh()
+				renew()
 				for _, p := range r.Nodes()[:5] {
 					held.Store(slow)
 					epoch := asker.Status().Epoch
 					r.restartWithout(p, node.HistoryDir)
 					r.within(time.Minute, func() bool { return r.allWork(epoch) })
-					refresh()
+					renew()
 				}
 				r.mustRebuild(held)
 			})
 		})
 	}
+}
+
+// Three dealers of four are wiped in one epoch, each when the last works again. The trade's spares are gone. While
+// requests for columns are held up, each also restarts, by which time it is level with its watermark.
+func TestDealersThatReturnByTheirTwinsLoseNoTrade(t *testing.T) {
+	t.Parallel()
+	withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
+		must(r.t, r.save(time.Minute))
+		for range 2 {
+			r.draw(r.Nodes()[3])
+			time.Sleep(15 * time.Second)
+		}
+		epoch := r.furthest().Status().Epoch
+		for _, p := range r.Nodes()[:3] {
+			held.Store(true)
+			p.Wipe()
+			p.Start()
+			r.require("its blocks", func() bool { s := p.Status(); return s.CaughtUp && s.Vault })
+			p.Crash()
+			p.Start()
+			r.awaitReturn(epoch, held, 30*time.Second)
+			time.Sleep(20 * time.Second)
+		}
+		r.mustRebuild(held)
+		r.Nodes()[3].Crash()
+		must(r.t, r.save(10*time.Second))
+		if now := r.furthest().Status().Epoch; now != epoch {
+			r.t.Errorf("their return took the ledger from epoch %d to %d", epoch, now)
+		}
+	})
+}
+
+func TestAWipedNodeErasesItsOutdatedTwinAndClaimsItsEscrow(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, p := newHandoverRig(t, c), c.Nodes()[0]
+		must(t, r.save(time.Minute))
+		twin := keyring.TwinPath(r.KeyPath(p.Process), p.Status().Epoch)
+		p.Wipe()
+		_, err := disk.Read(p.image.files, twin)
+		must(t, err)
+		r.draw(c.Nodes()[1])
+		must(t, r.save(time.Minute))
+		if unclaimed := c.Nodes()[1].Status().Progress.Unclaimed; unclaimed != 1<<p.Seat {
+			t.Errorf("the status names the seats %v as in escrow", unclaimed)
+		}
+
+		p.Start()
+		if !r.within(10*time.Second, func() bool { return r.allWork(2) }) || p.Status().Epoch != 2 {
+			t.Fatalf("it is not back within its epoch and 10 s\n%s", r.describe())
+		}
+		if _, err := p.Disk().Stat(twin); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("the twin of the last epoch is still there: %v", err)
+		}
+		must(t, r.save(time.Minute))
+		time.Sleep(5 * time.Second)
+		c.Nodes()[2].Crash()
+		c.Nodes()[3].Crash()
+		for _, trade := range r.trades { // two by its vault share, and one by its key share
+			must(t, r.read(trade, time.Minute))
+		}
+	})
 }
