@@ -3,8 +3,10 @@ package disktest
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -14,18 +16,35 @@ import (
 )
 
 // A Mem is a disk.FS in memory that knows which writes were synced.
-type Mem struct{ *vfs.MemFS }
+type Mem struct {
+	*vfs.MemFS
+	// MemFS.Lock takes a read lock twice, and deadlocks if a clone asks for that lock in between.
+	cloning sync.Mutex
+}
 
 // NewMem returns an empty disk.
-func NewMem() *Mem { return &Mem{vfs.NewCrashableMem()} }
+func NewMem() *Mem { return &Mem{MemFS: vfs.NewCrashableMem()} }
 
 // Crash returns the disk as a loss of power now would leave it, with only what
 // was synced. The original stays usable, so that its users can be closed.
-func (m *Mem) Crash() *Mem { return &Mem{m.CrashClone(vfs.CrashCloneCfg{})} }
+func (m *Mem) Crash() *Mem { return m.clone(vfs.CrashCloneCfg{}) }
 
 // Tear is Crash, but each unsynced page and name survives with the given chance.
 func (m *Mem) Tear(percent int, seed uint64) *Mem {
-	return &Mem{m.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(seed, 0))})}
+	return m.clone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(seed, 0))})
+}
+
+func (m *Mem) clone(cfg vfs.CrashCloneCfg) *Mem {
+	m.cloning.Lock()
+	defer m.cloning.Unlock()
+	return &Mem{MemFS: m.CrashClone(cfg)}
+}
+
+// Lock implements disk.FS.
+func (m *Mem) Lock(path string) (io.Closer, error) {
+	m.cloning.Lock()
+	defer m.cloning.Unlock()
+	return m.MemFS.Lock(path)
 }
 
 // Flip durably changes one bit of a file.
