@@ -19,8 +19,9 @@
 | Whole nodes whose liar asks: LiarsInARowLeaveNoPromptDealerWithoutKeys, SavingResumesWhenACutMoves…, ALiarThatAsksForRefreshesLosesNoOldTrade and ARefreshTurnsNoLostKeyFileIntoAHaltForGood, now with Renewal in their names | The request comes after 15 simulated minutes | No renewal opens sooner |
 | OneWipeInEachEpochLosesNoTrade | Another dealer's request ends each epoch | A wipe ends none |
 | WipedDealersReturnWithTheirColumns | Each may return in its own epoch | Likewise |
-| DealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade, AWinnerThatLostItsSittingKeysIsHeard | The twin is removed too. The first waits 15 minutes more for each renewal | The keys would survive |
+| DealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade, AWinnerThatLostItsSittingKeysIsHeard | The twin is removed too. In the first, the authority calls each handover | The keys would survive |
 | ADataFolderThatIsLostNeedsNoOperator | The twin stays beside the key file | It stood for a lost data folder by keeping the key file alone |
+| AGatewayWhoseBatchesWereNeverOrderedIsNotShutOut | The batches are stranded 15 minutes into the epoch. The limit is still 10 s | It stranded them at once, past the quota that makes that take 15 minutes |
 | AKeylessDealerWaitsForNoPoolMate | ADealerThatLostItsHistoryWaitsForNoPoolMate | A late offer needs no column |
 | ADealerWaitsOnlyForTheColumnsThatItsVoteVouchesFor | After a renewal it must wait for older batches too | Stricter |
 | AFreshCopyRaisesTheAlarmAndTheResetEvictsIt, and the lab's thief | The authority calls a draw after the reset | **Weaker, by design:** a reset alone evicts the thief only at the next handover |
