@@ -32,6 +32,7 @@ type Outcome uint8
 const (
 	undecided Outcome = iota
 	Sealed            // it made a block
+	Resealed          // it sealed the block of an earlier round
 	TimedOut          // more time might have helped
 	Skipped           // its proposer was absent, gave up, or sent a bad block
 )
@@ -92,6 +93,8 @@ func (p *patience) Ended(a Attempt, outcome Outcome) {
 	case Sealed:
 		*need, p.isSlow = 2*took, took > max(p.usual, 2*a.Syncing)
 		p.failed.Remove(a.Proposer)
+	case Resealed: // liars may have voted only because the block was theirs, so this does not show what the proposer needs
+		p.isSlow = took > max(p.usual, 2*a.Syncing)
 	case TimedOut:
 		*need, p.isSlow = max(*need, failedNeed), false
 		p.failed.Add(a.Proposer)

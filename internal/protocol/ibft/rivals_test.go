@@ -34,7 +34,7 @@ func (c *capped) Wait(a Attempt) Time {
 }
 
 func (c *capped) Ended(a Attempt, outcome Outcome) {
-	if outcome == Sealed {
+	if outcome == Sealed || outcome == Resealed {
 		c.took[a.Proposer] = min(a.Lasted, c.Wait(a))
 		c.failed.Remove(a.Proposer)
 	} else {

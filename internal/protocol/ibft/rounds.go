@@ -190,7 +190,11 @@ func (m *Machine) enter(r int) {
 // endHeight notes that the height has a seal, from this round or from another.
 func (m *Machine) endHeight(thisRound bool) {
 	if thisRound && m.running && !m.again {
-		m.cfg.Patience.Ended(m.attempt(), Sealed)
+		outcome := Sealed
+		if m.proposal != nil && m.proposal.Prepares != nil {
+			outcome = Resealed
+		}
+		m.cfg.Patience.Ended(m.attempt(), outcome)
 	}
 	if m.outcome == TimedOut {
 		m.schedule.overrun = min(m.now-m.start-m.wait, m.wait/5)

@@ -32,6 +32,7 @@ const (
 	replay fault = "replay" // each seal is shown at the end of the next liar's turn
 	lure   fault = "lure"   // f dealers are led into the next round ahead of the rest
 	quick  fault = "quick"  // an empty block at once
+	foist  fault = "foist"  // all lock, and they give up the turn; they vote when the next honest proposer offers that block
 	mix    fault = "mix"    // one of those, drawn for each round
 )
 
@@ -46,6 +47,7 @@ type plot struct {
 	proposal *Proposal
 	quorums  [kinds]*Votes
 	shown    [kinds]quorum.Seats // who has had the proposal, the prepares and the seal; and, at Report, the liars' wishes
+	voted    bool                // for an honest proposer
 	lookedAt Time
 	isLast   bool
 }
@@ -167,9 +169,26 @@ func (p *node) target(t *plot) {
 	if !own && t.trick == ambush && needed && p.m.proposal != nil {
 		p.showOldestSeal(t.place)
 	}
+	if t.trick == foist && p.seat == t.proposer && p.m.lock.Votes != nil {
+		p.helpWithLock(t)
+	}
 	// In an outage they help the rounds to turn, so that the waits grow.
 	if !own || t.trick == locker && t.shown[Prepare] != 0 || t.trick == lure && distance <= p.n.Faulty() || p.troubled() && p.m.wishes[p.seat] > t.round {
 		p.showLeaving(t)
+	}
+}
+
+// helpWithLock gives an honest proposer the liars' votes, if the block that it is locked on orders nothing.
+func (p *node) helpWithLock(t *plot) {
+	if t.voted || stampOf(p.m.lock.Block.Header).cut > 0 {
+		return
+	}
+	t.voted = true
+	id := p.m.lock.Votes.Block
+	for _, v := range []*Votes{p.quorumOf(Report, t.place, seal.BlockID{}, 0), p.quorumOf(Prepare, t.place, id, 0), p.quorumOf(Commit, t.place, id, 0)} {
+		for liar := range p.liars.Each() {
+			p.take(liar, &Message{Height: t.height, Payload: &Vote{Own: *v.of(liar)}})
+		}
 	}
 }
 
@@ -181,7 +200,7 @@ func (p *node) offer(t *plot, needed bool) {
 	switch isNew := offer.Prepares == nil; {
 	case t.trick == lure && needed && isNew:
 		offer.Block = stamp{turn: 1 << 40}.block()
-	case needed || t.trick == late || t.trick == quick:
+	case needed || t.trick == late || t.trick == quick || t.trick == foist:
 	case isNew:
 		offer.Block = stamp{turn: p.m.turn(t.round), salt: 1}.block()
 	default:
@@ -201,6 +220,9 @@ func (p *node) reveal(t *plot, needed, isVictim bool) {
 	p.showQuorum(t, Prepare)
 	isNext, endsRow := p.seat == t.queue[0], p.honest.Has(p.m.proposer(t.round+1))
 	switch {
+	case t.trick == foist && p.m.cast[Commit] && !p.m.passed:
+		p.take(t.proposer, &Message{Height: t.height, Payload: &Status{Round: t.round, Wish: t.round + 1, Active: true, Stage: Passed}})
+		p.showLeaving(t)
 	case t.trick == quick, t.trick == dark && needed, last && (t.trick == late || t.trick == half && needed || t.trick == lone && isNext):
 		p.showQuorum(t, Commit)
 	case last && t.trick == replay:
