@@ -37,6 +37,9 @@ type covers struct {
 	running   singleflight.Group // by batch
 	relayed   sync.Map           // by batch, the spares that its gateway sent, until they are on disk
 
+	// searched holds the batches of this epoch whose searches have succeeded, whether or not the spares could be kept.
+	searched sync.Map
+
 	mu      sync.Mutex // also guards the searches that use sources
 	epoch   uint64
 	sources map[sign.PublicKey]*batch.Sources // by gateway
@@ -53,6 +56,7 @@ func (c *covers) newSearch(d *batch.Delivery, held quorum.Seats) (s *batch.Searc
 		m := &d.Manifest
 		if c.sources == nil || c.epoch < m.Epoch {
 			c.epoch, c.sources = m.Epoch, make(map[sign.PublicKey]*batch.Sources)
+			c.searched.Clear()
 		}
 		if c.sources[m.Gateway] == nil {
 			c.sources[m.Gateway] = batch.NewSources()
@@ -62,14 +66,19 @@ func (c *covers) newSearch(d *batch.Delivery, held quorum.Seats) (s *batch.Searc
 	return s
 }
 
+func (c *covers) needsSearch(id batch.ID, d *batch.Delivery) bool {
+	_, searched := c.searched.Load(id)
+	return !searched && !d.Covered()
+}
+
 // secureCover begins to make the spares of a checked cover durable, fetching those that it lacks. The
 // function that it returns waits for that. A search that has begun outlasts its caller, and what it got is
 // kept, so that a gateway cannot have the same columns fetched again by repeating a delivery.
 func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) (wait func() error) {
-	if len(d.Cover.Spares) == 0 && d.Covered() {
+	n := t.node
+	if len(d.Cover.Spares) == 0 && !n.covers.needsSearch(id, d) {
 		return func() error { return nil }
 	}
-	n := t.node
 	done := n.covers.running.DoChan(string(id[:]), func() (_ any, err error) {
 		if !t.running.Begin() {
 			return nil, errStopping
@@ -81,10 +90,14 @@ func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) 
 			defer n.covers.relayed.Delete(id)
 			n.arrived.raise()
 		}
-		if !d.Covered() {
+		searches := n.covers.needsSearch(id, d)
+		if searches {
 			spares, err = t.gatherSpares(ctx, id, d)
 		}
 		n.keepSpares(t.committee.Round, d.Manifest.Gateway, id, spares)
+		if searches && err == nil { // not before the sync, or a repeat would be acknowledged too soon
+			n.covers.searched.Store(id, true)
+		}
 		return nil, err
 	})
 	return func() error {

@@ -81,6 +81,8 @@ type meshEnd struct {
 	refuses  atomic.Bool                         // it refuses every request for columns
 	lastTerm atomic.Pointer[committee.Committee] // if set, it abstains in every later committee
 	stalls   atomic.Pointer[[]peer.Method]       // it never answers these, unless the gateway asks
+
+	sparesAsked atomic.Int64
 }
 
 func (e *meshEnd) stall(methods ...peer.Method) { e.stalls.Store(&methods) }
@@ -99,6 +101,9 @@ func (e *meshEnd) Handle(m peer.Method, h peer.Handler) {
 }
 
 func (e *meshEnd) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Spare {
+		e.sparesAsked.Add(1)
+	}
 	if m == remote.Columns && e.barred.Load() {
 		time.Sleep(2 * time.Millisecond) // a round trip
 		return nil, code.Unavailable

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/lab/liar"
+	"tidewater.example/sealed/internal/lab/sim"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -89,5 +90,21 @@ func TestAShortDeliveryNeedsItsColumn(t *testing.T) {
 		}
 		_, err := w.at(0).Deliver(w.ctx, delivery.Whole())
 		ok(w.t, err)
+	})
+}
+
+// The dealer has no room for spares. A short delivery is far smaller than f columns, and a repeat is free of the quota.
+func TestARepeatedDeliveryFetchesNothingThoughTheSparesWereDropped(t *testing.T) {
+	inMeshWith(t, sim.Options{Seats: 7, SpareBytes: 1}, func(w *mesh) {
+		const seat = 5
+		b, present := w.batches(3, 100)(), w.Genesis.Size().All()&^0b11
+		delivery := b.Deliveries([]int{seat}, w.firstTrip(b, present))[0].Short()
+		for range 50 {
+			_, err := w.at(seat).Deliver(w.ctx, delivery)
+			ok(w.t, err)
+		}
+		if asked := int(w.end(seat).sparesAsked.Load()); asked != w.Genesis.Size().Faulty() {
+			w.t.Errorf("the dealer asked for %d columns", asked)
+		}
 	})
 }
