@@ -4,9 +4,12 @@ import (
 	"context"
 	"sync"
 
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/protocol/ibft"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // ballot hands a message to its epoch's engine.
@@ -38,6 +41,18 @@ func (t *term) receive(from sign.PublicKey, message []byte) {
 		if e := t.engine.Load(); e != nil {
 			e.Receive(seat, message)
 		}
+	}
+}
+
+// passOnClosing sends the other dealers the seal of a fetched block, if it closes an epoch in which this node votes. The engine
+// does that only for a seal that it gets itself. A liar could otherwise have one dealer leave, while the rest wait for its vote.
+func (n *node) passOnClosing(b *ledger.Block) {
+	t := n.term(b.Header.Epoch)
+	if t == nil || !b.Header.Closes() {
+		return
+	}
+	if e := t.engine.Load(); e != nil {
+		e.ShowSeal(consensus.Decided{Height: b.Header.Height, Header: wire.Marshal(&b.Header), Seal: b.Seal})
 	}
 }
 

@@ -15,10 +15,7 @@ import (
 func (e *Engine) perform(action ibft.Action) {
 	switch a := action.(type) {
 	case ibft.Send:
-		data := wire.Marshal(a.Message)
-		for seat := range a.To.Each() {
-			e.cfg.Network.Send(seat, data)
-		}
+		e.send(a)
 	case ibft.Save:
 		e.saves <- a.Record
 	case ibft.Compose:
@@ -31,6 +28,13 @@ func (e *Engine) perform(action ibft.Action) {
 		e.cfg.App.Behind(a.Seat)
 	case ibft.Accuse:
 		e.accuse(a)
+	}
+}
+
+func (e *Engine) send(a ibft.Send) {
+	data := wire.Marshal(a.Message)
+	for seat := range a.To.Each() {
+		e.cfg.Network.Send(seat, data)
 	}
 }
 

@@ -200,6 +200,13 @@ func (e *Engine) Advance(d Decided) {
 	e.Wake()
 }
 
+// ShowSeal sends every other seat the seal of a block that the ledger got elsewhere, and has verified.
+func (e *Engine) ShowSeal(d Decided) {
+	others := e.cfg.Chain.Size().All()
+	others.Remove(e.cfg.Seat)
+	e.send(ibft.Send{To: others, Message: &ibft.Message{Epoch: e.cfg.Chain.Epoch, Height: d.Height, Payload: stored(&d).Sealed.Votes}})
+}
+
 // Locked returns the last height at which this dealer may have committed a block,
 // before or since it started. Up to there, a seal may exist that it has not heard of.
 func (e *Engine) Locked() uint64 { return e.locked.Load() }
