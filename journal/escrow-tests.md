@@ -26,3 +26,4 @@
 | ADealerWaitsOnlyForTheColumnsThatItsVoteVouchesFor | After a renewal it must wait for older batches too | Stricter |
 | AFreshCopyRaisesTheAlarmAndTheResetEvictsIt, and the lab's thief | The authority calls a draw after the reset | **Weaker, by design:** a reset alone evicts the thief only at the next handover |
 | The storms of the search | No wait is excused as bug 51 or 52. The planted bug 5 is now a missing debt of columns | |
+| Runbook | After the loss of a whole machine the authority calls a round. With the wrong genesis, the twin is refused before the watermark | **Weaker, by design:** a seat that has lost both folders waits for a handover |

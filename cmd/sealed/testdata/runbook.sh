@@ -44,6 +44,13 @@ start $victim
 logged $victim 'locked out.*sealed operator reset'
 sealed operator reset --dir ${victim%-*} --config $(home $victim)/config.toml
 logged $victim 'the ledger lists this node.s key again'
+sealed authority propose call-round $ledger --out call.json # the node has lost its seat's keys
+for holder in ben cho; do sealed authority sign $ledger --key $holder/key call.json; done
+sealed authority apply $ledger call.json
+await says 'round +2'
+ready $victim
+dealers=($(nodes dealer))
+victim=${dealers[0]}
 ready $victim
 
 : A damaged disk
@@ -81,12 +88,13 @@ sealed genesis draw --terms other-terms.json --out other.json rehearsal-*/reveal
 sed "s|^genesis = .*|genesis = '$PWD/other.json'|; s|^dir = .*|dir = 'astray'|" $(home $victim)/config.toml > $(home $victim)/wrong.toml
 stop $victim
 if sealed node --config $(home $victim)/wrong.toml 2> wrong.log; then exit 1; fi
-tail -n 1 wrong.log | grep 'key.mark: it belongs to another node or ledger'
-mv $(home $victim)/key.mark kept.mark # a node that has never run has none
+tail -n 1 wrong.log | grep 'key.secrets.*: it belongs to another node or ledger'
+mkdir kept
+mv $(home $victim)/key.{mark,secrets-*} kept # a node that has never run has none
 sealed node --config $(home $victim)/wrong.toml 2> $(home $victim)/log & pid[$victim]=$!
 logged $victim 'genesis: a dealer keeps another ledger'
 stop $victim
-mv kept.mark $(home $victim)/key.mark
+mv kept/* $(home $victim)
 start $victim
 ready $victim
 

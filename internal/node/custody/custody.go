@@ -138,6 +138,10 @@ func Open(c Config, s *ledger.State) (*Keeper, error) {
 			"leave the files where they are", "files", lost)
 	}
 	k.participant, err = handover.NewParticipant(ledger.Rules(c.Genesis), key, saved, rand.Reader)
+	if errors.Is(err, code.BadConfig) {
+		return nil, code.BadConfig.Errorf("key: %s.%s-*, or such a file in %s: it belongs to another node or ledger; check key, id and genesis in the config",
+			c.Key, keyring.Prefix, c.Dir)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -163,9 +163,10 @@ func (k *Keeper) foundingFileIsAnother() bool {
 	return !config.HoldsKey(text, k.Genesis.FoundingKeys[seat][slices.Index(k.Genesis.Pools[seat], node)])
 }
 
-// Foreign reports whether a node's files hold the secrets of another ledger or node.
+// Foreign reports whether a data folder holds the secrets of another ledger or node.
 func Foreign(files Files, ledger digest.Hash, id sign.PublicKey) bool {
-	data := keyring.New(files.place()).Peek()
+	// The twins are left out, since they say nothing about this folder.
+	data := keyring.New(keyring.On(files.FS, files.Dir, files.FS.PathJoin(files.Dir, "none"))).Peek()
 	defer clear(data)
 	var saved handover.Saved
 	if wire.Unmarshal(data, &saved) != nil {
