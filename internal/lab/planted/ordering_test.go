@@ -18,22 +18,22 @@ const (
 // orderingFlaws each take one rule out of the ordering engine, its record or its driver.
 var orderingFlaws = []flaw{
 	{"a new block ignores the reported locks", []edit{{votingGo, "return p.Reports.highestMark() == 0", "return true"}}, ibftChaos},
-	{"older prepares override a lock", []edit{{votingGo, "p.Prepares.mark() >= p.Reports.highestMark() && ", ""}}, ibftChaos},
-	{"prepares for another block count", []edit{{votingGo, "p.Prepares.Block == p.Block.ID() && ", ""}}, ibftChaos},
+	{"older prepares override a lock", []edit{{votingGo, "p.Prepares.mark() >= p.Reports.highestMark() && ", ""}}, "protocol/ibft.TestOnlyTheLatestReportedLockMayBeProposed"},
+	{"prepares for another block count", []edit{{votingGo, "p.Prepares.Block == p.Block.ID() && ", ""}}, "protocol/ibft.TestOnlyTheLatestReportedLockMayBeProposed"},
 	{"reports of another round count", []edit{{votingGo, "p.Reports.Round != p.Round || ", ""}}, ibftChaos},
 	{"a quorum's signatures are not checked", []edit{{votingGo, " && m.cfg.Signer.Forged(m.h, v) == 0", ""}}, ibftChaos},
 	{"a quorum is one short", []edit{{ibftDir + "votes.go", "v.Seats.Len() >= n.Quorum() && sure > int(n)/2", "sure >= n.Quorum()-1"}}, ibftChaos},
-	{"a dealer locks on another block than was prepared", []edit{{votingGo, "m.prepares.Block == b.ID() && ", ""}}, ibftChaos},
+	{"a dealer locks on another block than was prepared", []edit{{votingGo, "m.prepares.Block == b.ID() && ", ""}}, "protocol/ibft.TestADealerDoesNotLockOnABlockThatItLacks"},
 	{"a restart forgets the lock", []edit{{ibftDir + "machine.go", "m.before.Round, m.before.Lock", "m.before.Round, Proven{}"}}, ibftChaos},
 	{"a restart forgets the round", []edit{{ibftDir + "machine.go", "m.before.Round, m.before.Lock", "0, m.before.Lock"}}, ibftChaos},
 	{"a restart prepares again", []edit{{votingGo, "return m.before.covers(m.h, m.r)", "return false"}}, ibftChaos},
 	{"a restart prepares again at the next height", []edit{{votingGo, "return m.before.covers(m.h, m.r)", "return m.h == m.before.Height && m.r <= m.before.Round"}}, ibftChaos},
-	{"a prepare leaves before its round is durable", []edit{{votingGo, "m.durable.covers(m.h, m.r) && !m.spent()", "!m.spent()"}}, ibftChaos},
+	{"a prepare leaves before its round is durable", []edit{{votingGo, "m.durable.covers(m.h, m.r) && !m.spent()", "!m.spent()"}}, "protocol/ibft.TestAPrepareWaitsUntilItsRoundIsDurable"},
 	{"a report leaves before its round is durable", []edit{{votingGo, "m.r > 0 && m.durable.covers(m.h, m.r) &&", "m.r > 0 &&"}}, ibftChaos},
 	{"a commit leaves before its lock is durable", []edit{{votingGo, "m.durable.Lock.Votes; m.durable.Height == m.h &&", "m.lock.Votes;"}}, ibftChaos},
 	{"a lost record is taken for a new one", []edit{{votingGo, "return m.h <= m.before.Forgotten || ", "return "}}, ibftChaos},
 	{"an old copy wins", []edit{{ibftDir + "record.go", "s.Height > r.Height", "s.Height < r.Height"}}, ibftChaos},
-	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.fetch.votes.Block", ""}}, ibftChaos},
+	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.fetch.votes.Block", ""}, {ibftDir + "fetch.go", "b.ID() != s.owes", "false"}}, ibftChaos},
 
 	{"a turn gets its time again", []edit{{ibftDir + "rounds.go", "m.start, m.againAt = s.begunAt, m.now", "m.againAt = m.now"}}, ibftRow},
 	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, ibftRow},
@@ -50,6 +50,7 @@ var orderingFlaws = []flaw{
 	{"a start does not rewrite the mirror", []edit{{signingDir + "signing.go", "s.cfg.Mirror.SetRecord(s.files.epoch, s.record.Height, s.summary(s.record))", "error(nil)"}}, "storage/signing.TestFirstOneCopyGoesBackAndThenTheOther"},
 	{"the upgrade drops the lock", []edit{{signingDir + "comet.go", "lock.height == last.height", "false"}}, "node/consensus.TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade"},
 	{"the upgrade stays in the last round", []edit{{signingDir + "comet.go", "last.round+1", "last.round"}}, "storage/signing.TestPowerFailsAtEveryWriteOfTheImport"},
+	{"the old build can open the watermark", []edit{{"internal/storage/watermark/watermark.go", "ownerOf(digest.FencedWatermark,", "ownerOf(digest.Watermark,"}}, "storage/watermark.TestOpeningAWatermarkFencesTheOldBuildOut"},
 	{"a start tells of an old lock", []edit{{actionsGo, "r.Lock.Votes != last.Lock.Votes", "r != last"}}, "node/consensus.TestAStartDoesNotTellOfAnOldLockAgain"},
 }
 

@@ -3,6 +3,7 @@ package ibft
 // This file gets a dealer what it has missed. A block is sent unasked only in a proposal, and only once.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,13 +87,30 @@ func (m *Machine) find(id seal.BlockID) *Block {
 type fetch struct {
 	votes   *Votes       // nil if no block is wanted
 	holders quorum.Seats // those who signed them, and whoever showed them
-	asked   quorum.Seats // and have not answered
 	at, gap Time
 }
 
-func (m *Machine) want(v *Votes, source int) {
+// A source is a seat that can be asked for blocks.
+type source struct {
+	seat    int
+	took    Time         // to deliver the last one, or lastGap if it has never been asked
+	owes    seal.BlockID // zero unless it has been asked and has not delivered
+	askedAt Time
+	wrong   bool // it has sent another block since, and no more are hashed
+}
+
+// rank puts the quickest sources first, and last those that owe a block, in the order in which they were asked.
+// So a liar wastes one request, and gets no other while honest seats deliver.
+func (s source) rank() Time {
+	if s.owes.IsZero() {
+		return min(s.took, lastGap)
+	}
+	return lastGap + 1 + s.askedAt
+}
+
+func (m *Machine) want(v *Votes, shownBy int) {
 	if old := m.fetch.votes; old == nil || old.Block != v.Block || old.Kind != v.Kind {
-		m.fetch = fetch{votes: v, holders: (v.Seats | only(source)) &^ only(m.cfg.Seat), asked: m.fetch.asked, gap: firstGap}
+		m.fetch = fetch{votes: v, holders: (v.Seats | only(shownBy)) &^ only(m.cfg.Seat), gap: firstGap}
 	}
 }
 
@@ -103,9 +121,10 @@ func (m *Machine) fetchBlock() {
 	}
 	var to quorum.Seats
 	for range fetchFrom {
-		i := slices.IndexFunc(m.sources, f.holders.Has)
-		seat := m.sources[i]
-		m.sources = append(slices.Delete(m.sources, i, i+1), seat)
+		slices.SortStableFunc(m.sources, func(a, b source) int { return cmp.Compare(a.rank(), b.rank()) })
+		s := &m.sources[slices.IndexFunc(m.sources, func(s source) bool { return f.holders.Has(s.seat) })]
+		seat := s.seat
+		s.owes, s.askedAt, s.wrong = f.votes.Block, m.now, false
 		to.Add(seat)
 		// The holders may have closed the epoch, and then only their ledgers answer.
 		if f.votes.Kind == Commit && f.gap > repeatEvery/2 {
@@ -113,18 +132,24 @@ func (m *Machine) fetchBlock() {
 		}
 	}
 	m.send(to, &Request{ABlock, f.votes.Block})
-	f.asked, f.at, f.gap = f.asked|to, m.now+f.gap, min(2*f.gap, lastGap)
+	f.at, f.gap = m.now+f.gap, min(2*f.gap, lastGap)
 	m.due(f.at)
 }
 
+// onBlock also takes a block that comes after another seat's, so that its sender keeps its rank.
 func (m *Machine) onBlock(from int, b *Block) {
-	asked := m.fetch.asked.Has(from)
-	m.fetch.asked.Remove(from)
-	if !asked || b.ID() != m.fetch.votes.Block {
+	s := &m.sources[slices.IndexFunc(m.sources, func(s source) bool { return s.seat == from })]
+	if s.owes.IsZero() || s.wrong {
 		return
 	}
-	i := slices.Index(m.sources, from)
-	m.sources = slices.Insert(slices.Delete(m.sources, i, i+1), 0, from)
+	s.wrong = b.ID() != s.owes
+	if s.wrong {
+		return
+	}
+	s.owes, s.took = seal.BlockID{}, m.now-s.askedAt
+	if m.fetch.votes == nil || b.ID() != m.fetch.votes.Block {
+		return
+	}
 	if m.sealed.Votes != nil {
 		m.store(b)
 		return

@@ -19,14 +19,14 @@ func (m *Machine) receive(from int, msg *Message) {
 	case msg.Height > m.h:
 		m.keepEarly(from, msg)
 		m.follow(from, msg.Height)
+	case isBlock:
+		m.onBlock(from, block)
 	case isRequest && msg.Height+1 >= m.h:
 		m.answer(from, msg.Height, request)
 	case msg.Height < m.h:
 		if isRequest || isStatus {
 			m.limit(&m.limits[from].status, func() { m.send(only(from), m.status()) })
 		}
-	case isBlock:
-		m.onBlock(from, block)
 	case m.deciding() || isStatus:
 		m.dispatch(from, msg.Payload)
 	}
