@@ -90,7 +90,8 @@ func (c *devStatus) Run(ctx context.Context) error {
 
 type devStart struct {
 	clusterFlag
-	Names []string `arg:"" optional:"" name:"name" help:"The default is all that are down."`
+	Names   []string      `arg:"" optional:"" name:"name" help:"The default is all that are down."`
+	Timeout time.Duration `default:"5m" help:"How long to wait for the upgrade of a ledger of version 1."`
 }
 
 func (c *devStart) Run(ctx context.Context) error {
@@ -99,10 +100,13 @@ func (c *devStart) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(c.Names) > 0 {
-			return cluster.Revive(ctx, processes...)
+		if len(c.Names) == 0 {
+			processes = cluster.Processes
 		}
-		if err := cluster.Revive(ctx, cluster.Processes...); err != nil || cluster.Office == nil {
+		if err := cluster.Revive(ctx, processes...); err != nil {
+			return err
+		}
+		if err := c.upgrade(ctx, cluster); err != nil || len(c.Names) > 0 || cluster.Office == nil {
 			return err
 		}
 		if err := cluster.Revive(ctx, *cluster.Office); err != nil { // its grant may have been revoked
@@ -110,6 +114,21 @@ func (c *devStart) Run(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func (c *devStart) upgrade(ctx context.Context, cluster *devnet.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	can, err := cluster.CanUpgrade(ctx)
+	if !can {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "This ledger is of version 1. The authority now allows version 2, and calls two handovers.")
+	if err := cluster.Upgrade(ctx); err != nil {
+		return fmt.Errorf("upgrading: %w; run this command again to go on", err)
+	}
+	fmt.Fprintln(os.Stderr, "The ledger is now of version 2.")
+	return nil
 }
 
 type devHandover struct {

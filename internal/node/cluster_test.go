@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -39,6 +40,7 @@ type cluster struct {
 
 	// Tests may set these before they start a node.
 	fs      func(devnet.Process) disk.FS
+	keyFS   disk.FS // nil for the real one
 	network func(devnet.Process, peer.Network) peer.Network
 }
 
@@ -130,7 +132,7 @@ func (c *cluster) keys(p devnet.Process) []*sign.PrivateKey {
 func (c *cluster) nodeConfig(p devnet.Process) node.Config {
 	return node.Config{
 		Genesis: c.Genesis, ID: p.Key, Dir: c.DataDir(p), FS: c.fs(p),
-		KeyFile: c.KeyPath(p), FoundingKey: c.FoundingKeyPath(p), KeyFS: disk.OS,
+		KeyFile: c.KeyPath(p), FoundingKey: c.FoundingKeyPath(p), KeyFS: cmp.Or(c.keyFS, disk.OS),
 	}
 }
 

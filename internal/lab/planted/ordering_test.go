@@ -36,7 +36,7 @@ var orderingFlaws = []flaw{
 	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.fetch.votes.Block", ""}, {ibftDir + "fetch.go", "b.ID() != s.owes", "false"}}, ibftChaos},
 
 	{"a turn gets its time again", []edit{{ibftDir + "rounds.go", "m.start, m.againAt = s.begunAt, m.now", "m.againAt = m.now"}}, ibftRow},
-	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, ibftRow},
+	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, "protocol/ibft.TestASeatThatHasGivenUpIsToldOfTheNextHeight"},
 	{"liars alone make turns long", []edit{{patienceGo, "a.Round > p.n.Faulty()", "a.Round > 0"}}, "protocol/ibft.TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait"},
 	{"long turns have a cap", []edit{{patienceGo, "p.troubledFor.Seconds()", "min(60, p.troubledFor.Seconds())"}}, ibftGrows},
 	{"liars' blocks keep the waits short", []edit{{patienceGo, " || p.failed.Len() > int(p.n)/2", ""}}, ibftGrows},

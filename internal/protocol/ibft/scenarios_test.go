@@ -122,6 +122,15 @@ func TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds(t *testing.T) {
 	})
 }
 
+func TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 198, `the limit is 10s: .*halted: false`, func(t *testing.T) {
+		for extra := range Time(4) {
+			holds(t, scenario{Seats: 4, Faulty: burn, Outage: 10*time.Minute + extra*19*second, For: second}, 10*second)
+		}
+	})
+}
+
 // The liars are corrupted after the draw, so that all of them follow each other.
 func TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/seal"
 )
 
-// Random chaos seldom builds these cases, on each of which safety rests.
+// Random chaos seldom builds these cases.
 
 func TestOnlyTheLatestReportedLockMayBeProposed(t *testing.T) {
 	older, locked := stamp{salt: 1}.block(), stamp{turn: 1}.block()
@@ -52,5 +52,14 @@ func TestAPrepareWaitsUntilItsRoundIsDurable(t *testing.T) {
 	b.Step(b.time, Saved{})
 	if early || !b.cast[Prepare] {
 		t.Errorf("it prepared before the write: %v; and after it: %v", early, b.cast[Prepare])
+	}
+}
+
+func TestASeatThatHasGivenUpIsToldOfTheNextHeight(t *testing.T) {
+	b, block := newBench(3), stamp{}.block()
+	b.hear(b.order[2], &Status{Wish: 1, Active: true})
+	_, told := sent[*Status](b.give(Stored{1, Proven{b.votes(b.others(), Commit, 0, block.ID(), 0), block}}))
+	if told != only(b.order[2]) {
+		t.Errorf("the seats %b were told", told)
 	}
 }
