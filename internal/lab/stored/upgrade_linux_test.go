@@ -222,12 +222,9 @@ func killAmidTrades(t *testing.T, old string) (receipts []string) {
 			}
 		})
 	}
-	withCluster(t, func(c *devnet.Cluster) {
-		time.Sleep(3 * time.Second)
-		check(t, c.CallRound(ctx, c.Statuses(ctx, c.Nodes())[0].Decrees+1))
-		time.Sleep(rand.N(time.Second))
-		check(t, c.Kill(c.Processes...))
-	})
+	time.Sleep(3 * time.Second)
+	_, _, _ = try("timeout", "--signal=KILL", fmt.Sprintf("0.%d", 1+rand.N(9)), old, "dev", "handover", "--dir", "run") // it is meant to be cut short
+	withCluster(t, func(c *devnet.Cluster) { check(t, c.Kill(c.Processes...)) })
 	cancel()
 	traders.Wait()
 	return receipts

@@ -13,7 +13,7 @@ expect() {
 	shift
 	spin "$@" -a ibft.pml
 	cc -O2 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -DMEMLIM=11000 -o pan pan.c
-	./pan -m100000 -w27 >out || true
+	./pan -m100000 -w25 >out || true
 	echo "$*: $(grep -o 'errors: .*' out),$(grep 'states, stored' out)"
 	grep -q "$pattern" out || { cat out; exit 1; }
 }

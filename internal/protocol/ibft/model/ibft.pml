@@ -48,6 +48,12 @@ byte sealed;                      /* the set of blocks that have a seal, whoever
 #define ME (1 << _pid)
 #define ROUND (mem.upto - 1)
 #define QUORUM(s) ((s) == 3 || (s) >= 5)
+/* All quorums are one state. Where no dealer can sign a thing twice, so are all single signatures. */
+#if FRAIL == 0 && !defined(COMET)
+#define SIGN(s) s = (s > 0 -> 7 : 1)
+#else
+#define SIGN(s) s = (QUORUM(s | ME) -> 7 : ME)
+#endif
 #define PREPARED(r, b) ((r) < R && QUORUM(prepares[3*((r)%R) + (b)]))
 #define REPORTED(r, m) QUORUM(reports[R*(r) + (m)%R])
 
@@ -57,7 +63,7 @@ byte sealed;                      /* the set of blocks that have a seal, whoever
 
 inline commit(x) {
 	assert(!precommittedNil);
-	commits[2*ROUND + x] = commits[2*ROUND + x] | ME;
+	SIGN(commits[2*ROUND + x]);
 	sealed = sealed | (QUORUM(commits[2*ROUND + x]) -> 1 << x : 0);
 	committed = _pid < FRAIL;
 	assert(sealed != 3)
@@ -75,7 +81,7 @@ inline write() {
 inline vote() {
 	if
 	:: ROUND > 0 && mem.mark < mem.upto && (BUG == EARLY_REPORT || durable.upto == mem.upto) ->
-		for (m : mem.mark .. ROUND) { reports[R*ROUND + m] = reports[R*ROUND + m] | ME };
+		for (m : mem.mark .. ROUND) { SIGN(reports[R*ROUND + m]) };
 		m = 0
 	:: mem.mark == mem.upto && (BUG == EARLY_COMMIT || durable.mark == mem.mark) -> commit(mem.block)
 	:: else
@@ -92,7 +98,7 @@ inline changed() {
 
 /* The prepare and the lock of Machine.vote. cast also stands for Machine.spent. */
 #define PREPARE(b) d_step { !comet && !cast && durable.upto == mem.upto && JUSTIFIED(ROUND, b) -> \
-	prepares[3*ROUND + b] = prepares[3*ROUND + b] | ME; cast = 1 }
+	SIGN(prepares[3*ROUND + b]); cast = 1 }
 #define LOCK(b) d_step { !comet && mem.mark < mem.upto && PREPARED(ROUND, b) -> mem.mark = mem.upto; mem.block = b; changed() }
 
 /* Record.Join, signing.Open and New */
@@ -114,7 +120,7 @@ inline restart() {
 /* CometBFT's votes. A locked dealer prevotes otherwise only after a later polka for something else. */
 #define FREES(k) (k >= mem.mark && k <= ROUND && (PREPARED(k, 1-mem.block) || PREPARED(k, NIL)))
 #define PREVOTE(b) d_step { comet && cast == 0 && (b != NIL || ROUND > 0) && (mem.mark == 0 || mem.block == b || FREES(1) || FREES(2) || FREES(3)) -> \
-	prepares[3*ROUND + b] = prepares[3*ROUND + b] | ME; cast = 1; write() }
+	SIGN(prepares[3*ROUND + b]); cast = 1; write() }
 #define PRECOMMIT(b) d_step { comet && cast < 2 && PREPARED(ROUND, b) -> mem.mark = mem.upto; mem.block = b; cast = 2; write(); commit(b) }
 
 active [3] proctype dealer() {
