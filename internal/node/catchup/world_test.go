@@ -58,6 +58,7 @@ type node struct {
 	tip    uint64
 	cut    bool
 	far    time.Duration // added to an honest node's reply
+	sent   int           // bytes of blocks and their attachments
 	link   *link         // nil if it is fast
 	life   *life         // nil while it is down
 }
@@ -307,6 +308,7 @@ func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 		if !ok && w.contents.batches > 0 {
 			bytes = r.Bytes
 		}
+		from.sent += bytes
 		w.reply(n, route{from, peer.Fetch}, bytes, func() { forged = !ok; end(last, ok) })
 	}
 	var serve func()
