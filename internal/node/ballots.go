@@ -39,7 +39,7 @@ func (n *node) ballot(_ context.Context, from peer.Caller, message []byte) ([]by
 func (t *term) receive(from sign.PublicKey, message []byte) {
 	if seat, ok := t.committee.SeatOf(from); ok {
 		if e := t.engine.Load(); e != nil {
-			e.Receive(seat, message)
+			t.restore(seat, message, e.Receive)
 		}
 	}
 }

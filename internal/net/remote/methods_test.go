@@ -29,6 +29,7 @@ func TestMethodsCarryTheirLargestMessages(t *testing.T) {
 		{remote.Deliver, batch.MaxDelivery, len(wire.Marshal(&batch.Ack{Refused: batch.Full(batch.MaxTrades)}))},
 		{remote.Store, batch.MaxManifest + batch.MaxColumn, 0},
 		{remote.Certify, batch.MaxOffer, 0},
+		{remote.Certificates, 32*ledger.MaxEntries + wrapping, ledger.MaxEntryBytes + wrapping*ledger.MaxEntries},
 		{remote.Vote, ibft.MaxMessage + wrapping, 0},
 		{remote.Post, ledger.MaxNoteBytes + wrapping, 0},
 		{remote.Decree, len(wire.Marshal(&longestDecree)), 0},

@@ -80,13 +80,24 @@ type Certificate struct {
 }
 
 // MaxCertificate bounds the encoding of a Certificate.
-const MaxCertificate = 48 + quorum.MaxSeats*(69+MaxTrades/8)
+const MaxCertificate = 48 + quorum.MaxSeats*(bareAck+MaxTrades/8)
+
+// bareAck is the size of an encoded Ack that refuses nothing.
+const bareAck = 69
 
 func (t *Certificate) Code(c *wire.Codec) {
 	c.U64(&t.Epoch)
 	t.Batch.Code(c)
 	c.Int(&t.Count, MaxTrades)
 	wire.List(c, &t.Acks, quorum.MaxSeats)
+}
+
+// AckBytes returns the size of the acks' encoding.
+func (t *Certificate) AckBytes() (size int) {
+	for i := range t.Acks {
+		size += bareAck + len(t.Acks[i].Refused.trimmed())
+	}
+	return size
 }
 
 // Verify checks the acks against the committee's signing keys.
