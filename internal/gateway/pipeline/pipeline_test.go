@@ -329,3 +329,30 @@ func TestDealersThatAreBehindGetFewerBatches(t *testing.T) {
 		t.Errorf("%d batches, of which one waited %v at the dealers", len(s.batches), worst)
 	}
 }
+
+func TestSlowBlocksCauseOneRepeatASecond(t *testing.T) {
+	const stall = 5 * time.Second
+	s := newSim(t, sharetest.New(t, 7), 1)
+	resumes := s.now.Add(stall)
+	s.orders = func() (time.Duration, bool) { return max(resumes.Sub(s.now), 0), true }
+	s.load(100, 4*time.Second)
+	s.after(stall-time.Millisecond, func() {
+		if repeats := s.offered - len(s.batches); repeats > int(stall/time.Second) {
+			t.Errorf("%d certificates that waited for a block were repeated %d times", len(s.batches), repeats)
+		}
+	})
+	s.run()
+}
+
+// The dealers restart, and forget every certificate.
+func TestLostCertificatesFollowTheFirstThatGetsThrough(t *testing.T) {
+	const outage, block = 6 * time.Second, 200 * time.Millisecond
+	s := newSim(t, sharetest.New(t, 7), 1)
+	back := s.now.Add(outage)
+	s.orders = func() (time.Duration, bool) { return block, s.now.After(back) }
+	s.load(100, 4*time.Second)
+	s.run()
+	if last := s.offerTimes[s.offered-1].Sub(back); len(s.waits) != s.trades || last > maxRepeat {
+		t.Errorf("%d of %d trades were saved, and the last offer went %v after the outage", len(s.waits), s.trades, last)
+	}
+}
