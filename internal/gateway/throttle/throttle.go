@@ -20,6 +20,9 @@ const (
 	debtHalfLife = time.Minute
 	tolerated    = 4.0  // a faulty controller first gets the errors that explain its fault
 	maxDebt      = 64.0 // four minutes
+	// toleratedInAll bounds the debt of all members together, which halves likewise. Past it, one offence
+	// earns maxDebt. Otherwise thousands of cheaters could each stay tolerated, and spoil every batch.
+	toleratedInAll = 64.0
 )
 
 // Suspicion is the logarithm of the odds by which luck fails to explain a
@@ -34,6 +37,7 @@ const (
 // It is not safe for concurrent use.
 type Book[M comparable] struct {
 	accounts map[M]account
+	all      account // has the debt of every offence
 	counted  counted[M]
 }
 
@@ -42,9 +46,10 @@ type account struct {
 	at              time.Time
 }
 
-func (b *Book[M]) get(member M, now time.Time) account {
-	a, ok := b.accounts[member]
-	if elapsed := now.Sub(a.at).Seconds(); ok && elapsed > 0 {
+func (b *Book[M]) get(member M, now time.Time) account { return b.accounts[member].decayed(now) }
+
+func (a account) decayed(now time.Time) account {
+	if elapsed := now.Sub(a.at).Seconds(); a != (account{}) && elapsed > 0 {
 		a.debt *= math.Exp2(-elapsed / debtHalfLife.Seconds())
 		a.suspicion *= math.Exp2(-elapsed / suspicionHalfLife.Seconds())
 	}
@@ -77,6 +82,11 @@ func (b *Book[M]) Wait(member M, now time.Time) time.Duration {
 func (b *Book[M]) Offend(member M, now time.Time) {
 	a := b.get(member, now)
 	a.debt++
+	b.all = b.all.decayed(now)
+	b.all.debt++
+	if b.all.debt > toleratedInAll {
+		a.debt = maxDebt
+	}
 	b.put(member, a)
 }
 
