@@ -68,3 +68,29 @@ func TestAListedReadKeepsItsPlaceWhenItsCallerLeaves(t *testing.T) {
 		return err
 	}))
 }
+
+func TestOldReadsHaveShortListsOfTheirOwn(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.trade(0)
+		r.trade(0)
+		g := r.gateway.Load()
+		e, tip := g.sitting.Load(), g.recent.tip().Header.Height
+		g.recent.mu.Lock()
+		g.recent.blocks = g.recent.blocks[len(g.recent.blocks)-1:] // it has forgotten the rest
+		g.recent.mu.Unlock()
+		about := func(height uint64) *read.Query {
+			return &read.Query{Epoch: 1, Height: height, Trades: []int{0}, Secret: read.VaultShares, Text: read.Pieces}
+		}
+		if !e.listable(about(tip-1)) || e.listable(about(tip+1)) {
+			t.Error("a query must be listed if and only if the gateway has seen its block")
+		}
+		recent, _ := e.enlist(e.dealers[0], about(tip))
+		for i := range 2 * maxOldListed {
+			old, index := e.enlist(e.dealers[0], about(tip-1))
+			if old == recent || index != i%maxOldListed {
+				t.Errorf("old query %d is number %d of its list; that of recent ones: %t", i, index, old == recent)
+			}
+		}
+		<-recent.done
+	})
+}

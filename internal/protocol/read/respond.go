@@ -27,9 +27,9 @@ type Holding struct {
 	Manifest  *batch.Manifest   // of its batch
 	Columns   []batch.Column    // nil if lacking; needed only if text is asked for
 
-	// KeyShares are the batch's, but for those in Refused. They are nil if
+	// KeyShares are the batch's, encoded, but for those in Refused. They are nil if
 	// lacking, and needed only if asked for.
-	KeyShares []group.Scalar
+	KeyShares [][32]byte
 	Refused   batch.Bitmap
 
 	// Granted reports whether a grant in force covers a position.
@@ -42,7 +42,7 @@ type Holding struct {
 }
 
 // Disclose decides what the reader of q may be told. One with no right is told
-// so, and nothing else.
+// so, and nothing else. If q is Listable, the result shares no memory with h.
 func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	if err := h.check(q); err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	case q.Secret == KeyShares && q.Epoch == h.Manifest.Epoch && len(h.KeyShares) == h.Manifest.Len():
 		for k, index := range q.Trades {
 			if d.Parts[k].Verdict == Allowed && !h.Refused.Has(index) {
-				d.Parts[k] = Part{Given, h.KeyShares[index].Bytes()}
+				d.Parts[k] = Part{Given, h.KeyShares[index]}
 			}
 		}
 	case q.Secret >= VaultShares && h.Vault != nil:
@@ -92,7 +92,7 @@ func (h *Holding) pieces(q *Query) iter.Seq[Piece] {
 			column := &columns[i]
 			p := Piece{Seat: column.Seat}
 			if q.Text == Pieces {
-				p.Bare = h.Manifest.Piece(column, q.Trades[0])
+				p.Bare = slices.Clone(h.Manifest.Piece(column, q.Trades[0]))
 			} else {
 				// Neighbouring pieces go along. They are ciphertext, which every node keeps.
 				p.Run = new(h.Manifest.Run(column, h.Manifest.ColumnTree(column), q.Trades[0]))

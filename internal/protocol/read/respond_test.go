@@ -106,7 +106,7 @@ func TestAnswersShowNoSecret(t *testing.T) {
 	drafts, b := w.Trade(1, 100)
 	h, r := w.Holding(b, 1, 0), drafts[0].R
 	point, _ := r.Decode()
-	keyShare, partial := h.KeyShares[0].Bytes(), sharetest.Times(h.Vault.Secret, r)
+	keyShare, partial := h.KeyShares[0], sharetest.Times(h.Vault.Secret, r)
 	var padPoint [1]group.Encoded
 	h.Delivery.MulEach([]group.Point{point}, padPoint[:])
 	eachKind(func(secret read.Secret, text read.Text) {

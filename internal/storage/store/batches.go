@@ -32,7 +32,7 @@ func (s *Store) Manifest(id batch.ID) (*batch.Manifest, error) {
 }
 
 func (s *Store) manifest(id batch.ID) (*batch.Manifest, error) {
-	return readPart[batch.Manifest](s, pendingKey{manifests, id})
+	return readPart[batch.Manifest](s, pendingKey{manifests, id}, nil)
 }
 
 // A columnList is the body of a record of columns.
@@ -67,7 +67,7 @@ func (s *Store) Columns(id batch.ID) ([]batch.Column, error) {
 		return nil, err
 	}
 	defer s.leave()
-	list, err := readPart[columnList](s, pendingKey{columns, id})
+	list, err := readPart[columnList](s, pendingKey{columns, id}, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -84,7 +84,7 @@ func (c *Checker) checkRecord(key []byte) error {
 	}
 	// The page cache may still have a good copy, which would hide the damage from every
 	// other reader until it is evicted. It may also be the last one, so it is written again.
-	payload, err = s.readDisk(key, place)
+	payload, err = s.readDisk(key, place, nil)
 	if err == nil {
 		err = s.rewrite(key, place, payload)
 	}

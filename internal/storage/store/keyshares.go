@@ -75,20 +75,21 @@ func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeySh
 	return k, nil
 }
 
-// held is what a dealer holds of one batch. A refused trade's share is zero.
+// held is what a dealer holds of one batch. A refused trade's share is zero. The shares
+// stay encoded, since a reader wants one of a thousand, and wants it encoded.
 type held struct {
 	refused batch.Bitmap
-	shares  []group.Scalar
+	shares  [][32]byte
 }
 
 func (h *held) Code(c *wire.Codec) {
 	h.refused.Code(c)
-	wire.List(c, &h.shares, batch.MaxTrades)
+	wire.Each(c, &h.shares, batch.MaxTrades, func(share *[32]byte) { c.Fixed(share[:]) })
 }
 
 // merge returns the shares that either accepts, and whether next adds any to h.
 func (h *held) merge(next *held) (merged *held, grew bool) {
-	merged = &held{shares: make([]group.Scalar, len(next.shares))}
+	merged = &held{shares: make([][32]byte, len(next.shares))}
 	for i := range next.shares {
 		switch {
 		case i < len(h.shares) && !h.refused.Has(i):
@@ -109,7 +110,12 @@ func (k *KeyShares) Put(id batch.ID, refused batch.Bitmap, shares []group.Scalar
 	if len(shares) > batch.MaxTrades {
 		return fmt.Errorf("%d key shares are too many for one batch", len(shares))
 	}
-	if err := k.append(id, &held{refused, shares}); err != nil {
+	encoded := make([][32]byte, len(shares))
+	defer clear(encoded)
+	for i := range shares {
+		encoded[i] = shares[i].Bytes()
+	}
+	if err := k.append(id, &held{refused, encoded}); err != nil {
 		return err
 	}
 	return k.log.Sync()
@@ -150,7 +156,15 @@ func (k *KeyShares) Get(id batch.ID) (refused batch.Bitmap, shares []group.Scala
 	if err != nil {
 		return nil, nil, err
 	}
-	return h.refused, h.shares, nil
+	defer clear(h.shares)
+	shares = make([]group.Scalar, len(h.shares))
+	for i := range shares {
+		if err := shares[i].SetBytes(h.shares[i]); err != nil {
+			clear(shares)
+			return nil, nil, fmt.Errorf("key share %d of batch %v: %w", i, id, ErrCorrupt)
+		}
+	}
+	return h.refused, shares, nil
 }
 
 // get merges a batch's readable records. The newest usually has all that the others

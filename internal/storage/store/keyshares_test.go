@@ -180,7 +180,7 @@ func TestHintsFindEveryPlaceNewestFirst(t *testing.T) {
 	}
 }
 
-func FuzzHeld(f *testing.F) { wiretest.Fuzz(f, nil, &held{batch.Bitmap{2}, sharesOf(1)}) }
+func FuzzHeld(f *testing.F) { wiretest.Fuzz(f, nil, &held{batch.Bitmap{2}, [][32]byte{{1}, {2}, {3}}}) }
 
 // A gateway has a dealer acknowledge a batch, and delivers it again with bad shares
 // while the dealer's disk cannot read the first record.

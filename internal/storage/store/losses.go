@@ -199,7 +199,7 @@ func (s *Store) checkLast(from, to segment.Place) error {
 	if key == nil {
 		return err
 	}
-	if _, err := s.readDisk(key, place); !failedRead(err) {
+	if _, err := s.readDisk(key, place, nil); !failedRead(err) {
 		return err
 	}
 	return nil
@@ -338,7 +338,7 @@ func (s *Store) checkSegment(n uint32) (firstSound, lastSound, refused bool, err
 		if !s.isAt(key, place) {
 			return nil
 		}
-		_, last = s.readDisk(key, place)
+		_, last = s.readDisk(key, place, nil)
 		if !seen {
 			seen, first = true, last
 		}

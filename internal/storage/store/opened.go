@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 
-	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
 
@@ -16,9 +15,9 @@ type opened struct {
 	*held
 }
 
-// View lends use a batch's shares, which it must neither change nor keep. It is
+// View lends use a batch's encoded shares, which it must neither change nor keep. It is
 // Get for the many readers that each want one share of a recent batch.
-func (k *KeyShares) View(id batch.ID, use func(refused batch.Bitmap, shares []group.Scalar)) error {
+func (k *KeyShares) View(id batch.ID, use func(refused batch.Bitmap, shares [][32]byte)) error {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	k.viewing.Lock()

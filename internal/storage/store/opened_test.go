@@ -15,10 +15,11 @@ func TestViewedSharesAreCurrentAndErased(t *testing.T) {
 		t.Fatal(err)
 	}
 	shares := []group.Scalar{group.ScalarOf(1), group.ScalarOf(2)}
-	view := func(id batch.ID, refused batch.Bitmap) (lent []group.Scalar) {
+	var zero [32]byte
+	view := func(id batch.ID, refused batch.Bitmap) (lent [][32]byte) {
 		t.Helper()
-		err := errors.Join(k.Put(id, refused, shares), k.View(id, func(_ batch.Bitmap, s []group.Scalar) { lent = s }))
-		if err != nil || !lent[0].Equal(&shares[0]) || lent[1].IsZero() != refused.Has(1) {
+		err := errors.Join(k.Put(id, refused, shares), k.View(id, func(_ batch.Bitmap, s [][32]byte) { lent = s }))
+		if err != nil || lent[0] != shares[0].Bytes() || (lent[1] == zero) != refused.Has(1) {
 			t.Fatalf("batch %v: wrong shares, or %v", id, err)
 		}
 		return lent
@@ -26,14 +27,14 @@ func TestViewedSharesAreCurrentAndErased(t *testing.T) {
 	var second batch.Bitmap
 	second.Set(1)
 	stale, oldest := view(batch.ID{}, second), view(batch.ID{}, nil)
-	var newest []group.Scalar
+	var newest [][32]byte
 	for i := range byte(maxOpened) {
 		newest = view(batch.ID{1 + i}, nil)
 	}
-	if !stale[0].IsZero() || !oldest[0].IsZero() {
+	if stale[0] != zero || oldest[0] != zero {
 		t.Error("shares were dropped and not erased")
 	}
-	if k.Close(); !newest[0].IsZero() || k.View(batch.ID{maxOpened}, nil) == nil {
+	if k.Close(); newest[0] != zero || k.View(batch.ID{maxOpened}, nil) == nil {
 		t.Error("shares outlived their key")
 	}
 }

@@ -254,8 +254,8 @@ func (s *Store) notePendingRead(k pendingKey, place segment.Place, result error)
 	}
 }
 
-// readPart is read for a manifest or columns, which may be in either log. s.mu is not held.
-func readPart[T any, P wire.Pointer[T]](s *Store, k pendingKey) (P, error) {
+// readPart is readInto for a manifest or columns, which may be in either log. s.mu is not held.
+func readPart[T any, P wire.Pointer[T]](s *Store, k pendingKey, buffer *[]byte) (P, error) {
 	var failure error
 	// Tidy may move the record meanwhile, so each new place is tried.
 	for r, ok := s.pending.get(k); ok; {
@@ -272,7 +272,7 @@ func readPart[T any, P wire.Pointer[T]](s *Store, k pendingKey) (P, error) {
 		r, ok = s.pending.get(k)
 		failure, ok = err, ok && r.place != tried
 	}
-	v, err := read[T, P](s, k.key())
+	v, err := readInto[T, P](s, k.key(), buffer)
 	if errors.Is(err, ErrNotFound) {
 		return nil, cmp.Or(failure, err)
 	}

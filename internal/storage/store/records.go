@@ -96,6 +96,11 @@ func (s *Store) holds(key []byte) bool {
 
 // read returns the decoded record that the index has under key. s.mu is not held.
 func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
+	return readInto[T, P](s, key, nil)
+}
+
+// readInto is read. But with a buffer, a record that the cache lacks is read into that, and stays out of the cache.
+func readInto[T any, P wire.Pointer[T]](s *Store, key []byte, buffer *[]byte) (P, error) {
 	value, err := s.index.get(key)
 	if err != nil {
 		return nil, err
@@ -103,14 +108,16 @@ func read[T any, P wire.Pointer[T]](s *Store, key []byte) (P, error) {
 	place := placeIn(value)
 	record := s.cache.get(place)
 	if record == nil || !isRecordOf(key, record.table, record.payload) {
-		payload, err := s.readDisk(key, place)
+		payload, err := s.readDisk(key, place, buffer)
 		if failedRead(err) {
 			return nil, cmp.Or(s.noteDamage(place.Segment()), err)
 		} else if err != nil {
 			return nil, err
 		}
 		record = &cached{table: table(key[0]), payload: payload}
-		s.cache.add(place, record)
+		if buffer == nil {
+			s.cache.add(place, record)
+		}
 	}
 	return decoded[T, P](record, key, place)
 }
@@ -128,8 +135,8 @@ func decoded[T any, P wire.Pointer[T]](record *cached, key []byte, place segment
 
 // readDisk returns the payload of the record with this key at this place. A
 // failure makes the record a suspect, and a success clears it. s.mu is not held.
-func (s *Store) readDisk(key []byte, place segment.Place) ([]byte, error) {
-	kind, payload, err := s.log.Read(place)
+func (s *Store) readDisk(key []byte, place segment.Place, buffer *[]byte) ([]byte, error) {
+	kind, payload, err := s.log.ReadInto(place, buffer)
 	if err == nil {
 		err = s.vet(key, place, table(kind), payload)
 	}

@@ -89,7 +89,7 @@ func (s *Store) check(key []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = s.readDisk(key, placeIn(value))
+	_, err = s.readDisk(key, placeIn(value), nil)
 	return err
 }
 

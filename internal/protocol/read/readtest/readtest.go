@@ -276,8 +276,12 @@ func (w *World) Order(forged quorum.Seats, prepared ...*batch.Prepared) *Block {
 		}
 		var d batch.Delivery
 		w.must(wire.Unmarshal(built.Delivery(seat), &d))
-		var err error
-		if h.KeyShares, h.Refused, err = d.Open(scope, seat, &e.delivery[seat]); err == nil {
+		keyShares, refused, err := d.Open(scope, seat, &e.delivery[seat])
+		if err == nil {
+			h.Refused = refused
+			for i := range keyShares {
+				h.KeyShares = append(h.KeyShares, keyShares[i].Bytes())
+			}
 			entry.Certificate.Acks = append(entry.Certificate.Acks, batch.NewAck(scope, built.ID, seat, h.Refused, e.signers[seat]))
 		} else {
 			h.Columns, err = batch.Repair(scope.Ledger, b.Manifest, seat, built.Columns[:w.Size.Threshold()])

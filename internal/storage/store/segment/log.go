@@ -325,17 +325,24 @@ func (l *Log) Spans(p Place, writer Writer) (bool, error) {
 
 // Read returns the record at p. The error wraps disk.ErrCorrupt if the record is
 // not there as written, and ErrUnreadable if the disk would not say. It names the file.
-func (l *Log) Read(p Place) (Kind, []byte, error) {
+func (l *Log) Read(p Place) (Kind, []byte, error) { return l.ReadInto(p, nil) }
+
+// ReadInto is Read. Unless buffer is nil, the record is read into it, and it grows as needed.
+func (l *Log) ReadInto(p Place, buffer *[]byte) (Kind, []byte, error) {
+	if buffer == nil {
+		buffer = new([]byte)
+	}
 	// Opening costs microseconds, and spares us a cache of open files.
 	f, err := l.fs.Open(l.path(p.Segment()))
 	if err != nil {
 		return 0, nil, readError(p, err)
 	}
 	defer f.Close()
-	record, err := l.marker.read(f, math.MaxUint32, p, nil)
+	record, err := l.marker.read(f, math.MaxUint32, p, *buffer)
 	if err != nil {
 		return 0, nil, fmt.Errorf("%s: %w", l.path(p.Segment()), err)
 	}
+	*buffer = record
 	return Kind(record[kindAt]), record[HeaderSize:], nil
 }
 

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"sync"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/batch"
+)
+
+// A Loan reads the parts of one batch into memory that is used again. It is for a reader of a single trade, who needs
+// a few hundred of those bytes. Reads spread over the history would otherwise make garbage of two
+// whole records each, and push the recent ones out of the cache. It is not safe for concurrent use.
+type Loan struct {
+	store             *Store
+	manifest, columns []byte
+}
+
+var loans = sync.Pool{New: func() any { return new(Loan) }}
+
+// Borrow begins a loan.
+func (s *Store) Borrow() *Loan {
+	l := loans.Get().(*Loan)
+	l.store = s
+	return l
+}
+
+// Return ends the loan. Nothing that it gave may be used afterwards.
+func (l *Loan) Return() {
+	l.store = nil
+	loans.Put(l)
+}
+
+// Manifest is [Store.Manifest], and may be called once.
+func (l *Loan) Manifest(id batch.ID) (*batch.Manifest, error) {
+	return lend[batch.Manifest](l.store, pendingKey{manifests, id}, &l.manifest)
+}
+
+// Columns is [Store.Columns], and may be called once.
+func (l *Loan) Columns(id batch.ID) ([]batch.Column, error) {
+	list, err := lend[columnList](l.store, pendingKey{columns, id}, &l.columns)
+	if err != nil {
+		return nil, err
+	}
+	return *list, nil
+}
+
+func lend[T any, P wire.Pointer[T]](s *Store, k pendingKey, buffer *[]byte) (P, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	return readPart[T, P](s, k, buffer)
+}
