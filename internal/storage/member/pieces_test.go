@@ -3,6 +3,7 @@ package member_test
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"runtime"
 	"slices"
@@ -185,5 +186,13 @@ func BenchmarkExtend(b *testing.B) {
 				b.StartTimer()
 			}
 		})
+	}
+}
+
+func TestARostersFileIsIndentedAsAWhole(t *testing.T) {
+	_, r := newRoster()
+	var want bytes.Buffer
+	if err := json.Indent(&want, r.JSON(), "", " "); err != nil || !bytes.Equal(r.JSON(), want.Bytes()) {
+		t.Errorf("%v: %s", err, r.JSON())
 	}
 }

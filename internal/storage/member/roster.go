@@ -6,6 +6,7 @@
 package member
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -134,17 +135,33 @@ func parseRoster(data []byte) (*Roster, error) {
 	return file.Roster, nil
 }
 
-// JSON returns the content of a roster file.
+// JSON returns the content of a roster file. It encodes the cards one by one, since
+// all at once they would take a controller several times the file's size in memory.
 func (r *Roster) JSON() []byte {
-	file := rosterFile{rosterVersion, r}
+	const cardsField, usualJSONBytes = "\n \"cards\": [", 210
+	file := rosterFile{rosterVersion, new(*r)}
 	if r.Flat {
 		file.Version = flatVersion
 	}
-	data, err := json.MarshalIndent(file, "", " ")
+	file.Cards = r.Cards[:0]
+	rest := append(indented(file, ""), '\n')
+	if len(r.Cards) == 0 {
+		return rest
+	}
+	at := bytes.Index(rest, []byte(cardsField)) + len(cardsField)
+	data := append(make([]byte, 0, len(rest)+usualJSONBytes*len(r.Cards)), rest[:at]...)
+	for i := range r.Cards {
+		data = fmt.Appendf(data, "\n  %s,", indented(&r.Cards[i], "  "))
+	}
+	return fmt.Appendf(data[:len(data)-1], "\n %s", rest[at:])
+}
+
+func indented(value any, prefix string) []byte {
+	data, err := json.MarshalIndent(value, prefix, " ")
 	if err != nil {
 		panic(err)
 	}
-	return append(data, '\n')
+	return data
 }
 
 // Save replaces the file in one step, since a gateway may be reading it.
