@@ -33,6 +33,9 @@ const (
 	GatewayServiceCommitteeProcedure = "/sealed.v1.GatewayService/Committee"
 	// GatewayServiceBlocksProcedure is the procedure name of the GatewayService's Blocks RPC.
 	GatewayServiceBlocksProcedure = "/sealed.v1.GatewayService/Blocks"
+	// GatewayServiceManifestPartProcedure is the procedure name of the GatewayService's ManifestPart
+	// RPC.
+	GatewayServiceManifestPartProcedure = "/sealed.v1.GatewayService/ManifestPart"
 	// GatewayServiceReadProcedure is the procedure name of the GatewayService's Read RPC.
 	GatewayServiceReadProcedure = "/sealed.v1.GatewayService/Read"
 	// GatewayServiceRegistryProcedure is the procedure name of the GatewayService's Registry RPC.
@@ -81,6 +84,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Blocks"),
 			Procedure:  GatewayServiceBlocksProcedure,
+		}
+	})
+	gatewayServiceManifestPartSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_sealed_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ManifestPart"),
+			Procedure:  GatewayServiceManifestPartProcedure,
 		}
 	})
 	gatewayServiceReadSpec = sync.OnceValue(func() connect.Spec {
@@ -139,6 +149,8 @@ type GatewayServiceClient interface {
 	Committee(context.Context, *CommitteeRequest) (*CommitteeResponse, error)
 	// Blocks returns consecutive blocks, with the commitments that they order.
 	Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error)
+	// ManifestPart returns 64 commitments of one entry of a block, with their proof.
+	ManifestPart(context.Context, *ManifestPartRequest) (*ManifestPartResponse, error)
 	// Read relays a query to dealers, and returns their sealed answers.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Registry returns the grants and the gateways, with a sealed header that proves them.
@@ -171,6 +183,8 @@ type GatewayServiceHandler interface {
 	Committee(context.Context, *CommitteeRequest) (*CommitteeResponse, error)
 	// Blocks returns consecutive blocks, with the commitments that they order.
 	Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error)
+	// ManifestPart returns 64 commitments of one entry of a block, with their proof.
+	ManifestPart(context.Context, *ManifestPartRequest) (*ManifestPartResponse, error)
 	// Read relays a query to dealers, and returns their sealed answers.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Registry returns the grants and the gateways, with a sealed header that proves them.
@@ -195,6 +209,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceTipSpec(), Handler: adapter.tip},
 		connect.Method{Spec: gatewayServiceCommitteeSpec(), Handler: adapter.committee},
 		connect.Method{Spec: gatewayServiceBlocksSpec(), Handler: adapter.blocks},
+		connect.Method{Spec: gatewayServiceManifestPartSpec(), Handler: adapter.manifestPart},
 		connect.Method{Spec: gatewayServiceReadSpec(), Handler: adapter.read},
 		connect.Method{Spec: gatewayServiceRegistrySpec(), Handler: adapter.registry},
 		connect.Method{Spec: gatewayServiceRosterSpec(), Handler: adapter.roster},
@@ -225,6 +240,10 @@ func (UnimplementedGatewayServiceHandler) Committee(context.Context, *CommitteeR
 
 func (UnimplementedGatewayServiceHandler) Blocks(context.Context, *BlocksRequest) (*BlocksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.Blocks is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) ManifestPart(context.Context, *ManifestPartRequest) (*ManifestPartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "sealed.v1.GatewayService.ManifestPart is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
@@ -290,6 +309,14 @@ func (c *gatewayServiceClient) Committee(ctx context.Context, req *CommitteeRequ
 func (c *gatewayServiceClient) Blocks(ctx context.Context, req *BlocksRequest) (*BlocksResponse, error) {
 	var res BlocksResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceBlocksSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) ManifestPart(ctx context.Context, req *ManifestPartRequest) (*ManifestPartResponse, error) {
+	var res ManifestPartResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceManifestPartSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -399,6 +426,18 @@ func (h gatewayServiceHandler) blocks(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.Blocks(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) manifestPart(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ManifestPartRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ManifestPart(ctx, &req)
 	if err != nil {
 		return err
 	}

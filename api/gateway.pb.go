@@ -501,7 +501,10 @@ type BlocksRequest struct {
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Optional: the proof that the member holds a grant key. If the ledger has a grant for that key,
 	// the member's later questions do not compete with those of members who have none.
-	GrantClaim    []byte `protobuf:"bytes,5,opt,name=grant_claim,json=grantClaim,proto3" json:"grant_claim,omitempty"`
+	GrantClaim []byte `protobuf:"bytes,5,opt,name=grant_claim,json=grantClaim,proto3" json:"grant_claim,omitempty"`
+	// If set, the page ends before a block whose commitments would take it past this size.
+	// If that is the first block, it comes alone and without its manifests.
+	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +583,13 @@ func (x *BlocksRequest) GetGrantClaim() []byte {
 		return x.GrantClaim
 	}
 	return nil
+}
+
+func (x *BlocksRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type isBlocksRequest_From interface {
@@ -706,6 +716,111 @@ func (x *Block) GetManifests() [][]byte {
 	return nil
 }
 
+type ManifestPartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Entry         uint32                 `protobuf:"varint,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestPartRequest) Reset() {
+	*x = ManifestPartRequest{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestPartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestPartRequest) ProtoMessage() {}
+
+func (x *ManifestPartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestPartRequest.ProtoReflect.Descriptor instead.
+func (*ManifestPartRequest) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ManifestPartRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ManifestPartRequest) GetEntry() uint32 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
+func (x *ManifestPartRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ManifestPartResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The batch's header, the commitments, and the path from their node of the manifest's tree.
+	Part          []byte `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestPartResponse) Reset() {
+	*x = ManifestPartResponse{}
+	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestPartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestPartResponse) ProtoMessage() {}
+
+func (x *ManifestPartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestPartResponse.ProtoReflect.Descriptor instead.
+func (*ManifestPartResponse) Descriptor() ([]byte, []int) {
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ManifestPartResponse) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query []byte                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
@@ -721,7 +836,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +848,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[12]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +861,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRequest) GetQuery() []byte {
@@ -787,7 +902,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +914,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[13]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +927,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetAnswers() []*Answer {
@@ -832,7 +947,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +959,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[14]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +972,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetSeat() uint32 {
@@ -884,7 +999,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1011,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[15]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1024,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegistryRequest) GetHeight() uint64 {
@@ -929,7 +1044,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1056,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[16]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1069,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegistryResponse) GetProof() []byte {
@@ -979,7 +1094,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1106,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[17]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1119,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RosterRequest) GetAtLeast() uint64 {
@@ -1048,7 +1163,7 @@ type RosterResponse struct {
 
 func (x *RosterResponse) Reset() {
 	*x = RosterResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1175,7 @@ func (x *RosterResponse) String() string {
 func (*RosterResponse) ProtoMessage() {}
 
 func (x *RosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[18]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1188,7 @@ func (x *RosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterResponse.ProtoReflect.Descriptor instead.
 func (*RosterResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterResponse) GetHead() []byte {
@@ -1109,7 +1224,7 @@ type PutRosterRequest struct {
 
 func (x *PutRosterRequest) Reset() {
 	*x = PutRosterRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1236,7 @@ func (x *PutRosterRequest) String() string {
 func (*PutRosterRequest) ProtoMessage() {}
 
 func (x *PutRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[19]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1249,7 @@ func (x *PutRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRosterRequest.ProtoReflect.Descriptor instead.
 func (*PutRosterRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutRosterRequest) GetHead() []byte {
@@ -1168,7 +1283,7 @@ type PutRosterResponse struct {
 
 func (x *PutRosterResponse) Reset() {
 	*x = PutRosterResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1295,7 @@ func (x *PutRosterResponse) String() string {
 func (*PutRosterResponse) ProtoMessage() {}
 
 func (x *PutRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[20]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1308,7 @@ func (x *PutRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRosterResponse.ProtoReflect.Descriptor instead.
 func (*PutRosterResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutRosterResponse) GetMissing() []uint32 {
@@ -1212,7 +1327,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1339,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[21]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1352,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PostRequest) GetNote() []byte {
@@ -1255,7 +1370,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1382,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[22]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1395,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 type StatusRequest struct {
@@ -1291,7 +1406,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1418,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[23]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1431,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusResponse struct {
@@ -1348,7 +1463,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1475,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[24]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1488,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusResponse) GetLedger() []byte {
@@ -1497,7 +1612,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[25]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1624,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[25]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1637,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seat) GetName() string {
@@ -1614,7 +1729,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_sealed_v1_gateway_proto_msgTypes[26]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1741,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_sealed_v1_gateway_proto_msgTypes[26]
+	mi := &file_sealed_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1754,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_sealed_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Second) GetUnix() uint64 {
@@ -1723,21 +1838,28 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"goal_epoch\x18\x03 \x01(\x04R\tgoalEpoch\"E\n" +
 	"\x11CommitteeResponse\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\fR\tcommittee\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\x9f\x01\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xbc\x01\n" +
 	"\rBlocksRequest\x12\x18\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x12\x1c\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vgrant_claim\x18\x05 \x01(\fR\n" +
-	"grantClaimB\x06\n" +
+	"grantClaim\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytesB\x06\n" +
 	"\x04from\"L\n" +
 	"\x0eBlocksResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.sealed.v1.BlockR\x06blocks\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\x04R\x03tip\";\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x1c\n" +
-	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"e\n" +
+	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"Y\n" +
+	"\x13ManifestPartRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\rR\x05entry\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"*\n" +
+	"\x14ManifestPartResponse\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"e\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x12\n" +
 	"\x04want\x18\x02 \x01(\rR\x04want\x12\x14\n" +
@@ -1808,13 +1930,14 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\rR\x04shed\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\rR\arefused\x12\x15\n" +
 	"\x06p50_ms\x18\x06 \x01(\rR\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\xc8\x05\n" +
+	"\x06p99_ms\x18\a \x01(\rR\x05p99Ms2\x99\x06\n" +
 	"\x0eGatewayService\x12=\n" +
 	"\x06Submit\x12\x18.sealed.v1.SubmitRequest\x1a\x19.sealed.v1.SubmitResponse\x12=\n" +
 	"\x06Lookup\x12\x18.sealed.v1.LookupRequest\x1a\x19.sealed.v1.LookupResponse\x124\n" +
 	"\x03Tip\x12\x15.sealed.v1.TipRequest\x1a\x16.sealed.v1.TipResponse\x12F\n" +
 	"\tCommittee\x12\x1b.sealed.v1.CommitteeRequest\x1a\x1c.sealed.v1.CommitteeResponse\x12=\n" +
-	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x127\n" +
+	"\x06Blocks\x12\x18.sealed.v1.BlocksRequest\x1a\x19.sealed.v1.BlocksResponse\x12O\n" +
+	"\fManifestPart\x12\x1e.sealed.v1.ManifestPartRequest\x1a\x1f.sealed.v1.ManifestPartResponse\x127\n" +
 	"\x04Read\x12\x16.sealed.v1.ReadRequest\x1a\x17.sealed.v1.ReadResponse\x12C\n" +
 	"\bRegistry\x12\x1a.sealed.v1.RegistryRequest\x1a\x1b.sealed.v1.RegistryResponse\x12=\n" +
 	"\x06Roster\x12\x18.sealed.v1.RosterRequest\x1a\x19.sealed.v1.RosterResponse\x12F\n" +
@@ -1834,65 +1957,69 @@ func file_sealed_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_sealed_v1_gateway_proto_rawDescData
 }
 
-var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_sealed_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_sealed_v1_gateway_proto_goTypes = []any{
-	(*Refusal)(nil),           // 0: sealed.v1.Refusal
-	(*SubmitRequest)(nil),     // 1: sealed.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 2: sealed.v1.SubmitResponse
-	(*LookupRequest)(nil),     // 3: sealed.v1.LookupRequest
-	(*LookupResponse)(nil),    // 4: sealed.v1.LookupResponse
-	(*TipRequest)(nil),        // 5: sealed.v1.TipRequest
-	(*TipResponse)(nil),       // 6: sealed.v1.TipResponse
-	(*CommitteeRequest)(nil),  // 7: sealed.v1.CommitteeRequest
-	(*CommitteeResponse)(nil), // 8: sealed.v1.CommitteeResponse
-	(*BlocksRequest)(nil),     // 9: sealed.v1.BlocksRequest
-	(*BlocksResponse)(nil),    // 10: sealed.v1.BlocksResponse
-	(*Block)(nil),             // 11: sealed.v1.Block
-	(*ReadRequest)(nil),       // 12: sealed.v1.ReadRequest
-	(*ReadResponse)(nil),      // 13: sealed.v1.ReadResponse
-	(*Answer)(nil),            // 14: sealed.v1.Answer
-	(*RegistryRequest)(nil),   // 15: sealed.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 16: sealed.v1.RegistryResponse
-	(*RosterRequest)(nil),     // 17: sealed.v1.RosterRequest
-	(*RosterResponse)(nil),    // 18: sealed.v1.RosterResponse
-	(*PutRosterRequest)(nil),  // 19: sealed.v1.PutRosterRequest
-	(*PutRosterResponse)(nil), // 20: sealed.v1.PutRosterResponse
-	(*PostRequest)(nil),       // 21: sealed.v1.PostRequest
-	(*PostResponse)(nil),      // 22: sealed.v1.PostResponse
-	(*StatusRequest)(nil),     // 23: sealed.v1.StatusRequest
-	(*StatusResponse)(nil),    // 24: sealed.v1.StatusResponse
-	(*Seat)(nil),              // 25: sealed.v1.Seat
-	(*Second)(nil),            // 26: sealed.v1.Second
+	(*Refusal)(nil),              // 0: sealed.v1.Refusal
+	(*SubmitRequest)(nil),        // 1: sealed.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 2: sealed.v1.SubmitResponse
+	(*LookupRequest)(nil),        // 3: sealed.v1.LookupRequest
+	(*LookupResponse)(nil),       // 4: sealed.v1.LookupResponse
+	(*TipRequest)(nil),           // 5: sealed.v1.TipRequest
+	(*TipResponse)(nil),          // 6: sealed.v1.TipResponse
+	(*CommitteeRequest)(nil),     // 7: sealed.v1.CommitteeRequest
+	(*CommitteeResponse)(nil),    // 8: sealed.v1.CommitteeResponse
+	(*BlocksRequest)(nil),        // 9: sealed.v1.BlocksRequest
+	(*BlocksResponse)(nil),       // 10: sealed.v1.BlocksResponse
+	(*Block)(nil),                // 11: sealed.v1.Block
+	(*ManifestPartRequest)(nil),  // 12: sealed.v1.ManifestPartRequest
+	(*ManifestPartResponse)(nil), // 13: sealed.v1.ManifestPartResponse
+	(*ReadRequest)(nil),          // 14: sealed.v1.ReadRequest
+	(*ReadResponse)(nil),         // 15: sealed.v1.ReadResponse
+	(*Answer)(nil),               // 16: sealed.v1.Answer
+	(*RegistryRequest)(nil),      // 17: sealed.v1.RegistryRequest
+	(*RegistryResponse)(nil),     // 18: sealed.v1.RegistryResponse
+	(*RosterRequest)(nil),        // 19: sealed.v1.RosterRequest
+	(*RosterResponse)(nil),       // 20: sealed.v1.RosterResponse
+	(*PutRosterRequest)(nil),     // 21: sealed.v1.PutRosterRequest
+	(*PutRosterResponse)(nil),    // 22: sealed.v1.PutRosterResponse
+	(*PostRequest)(nil),          // 23: sealed.v1.PostRequest
+	(*PostResponse)(nil),         // 24: sealed.v1.PostResponse
+	(*StatusRequest)(nil),        // 25: sealed.v1.StatusRequest
+	(*StatusResponse)(nil),       // 26: sealed.v1.StatusResponse
+	(*Seat)(nil),                 // 27: sealed.v1.Seat
+	(*Second)(nil),               // 28: sealed.v1.Second
 }
 var file_sealed_v1_gateway_proto_depIdxs = []int32{
 	11, // 0: sealed.v1.BlocksResponse.blocks:type_name -> sealed.v1.Block
-	14, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
-	25, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
-	26, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
+	16, // 1: sealed.v1.ReadResponse.answers:type_name -> sealed.v1.Answer
+	27, // 2: sealed.v1.StatusResponse.seats:type_name -> sealed.v1.Seat
+	28, // 3: sealed.v1.StatusResponse.seconds:type_name -> sealed.v1.Second
 	1,  // 4: sealed.v1.GatewayService.Submit:input_type -> sealed.v1.SubmitRequest
 	3,  // 5: sealed.v1.GatewayService.Lookup:input_type -> sealed.v1.LookupRequest
 	5,  // 6: sealed.v1.GatewayService.Tip:input_type -> sealed.v1.TipRequest
 	7,  // 7: sealed.v1.GatewayService.Committee:input_type -> sealed.v1.CommitteeRequest
 	9,  // 8: sealed.v1.GatewayService.Blocks:input_type -> sealed.v1.BlocksRequest
-	12, // 9: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
-	15, // 10: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
-	17, // 11: sealed.v1.GatewayService.Roster:input_type -> sealed.v1.RosterRequest
-	19, // 12: sealed.v1.GatewayService.PutRoster:input_type -> sealed.v1.PutRosterRequest
-	21, // 13: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
-	23, // 14: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
-	2,  // 15: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
-	4,  // 16: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
-	6,  // 17: sealed.v1.GatewayService.Tip:output_type -> sealed.v1.TipResponse
-	8,  // 18: sealed.v1.GatewayService.Committee:output_type -> sealed.v1.CommitteeResponse
-	10, // 19: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
-	13, // 20: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
-	16, // 21: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
-	18, // 22: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
-	20, // 23: sealed.v1.GatewayService.PutRoster:output_type -> sealed.v1.PutRosterResponse
-	22, // 24: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
-	24, // 25: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
-	15, // [15:26] is the sub-list for method output_type
-	4,  // [4:15] is the sub-list for method input_type
+	12, // 9: sealed.v1.GatewayService.ManifestPart:input_type -> sealed.v1.ManifestPartRequest
+	14, // 10: sealed.v1.GatewayService.Read:input_type -> sealed.v1.ReadRequest
+	17, // 11: sealed.v1.GatewayService.Registry:input_type -> sealed.v1.RegistryRequest
+	19, // 12: sealed.v1.GatewayService.Roster:input_type -> sealed.v1.RosterRequest
+	21, // 13: sealed.v1.GatewayService.PutRoster:input_type -> sealed.v1.PutRosterRequest
+	23, // 14: sealed.v1.GatewayService.Post:input_type -> sealed.v1.PostRequest
+	25, // 15: sealed.v1.GatewayService.Status:input_type -> sealed.v1.StatusRequest
+	2,  // 16: sealed.v1.GatewayService.Submit:output_type -> sealed.v1.SubmitResponse
+	4,  // 17: sealed.v1.GatewayService.Lookup:output_type -> sealed.v1.LookupResponse
+	6,  // 18: sealed.v1.GatewayService.Tip:output_type -> sealed.v1.TipResponse
+	8,  // 19: sealed.v1.GatewayService.Committee:output_type -> sealed.v1.CommitteeResponse
+	10, // 20: sealed.v1.GatewayService.Blocks:output_type -> sealed.v1.BlocksResponse
+	13, // 21: sealed.v1.GatewayService.ManifestPart:output_type -> sealed.v1.ManifestPartResponse
+	15, // 22: sealed.v1.GatewayService.Read:output_type -> sealed.v1.ReadResponse
+	18, // 23: sealed.v1.GatewayService.Registry:output_type -> sealed.v1.RegistryResponse
+	20, // 24: sealed.v1.GatewayService.Roster:output_type -> sealed.v1.RosterResponse
+	22, // 25: sealed.v1.GatewayService.PutRoster:output_type -> sealed.v1.PutRosterResponse
+	24, // 26: sealed.v1.GatewayService.Post:output_type -> sealed.v1.PostResponse
+	26, // 27: sealed.v1.GatewayService.Status:output_type -> sealed.v1.StatusResponse
+	16, // [16:28] is the sub-list for method output_type
+	4,  // [4:16] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1913,7 +2040,7 @@ func file_sealed_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sealed_v1_gateway_proto_rawDesc), len(file_sealed_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
@@ -59,6 +61,7 @@ type vice struct {
 	gate      func(ctx context.Context, procedure string) error // runs before the call
 	receipt   func(honest []byte) ([]byte, error)               // runs once the trade is saved
 	blocks    func(*api.BlocksResponse)
+	part      func(*api.ManifestPartResponse)
 	answers   func(*api.ReadResponse)
 	read      func(*read.Query) *api.ReadResponse // answers in place of the dealers, unless it returns nil
 	committee func(*api.CommitteeResponse)
@@ -323,16 +326,34 @@ func (f *fake) Blocks(_ context.Context, r *api.BlocksRequest) (*api.BlocksRespo
 	if f.fullPages {
 		limit = int(cmp.Or(r.Limit, 256))
 	}
+	size := 0
 	for _, b := range f.world.Blocks() {
 		if b.Header.Height >= r.GetHeight() && b.Header.End() > r.GetPosition() && len(response.Blocks) < limit {
 			sent := &api.Block{Block: wire.Marshal(b.Block)}
-			if b.Manifest != nil {
+			fits := r.MaxBytes == 0 || size+b.CommitmentBytes() <= int(r.MaxBytes)
+			if b.Manifest != nil && fits {
 				sent.Manifests = [][]byte{wire.Marshal(b.Manifest)}
 			}
-			response.Blocks = append(response.Blocks, sent)
+			if fits || size == 0 {
+				response.Blocks = append(response.Blocks, sent)
+			}
+			if !fits {
+				break
+			}
+			size += proto.Size(sent)
 		}
 	}
 	if spoil := f.get().blocks; spoil != nil && len(response.Blocks) > 0 {
+		spoil(response)
+	}
+	return response, nil
+}
+
+func (f *fake) ManifestPart(_ context.Context, r *api.ManifestPartRequest) (*api.ManifestPartResponse, error) {
+	manifest := f.world.Blocks()[r.Height-1].Manifest
+	scope := share.Scope{Ledger: f.world.Genesis.ID(), Epoch: manifest.Epoch, Size: manifest.Size()}
+	response := &api.ManifestPartResponse{Part: manifest.Part(scope, int(r.Index))}
+	if spoil := f.get().part; spoil != nil {
 		spoil(response)
 	}
 	return response, nil

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
@@ -36,20 +38,20 @@ type committeeFetch struct {
 func (f *committeeFetch) learn(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	call, endCall := context.WithTimeout(ctx, callTimeout)
-	defer endCall()
 	v := f.ledger.verifier
 	if _, err := v.Committee(epoch); err == nil && epoch > 0 {
 		return nil // a fetch ended just before this one began
 	}
-	data, err := f.from.api.Committee(call, f.as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: v.Latest().Epoch})
+	data, err := largeCall(ctx, f.from, func(ctx context.Context) ([]byte, error) {
+		return f.from.api.Committee(ctx, f.as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: v.Latest().Epoch})
+	})
 	if err != nil {
 		return f.failed(err)
 	}
 	var seeking sync.Once
 	walk := func(goal uint64) error {
 		if goal > v.Pin().Epoch+ledger.MaxPageSteps {
-			seeking.Do(func() { f.seekAnchors(ctx) })
+			seeking.Do(func() { go f.seekAnchors(ctx) })
 		}
 		return f.nextPage(ctx, goal)
 	}
@@ -128,28 +130,36 @@ func (l *Ledger) standBack(ctx context.Context, goal uint64, pageTime time.Durat
 	}
 }
 
-// seekAnchors asks the other gateways for an anchor until ctx ends. Otherwise
-// one that hides it could hold a newcomer for hours with true handovers.
+// seekAnchors asks the other gateways for an anchor until ctx ends. Otherwise one that hides it could hold
+// a newcomer for hours with true handovers. Each question takes a token, which a prompt answer returns.
 func (f *committeeFetch) seekAnchors(ctx context.Context) {
 	l := f.ledger
-	for _, g := range l.inUse() {
-		if g == f.from {
-			continue
-		}
-		ask := func() (any, error) {
-			call, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
-			page, err := g.api.Page(call, f.as, &api.CommitteeRequest{KnownEpoch: l.verifier.Pin().Epoch, GoalEpoch: math.MaxUint64})
-			if err != nil || len(page) == 0 {
-				return nil, err
+	for wait := l.options.Patience; outlasts(ctx, min(wait, anchorInterval)); wait = anchorInterval {
+		others := slices.DeleteFunc(slices.Clone(l.inUse()), func(g *gateway) bool { return g == f.from })
+		for _, i := range random.Shared.Perm(len(others)) {
+			for !l.budget.take(0, time.Now()) {
+				if !outlasts(ctx, l.pullInterval()) {
+					return
+				}
 			}
-			return nil, l.cross(page)
+			go f.askForAnchor(ctx, others[i])
 		}
-		go func() {
-			for wait := l.options.Patience; outlasts(ctx, min(wait, anchorInterval)); wait = anchorInterval {
-				_, _, _ = g.following.Do("anchor", ask) // the walk goes on without one
-			}
-		}()
+	}
+}
+
+func (f *committeeFetch) askForAnchor(ctx context.Context, g *gateway) {
+	l, began := f.ledger, time.Now()
+	_, err, _ := g.following.Do("anchor", func() (any, error) {
+		page, err := largeCall(ctx, g, func(ctx context.Context) ([]byte, error) {
+			return g.api.Page(ctx, f.as, &api.CommitteeRequest{KnownEpoch: l.verifier.Pin().Epoch, GoalEpoch: math.MaxUint64})
+		})
+		if err != nil || len(page) == 0 {
+			return nil, err
+		}
+		return nil, l.cross(page)
+	})
+	if !shed(err) && time.Since(began) < l.options.Patience {
+		l.budget.credit(1, time.Now())
 	}
 }
 

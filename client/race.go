@@ -67,8 +67,7 @@ type race struct {
 	hedges       int  // how many attempts may run beside the first
 	spent        int  // tokens
 
-	try   *try          // set if the call fetches a page or an entry of a stream
-	share time.Duration // of the call's time, such that every gateway can be asked in turn, and the last has time to answer
+	transfer *transfer // set if the call fetches a page or an entry of a stream
 }
 
 func (m *Member) raceOver(lanes []lane, p policy, now time.Time) *race {
@@ -109,7 +108,7 @@ func (r *race) start(now time.Time) *lane {
 		switch opensAt, why := r.windows.opensAt(l.gateway, r.patience); {
 		case now.Before(opensAt):
 			r.heldByWindow, l.closedBy = true, why
-		case !l.running && !now.Before(l.resumeAt) && !r.heldBack(l, now):
+		case !l.running && !now.Before(l.resumeAt):
 			ready = append(ready, l)
 		}
 	}
@@ -176,9 +175,12 @@ func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 	if running <= r.hedges {
 		return at, false
 	}
+	if hold := r.transfer.hold(r.patience, now); hold > 0 && r.hedges == 0 {
+		return at.Add(hold), true
+	}
 	wait := r.overdue
 	switch {
-	case r.try != nil: // a gateway may hold a stream's poll for half the Patience
+	case r.transfer != nil: // a gateway may hold a stream's poll for half the Patience
 		wait = max(wait, r.patience)
 	case r.probing && r.hedges == 0: // nearly every trade of a quiet controller is a probe while its gateway is down
 		wait /= 2
@@ -249,23 +251,6 @@ func (r *race) spend(keep float64, now time.Time) bool {
 		r.spent++
 	}
 	return paid
-}
-
-// heldBack reports whether a stream's slow link has no room for another attempt. A lane
-// whose gateway has refused or failed is not held, since its attempts may cost the link nothing.
-// But after a stall one that was out of reach waits until all have been asked, or it would take their turns.
-func (r *race) heldBack(other *lane, now time.Time) bool {
-	if r.try != nil && r.try.solo {
-		return other != &r.lanes[0]
-	}
-	unasked := func(l lane) bool { return l.began.IsZero() }
-	if r.try != nil && r.try.stalls > 0 && other.unavailable && slices.ContainsFunc(r.lanes, unasked) {
-		return true
-	}
-	if other.err != nil && other.err != errNoAnswer {
-		return false
-	}
-	return slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && r.try.holdsBack(l.gateway, now.Sub(l.began), r.share) })
 }
 
 // pause returns how long nothing will change unless an attempt ends.

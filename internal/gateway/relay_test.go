@@ -163,6 +163,21 @@ func TestBlocks(t *testing.T) {
 			if b.Header.First != position || m.ID(0) != ids[position-1] {
 				t.Errorf("asked for position %d, and got the block at %d", position, b.Header.First)
 			}
+
+			assembly := batch.NewManifestAssembly(r.verifier.Scope(1), &b.Body.Entries[0].Certificate)
+			part, err := c.ManifestPart(r.ctx, r.as(0), &api.ManifestPartRequest{Height: b.Header.Height})
+			r.must(err)
+			r.must(assembly.Add(0, part))
+			for _, beyond := range []*api.ManifestPartRequest{{Height: b.Header.Height, Index: 1}, {Height: b.Header.Height, Entry: 1 << 31}, {}} {
+				_, err = c.ManifestPart(r.ctx, r.as(0), beyond)
+				r.want(code.Malformed, err)
+			}
+			for most, manifests := range map[uint32]int{share.CommitmentSize - 1: 0, share.CommitmentSize: 1} {
+				page, err = c.Blocks(r.ctx, r.as(0), &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: position}, MaxBytes: most})
+				if err != nil || len(page.Blocks) != 1 || len(page.Blocks[0].Manifests) != manifests {
+					t.Errorf("a page of at most %d bytes: %v", most, err)
+				}
+			}
 		}
 	}
 

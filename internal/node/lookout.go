@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -48,6 +49,10 @@ func (n *node) lookOut() {
 		n.lookout.mu.Lock()
 		look := n.lookout.Step(time.Now(), v.Tip.Height, time.UnixMilli(int64(v.Tip.TimeMs)), v.nodes)
 		prover, claimed := n.lookout.Prover(max(v.Committee.Epoch, proven.Latest().Epoch), v.nodes)
+		asking := n.ctx
+		if claimed {
+			asking = peer.WithMaxReply(asking, n.lookout.MaxProof(len(wire.Marshal(v.Committee))))
+		}
 		n.lookout.mu.Unlock()
 		caughtUp := n.caughtUp.Load()
 		if caughtUp && !look.Stale && n.ahead.Swap(nil) != nil { // what was proven on the way is of no more use
@@ -56,14 +61,14 @@ func (n *node) lookOut() {
 		verifier := proven
 		if look.Seeds || !caughtUp {
 			for _, seed := range seeds {
-				n.running.Go(func() { n.learnLatest(seed, verifier) })
+				n.running.Go(func() { n.learnLatest(n.ctx, seed, verifier) })
 			}
 		}
 		for _, other := range look.Nodes {
 			n.running.Go(func() { n.askIfAhead(other) })
 		}
 		if claimed {
-			n.running.Go(func() { n.learnLatest(remote.At(n.Network, prover), verifier) })
+			n.running.Go(func() { n.learnLatest(asking, remote.At(n.Network, prover), verifier) })
 		}
 		n.turnToLatest(verifier)
 		if !follow.Sleep(n.ctx, catchup.LookEvery) {
@@ -88,8 +93,8 @@ func (n *node) askIfAhead(other committee.Node) {
 }
 
 // learnLatest has one node prove who sits now.
-func (n *node) learnLatest(from remote.Node, proven *ledger.Verifier) {
-	if _, err := follow.Latest(n.ctx, from, proven); err != nil {
+func (n *node) learnLatest(ctx context.Context, from remote.Node, proven *ledger.Verifier) {
+	if _, err := follow.Latest(ctx, from, proven); err != nil {
 		n.Log.Debug("a node proves no later committee", "node", from.Name, "error", err)
 	}
 	n.turnToLatest(proven)

@@ -4,6 +4,8 @@
 
 **Found by.** An independent review of the fix of [bug 4](04-forsaken-winner.md).
 
+**Second fix.** While blocks come in, a node takes 28 KiB more than the size of its own committee for a proof, and the full size once in 16 questions. Liars can then add 57 KB/s with names of ordinary length. While no blocks come in it is still 170 KB/s. `TestLyingCallersAddLittleToTheWindow` passes with ordinary names, and is still expected to fail with the longest. That case needs a committee in pieces, which was not built. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
+
 **How it showed.** A review of the fix for bug 4 found it by reading, and counted the questions in a model. While its tip is stale and no block comes in, a node asks up to eight callers a second. A lying node could answer with 64 KiB of status and 120 KiB of false proof, which is 1.5 MB/s in all, or 190 KB/s while blocks come in. That is a quarter of the 45 Mbit/s that a node needs at the peak, and six times a link of 250 KB/s. No trade is at risk.
 
 **Cause.** These questions do not go through the fetcher, so its window does not bound them, against F1.

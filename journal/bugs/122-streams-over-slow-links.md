@@ -1,8 +1,10 @@
 # 122. `find` and `settle` failed over a healthy slow link
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent tester of the clients, on real processes.
+
+**In the end.** Manifests that are too large for the link come in parts, and solo tries are gone. A block's body still comes whole, within the gateway's 90 s. The tests that were expected to fail pass, with their limits unchanged. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
 
 **How it showed.** Four dealers and two gateways stood behind a proxy that limited the bytes towards the member. `find` over 25,000 small trades printed nothing at 1 Mbit/s, nor at 2 Mbit/s with six gateways. `settle` ended with `unavailable` at 5 Mbit/s for trades of 2 KB, and at 20 Mbit/s for trades of 64 KB. Bytes flowed at the link's full rate all along.
 

@@ -1,8 +1,10 @@
 # 173. `status`, `propose` and `apply` fail over a slow link
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester of the operators' tools, on real processes at 6ccef66.
+
+**In the end.** A request for the registry or a block has a minute, and once f + 1 are open, a further node is asked only every 3 s. The survey takes 18 s at 500 kbit/s. Tips, committees and statuses still have 3 s, which the README lists as a limit. The tests that were expected to fail pass, with their limits unchanged. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
 
 **How it showed.** Genesis had 608 nodes and 19 seats, and every dealer was up. Over a link of 1 Mbit/s or less, `status` and `propose` failed with `no node proves the registry`, and `apply` ended with `unconfirmed` and never offered its decree. That was so for 6 commands of 6. All three worked at 2 Mbit/s, and at 500 kbit/s with 8 nodes in genesis. With 64 seats the limit is probably higher. No answer was wrong.
 

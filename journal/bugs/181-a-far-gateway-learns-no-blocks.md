@@ -1,8 +1,10 @@
 # 181. A gateway that is over 2 s from the dealers learns no blocks
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, on real processes at 356b2db, while looking into two settlements that had stalled on a starved machine.
+
+**In the end.** A gateway turns to another dealer after 2 s as before, but leaves one request to each open for a minute, and takes its blocks. It still needs a round trip of under 3 s to start, and what it says of its readiness is unchanged. The tests that were expected to fail pass, with their limits unchanged. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
 
 **How it showed.** Both gateways of a small ledger were delayed by 2.1 to 3.2 s, for up to 105 s. In 5 runs of 5 no trade got a receipt and every follower stood still, while the dealers went on ordering. At 2.1 and 2.6 s the gateways told followers that there was no later block, so no outage was reported. Followers were current within 7 s of the delay's end, and nothing was lost or skipped. With 1.2 and 1.7 s all kept moving.
 

@@ -15,6 +15,8 @@ const MAX_RESPONSE_BYTES = 32 << 20;
 // An empty item takes two bytes in a response and a hundred in memory, so its size alone bounds too little.
 const MAX_FIELDS = 1 << 15;
 const MAX_REFUSAL_BYTES = 8 << 10;
+// What a gateway must send in each CALL_TIMEOUT_MS to keep a call with a large answer open.
+const LEAST_SENT_BYTES = 1 << 10;
 const MAX_TEXT = 512;
 const MAX_RETRY_AFTER_MS = 30_000;
 
@@ -29,6 +31,8 @@ export class Gateway {
   readonly #key: Bytes;
   readonly #client: Client<typeof GatewayService>;
   readonly #tokens = new WeakMap<Keys, { expires: number; header: string }>();
+  /** Bytes of answers, whole or not. */
+  #received = 0;
 
   constructor(
     private readonly ledger: Bytes,
@@ -40,7 +44,8 @@ export class Gateway {
       baseUrl: route.url,
       useBinaryFormat: true,
       defaultTimeoutMs: CALL_TIMEOUT_MS,
-      fetch: async (url, init) => bounded(String(url), await (route.fetch ?? fetch)(url, { ...init, redirect: "error" })),
+      fetch: async (url, init) =>
+        bounded(String(url), await (route.fetch ?? fetch)(url, { ...init, redirect: "error" }), (bytes) => (this.#received += bytes)),
     });
     this.#client = createClient(GatewayService, transport);
   }
@@ -48,11 +53,23 @@ export class Gateway {
   /** The gateway's service, in a member's name, until the signal. Every failure is a SealedError. No response is given once checkTime throws. */
   as(keys: Keys, signal: AbortSignal, checkTime = () => {}) {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
-      return (request: Request, timeoutMs?: number) =>
-        method(request, { signal, timeoutMs, headers: { Authorization: this.#token(keys) } }).then(
+      return (request: Request, timeoutMs?: number, until = signal) =>
+        method(request, { signal: until, timeoutMs, headers: { Authorization: this.#token(keys) } }).then(
           (response) => (checkTime(), response),
           refuse,
         );
+    };
+    // Such a call has as long as the link needs, unless the gateway falls silent.
+    const large = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
+      return (request: Request) => {
+        const silent = new AbortController();
+        let received = this.#received;
+        const watch = setInterval(() => {
+          if (this.#received - received < LEAST_SENT_BYTES) silent.abort(new Error("no answer in time"));
+          received = this.#received;
+        }, CALL_TIMEOUT_MS);
+        return call(method)(request, 0, AbortSignal.any([signal, silent.signal])).finally(() => clearInterval(watch));
+      };
     };
     const { submit, lookup, committee, blocks, read, registry, tip, roster } = this.#client;
     return {
@@ -61,9 +78,9 @@ export class Gateway {
       submit: call(submit),
       lookup: call(lookup),
       committee: call(committee),
-      blocks: call(blocks),
-      read: call(read),
-      registry: call(registry),
+      blocks: large(blocks),
+      read: large(read),
+      registry: large(registry),
       tip: call(tip),
       roster: call(roster),
     };
@@ -106,12 +123,13 @@ function refuse(cause: unknown): never {
 }
 
 /** Keeps a gateway from filling the memory. */
-async function bounded(url: string, response: Response): Promise<Response> {
+async function bounded(url: string, response: Response, arrived: (bytes: number) => void): Promise<Response> {
   const succeeded = response.status === 200;
   let size = 0;
   const limit = new TransformStream<Bytes, Bytes>({
     transform(chunk, out) {
       ensure((size += chunk.length) <= (succeeded ? MAX_RESPONSE_BYTES : MAX_REFUSAL_BYTES), "too_large", "the response has no end");
+      arrived(chunk.length);
       out.enqueue(chunk);
     },
   });

@@ -1,5 +1,6 @@
 // Walking from the pin to a later committee, by pages of seals or by an anchor (docs/spec/ledger.md).
 
+import type { RetryBudget } from "./budget.js";
 import { type Committee, type Committees, Gap, MAX_PAGE_STEPS } from "./committees.js";
 import type { Service } from "./gateway.js";
 import { type Bytes, SealedError } from "./wire.js";
@@ -24,6 +25,7 @@ export class Walker {
     private readonly committees: Committees,
     /** The services of all gateways, until the signal. */
     private readonly services: (signal: AbortSignal) => Service[],
+    private readonly budget: RetryBudget,
     private readonly onCheckpoint?: (checkpoint: Bytes) => void,
   ) {}
 
@@ -39,7 +41,7 @@ export class Walker {
           if (!(err instanceof Gap)) throw err;
           await this.#nextPage(service, err.goal);
           if (this.committees.pinnedEpoch === pinned) throw err;
-          this.#seekAnchors(service, err.goal, walking.signal);
+          void this.#seekAnchors(service, err.goal, walking.signal);
         }
       }
     } finally {
@@ -83,16 +85,25 @@ export class Walker {
     }
   }
 
-  /** Asks the other gateways for an anchor. Otherwise one that hides it could hold a newcomer for hours with true handovers. */
-  #seekAnchors(walking: Service, goal: number, signal: AbortSignal) {
+  /** Asks the other gateways for an anchor, for a token each. One that hides it could hold a newcomer for hours with true handovers. */
+  async #seekAnchors(walking: Service, goal: number, signal: AbortSignal) {
     const pinned = this.committees.pinnedEpoch;
     if (goal <= pinned + MAX_PAGE_STEPS || performance.now() < this.#soughtAt + ANCHOR_INTERVAL_MS) return;
     this.#soughtAt = performance.now();
-    for (const service of this.services(signal).filter(({ gateway }) => gateway !== walking.gateway)) {
-      service
-        .committee({ knownEpoch: BigInt(pinned), goalEpoch: BigInt(Number.MAX_SAFE_INTEGER) })
-        .then(({ page }) => page.length > 0 && this.#cross(page))
+    const others = this.services(signal).filter(({ gateway }) => gateway !== walking.gateway);
+    while (others.length > 0 && !signal.aborted) {
+      const began = performance.now();
+      const paid = this.budget.take(0, began);
+      if (!paid) return;
+      const [service] = others.splice(Math.floor(Math.random() * others.length), 1);
+      const asking = service
+        .committee({ knownEpoch: BigInt(this.committees.pinnedEpoch), goalEpoch: BigInt(Number.MAX_SAFE_INTEGER) })
+        .then(({ page }) => {
+          if (performance.now() - began < this.budget.promptMs) this.budget.credit(1, performance.now());
+          if (page.length > 0) this.#cross(page);
+        })
         .catch(() => {}); // the walk goes on without one
+      if (this.budget.balance(began) < 1) await asking;
     }
   }
 

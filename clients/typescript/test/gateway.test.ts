@@ -37,3 +37,24 @@ test("a pending error shows nothing of its draft", () => {
   const err = new PendingError(new SealedError("unavailable", "no answer"), "id", utf8("40 kWh"));
   for (const shown of [JSON.stringify([err]), inspect(err, { depth: null })]) assert.doesNotMatch(shown, /kWh|Uint8Array|"0":/);
 });
+
+test("a read has as long as its answer keeps arriving, and no longer", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+  let body!: ReadableStreamDefaultController<Uint8Array>;
+  const slow: typeof fetch = async (_, init) => {
+    init?.signal?.addEventListener("abort", () => body.error(init.signal?.reason));
+    return new Response(new ReadableStream({ start: (out) => (body = out) }), { headers: { "Content-Type": "application/proto" } });
+  };
+  const gateway = new Gateway(new Uint8Array(32), { name: "g", address: "", key: "00".repeat(32) }, { url: "https://g", fetch: slow });
+  let failure: unknown;
+  gateway
+    .as(new Keys(new Uint8Array(32)), new AbortController().signal)
+    .read({})
+    .catch((err) => (failure = err));
+  for (let seconds = 0; seconds < 90; seconds++) {
+    await new Promise(setImmediate);
+    if (seconds < 60) (assert.equal(failure, undefined), body.enqueue(new Uint8Array(1000)));
+    t.mock.timers.tick(1000);
+  }
+  assert.match(String(failure), /unavailable: .*no answer in time/);
+});

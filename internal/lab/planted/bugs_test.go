@@ -131,9 +131,9 @@ var bugs = []bug{
 	{"a query carries its member's key", []edit{
 		{"internal/protocol/read/query.go", "type Query struct {", "type Query struct {\nMember [16]byte"},
 		{"internal/protocol/read/query.go", "q.Ephemeral.Code(c)", "q.Ephemeral.Code(c); c.Fixed(q.Member[:])"},
-		{"client/read.go", "list, err := r.gateway.api.Read(", `key := r.member.Address().Sign
+		{"client/read.go", "return r.gateway.api.Read(", `key := r.member.Address().Sign
 			copy(q.Member[:], key[:])
-			list, err := r.gateway.api.Read(`},
+			return r.gateway.api.Read(`},
 	}, []string{"P11: a node saw who a member is"}},
 }
 

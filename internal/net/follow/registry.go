@@ -13,7 +13,7 @@ import (
 // trust. Nodes keep only their latest registry, so it comes with a sealed header of its own. That
 // header is below h only if both name the same registry.
 func Registry(ctx context.Context, from remote.Node, v *ledger.Verifier, h *ledger.Header, r remote.RegistryRequest) (*ledger.RegistryProof, error) {
-	wait, cancel := context.WithTimeout(ctx, askTimeout)
+	wait, cancel := context.WithTimeout(ctx, LostAfter)
 	defer cancel()
 	proof, err := from.Registry(wait, r)
 	switch {

@@ -25,6 +25,8 @@ const (
 	jumpDistance = remote.MaxBlocks
 	locateEvery  = time.Second // at most, while there is doubt about the tip
 	askTimeout   = 3 * time.Second
+	// LostAfter ends a request for something large. It is far more than any link needs, so other nodes must be asked meanwhile.
+	LostAfter = time.Minute
 )
 
 // A Follower is told of the order by Tail, one call at a time.
@@ -65,6 +67,7 @@ func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledg
 		polls.Go(func() { t.scout(ctx) })
 	}
 	polls.Wait()
+	t.requests.Wait()
 }
 
 type tail struct {
@@ -74,6 +77,8 @@ type tail struct {
 	seeds    []string
 	verifier *ledger.Verifier
 	log      *slog.Logger
+	requests sync.WaitGroup
+	overdue  sync.Map // the peer.Addr of each node with a request that nobody is waiting for
 
 	mu       sync.Mutex
 	height   uint64 // the block after this one is wanted next
@@ -127,25 +132,19 @@ func (t *tail) poll(ctx context.Context) {
 		sitting := t.verifier.Latest()
 		from := t.pick(sitting, failures%8 == 7)
 		for losses := 0; losses < tailLosses; losses++ {
-			wait, cancel := context.WithTimeout(ctx, 2*tailWait)
-			asked := t.next()
-			reply, err := from.Blocks(wait, remote.BlocksRequest{Height: asked, WaitMs: int(tailWait.Milliseconds())})
-			cancel()
-			if err != nil || len(reply.Blocks) == 0 {
-				if failures++; failures > 3 {
-					Sleep(ctx, retryPause/4)
-				}
-				break
+			got := t.ask(ctx, from, tailWait)
+			if got == nothing {
+				failures++
+			} else if got != junk {
+				failures = 0
 			}
-			fresh, err := t.take(ctx, from, asked, reply)
-			if err != nil {
-				t.log.Warn("refused a block", "sender", from.Name, "error", err)
+			if got == junk || failures > 3 {
 				Sleep(ctx, retryPause/4)
+			}
+			if got == nothing || got == junk || t.verifier.Latest() != sitting {
 				break
 			}
-			if failures = 0; t.verifier.Latest() != sitting {
-				break
-			} else if fresh {
+			if got == news {
 				losses = 0
 			}
 		}
@@ -153,18 +152,56 @@ func (t *tail) poll(ctx context.Context) {
 }
 
 // scout asks any dealer for what it has now.
-func (t *tail) scout(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*tailWait)
-	defer cancel()
-	from := t.pick(t.verifier.Latest(), false)
+func (t *tail) scout(ctx context.Context) { t.ask(ctx, t.pick(t.verifier.Latest(), false), 0) }
+
+// A yield is what a request for blocks has brought.
+type yield int
+
+const (
+	nothing yield = iota
+	junk
+	oldBlocks
+	news
+)
+
+// ask has a node send the next blocks, and waits two tailWaits for them. The request then stays open, since the link may
+// merely be long or slow. Only one to each node does, and later ones are still made, in case an outage has swallowed it.
+func (t *tail) ask(ctx context.Context, from remote.Node, wait time.Duration) yield {
+	call, cancel := context.WithTimeout(ctx, LostAfter)
+	done := make(chan yield, 1)
+	t.requests.Go(func() {
+		defer cancel()
+		done <- t.request(ctx, call, from, wait)
+	})
+	select {
+	case got := <-done:
+		return got
+	case <-time.After(2 * tailWait):
+	}
+	_, another := t.overdue.LoadOrStore(from.Addr, true)
+	if another {
+		cancel()
+	} else {
+		context.AfterFunc(call, func() { t.overdue.Delete(from.Addr) })
+	}
+	return nothing
+}
+
+// request makes one call for blocks within the shorter context, and takes its reply.
+func (t *tail) request(ctx, call context.Context, from remote.Node, wait time.Duration) yield {
 	asked := t.next()
-	reply, err := from.Blocks(ctx, remote.BlocksRequest{Height: asked})
-	if err != nil {
-		return
+	reply, err := from.Blocks(call, remote.BlocksRequest{Height: asked, WaitMs: int(wait.Milliseconds())})
+	if err != nil || len(reply.Blocks) == 0 {
+		return nothing
 	}
-	if _, err := t.take(ctx, from, asked, reply); err != nil {
+	switch fresh, err := t.take(ctx, from, asked, reply); {
+	case err != nil:
 		t.log.Warn("refused a block", "sender", from.Name, "error", err)
+		return junk
+	case fresh:
+		return news
 	}
+	return oldBlocks
 }
 
 // take passes on the new blocks of a reply to a request for the height asked.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
@@ -174,7 +173,6 @@ func TestAFollowerLearnsBlocksOverALongRoundTrip(t *testing.T) {
 		})
 	}
 	t.Run("1700 ms", func(t *testing.T) { follows(t, 1700*time.Millisecond) })
-	t.Run("2100 ms", func(t *testing.T) {
-		knownbug.Fails(t, 181, `after a minute the follower is at block 0 of \d+`, func(t *testing.T) { follows(t, 2100*time.Millisecond) })
-	})
+	t.Run("2100 ms", func(t *testing.T) { follows(t, 2100*time.Millisecond) })
+	t.Run("20 s", func(t *testing.T) { follows(t, 20*time.Second) })
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 const (
@@ -22,6 +23,10 @@ const (
 	// callersAtOnce is how many callers are asked in one step that follows no new block. Otherwise
 	// one is, because a node that is catching up needs its link for that.
 	callersAtOnce = 8
+	// While blocks come in, a proof may be proofSlack larger than the node's own committee, which is over twice what
+	// its seals take. One in fullProofEvery may have any size, in case the nodes' names have grown much longer since.
+	proofSlack     = 28 << 10
+	fullProofEvery = 16
 
 	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds any brief status.
 	MaxStatus = 5 << 10
@@ -49,8 +54,9 @@ type Lookout struct {
 	callers map[sign.PublicKey]bool // since the last step
 	asked   map[sign.PublicKey]time.Time
 
-	steps  uint64
-	claims map[sign.PublicKey]claim // that are yet to be put to the proof
+	fetching bool // the last step followed a new block
+	steps    uint64
+	claims   map[sign.PublicKey]claim // that are yet to be put to the proof
 }
 
 // A claim is a node's word that the committee of an epoch sits.
@@ -94,12 +100,21 @@ func (l *Lookout) Prover(known uint64, nodes []committee.Node) (prover committee
 	return prover, found
 }
 
+// MaxProof returns how many bytes the Prover of this step may send, given the size of the node's own encoded committee.
+func (l *Lookout) MaxProof(committeeBytes int) int {
+	if !l.fetching || l.steps%fullProofEvery == 0 {
+		return ledger.MaxProvenCommittee
+	}
+	return min(committeeBytes+proofSlack, ledger.MaxProvenCommittee)
+}
+
 // Step takes the height and the date of the node's tip, and all the nodes of the ledger.
 func (l *Lookout) Step(now time.Time, height uint64, dated time.Time, nodes []committee.Node) (look Look) {
 	defer clear(l.callers)
 	l.steps++
 	room := callersAtOnce
-	if height != l.height {
+	l.fetching = height != l.height
+	if l.fetching {
 		l.height, l.moved, room = height, now, 1
 	}
 	look.Stale = now.Sub(dated) >= staleAfter || now.Sub(l.moved) >= staleAfter

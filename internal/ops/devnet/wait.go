@@ -227,6 +227,8 @@ func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *led
 	v := ledger.NewVerifier(c.Genesis)
 	err = follow.Ask(ctx, follow.Search{Sources: follow.Shuffled(sources), Width: 2, Hedge: pollInterval / 4},
 		func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // callers poll, and a paused node must not hold them
+			defer cancel()
 			return follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
 		},
 		func(_ remote.Node, proof *ledger.RegistryProof, err error) (useful, enough bool) {

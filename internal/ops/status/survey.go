@@ -155,7 +155,7 @@ func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
 // Block returns the verified block at a height that a survey has reached.
 func (o *Observer) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
 	return fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.Block, error) {
-		call, cancel := context.WithTimeout(ctx, askTimeout)
+		call, cancel := context.WithTimeout(ctx, follow.LostAfter)
 		defer cancel()
 		reply, err := from.Blocks(call, remote.BlocksRequest{Height: height, Budget: 1})
 		if err != nil || len(reply.Blocks) == 0 || reply.Blocks[0].Header.Height != height {
@@ -190,7 +190,8 @@ func (o *Observer) sources() []remote.Node {
 // fromAnyNode returns the first answer that prove accepts.
 func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Context, remote.Node) (T, error)) (T, error) {
 	var found T
-	err := follow.Ask(ctx, follow.Search{Sources: o.sources(), Width: 2, Hedge: retryPause}, prove, func(_ remote.Node, answer T, err error) (useful, enough bool) {
+	search := follow.Search{Sources: o.sources(), Width: 2, Hedge: retryPause, Crowd: o.Genesis.Size().Threshold()}
+	err := follow.Ask(ctx, search, prove, func(_ remote.Node, answer T, err error) (useful, enough bool) {
 		if err == nil {
 			found = answer
 		}

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -239,6 +238,7 @@ func TestASurveyWorksOverANarrowLink(t *testing.T) {
 	survey := func(t *testing.T, kbits int64) {
 		bubble.Test(t, func(t *testing.T) {
 			n := &narrowNetwork{scriptedNetwork: scriptedNetwork{chain: l, registry: registry}, bytesPerSecond: kbits * 125}
+			defer func(began time.Time) { t.Log(time.Since(began)) }(time.Now())
 			o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
 			if _, err := o.Survey(t.Context()); err != nil {
 				t.Error(err)
@@ -246,7 +246,5 @@ func TestASurveyWorksOverANarrowLink(t *testing.T) {
 		})
 	}
 	t.Run("8000 kbit", func(t *testing.T) { survey(t, 8000) })
-	t.Run("500 kbit", func(t *testing.T) {
-		knownbug.Fails(t, 173, "no node proves the registry", func(t *testing.T) { survey(t, 500) })
-	})
+	t.Run("500 kbit", func(t *testing.T) { survey(t, 500) })
 }

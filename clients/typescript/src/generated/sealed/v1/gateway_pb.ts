@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sealed/v1/gateway.proto.
  */
 export const file_sealed_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiPgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwSDgoGc2VhbGVkGAMgASgMIjIKDkxvb2t1cFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwSDwoHYWJzZW5jZRgCIAEoDCIfCgpUaXBSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIcCgtUaXBSZXNwb25zZRINCgVwcm9vZhgBIAEoDCJKChBDb21taXR0ZWVSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhMKC2tub3duX2Vwb2NoGAIgASgEEhIKCmdvYWxfZXBvY2gYAyABKAQiNAoRQ29tbWl0dGVlUmVzcG9uc2USEQoJY29tbWl0dGVlGAEgASgMEgwKBHBhZ2UYAiABKAwicgoNQmxvY2tzUmVxdWVzdBIQCgZoZWlnaHQYASABKARIABISCghwb3NpdGlvbhgCIAEoBEgAEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA0SEwoLZ3JhbnRfY2xhaW0YBSABKAxCBgoEZnJvbSI/Cg5CbG9ja3NSZXNwb25zZRIgCgZibG9ja3MYASADKAsyEC5zZWFsZWQudjEuQmxvY2sSCwoDdGlwGAIgASgEIikKBUJsb2NrEg0KBWJsb2NrGAEgASgMEhEKCW1hbmlmZXN0cxgCIAMoDCJJCgtSZWFkUmVxdWVzdBINCgVxdWVyeRgBIAEoDBIMCgR3YW50GAIgASgNEg0KBWF2b2lkGAMgASgGEg4KBnNlYWxlZBgEIAEoDCIyCgxSZWFkUmVzcG9uc2USIgoHYW5zd2VycxgBIAMoCzIRLnNlYWxlZC52MS5BbnN3ZXIiJgoGQW5zd2VyEgwKBHNlYXQYASABKA0SDgoGYW5zd2VyGAIgASgMIiEKD1JlZ2lzdHJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIQoQUmVnaXN0cnlSZXNwb25zZRINCgVwcm9vZhgBIAEoDCJYCg1Sb3N0ZXJSZXF1ZXN0EhAKCGF0X2xlYXN0GAEgASgEEhIKCmtub3duX3NpemUYAyABKAQSDAoEc2l6ZRgEIAEoBBINCgVpbmRleBgFIAEoDUoECAIQAyJJCg5Sb3N0ZXJSZXNwb25zZRIMCgRoZWFkGAMgASgMEg4KBmV2ZW50cxgEIAEoDBINCgVwaWVjZRgFIAEoDEoECAEQAkoECAIQAyI+ChBQdXRSb3N0ZXJSZXF1ZXN0EgwKBGhlYWQYASABKAwSDQoFaW5kZXgYAiABKA0SDQoFcGllY2UYAyABKAwiJAoRUHV0Um9zdGVyUmVzcG9uc2USDwoHbWlzc2luZxgBIAMoDSIbCgtQb3N0UmVxdWVzdBIMCgRub3RlGAEgASgMIg4KDFBvc3RSZXNwb25zZSIPCg1TdGF0dXNSZXF1ZXN0IqYCCg5TdGF0dXNSZXNwb25zZRIOCgZsZWRnZXIYASABKAwSDQoFcmVhZHkYAiABKAgSDQoFcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEhMKC2Jsb2NrX2Vwb2NoGAYgASgEEhUKDWJsb2NrX3RpbWVfbXMYByABKAQSEAoIcG9zaXRpb24YCCABKAQSDwoHdW5zYXZlZBgJIAEoDRIOCgZ3aW5kb3cYCiABKA0SDgoGcm9zdGVyGAsgASgEEh4KBXNlYXRzGAwgAygLMg8uc2VhbGVkLnYxLlNlYXQSIgoHc2Vjb25kcxgNIAMoCzIRLnNlYWxlZC52MS5TZWNvbmQSFAoMc3RhbGVfcm9zdGVyGA4gASgIIsUBCgRTZWF0EgwKBG5hbWUYASABKAkSEAoIb3BlcmF0b3IYAiABKAkSCgoCdXAYAyABKAgSEAoIaGFzX2tleXMYBCABKAgSDgoGc2lnbmVkGAUgASgIEg4KBmFja19tcxgGIAEoDRIWCg5xdWV1ZWRfYmF0Y2hlcxgHIAEoDRIWCg5taXNzZWRfYmF0Y2hlcxgIIAEoBBIXCg9hY2NlcHRlZF9zaGFyZXMYCSABKAQSFgoOcmVmdXNlZF9zaGFyZXMYCiABKAQidQoGU2Vjb25kEgwKBHVuaXgYASABKAQSDwoHb3JkZXJlZBgCIAEoDRINCgVzYXZlZBgDIAEoDRIMCgRzaGVkGAQgASgNEg8KB3JlZnVzZWQYBSABKA0SDgoGcDUwX21zGAYgASgNEg4KBnA5OV9tcxgHIAEoDTLIBQoOR2F0ZXdheVNlcnZpY2USPQoGU3VibWl0Ehguc2VhbGVkLnYxLlN1Ym1pdFJlcXVlc3QaGS5zZWFsZWQudjEuU3VibWl0UmVzcG9uc2USPQoGTG9va3VwEhguc2VhbGVkLnYxLkxvb2t1cFJlcXVlc3QaGS5zZWFsZWQudjEuTG9va3VwUmVzcG9uc2USNAoDVGlwEhUuc2VhbGVkLnYxLlRpcFJlcXVlc3QaFi5zZWFsZWQudjEuVGlwUmVzcG9uc2USRgoJQ29tbWl0dGVlEhsuc2VhbGVkLnYxLkNvbW1pdHRlZVJlcXVlc3QaHC5zZWFsZWQudjEuQ29tbWl0dGVlUmVzcG9uc2USPQoGQmxvY2tzEhguc2VhbGVkLnYxLkJsb2Nrc1JlcXVlc3QaGS5zZWFsZWQudjEuQmxvY2tzUmVzcG9uc2USNwoEUmVhZBIWLnNlYWxlZC52MS5SZWFkUmVxdWVzdBoXLnNlYWxlZC52MS5SZWFkUmVzcG9uc2USQwoIUmVnaXN0cnkSGi5zZWFsZWQudjEuUmVnaXN0cnlSZXF1ZXN0Ghsuc2VhbGVkLnYxLlJlZ2lzdHJ5UmVzcG9uc2USPQoGUm9zdGVyEhguc2VhbGVkLnYxLlJvc3RlclJlcXVlc3QaGS5zZWFsZWQudjEuUm9zdGVyUmVzcG9uc2USRgoJUHV0Um9zdGVyEhsuc2VhbGVkLnYxLlB1dFJvc3RlclJlcXVlc3QaHC5zZWFsZWQudjEuUHV0Um9zdGVyUmVzcG9uc2USNwoEUG9zdBIWLnNlYWxlZC52MS5Qb3N0UmVxdWVzdBoXLnNlYWxlZC52MS5Qb3N0UmVzcG9uc2USPQoGU3RhdHVzEhguc2VhbGVkLnYxLlN0YXR1c1JlcXVlc3QaGS5zZWFsZWQudjEuU3RhdHVzUmVzcG9uc2VCHlocdGlkZXdhdGVyLmV4YW1wbGUvc2VhbGVkL2FwaWIGcHJvdG8z");
+  fileDesc("ChdzZWFsZWQvdjEvZ2F0ZXdheS5wcm90bxIJc2VhbGVkLnYxIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgCIAEoDSIeCg1TdWJtaXRSZXF1ZXN0Eg0KBXNwbGl0GAEgASgMIiEKDlN1Ym1pdFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwiPgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoDBIRCgljaGFsbGVuZ2UYAiABKAwSDgoGc2VhbGVkGAMgASgMIjIKDkxvb2t1cFJlc3BvbnNlEg8KB3JlY2VpcHQYASABKAwSDwoHYWJzZW5jZRgCIAEoDCIfCgpUaXBSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIcCgtUaXBSZXNwb25zZRINCgVwcm9vZhgBIAEoDCJKChBDb21taXR0ZWVSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhMKC2tub3duX2Vwb2NoGAIgASgEEhIKCmdvYWxfZXBvY2gYAyABKAQiNAoRQ29tbWl0dGVlUmVzcG9uc2USEQoJY29tbWl0dGVlGAEgASgMEgwKBHBhZ2UYAiABKAwihQEKDUJsb2Nrc1JlcXVlc3QSEAoGaGVpZ2h0GAEgASgESAASEgoIcG9zaXRpb24YAiABKARIABINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNEhMKC2dyYW50X2NsYWltGAUgASgMEhEKCW1heF9ieXRlcxgGIAEoDUIGCgRmcm9tIj8KDkJsb2Nrc1Jlc3BvbnNlEiAKBmJsb2NrcxgBIAMoCzIQLnNlYWxlZC52MS5CbG9jaxILCgN0aXAYAiABKAQiKQoFQmxvY2sSDQoFYmxvY2sYASABKAwSEQoJbWFuaWZlc3RzGAIgAygMIkMKE01hbmlmZXN0UGFydFJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEg0KBWVudHJ5GAIgASgNEg0KBWluZGV4GAMgASgNIiQKFE1hbmlmZXN0UGFydFJlc3BvbnNlEgwKBHBhcnQYASABKAwiSQoLUmVhZFJlcXVlc3QSDQoFcXVlcnkYASABKAwSDAoEd2FudBgCIAEoDRINCgVhdm9pZBgDIAEoBhIOCgZzZWFsZWQYBCABKAwiMgoMUmVhZFJlc3BvbnNlEiIKB2Fuc3dlcnMYASADKAsyES5zZWFsZWQudjEuQW5zd2VyIiYKBkFuc3dlchIMCgRzZWF0GAEgASgNEg4KBmFuc3dlchgCIAEoDCIhCg9SZWdpc3RyeVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIiEKEFJlZ2lzdHJ5UmVzcG9uc2USDQoFcHJvb2YYASABKAwiWAoNUm9zdGVyUmVxdWVzdBIQCghhdF9sZWFzdBgBIAEoBBISCgprbm93bl9zaXplGAMgASgEEgwKBHNpemUYBCABKAQSDQoFaW5kZXgYBSABKA1KBAgCEAMiSQoOUm9zdGVyUmVzcG9uc2USDAoEaGVhZBgDIAEoDBIOCgZldmVudHMYBCABKAwSDQoFcGllY2UYBSABKAxKBAgBEAJKBAgCEAMiPgoQUHV0Um9zdGVyUmVxdWVzdBIMCgRoZWFkGAEgASgMEg0KBWluZGV4GAIgASgNEg0KBXBpZWNlGAMgASgMIiQKEVB1dFJvc3RlclJlc3BvbnNlEg8KB21pc3NpbmcYASADKA0iGwoLUG9zdFJlcXVlc3QSDAoEbm90ZRgBIAEoDCIOCgxQb3N0UmVzcG9uc2UiDwoNU3RhdHVzUmVxdWVzdCKmAgoOU3RhdHVzUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgMEg0KBXJlYWR5GAIgASgIEg0KBXJvdW5kGAMgASgEEg0KBWVwb2NoGAQgASgEEg4KBmhlaWdodBgFIAEoBBITCgtibG9ja19lcG9jaBgGIAEoBBIVCg1ibG9ja190aW1lX21zGAcgASgEEhAKCHBvc2l0aW9uGAggASgEEg8KB3Vuc2F2ZWQYCSABKA0SDgoGd2luZG93GAogASgNEg4KBnJvc3RlchgLIAEoBBIeCgVzZWF0cxgMIAMoCzIPLnNlYWxlZC52MS5TZWF0EiIKB3NlY29uZHMYDSADKAsyES5zZWFsZWQudjEuU2Vjb25kEhQKDHN0YWxlX3Jvc3RlchgOIAEoCCLFAQoEU2VhdBIMCgRuYW1lGAEgASgJEhAKCG9wZXJhdG9yGAIgASgJEgoKAnVwGAMgASgIEhAKCGhhc19rZXlzGAQgASgIEg4KBnNpZ25lZBgFIAEoCBIOCgZhY2tfbXMYBiABKA0SFgoOcXVldWVkX2JhdGNoZXMYByABKA0SFgoObWlzc2VkX2JhdGNoZXMYCCABKAQSFwoPYWNjZXB0ZWRfc2hhcmVzGAkgASgEEhYKDnJlZnVzZWRfc2hhcmVzGAogASgEInUKBlNlY29uZBIMCgR1bml4GAEgASgEEg8KB29yZGVyZWQYAiABKA0SDQoFc2F2ZWQYAyABKA0SDAoEc2hlZBgEIAEoDRIPCgdyZWZ1c2VkGAUgASgNEg4KBnA1MF9tcxgGIAEoDRIOCgZwOTlfbXMYByABKA0ymQYKDkdhdGV3YXlTZXJ2aWNlEj0KBlN1Ym1pdBIYLnNlYWxlZC52MS5TdWJtaXRSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN1Ym1pdFJlc3BvbnNlEj0KBkxvb2t1cBIYLnNlYWxlZC52MS5Mb29rdXBSZXF1ZXN0Ghkuc2VhbGVkLnYxLkxvb2t1cFJlc3BvbnNlEjQKA1RpcBIVLnNlYWxlZC52MS5UaXBSZXF1ZXN0GhYuc2VhbGVkLnYxLlRpcFJlc3BvbnNlEkYKCUNvbW1pdHRlZRIbLnNlYWxlZC52MS5Db21taXR0ZWVSZXF1ZXN0Ghwuc2VhbGVkLnYxLkNvbW1pdHRlZVJlc3BvbnNlEj0KBkJsb2NrcxIYLnNlYWxlZC52MS5CbG9ja3NSZXF1ZXN0Ghkuc2VhbGVkLnYxLkJsb2Nrc1Jlc3BvbnNlEk8KDE1hbmlmZXN0UGFydBIeLnNlYWxlZC52MS5NYW5pZmVzdFBhcnRSZXF1ZXN0Gh8uc2VhbGVkLnYxLk1hbmlmZXN0UGFydFJlc3BvbnNlEjcKBFJlYWQSFi5zZWFsZWQudjEuUmVhZFJlcXVlc3QaFy5zZWFsZWQudjEuUmVhZFJlc3BvbnNlEkMKCFJlZ2lzdHJ5Ehouc2VhbGVkLnYxLlJlZ2lzdHJ5UmVxdWVzdBobLnNlYWxlZC52MS5SZWdpc3RyeVJlc3BvbnNlEj0KBlJvc3RlchIYLnNlYWxlZC52MS5Sb3N0ZXJSZXF1ZXN0Ghkuc2VhbGVkLnYxLlJvc3RlclJlc3BvbnNlEkYKCVB1dFJvc3RlchIbLnNlYWxlZC52MS5QdXRSb3N0ZXJSZXF1ZXN0Ghwuc2VhbGVkLnYxLlB1dFJvc3RlclJlc3BvbnNlEjcKBFBvc3QSFi5zZWFsZWQudjEuUG9zdFJlcXVlc3QaFy5zZWFsZWQudjEuUG9zdFJlc3BvbnNlEj0KBlN0YXR1cxIYLnNlYWxlZC52MS5TdGF0dXNSZXF1ZXN0Ghkuc2VhbGVkLnYxLlN0YXR1c1Jlc3BvbnNlQh5aHHRpZGV3YXRlci5leGFtcGxlL3NlYWxlZC9hcGliBnByb3RvMw");
 
 /**
  * A Refusal says why a call failed.
@@ -273,6 +273,14 @@ export type BlocksRequest = Message<"sealed.v1.BlocksRequest"> & {
    * @generated from field: bytes grant_claim = 5;
    */
   grantClaim: Uint8Array;
+
+  /**
+   * If set, the page ends before a block whose commitments would take it past this size.
+   * If that is the first block, it comes alone and without its manifests.
+   *
+   * @generated from field: uint32 max_bytes = 6;
+   */
+  maxBytes: number;
 };
 
 /**
@@ -333,6 +341,52 @@ export const BlockSchema: GenMessage<Block> = /*@__PURE__*/
   messageDesc(file_sealed_v1_gateway, 11);
 
 /**
+ * @generated from message sealed.v1.ManifestPartRequest
+ */
+export type ManifestPartRequest = Message<"sealed.v1.ManifestPartRequest"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 entry = 2;
+   */
+  entry: number;
+
+  /**
+   * @generated from field: uint32 index = 3;
+   */
+  index: number;
+};
+
+/**
+ * Describes the message sealed.v1.ManifestPartRequest.
+ * Use `create(ManifestPartRequestSchema)` to create a new message.
+ */
+export const ManifestPartRequestSchema: GenMessage<ManifestPartRequest> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 12);
+
+/**
+ * @generated from message sealed.v1.ManifestPartResponse
+ */
+export type ManifestPartResponse = Message<"sealed.v1.ManifestPartResponse"> & {
+  /**
+   * The batch's header, the commitments, and the path from their node of the manifest's tree.
+   *
+   * @generated from field: bytes part = 1;
+   */
+  part: Uint8Array;
+};
+
+/**
+ * Describes the message sealed.v1.ManifestPartResponse.
+ * Use `create(ManifestPartResponseSchema)` to create a new message.
+ */
+export const ManifestPartResponseSchema: GenMessage<ManifestPartResponse> = /*@__PURE__*/
+  messageDesc(file_sealed_v1_gateway, 13);
+
+/**
  * @generated from message sealed.v1.ReadRequest
  */
 export type ReadRequest = Message<"sealed.v1.ReadRequest"> & {
@@ -368,7 +422,7 @@ export type ReadRequest = Message<"sealed.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 12);
+  messageDesc(file_sealed_v1_gateway, 14);
 
 /**
  * @generated from message sealed.v1.ReadResponse
@@ -387,7 +441,7 @@ export type ReadResponse = Message<"sealed.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 13);
+  messageDesc(file_sealed_v1_gateway, 15);
 
 /**
  * @generated from message sealed.v1.Answer
@@ -409,7 +463,7 @@ export type Answer = Message<"sealed.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 14);
+  messageDesc(file_sealed_v1_gateway, 16);
 
 /**
  * @generated from message sealed.v1.RegistryRequest
@@ -428,7 +482,7 @@ export type RegistryRequest = Message<"sealed.v1.RegistryRequest"> & {
  * Use `create(RegistryRequestSchema)` to create a new message.
  */
 export const RegistryRequestSchema: GenMessage<RegistryRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 15);
+  messageDesc(file_sealed_v1_gateway, 17);
 
 /**
  * @generated from message sealed.v1.RegistryResponse
@@ -447,7 +501,7 @@ export type RegistryResponse = Message<"sealed.v1.RegistryResponse"> & {
  * Use `create(RegistryResponseSchema)` to create a new message.
  */
 export const RegistryResponseSchema: GenMessage<RegistryResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 16);
+  messageDesc(file_sealed_v1_gateway, 18);
 
 /**
  * @generated from message sealed.v1.RosterRequest
@@ -485,7 +539,7 @@ export type RosterRequest = Message<"sealed.v1.RosterRequest"> & {
  * Use `create(RosterRequestSchema)` to create a new message.
  */
 export const RosterRequestSchema: GenMessage<RosterRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 17);
+  messageDesc(file_sealed_v1_gateway, 19);
 
 /**
  * @generated from message sealed.v1.RosterResponse
@@ -516,7 +570,7 @@ export type RosterResponse = Message<"sealed.v1.RosterResponse"> & {
  * Use `create(RosterResponseSchema)` to create a new message.
  */
 export const RosterResponseSchema: GenMessage<RosterResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 18);
+  messageDesc(file_sealed_v1_gateway, 20);
 
 /**
  * @generated from message sealed.v1.PutRosterRequest
@@ -545,7 +599,7 @@ export type PutRosterRequest = Message<"sealed.v1.PutRosterRequest"> & {
  * Use `create(PutRosterRequestSchema)` to create a new message.
  */
 export const PutRosterRequestSchema: GenMessage<PutRosterRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 19);
+  messageDesc(file_sealed_v1_gateway, 21);
 
 /**
  * @generated from message sealed.v1.PutRosterResponse
@@ -564,7 +618,7 @@ export type PutRosterResponse = Message<"sealed.v1.PutRosterResponse"> & {
  * Use `create(PutRosterResponseSchema)` to create a new message.
  */
 export const PutRosterResponseSchema: GenMessage<PutRosterResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 20);
+  messageDesc(file_sealed_v1_gateway, 22);
 
 /**
  * @generated from message sealed.v1.PostRequest
@@ -581,7 +635,7 @@ export type PostRequest = Message<"sealed.v1.PostRequest"> & {
  * Use `create(PostRequestSchema)` to create a new message.
  */
 export const PostRequestSchema: GenMessage<PostRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 21);
+  messageDesc(file_sealed_v1_gateway, 23);
 
 /**
  * @generated from message sealed.v1.PostResponse
@@ -594,7 +648,7 @@ export type PostResponse = Message<"sealed.v1.PostResponse"> & {
  * Use `create(PostResponseSchema)` to create a new message.
  */
 export const PostResponseSchema: GenMessage<PostResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 22);
+  messageDesc(file_sealed_v1_gateway, 24);
 
 /**
  * @generated from message sealed.v1.StatusRequest
@@ -607,7 +661,7 @@ export type StatusRequest = Message<"sealed.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 23);
+  messageDesc(file_sealed_v1_gateway, 25);
 
 /**
  * @generated from message sealed.v1.StatusResponse
@@ -703,7 +757,7 @@ export type StatusResponse = Message<"sealed.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 24);
+  messageDesc(file_sealed_v1_gateway, 26);
 
 /**
  * A Seat is one dealer, as this gateway has seen it in this epoch.
@@ -775,7 +829,7 @@ export type Seat = Message<"sealed.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 25);
+  messageDesc(file_sealed_v1_gateway, 27);
 
 /**
  * A Second sums up one second.
@@ -830,14 +884,14 @@ export type Second = Message<"sealed.v1.Second"> & {
  * Use `create(SecondSchema)` to create a new message.
  */
 export const SecondSchema: GenMessage<Second> = /*@__PURE__*/
-  messageDesc(file_sealed_v1_gateway, 26);
+  messageDesc(file_sealed_v1_gateway, 28);
 
 /**
  * A gateway is a member's way to the ledger. Nothing that it returns needs to
  * be trusted: the fields of type bytes hold the ledger's own canonical formats,
  * which the caller verifies.
  *
- * Submit, Lookup, Tip, Blocks, Read, Registry and Roster need the header "Authorization: Bearer TOKEN".
+ * Submit, Lookup, Tip, Blocks, ManifestPart, Read, Registry and Roster need the header "Authorization: Bearer TOKEN".
  * Every error carries a Refusal as its detail.
  *
  * @generated from service sealed.v1.GatewayService
@@ -892,6 +946,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof BlocksRequestSchema;
     output: typeof BlocksResponseSchema;
+  },
+  /**
+   * ManifestPart returns 64 commitments of one entry of a block, with their proof.
+   *
+   * @generated from rpc sealed.v1.GatewayService.ManifestPart
+   */
+  manifestPart: {
+    methodKind: "unary";
+    input: typeof ManifestPartRequestSchema;
+    output: typeof ManifestPartResponseSchema;
   },
   /**
    * Read relays a query to dealers, and returns their sealed answers.

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
@@ -529,45 +528,41 @@ func TestGatewaysThatDripCannotHoldAStream(t *testing.T) {
 	}
 }
 
-// Two gateways drip, and the honest one hangs for two minutes. Nobody else is asked during their solo tries.
+// Two gateways drip, and the honest one hangs for two minutes.
 func TestGatewaysThatDripDoNotKeepAFollowerFromOneThatIsBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 122, "after the honest gateway was back", func(t *testing.T) {
-		simulate(t, 3, func(t *testing.T, s *narrowSite) {
-			s.trade(1, 2, 10)
-			for _, f := range s.gateways[:2] {
-				f.set(padding)
-				s.pipes[f.Name].drip = 2000
-			}
-			back := time.Now().Add(2 * time.Minute)
-			s.gateways[2].set(vice{gate: func(ctx context.Context, procedure string) error {
-				return delaying(time.Until(back)).gate(ctx, procedure)
-			}})
-			if _, err := s.find(t, s.member(t, readtest.Counterparty).WithTimeout(0), true); err != nil {
-				t.Fatal(err)
-			}
-			if late := time.Since(back); late > 30*time.Second {
-				t.Errorf("the follower was served %v after the honest gateway was back", late)
-			}
-		})
+	simulate(t, 3, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 2, 10)
+		for _, f := range s.gateways[:2] {
+			f.set(padding)
+			s.pipes[f.Name].drip = 2000
+		}
+		back := time.Now().Add(2 * time.Minute)
+		s.gateways[2].set(vice{gate: func(ctx context.Context, procedure string) error {
+			return delaying(time.Until(back)).gate(ctx, procedure)
+		}})
+		if _, err := s.find(t, s.member(t, readtest.Counterparty).WithTimeout(0), true); err != nil {
+			t.Fatal(err)
+		}
+		if late := time.Since(back); late > 30*time.Second {
+			t.Errorf("the follower was served %v after the honest gateway was back", late)
+		}
 	})
 }
 
-// A block comes whole with its manifests, and a gateway allows 90 s for an answer.
+// A gateway allows 90 s for an answer, so this block must come in pieces.
 func TestFindPassesABlockThatTakesTheLinkTwoMinutes(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 122, "a read succeeds, and find does not", func(t *testing.T) {
-		simulate(t, 1, func(t *testing.T, s *narrowSite) {
-			s.trade(1, 1024, 10)
-			s.rate.Store(1100)
-			m := s.member(t, readtest.Counterparty)
-			if _, err := m.Read(within(t, time.Hour), s.drafts[0].ID()); err != nil {
-				t.Fatal(err)
-			}
-			if _, err := s.find(t, m, false); err != nil {
-				t.Fatalf("a read succeeds, and find does not: %v", err)
-			}
-		})
+	simulate(t, 1, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 1024, 10)
+		s.rate.Store(1100)
+		m := s.member(t, readtest.Counterparty)
+		if _, err := m.Read(within(t, time.Hour), s.drafts[0].ID()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.find(t, m, false); err != nil {
+			t.Fatalf("a read succeeds, and find does not: %v", err)
+		}
 	})
 }
 
@@ -575,6 +570,7 @@ func readALargeTrade(t *testing.T, gateways int) {
 	simulate(t, gateways, func(t *testing.T, s *narrowSite) {
 		s.trade(1, 1, 64_000)
 		s.rate.Store(8000)
+		defer func(began time.Time) { t.Logf("%v, %d KB", time.Since(began), s.carried.Load()/1000) }(time.Now())
 		if _, err := s.member(t, readtest.Counterparty).Read(within(t, time.Hour), s.drafts[0].ID()); err != nil {
 			t.Fatalf("a trade that takes the link eight seconds was not read in a minute: %v", err)
 		}
@@ -588,5 +584,60 @@ func TestALargeTradeIsReadOverASlowLinkThroughOneGateway(t *testing.T) {
 
 func TestALargeTradeIsReadOverASlowLinkThroughSixGateways(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 155, "was not read in a minute", func(t *testing.T) { readALargeTrade(t, 6) })
+	readALargeTrade(t, 6)
+}
+
+func TestLiarsCannotSpoilOrHoldUpABlockThatComesInParts(t *testing.T) {
+	t.Parallel()
+	onlyParts := func(v vice) vice {
+		return vice{gate: func(ctx context.Context, procedure string) error {
+			if procedure != api.GatewayServiceManifestPartProcedure {
+				return nil
+			}
+			return v.gate(ctx, api.GatewayServiceBlocksProcedure)
+		}}
+	}
+	var first atomic.Pointer[[]byte]
+	for name, v := range map[string]vice{
+		"silent":   onlyParts(hung),
+		"dripping": onlyParts(delaying(3 * time.Second)),
+		"false":    {part: func(r *api.ManifestPartResponse) { r.Part[len(r.Part)/2] ^= 1 }},
+		"repeating": {part: func(r *api.ManifestPartResponse) {
+			first.CompareAndSwap(nil, new(r.Part))
+			r.Part = *first.Load()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, s *narrowSite) {
+				s.trade(1, 400, 10)
+				s.gateways[0].set(v)
+				s.gateways[1].set(v)
+				if took := s.settle(t, func(int) {}); took > 4*time.Second || s.gateways[2].count(api.GatewayServiceManifestPartProcedure) == 0 {
+					t.Errorf("settlement took %v, or no part from the honest gateway", took)
+				}
+				s.gateways[2].set(onlyParts(hung))
+				if _, err := s.find(t, s.member(t, readtest.Counterparty), false); name != "dripping" && client.CodeOf(err) != code.Unavailable {
+					t.Errorf("with no honest gateway: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAFastLinkSoonTakesLargeBlocksWhole(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, s *narrowSite) {
+				s.trade(4, 256, 10)
+				s.gateways[0].set(vice{gate: func(ctx context.Context, _ string) error {
+					return delaying(delay).gate(ctx, api.GatewayServiceBlocksProcedure)
+				}})
+				s.settle(t, func(int) {})
+				if parts, reads := s.gateways[0].count(api.GatewayServiceManifestPartProcedure), s.gateways[0].count(api.GatewayServiceReadProcedure); parts > 4 || reads > 8 {
+					t.Errorf("four blocks took %d parts and %d reads", parts, reads)
+				}
+			})
+		})
+	}
 }

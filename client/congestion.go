@@ -1,0 +1,296 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+)
+
+const (
+	// targetDelay is how long the link should take to carry all that a stream has in flight. It is above
+	// the 3 s for which a gateway waits for dealers, so silent dealers do not pass for a slow link.
+	targetDelay = callTimeout / 3
+	// maxGain is how many times its load one answer can show the link to carry, since a slow link may pass a burst at once.
+	maxGain = 50
+	// maxGainOverLatency is the same for an answer whose time was mostly latency.
+	maxGainOverLatency = 5
+
+	firstWindow, leastWindow = 32 << 10, 8 << 10
+	// maxEntryWindows is the size, in windows, above which an entry is fetched in parts.
+	maxEntryWindows = 2
+)
+
+// A congestion window bounds the bytes that a stream has in flight by what its link carries in the targetDelay.
+// Only verified answers measure the link. A slow one takes at most its own size from the window.
+//
+// Dealers' answers are encrypted for one attempt, so they cannot be pulled in pieces from different gateways.
+type congestion struct {
+	mu       sync.Mutex
+	window   int64
+	inFlight int64       // the bytes of the entries that are being fetched
+	queue    []*transfer // the entries that wait for room, by position
+	dividing bool        // an entry is being fetched in parts
+
+	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
+	heard   time.Time     // when bytes of an answer last arrived
+	served  time.Time     // when an answer was last verified
+	took    time.Duration // by that answer
+	turn    int           // among the gateways
+	reset   chan struct{} // closed and replaced when the window is found to be far too large
+}
+
+func newCongestion() *congestion {
+	return &congestion{window: firstWindow, reset: make(chan struct{})}
+}
+
+// A transfer is the fetching of one page of blocks, or of some of one entry's trades.
+type transfer struct {
+	link     *congestion
+	bytes    int64
+	position uint64 // its place in the queue; zero for a page, which takes no room
+
+	// inParts, if set, does the work by smaller transfers when the window is small.
+	inParts func(context.Context) error
+
+	since    time.Time // when it, or the entry that it is part of, was first run
+	admitted chan struct{}
+	divided  bool
+	ahead    int64  // the bytes in flight when it was admitted
+	winner   timing // of the longest call of the gateway that served it
+}
+
+// partsPlace puts the parts of a divided entry before all entries, some of which wait for it to end.
+const partsPlace = 1
+
+// entry returns the transfer of an entry's trades from a position on. Earlier ones go first.
+func (c *congestion) entry(position uint64) *transfer {
+	return &transfer{link: c, position: partsPlace + position}
+}
+
+func (t *transfer) part() *transfer {
+	return &transfer{link: t.link, position: partsPlace, since: t.since}
+}
+
+type transferKey struct{}
+
+// errReset ends a race that is to be run again in a smaller window.
+var errReset = errors.New("the stream's window was too large for the link")
+
+// run waits for room, and then runs race, which must call anyGateway with the context and the member that it
+// is given. The member's timeout ends a transfer only if the stream has been served nothing for that long.
+func (t *transfer) run(ctx context.Context, m *Member, race func(context.Context, *Member) error) error {
+	t.since = cmp.Or(t.since, time.Now())
+	for {
+		if err := t.runOnce(ctx, m, race); err != errReset {
+			return err
+		}
+	}
+}
+
+func (t *transfer) runOnce(ctx context.Context, m *Member, race func(context.Context, *Member) error) error {
+	reset, admitted := t.acquire(ctx)
+	if !admitted {
+		return outOfTime(ctx, "before the link had room")
+	}
+	defer t.release()
+	if t.divided {
+		return t.inParts(ctx)
+	}
+	racing, abort := context.WithCancelCause(context.WithValue(ctx, transferKey{}, t))
+	defer abort(nil)
+	go func() { abort(t.link.watch(racing, m, t.since, reset)) }()
+
+	err := race(racing, t.inTurn(m).WithTimeout(0))
+	excuse, excused := errors.AsType[*code.Error](err)
+	switch cause := context.Cause(racing); {
+	case err == nil:
+		t.link.measure(t)
+	case ctx.Err() != nil || !errors.Is(err, context.Canceled):
+	case cause == errReset:
+		return errReset
+	case excused:
+		return fmt.Errorf("%w (%w)", excuse, cause)
+	}
+	return err
+}
+
+// inTurn sends each entry to the next gateway in good standing while answers are slow. Either the link
+// is slow, and that costs nothing, or a gateway drips, and an honest one's answer outweighs many of its.
+func (t *transfer) inTurn(m *Member) *Member {
+	c, all := t.link, m.ledger.inUse()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := 0; i < len(all) && t.position > 0 && c.took > m.ledger.options.Patience; i++ {
+		c.turn++
+		g := all[c.turn%len(all)]
+		if time.Since(g.health[settling].get().shunned) > minStay {
+			return m.via(g)
+		}
+	}
+	return m
+}
+
+// hold returns how long a transfer's first attempt should have before a hedge shares the link with it. That is zero unless
+// answers are slow and bytes are arriving, so gateways that hang hold nothing back. The transfer may be nil.
+func (t *transfer) hold(patience time.Duration, now time.Time) time.Duration {
+	if t == nil {
+		return 0
+	}
+	c := t.link
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.took <= patience || now.Sub(c.heard) > targetDelay {
+		return 0
+	}
+	return min(max(2*c.took, 2*targetDelay), 4*targetDelay)
+}
+
+// watch returns why a race must end: the member's timeout, or a reset of the window. It returns nil once ctx ends.
+//
+// Many large answers on a link that has turned slow all arrive at the very end. So if nothing is served
+// for a callTimeout, a window that has grown starts afresh, and what is on the way is given up.
+func (c *congestion) watch(ctx context.Context, m *Member, since time.Time, reset <-chan struct{}) error {
+	for began := time.Now(); ; {
+		c.mu.Lock()
+		idle, starved := time.Since(later(began, c.served)), time.Since(later(since, c.served))
+		stalled := idle >= callTimeout+c.latency && c.window > firstWindow
+		wait := callTimeout + c.latency - idle%(callTimeout+c.latency)
+		if stalled {
+			m.ledger.hangUp()
+			close(c.reset)
+			c.window, c.latency, c.reset = firstWindow, 0, make(chan struct{})
+		}
+		c.mu.Unlock()
+		if m.timeout > 0 && starved >= m.timeout {
+			return context.DeadlineExceeded
+		} else if m.timeout > 0 {
+			wait = min(wait, m.timeout-starved)
+		}
+		select {
+		case <-time.After(wait):
+		case <-reset:
+			return errReset
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// hangUp closes the connections over which large answers are arriving, since the rest of those would hold up the next.
+func (l *Ledger) hangUp() {
+	for _, g := range l.inUse() {
+		if g.arriving.Load() > 0 {
+			g.api.HangUp()
+		}
+	}
+}
+
+// acquire waits until the window has room, or the context ends. It returns a channel that tells of the next reset.
+func (t *transfer) acquire(ctx context.Context) (reset <-chan struct{}, admitted bool) {
+	c := t.link
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.position == 0 {
+		t.ahead = c.inFlight
+		return c.reset, true
+	}
+	t.admitted = make(chan struct{})
+	i, _ := slices.BinarySearchFunc(c.queue, t.position+1, func(other *transfer, p uint64) int { return cmp.Compare(other.position, p) })
+	c.queue = slices.Insert(c.queue, i, t)
+	c.admit()
+	c.mu.Unlock()
+	select {
+	case <-t.admitted:
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	waiting := len(c.queue)
+	c.queue = slices.DeleteFunc(c.queue, func(other *transfer) bool { return other == t })
+	return c.reset, len(c.queue) == waiting
+}
+
+func (t *transfer) release() {
+	c := t.link
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.divided {
+		c.dividing = false
+	} else if t.position > 0 {
+		c.inFlight -= t.bytes
+	}
+	c.admit()
+}
+
+// admit starts the entries that fit. One that is larger than the window goes alone, and one that is much
+// larger in parts. Only one is divided at a time, since the window may grow again meanwhile.
+func (c *congestion) admit() {
+	for len(c.queue) > 0 && (c.inFlight == 0 || c.inFlight+c.queue[0].bytes <= c.window) {
+		t := c.queue[0]
+		t.ahead, t.divided = c.inFlight, t.inParts != nil && t.bytes > maxEntryWindows*c.window
+		switch {
+		case !t.divided:
+			c.inFlight += t.bytes
+		case c.dividing:
+			return
+		default:
+			c.dividing = true
+		}
+		c.queue = c.queue[1:]
+		close(t.admitted)
+	}
+}
+
+// measure moves the window towards what a transfer has shown, by its part of the load.
+// A prompt answer never shrinks it, since the stream may have had too little to fill the link.
+func (c *congestion) measure(t *transfer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call := t.winner
+	c.served, c.took = time.Now(), call.took
+	// The wait for the first byte may have been spent behind other answers, and the silence cannot have been.
+	c.latency = min(max(c.latency, call.silence), call.waited, 2*targetDelay)
+	took := max(call.took-c.latency, min(call.took, targetDelay/maxGainOverLatency), targetDelay/maxGain)
+	load := float64(max(t.ahead+t.bytes, 1))
+	shown := load * float64(targetDelay) / float64(took)
+	change := int64((shown - float64(c.window)) * float64(t.bytes) / load)
+	if change > 0 || took > targetDelay {
+		c.window = max(c.window+max(change, -t.bytes), leastWindow)
+	}
+}
+
+// measurePart takes a verified part of a manifest. One at a time they could never show that a
+// link with a long latency is fast, so each that took little beyond the latency widens the window.
+func (c *congestion) measurePart(bytes int, took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.served = time.Now()
+	if took-c.latency <= targetDelay/maxGain {
+		c.window += maxGainOverLatency * int64(bytes)
+	}
+}
+
+// pageBytes returns how much a page of blocks should hold.
+func (c *congestion) pageBytes() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return uint32(min(c.window/2, windowBytes))
+}
+
+// hear notes that bytes have arrived, and returns for how long none had. The transfer may be nil.
+func (t *transfer) hear(now time.Time) time.Duration {
+	if t == nil {
+		return 0
+	}
+	c := t.link
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	silence := now.Sub(c.heard)
+	c.heard = now
+	return silence
+}
