@@ -58,6 +58,7 @@ func TestSlowOrSilentDealersCostAGatewayNoMoreBytes(t *testing.T) {
 	for name, dealers := range map[string]meteredDealers{
 		"calm":        {},
 		"7 silent":    {faulty: 7, fault: silent},
+		"14 silent":   {faulty: 14, fault: silent},
 		"21 silent":   {faulty: 21, fault: silent},
 		"21 slow":     {faulty: 21, fault: slow},
 		"21 refusing": {faulty: 21, fault: refusing},

@@ -120,10 +120,10 @@ func TestLiarsCannotStopASearchAndDelayOnlyTheFirstFew(t *testing.T) {
 func TestSlowDealersAreAskedForNoMoreThanTheBudget(t *testing.T) {
 	const batches, budget = 600, 8<<20 + 62*512<<10
 	w, b := peakBatch(t)
-	for _, unsigned := range []int{1, 7, 8, 21} {
+	for _, unsigned := range []int{1, 7, 8, 16, 17, 21} {
 		d := w.decode(w.covered(b, 63, w.Scope.Size.All()>>unsigned<<unsigned))
 		needed := search(t, batch.NewSources(), d, w.Now, promptly).requests
-		if want := map[bool]int{true: unsigned, false: 21}[unsigned <= 7]; needed != want {
+		if want := map[bool]int{true: unsigned, false: 21}[unsigned <= 16]; needed != want {
 			t.Errorf("with %d unsigned, %d requests", unsigned, needed)
 		}
 		for tripMs, allowed := range map[uint32]int{500: 0, 0: budget} {
@@ -140,5 +140,29 @@ func TestSlowDealersAreAskedForNoMoreThanTheBudget(t *testing.T) {
 				t.Errorf("with %d unsigned and a first trip of %d ms, %d requests more", unsigned, tripMs, extra)
 			}
 		}
+	}
+}
+
+// Fourteen seats have not signed, and one signer never answers. Each batch has other relays.
+func TestDealersFetchFewSparesMoreThanThereAreUnsignedSeats(t *testing.T) {
+	const unsigned, liar, searches = 14, 14, 200
+	w, b := peakBatch(t)
+	signed := w.decode(w.covered(b, 63, w.Scope.Size.All()>>unsigned<<unsigned)).Cover.Signed
+	signed = append(signed, batch.NewStored(w.Scope, b.ID, 63, w.Signers[63]))
+	r, sources, now, fetched := rand.New(rand.NewPCG(1, 0)), batch.NewSources(), w.Now, 0
+	for range searches {
+		r.Shuffle(len(signed), func(i, j int) { signed[i], signed[j] = signed[j], signed[i] })
+		trip := batch.FirstTrip{Signed: signed, Relays: batch.ChooseRelays(64, signed, w.Scope.Size.All())}
+		result := search(t, sources, w.decode(b.Deliveries([]int{63}, trip)[0].Whole()), now, func(request batch.Request) (time.Duration, bool) {
+			if request.From == liar {
+				return time.Hour, false
+			}
+			return promptly(request)
+		})
+		now, fetched = now.Add(batch.LongestBeat), fetched+result.got.Len()
+	}
+	t.Logf("%.1f columns a search", float64(fetched)/searches)
+	if fetched > (unsigned+2)*searches {
+		t.Error("that is too many")
 	}
 }
