@@ -121,8 +121,38 @@ func TestTheFirstTripWaitsLongerForManySlowSeats(t *testing.T) {
 	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(1+seat/52) * 40 * time.Millisecond, true }
 	s.load(signingRate, 10*batch.ShortestBeat)
 	s.run()
-	most := 46 * (12 + 9*batch.MaxRelayed(64)) // in the first batch they may yet be silent
+	most := 46 * (12 + 9*7) // in the first batch they may yet be silent
 	if len(s.waits) != s.trades || s.spares > most {
 		t.Errorf("%d of %d trades were saved, with %d spares", len(s.waits), s.trades, s.spares)
+	}
+}
+
+// Seven seats are dead. Seven more sign everything a second late, and after a while only a little late.
+func TestTheFirstTripDoesNotWaitForSeatsThatAreAlwaysTooLate(t *testing.T) {
+	const ms, spell = time.Millisecond, 3 * time.Second
+	play := func(faulty int) (wait time.Duration, sparesEach int) {
+		s := newSim(t, sharetest.New(t, 64), 1)
+		recovers := s.now.Add(spell)
+		s.signs = func(seat int) (time.Duration, bool) {
+			switch {
+			case seat >= faulty:
+				return 100 * ms, true
+			case seat < faulty/2:
+				return -1, false
+			case s.now.Before(recovers):
+				return 1100 * ms, true
+			}
+			return 140 * ms, true
+		}
+		s.after(spell, func() { wait = slices.Min(s.waits[len(s.waits)-signingRate/2:]) })
+		s.after(spell+time.Second, func() { s.spares, s.unsealed = 0, 0 })
+		s.load(signingRate, spell+2*time.Second)
+		s.run()
+		return wait, s.spares / s.unsealed
+	}
+	calm, _ := play(0)
+	wait, spares := play(14)
+	if wait > calm || spares != 7 {
+		t.Errorf("trades took %v, against %v in calm; after the recovery a dealer needed %d spares", wait, calm, spares)
 	}
 }
