@@ -40,6 +40,7 @@ type rig struct {
 	gateway  atomic.Pointer[gateway] // likewise
 	// simulated says that the rig runs in simulated time, and so uses no sockets.
 	simulated bool
+	sockets   peer.Sockets // by which the next gateway reaches others, if set
 }
 
 const rigMembers = 40
@@ -162,7 +163,7 @@ func (r *rig) startGatewayOn(network peer.Network) *api.Client {
 		return service
 	}
 	running.Go(func() {
-		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: network, Service: note}, listener); err != nil {
+		if err := serve(r.ctx, Config{Genesis: r.genesis, Key: key, Roster: r.roster, Network: network, Sockets: r.sockets, Service: note}, listener); err != nil {
 			r.t.Error(err)
 		}
 	})
