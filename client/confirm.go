@@ -46,3 +46,22 @@ func (m *Member) confirmBlocks(ctx context.Context, g *gateway, since uint64, bl
 	}
 	return nil
 }
+
+// ConfirmReceipt holds a receipt that another party has shown, alone or in a disclosure, against the one that Lookup gives.
+// It fails with ErrBadReceipt if they differ. Stolen voting keys of its own epoch forge a receipt that passes every offline check.
+func (m *Member) ConfirmReceipt(ctx context.Context, shown *Receipt) error {
+	if shown.verified == nil {
+		return errUnverified
+	}
+	saved, err := m.Lookup(ctx, shown.ID)
+	if err != nil {
+		return err
+	}
+	// The header commits to the trade at each position, and the committee to the vault key.
+	sameBlock := saved.verified.Header.Hash() == shown.verified.Header.Hash()
+	sameCommittee := saved.voters.Voters().Proof.Last().Next == shown.voters.Voters().Proof.Last().Next
+	if !sameBlock || !sameCommittee || saved.Position != shown.Position {
+		return code.BadReceipt.Errorf("the ledger has another receipt for trade %v, so this one was forged with stolen keys; tell the authority", shown.ID)
+	}
+	return nil
+}

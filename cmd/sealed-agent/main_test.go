@@ -96,7 +96,7 @@ func dealAndCancel(t *testing.T, c *devnet.Cluster) {
 		t.Errorf("a look-up gave position %d, not %d", r.Position, accepted.Position)
 	}
 	disclosure := maker.call(200, "GET"+trade+"/disclosure", "", "")
-	if v := decode[agent.Verified](t, stranger.call(200, "POST /v1/verify", "", disclosure)); v.Unanchored || v.Deal == nil || v.Deal.Seller != "m3" {
+	if v := decode[deal.Record](t, stranger.call(200, "POST /v1/verify", "", disclosure)); v.Deal == nil || v.Deal.Seller != "m3" {
 		t.Errorf("the disclosure proves %+v", v)
 	}
 	secret := decode[agent.Disclosure](t, disclosure).Secret
@@ -104,7 +104,7 @@ func dealAndCancel(t *testing.T, c *devnet.Cluster) {
 	stranger.refuses(422, "bad_disclosure", "POST /v1/verify", "", strings.Replace(disclosure, `"position":`, `"position":1`, 1))
 
 	maker.conforms("Record", decode[object](t, maker.call(200, "GET"+trade+"/record", "", "")))
-	maker.conforms("Verified", decode[object](t, maker.call(200, "POST /v1/verify", "", disclosure)))
+	maker.conforms("Record", decode[object](t, maker.call(200, "POST /v1/verify", "", disclosure)))
 	maker.conforms("Item", decode[struct{ Items []object }](t, maker.call(200, "GET /v1/inbox", "", "")).Items[0])
 	maker.conforms("Offer", decode[object](t, offer))
 	maker.conforms("Receipt", decode[object](t, receipt))

@@ -60,7 +60,7 @@ func (a *Agent) routeReads(api huma.API) {
 // makeOneSidedOptional corrects Huma, which takes the fields of an embedded pointer for required.
 func makeOneSidedOptional(schemas huma.Registry) {
 	optional := huma.SchemaFromType(schemas, reflect.TypeFor[deal.OneSided]()).Required
-	for _, record := range []any{deal.Record{}, office.Item{}, Verified{}} {
+	for _, record := range []any{deal.Record{}, office.Item{}} {
 		s := schemas.Schema(reflect.TypeOf(record), false, "")
 		s.Required = slices.DeleteFunc(s.Required, func(field string) bool { return slices.Contains(optional, field) })
 	}
@@ -102,18 +102,11 @@ func (a *Agent) prove(ctx context.Context, in *TradePath) (*reply[any], error) {
 	return &reply[any]{json.RawMessage(disclosure)}, err
 }
 
-// A Verified is what a disclosure proves.
-type Verified struct {
-	deal.Record
-	Unanchored bool `json:"unanchored" doc:"Only the chain key vouches for the trade's committee. Hold the disclosure against an anchor with sealed verify."`
-}
-
-func (a *Agent) verify(ctx context.Context, in *struct{ RawBody []byte }) (*reply[Verified], error) {
+func (a *Agent) verify(ctx context.Context, in *struct{ RawBody []byte }) (*reply[deal.Record], error) {
 	trade, receipt, err := client.VerifyDisclosure(a.member.Ledger().Genesis(), in.RawBody)
-	if err != nil {
-		return nil, blameDisclosure(err)
+	if err == nil {
+		err = a.member.ConfirmReceipt(ctx, receipt)
 	}
-	receipt, err = a.holdAgainstLedger(ctx, receipt)
 	if err != nil {
 		return nil, blameDisclosure(err)
 	}
@@ -122,15 +115,7 @@ func (a *Agent) verify(ctx context.Context, in *struct{ RawBody []byte }) (*repl
 		return nil, err
 	}
 	verdict, err := deal.Judge(trade, roster)
-	return &reply[Verified]{Verified{deal.NewRecord(trade, verdict), receipt.Unanchored}}, err
-}
-
-// holdAgainstLedger verifies a receipt again once the member has learned its true committee, since old shares of the chain key can forge one.
-func (a *Agent) holdAgainstLedger(ctx context.Context, shown *client.Receipt) (*client.Receipt, error) {
-	if _, err := a.member.Lookup(ctx, shown.ID); err != nil {
-		return nil, err
-	}
-	return a.member.Ledger().VerifyReceipt(mustMarshal(shown))
+	return &reply[deal.Record]{deal.NewRecord(trade, verdict)}, err
 }
 
 func blameDisclosure(err error) error {
