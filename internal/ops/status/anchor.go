@@ -3,9 +3,11 @@ package status
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -21,9 +23,50 @@ func (o *Observer) Trail(ctx context.Context, pin *committee.Summary, limit int)
 		return nil, err
 	}
 	if reached := t.Pin(); reached.Epoch == goal.Epoch && reached != goal {
-		return nil, code.BadCommittee.Errorf("nodes prove two committees of epoch %d, so keys have been stolen; tell every operator", goal.Epoch)
+		return nil, errFork(goal.Epoch)
 	}
-	return t, nil
+	if len(t.Since) > 0 && o.hasRival(ctx, t.LatestProven()) {
+		return nil, errFork(t.Pin().Epoch)
+	}
+	return t, ctx.Err()
+}
+
+func errFork(epoch uint64) error {
+	return code.BadCommittee.Errorf("nodes prove two committees of epoch %d, so keys have been stolen; tell every operator", epoch)
+}
+
+// hasRival reports whether a node proves that the committee before c has sealed another successor. Old voting keys
+// can forge the last step of a walk. It asks one node of each pool of genesis, since c may list the thief's own nodes, until
+// more name c than can lie. Silence counts for nothing, so that nodes which have moved hold up no revocation.
+func (o *Observer) hasRival(ctx context.Context, c *ledger.ProvenCommittee) (found bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
+	successor := func(ctx context.Context, from remote.Node) (digest.Hash, error) {
+		named, err := from.Lineage(ctx, ledger.Stretch{From: c.Epoch - 1, To: c.Epoch})
+		if err != nil || slices.Equal(*named, ledger.Lineage{c.Hash()}) {
+			return c.Hash(), err
+		}
+		before := ledger.NewVerifier(o.Genesis)
+		if handover := c.Proof.Handover; handover != nil {
+			before.PinTo(&handover.Outgoing.Summary)
+		}
+		proven, err := follow.Next(ctx, from, before)
+		if err != nil {
+			return digest.Hash{}, err
+		}
+		return proven.Hash(), nil
+	}
+	wanted := c.Size().Threshold()
+	search := follow.Search{Sources: follow.Shuffled(remote.Dealers(o.links, o.Genesis.Founders())), Width: wanted, Hedge: retryPause}
+	_ = follow.Ask(ctx, search, successor, func(_ remote.Node, named digest.Hash, err error) (useful, enough bool) {
+		if err != nil {
+			return false, false
+		}
+		found = named != c.Hash()
+		wanted--
+		return true, found || wanted == 0
+	})
+	return found
 }
 
 // AnchorFile lists every committee up to the latest that a survey has proven: by the newest anchor, and from there by seals.
