@@ -243,3 +243,20 @@ func TestAnOfficeRefusesBadRequests(t *testing.T) {
 		}
 	}
 }
+
+// The office once took 4,096 connections and no more. It must answer before any stranger's time is up.
+func TestSilentStrangersKeepNoMemberOutOfTheOffice(t *testing.T) {
+	g := newMarket(t)
+	contact, _ := g.runOffice()
+	strangers := make([]net.Conn, 4096+8)
+	for i := range strangers {
+		conn, err := net.Dial("tcp", contact.Address)
+		g.must(err)
+		defer conn.Close()
+		strangers[i] = conn
+	}
+	o := office.New(g.member(eveSeed), contact)
+	o.Wait = 7 * time.Second
+	_, err := inbox(within(t, ample), o)
+	g.must(err)
+}
