@@ -46,8 +46,21 @@ The office is a name on the roster. "Whoever holds a grant" would include a regu
 | The forger is in every batch | 45.6 |
 | The forger is known, and is checked singly | 7.2 |
 
-A trade's author is proven before its offer is checked, so remembering forgers is enough, and bisection was not built. An author's own signature is still checked a batch at a time by `share.Opener`,
-where a bad one slows the check of the gateway's batch that it is in.
+A trade's author is proven before its offer is checked, so remembering forgers is enough, and bisection was not built.
+
+That does not work for the author's own signature in `share.Opener`: a bad one proves no author, and can name any key. There a batch that fails is cut into parts of 32, and those into parts of 4.
+`BenchmarkSpoiledBatch` gave these µs a signature, on one core of a shared machine. Without the vector unit nothing changes.
+
+| Signatures | Bad ones | Singly, as before | By halving | By parts of 32 and 4 |
+|---|---|---|---|---|
+| 1,024 | 0 | 3.3 | 3.6 | 3.0 |
+| 1,024 | 1 | 55 | 14 | 9.6 |
+| 1,024 | 64 | 60 | 83 | 39 |
+| 1,024 | all | 51 | 130 | 85 |
+| 64 | 1 | 54 | 24 | 23 |
+| 64 | all | 58 | 98 | 78 |
+
+Halving was built first, and lost as soon as one signature in 16 was bad. Parts still cost more than before when all are bad, but then no honest trade is in the batch.
 
 ## Disclosures
 

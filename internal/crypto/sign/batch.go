@@ -42,6 +42,28 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	return verifyByLibrary(b.claims)
 }
 
+// VerifyEach is Verify for signatures from many parties, of which a few may be bad on purpose.
+// It finds those by checking ever smaller parts, so that the rest are not checked singly. If most are bad it is slower than Verify.
+func (b *Batch) VerifyEach() []bool { return verifyByParts(b.claims, verifyByLibrary) }
+
+func verifyByParts(claims []claim, slowly func([]claim) (bool, []bool)) (each []bool) {
+	if len(claims) == 0 || holdInLanes(claims) {
+		return slices.Repeat([]bool{true}, len(claims))
+	}
+	size := 32 // halving would pass over the batch more often; journal/deals.md compares them
+	if len(claims) <= size {
+		size = 4
+	}
+	if len(claims) <= size || !fitsLanes(size) {
+		_, each = slowly(claims)
+		return each
+	}
+	for part := range slices.Chunk(claims, size) {
+		each = append(each, verifyByParts(part, slowly)...)
+	}
+	return each
+}
+
 // expanded remembers decoded keys: the same few dealers sign nearly everything.
 var expanded = cache.NewVerifier(cache.NewLRUCache(512))
 

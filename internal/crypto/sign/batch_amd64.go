@@ -28,11 +28,13 @@ type terms struct {
 
 var termLists = sync.Pool{New: func() any { return new(terms) }}
 
+func fitsLanes(claims int) bool { return claims >= leastClaims && lanes.Supported() }
+
 // holdInLanes returns true if the vector unit shows that all claims hold. It
 // checks that Σ z·(R + k·A - s·B) has small order, for random weights z of 128 bits.
 func holdInLanes(claims []claim) bool {
 	n := len(claims)
-	if n < leastClaims || !lanes.Supported() {
+	if !fitsLanes(n) {
 		return false
 	}
 	t := termLists.Get().(*terms)

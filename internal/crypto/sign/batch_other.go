@@ -4,4 +4,6 @@
 
 package sign
 
+func fitsLanes(int) bool { return false }
+
 func holdInLanes([]claim) bool { return false }
