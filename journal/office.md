@@ -76,4 +76,4 @@ Both ended with the 234,691 rows of a fresh run, and billed what the traders had
 - A trade that is written off and later recovered stays lost in the tables until they are filled again.
 - A member that has left cannot ask for its last statement, since its retired key may be a thief's.
 - Pages of an inbox are not signed, so a member that finds one short cannot prove that to others.
-- Strangers can fill the office's 4,096 connections.
+- Strangers could fill the office's 4,096 connections. It now shares the gateway's limiter ([the test](testing-billing-rosters-anchors.md)).
