@@ -33,7 +33,7 @@ var orderingFlaws = []flaw{
 	{"a commit leaves before its lock is durable", []edit{{votingGo, "m.durable.Lock.Votes; m.durable.Height == m.h &&", "m.lock.Votes;"}}, ibftChaos},
 	{"a lost record is taken for a new one", []edit{{votingGo, "return m.h <= m.before.Forgotten || ", "return "}}, ibftChaos},
 	{"an old copy wins", []edit{{ibftDir + "record.go", "s.Height > r.Height", "s.Height < r.Height"}}, ibftChaos},
-	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.fetch.votes.Block", ""}, {ibftDir + "fetch.go", "b.ID() != s.owes", "false"}}, ibftChaos},
+	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.wantedFrom(from)", ""}, {ibftDir + "fetch.go", "b.ID() != s.owes", "false"}}, ibftChaos},
 
 	{"a turn gets its time again", []edit{{ibftDir + "rounds.go", "m.start, m.againAt = s.begunAt, m.now", "m.againAt = m.now"}}, ibftRow},
 	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, "protocol/ibft.TestASeatThatHasGivenUpIsToldOfTheNextHeight"},

@@ -87,6 +87,9 @@ func (m *Machine) find(id seal.BlockID) *Block {
 type fetch struct {
 	votes   *Votes       // nil if no block is wanted
 	holders quorum.Seats // those who signed them, and whoever showed them
+	// locked holds the seats that have reported a lock which would do, on this block or another. A restart loses
+	// a block that was only prepared, so these may be the last to have any.
+	locked  quorum.Seats
 	at, gap Time
 }
 
@@ -119,21 +122,27 @@ func (m *Machine) fetchBlock() {
 	if f.votes == nil || !m.due(f.at) {
 		return
 	}
-	var to quorum.Seats
-	for range fetchFrom {
+	for _, among := range [fetchFrom]quorum.Seats{cmp.Or(f.locked, f.holders), f.holders} {
 		slices.SortStableFunc(m.sources, func(a, b source) int { return cmp.Compare(a.rank(), b.rank()) })
-		s := &m.sources[slices.IndexFunc(m.sources, func(s source) bool { return f.holders.Has(s.seat) })]
+		s := &m.sources[slices.IndexFunc(m.sources, func(s source) bool { return among.Has(s.seat) })]
 		seat := s.seat
-		s.owes, s.askedAt, s.wrong = f.votes.Block, m.now, false
-		to.Add(seat)
+		s.owes, s.askedAt, s.wrong = m.wantedFrom(seat), m.now, false
+		m.send(only(seat), &Request{ABlock, s.owes})
 		// The holders may have closed the epoch, and then only their ledgers answer.
 		if f.votes.Kind == Commit && f.gap > repeatEvery/2 {
 			m.do(CatchUp{seat})
 		}
 	}
-	m.send(to, &Request{ABlock, f.votes.Block})
 	f.at, f.gap = m.now+f.gap, min(2*f.gap, lastGap)
 	m.due(f.at)
+}
+
+// wantedFrom returns the block that the fetch asks of a seat.
+func (m *Machine) wantedFrom(seat int) seal.BlockID {
+	if report := m.ballots[Report][seat]; m.fetch.locked.Has(seat) && report.Vote != nil && report.Lock != nil {
+		return report.Lock.Block
+	}
+	return m.fetch.votes.Block
 }
 
 // onBlock also takes a block that comes after another seat's, so that its sender keeps its rank.
@@ -147,7 +156,7 @@ func (m *Machine) onBlock(from int, b *Block) {
 		return
 	}
 	s.owes, s.took = seal.BlockID{}, m.now-s.askedAt
-	if m.fetch.votes == nil || b.ID() != m.fetch.votes.Block {
+	if m.fetch.votes == nil || b.ID() != m.wantedFrom(from) {
 		return
 	}
 	if m.sealed.Votes != nil {
