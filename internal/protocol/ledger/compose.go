@@ -136,9 +136,7 @@ func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry
 		}
 		earlier[o.Certificate.Batch] = covered
 		room, listed = room-size, listed+count
-		for i := range count {
-			ids[i] = o.Manifest.ID(i)
-		}
+		copy(ids[:count], share.IDs(o.Manifest.Commitments))
 		if err := o.lookUp(index, ids[:count], saved[:count]); err != nil {
 			return nil, code.Internal.Errorf("looking for duplicates: %v", err)
 		}

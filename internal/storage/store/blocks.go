@@ -79,9 +79,9 @@ func (s *Store) tradesOf(b *ledger.Block) ([]share.ID, error) {
 		if err != nil {
 			return nil, fmt.Errorf("block %d needs the manifest of batch %v: %w", b.Header.Height, id, err)
 		}
-		for i := range m.Len() {
+		for i, trade := range share.IDs(m.Commitments) {
 			if entry.Counted.Has(i) {
-				saved = append(saved, m.ID(i))
+				saved = append(saved, trade)
 			}
 		}
 	}

@@ -27,9 +27,9 @@ import (
 type ids struct {
 	extraKept atomic.Int64 // what heavy traffic adds to leastKept
 
-	index *index
-	seed  maphash.Seed // authors can grind their IDs, but cannot know this
-	link  tableLink    // used only by the running checkpoint
+	index  *index
+	seed   maphash.Seed // authors can grind their IDs, but cannot know this
+	merger merger
 
 	mu         sync.Mutex
 	buckets    map[uint32]*bucket
@@ -61,6 +61,7 @@ type bucket struct {
 	// number the slots. The bits above are the hash's, so that a probe for a new ID
 	// seldom touches entries.
 	slots          []uint32
+	slotted        int  // how many of the entries the slots cover
 	asked, partial bool // see ids.complete
 	generation     int  // that of ids when the bucket was made
 	handed         int  // how many of the entries the index has
@@ -86,34 +87,30 @@ func (b *bucket) probe(seed maphash.Seed, t *tail) (slot *uint32, tag uint32) {
 
 // position returns 0 for an ID that is not in the bucket.
 func (b *bucket) position(seed maphash.Seed, t *tail) uint64 {
+	b.fillSlots(seed)
 	if slot, _ := b.probe(seed, t); *slot != 0 {
 		return b.entries[*slot&uint32(len(b.slots)-1)-1].position
 	}
 	return 0
 }
 
-// add needs room for one more entry.
-func (b *bucket) add(seed maphash.Seed, e idEntry) {
-	if slot, tag := b.probe(seed, &e.tail); *slot == 0 {
-		b.entries = append(b.entries, e)
-		*slot = tag | uint32(len(b.entries))
+// fillSlots gives a slot to each entry that has none yet, with slots at most two thirds full. That waits for
+// a lookup, which a standby never makes. Of two entries with one ID, the first is found.
+func (b *bucket) fillSlots(seed maphash.Seed) {
+	if n := len(b.entries); len(b.slots) <= n+n/2 {
+		n = cap(b.entries)
+		b.slots, b.slotted = make([]uint32, 1<<bits.Len(uint(n+n/2))), 0
 	}
-}
-
-// reserve makes room for n entries in all, with slots at most two thirds full.
-func (b *bucket) reserve(seed maphash.Seed, n int) {
-	b.entries = append(make([]idEntry, 0, n), b.entries...)
-	b.slots = make([]uint32, 1<<bits.Len(uint(n+n/2)))
-	for i := range b.entries {
-		slot, tag := b.probe(seed, &b.entries[i].tail)
-		*slot = tag | uint32(i+1)
+	for ; b.slotted < len(b.entries); b.slotted++ {
+		if slot, tag := b.probe(seed, &b.entries[b.slotted].tail); *slot == 0 {
+			*slot = tag | uint32(b.slotted+1)
+		}
 	}
 }
 
 // newBucket makes the bucket of a birth that has none. x.mu is held.
 func (x *ids) newBucket(birth uint32) *bucket {
-	b := &bucket{generation: x.generation}
-	b.reserve(x.seed, 1)
+	b := &bucket{entries: make([]idEntry, 0, 1), generation: x.generation}
 	x.buckets[birth] = b
 	return b
 }
@@ -148,9 +145,9 @@ func (x *ids) add(ids []share.ID, first uint64) (work int) {
 			work += bucketWork
 		}
 		if len(b.entries) == cap(b.entries) {
-			b.reserve(x.seed, max(2*len(b.entries), x.expected(id.Birth())))
+			b.entries = append(make([]idEntry, 0, max(2*len(b.entries), x.expected(id.Birth()))), b.entries...)
 		}
-		b.add(x.seed, idEntry{tail(id[4:]), first + uint64(i)})
+		b.entries = append(b.entries, idEntry{tail(id[4:]), first + uint64(i)})
 	}
 	return work + len(ids)
 }
@@ -249,24 +246,25 @@ func (x *ids) retire(cold []coldBucket) error {
 		}
 		delete(x.buckets, c.birth)
 		if late := b.entries[b.handed:]; len(late) > 0 {
-			b := &bucket{entries: late, generation: x.generation}
-			b.reserve(x.seed, len(late))
-			x.buckets[c.birth] = b
+			x.buckets[c.birth] = &bucket{entries: slices.Clone(late), generation: x.generation}
 		}
 	}
 	return nil
 }
 
 // hand gives the index one table with the IDs of the buckets, which are in the order of birth.
-//
-// Pebble merges only tables that overlap, so it would keep a table for each checkpoint for ever.
-// A table therefore starts by repeating the last entry of the one before.
 func (x *ids) hand(cold []coldBucket) error {
-	if !slices.ContainsFunc(cold, func(c coldBucket) bool { return len(c.entries) > 0 }) {
+	count := 0
+	for _, c := range cold {
+		count += len(c.entries)
+	}
+	if count == 0 {
 		return nil
 	}
-	link := x.link
-	return x.index.ingest(func(yield func(key, value []byte) bool) {
+	large := x.index.isLarge(count)
+	link := x.merger.link(large)
+	var first, last tableEntry
+	err := x.index.ingest(func(yield func(key, value []byte) bool) {
 		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
 		var scratch []idEntry
 		for _, c := range cold {
@@ -275,25 +273,28 @@ func (x *ids) hand(cold []coldBucket) error {
 			for i := range scratch {
 				e := &scratch[i]
 				key, value := append(prefix, e.tail[:]...), binary.AppendUvarint(value, e.position)
-				if link.lastKey != nil && bytes.Compare(link.lastKey, key) < 0 && !yield(link.lastKey, link.lastValue) {
-					return
+				if first.key == nil {
+					first = tableEntry{bytes.Clone(key), bytes.Clone(value)}
+					if link.key != nil && bytes.Compare(link.key, key) < 0 && !yield(link.key, link.value) {
+						return
+					}
 				}
-				link.lastKey = nil
 				if !yield(key, value) {
 					return
 				}
 				if i == len(scratch)-1 {
-					x.link = tableLink{bytes.Clone(key), bytes.Clone(value)}
+					last = tableEntry{bytes.Clone(key), bytes.Clone(value)}
 				}
 			}
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return x.merger.added(x.index, first, last, large)
 }
 
-// A tableLink is the last entry of the latest table of IDs.
-type tableLink struct{ lastKey, lastValue []byte }
-
-// sorted copies the entries into dst in the order of their tails. Tails are
+// sorted copies the entries into dst in the order of their tails, each tail with its first position. Tails are
 // hashes, so dealing them out by their first bits leaves runs of one or two to
 // sort. Tails ground to collide make longer runs, at the usual n log n.
 func sorted(dst, entries []idEntry) []idEntry {
@@ -314,9 +315,11 @@ func sorted(dst, entries []idEntry) []idEntry {
 	start := uint32(0)
 	for _, end := range next {
 		if end-start > 1 {
-			slices.SortFunc(dst[start:end], func(a, b idEntry) int { return bytes.Compare(a.tail[:], b.tail[:]) })
+			slices.SortFunc(dst[start:end], func(a, b idEntry) int {
+				return cmp.Or(bytes.Compare(a.tail[:], b.tail[:]), cmp.Compare(a.position, b.position))
+			})
 		}
 		start = end
 	}
-	return dst
+	return slices.CompactFunc(dst, func(a, b idEntry) bool { return a.tail == b.tail })
 }

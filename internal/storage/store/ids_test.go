@@ -137,6 +137,7 @@ func checkpointIDs(t *testing.T, s *Store, checkpoints, idsEach int) pebble.Leve
 	author{make: func(id *share.ID, n int) { born(id, 220_000_000+n/idsEach) }}.fill(newRandom(1), all, 0)
 	checkpoint := func() {
 		must(t, s.ids.retire(s.ids.cold()))
+		s.index.merging.Wait()
 		for s.index.db.Metrics().Compact.NumInProgress > 0 {
 			time.Sleep(time.Millisecond)
 		}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -34,6 +35,9 @@ type index struct {
 	dir     string
 	fault   *fault
 	closing chan struct{}
+
+	tableBytes int64 // of a full table
+	merging    sync.WaitGroup
 }
 
 // condemned is the name of the file that marks the index in dir for rebuilding.
@@ -50,7 +54,7 @@ const (
 )
 
 func openIndex(fsys disk.FS, dir string, tableBytes int64, log *segment.Log, fault *fault) (*index, error) {
-	x := &index{fs: fsys, dir: dir, fault: fault, closing: make(chan struct{})}
+	x := &index{fs: fsys, dir: dir, fault: fault, closing: make(chan struct{}), tableBytes: tableBytes}
 	if err := x.discardIfCondemned(); err != nil {
 		return nil, err
 	}
@@ -339,5 +343,6 @@ func (x *index) flush() error {
 
 func (x *index) close() error {
 	close(x.closing)
+	x.merging.Wait()
 	return x.db.Close()
 }
