@@ -62,3 +62,5 @@ A first form kept the roster from a gateway that the decree removes. But members
 |---|---|---|---|
 | With the changes | 32,642 of 32,642 | 120 ms | 247 ms |
 | Without | 32,642 of 32,642 | 122 ms | 236 ms |
+
+A third run had a gateway down during one fault, and a handover before the next. It saved all 25,084 trades, and its worst p99 was 1,126 ms on a machine that others had overloaded. `make test-collapse-short` passed. No run has had 40,000 clients.
