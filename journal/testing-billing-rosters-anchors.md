@@ -1,6 +1,6 @@
 # An independent test of billing, rosters in pieces and anchors
 
-A model that had written none of the three read their Go code, and then used them on real processes with 4 dealers and 2 gateways, on a shared machine. It ran no load, did not use PostgreSQL, and did not attack the TypeScript client.
+A model that had written none of the three read their Go code, and then used them on real processes with 4 dealers and 2 gateways, on a shared machine. It ran no load, did not use PostgreSQL, and only read the TypeScript client.
 
 ## What it found
 
@@ -10,6 +10,7 @@ A model that had written none of the three read their Go code, and then used the
 | [The agent believed a forged disclosure](bugs/205-the-agent-believed-a-forged-disclosure.md) | One trade was proven with two bodies. |
 | [Old voting keys got into an anchor file](bugs/206-old-voting-keys-in-an-anchor.md) | In 5 runs of 20. |
 | Strangers filled the office | Beside 4,104 silent connections, an inbox timed out. The office now uses the gateway's `Connections` in place of a cap of its own. |
+| Strangers could fill a gateway with made-up flat heads, even at version 2 | It asked for their pieces. It now refuses a head with the digest of a roster that it has passed. Refusing every flat head after one of format 5 was tried first. That failed an existing test, and would not have helped at version 1. |
 | [One bad author's signature slowed its batch](deals.md#one-bad-signature) | Checking 1,024 signatures took 16 times as long. |
 
 The first three are of one kind: a comment or a document described a check, and no test had a liar that needed it.
@@ -28,11 +29,12 @@ On real processes:
 By reading:
 
 - Forged pieces, a reordered log under a flat head, and a head of format 5 passed off as flat all end at the root or the digest. An upload of an earlier roster is dropped.
+- TypeScript's pages, anchor files, heads and pieces are checked as Go's are. Neither moves a pin on the chain key alone.
 - A trade with a wrong read key or a retired counterparty names nobody, so it cannot break that member's inbox. This was the tester's best guess, and was wrong.
 
 ## What it noticed and left
 
-- Whoever has any head can make up flat ones, even at version 2. That holds four uploads at a gateway, each up to 32 MB longer than its roster, and can put out the authority's upload of a large flat change.
+- Whoever has the head of a roster that was signed and is not ordered, as a lying gateway may, can still make up flat ones. That holds four uploads at a gateway, each up to 32 MB longer than its roster, and can put out the authority's upload of a large flat change.
 - `deal offer` asks a gateway something only if its roster lacks the other party. The gateway can guess that this is a recent member, and if there is only one, which.
 - A member's own statement counts everyone's refused trades. By varying `--as-of` it learns which positions were refused, though not whose they were.
 - Three tests of a start's cost hold now only if there is an anchor. That is [the price of anchors](anchors.md#what-it-costs).

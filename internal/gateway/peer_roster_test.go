@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net"
@@ -84,6 +85,20 @@ func TestAGatewayTakesNoRosterFromAnotherThatWasNeverOrdered(t *testing.T) {
 		time.Sleep(3 * rosterWait)
 		if kept, err := member.LoadRoster(r.roster, r.genesis); err != nil || !kept.Is(inForce.Ref()) {
 			t.Errorf("the gateway's file lacks the roster in force: %v", err)
+		}
+	})
+}
+
+// Endorsements cover only a flat head's digest, so anyone can put those of a true head on one of any size.
+func TestAGatewayKeepsNothingOfARosterWithBorrowedEndorsements(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		held := r.gateway.Load().members.roster.Load().Roster
+		madeUp := &member.Roster{Flat: true, Ledger: held.Ledger, Number: 1 << 40, Cards: slices.Repeat(held.Cards, 100), Endorsements: held.Endorsements}
+		own, endorsed := madeUp.Digest(), held.Digest()
+		head := bytes.Replace(member.Serve(madeUp).Head, own[:], endorsed[:], 1)
+		missing, err := r.client.PutRoster(r.ctx, &api.PutRosterRequest{Head: head})
+		if code.Of(err) != code.Malformed {
+			t.Errorf("the gateway asks for %d pieces: %v", len(missing), err)
 		}
 	})
 }

@@ -43,7 +43,7 @@ func Upload(ctx context.Context, g *api.Client, r *member.Served) error {
 	}
 }
 
-// Anyone who has a flat roster can make up heads for it, so a Staging keeps only a few such uploads, of a bounded size.
+// Anyone who has the head of a roster that is not ordered can make up flat ones from it, so a Staging keeps only a few such uploads, of a bounded size.
 const (
 	maxUnproven      = 4
 	maxUnprovenBytes = 32 << 20
@@ -71,6 +71,9 @@ func (s *Staging) Put(g *genesis.Genesis, held *member.Roster, request *api.PutR
 	named := head.Ref()
 	if named.Number < held.Number || held.Is(named) || s.find(named) != nil {
 		return nil, nil
+	}
+	if held.Is(ledger.RosterRef{Number: held.Number, Digest: named.Digest}) || slices.Contains(held.Earlier, named.Digest) {
+		return nil, code.Malformed.Errorf("the roster's head bears the endorsements of an earlier roster")
 	}
 	a := s.assemblyOf(head, held)
 	if len(request.Piece) > 0 {
