@@ -226,3 +226,20 @@ func TestACopiedRNamesNoNewReader(t *testing.T) {
 		}
 	})
 }
+
+// A dealer reads an old batch into a buffer that the next query uses again.
+func TestAListableQuerysDisclosureOutlivesTheHolding(t *testing.T) {
+	w := readtest.New(t, 4)
+	_, b := w.Trade(1, 100)
+	h := w.Holding(b, 1, 0)
+	d, err := read.Disclose(queryBy(readtest.Author, b, read.KeyShares, read.Pieces, 0), h)
+	if err != nil || len(d.Pieces) != 1 {
+		t.Fatalf("the reader got no piece: %v", err)
+	}
+	before := wire.Marshal(d)
+	clear(h.Columns[0].Pieces)
+	clear(h.Manifest.Commitments)
+	if !bytes.Equal(wire.Marshal(d), before) {
+		t.Error("the disclosure changed with the batch's memory")
+	}
+}
