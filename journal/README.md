@@ -52,6 +52,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [beat](beat.md) | One beat for batches and blocks that stretches when CPU is short, the reserve, and reads in lists. |
 | [spares-from-dealers](spares-from-dealers.md) | Why slow or silent dealers no longer cost a gateway more bytes. |
 | [batch-path](batch-path.md) | Writing a batch once, a reserve that cheaters cannot cheaply switch off, and why unsealing still waits for the first trip. |
+| [siege](siege.md) | How cheaters stalled ordering on the grid, proposals that only name their certificates, and the cost of old reads and of spares. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, 100,000 a second, and the misses of a grid with real clients. |
 | [grid](grid.md) | The grid after the cures of the collapse, and what binds there next. |
 | [real-clients](real-clients.md) | A client for each controller, pools across machines, and what the lab no longer lets pass. |

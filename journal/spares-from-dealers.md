@@ -22,7 +22,7 @@ The others are arithmetic, with 1.6 KB for the headers.
 A dealer that fans out could spoil shares and have members blamed, so that was not built.
 
 - **Fetching only from signers** needs no relays. But one dead dealer, which is the usual state of a grid, would have each other fetch and write 21 columns in place of one.
-- **Relays for any number of unsigned seats** would cost 4.2 KB at 20, and so pass 32 KB. With a third of them lying, some column would nearly always lose both its relays. So they serve up to seven seats.
+- **Relays for any number of unsigned seats** would cost 4.2 KB at 20, and so pass 32 KB. With a third of them lying, some column would nearly always lose both its relays. So they served up to seven seats, and [now serve 16](siege.md).
 - **Sending the whole delivery again** to a dealer that says it has lost its column would let 21 liars double their bytes. Such a dealer counts as failed for that batch.
 - **The fetcher of history** was not used. It paces a backlog behind one window, and an ack cannot wait there.
 

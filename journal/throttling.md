@@ -63,3 +63,4 @@ controller see the real error first. Reads are never throttled. Refusals by a se
 - Each gateway keeps its own book, in memory.
 
 Since the fix of [bug 65](bugs/65-framed-member.md) a conviction adds no debt. It costs a member its priority under overload, and only certain evidence throttles.
+Since [the siege](siege.md), members also share one tolerance of 64 offences. Past it, each offence costs four minutes.
