@@ -61,6 +61,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
+| [collector](collector.md) | How often a gateway collects garbage, and what memory it spends on that. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [earlier-checks](earlier-checks.md) | Every independent check of the promises before that of the present code, and the method of those on many machines. |
 | [vm-check](vm-check.md) | Node keys and recovery under true losses of power, and 600 nodes rekeying at the peak. |

@@ -105,7 +105,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	if err := p.checkGatewayKey(c.Roster); err != nil {
 		return err
 	}
-	paceCollector(gatewayHeadroom)
+	paceCollector(gatewayHeadroom(usableMemory()))
 	relaxTimers()
 	var browsers *gateway.Browsers
 	if b := c.Browsers; b != nil {

@@ -6,6 +6,9 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/pbnjay/memory"
 )
 
 // A headroom bounds the garbage that may pile up between two collections.
@@ -13,17 +16,37 @@ type headroom struct {
 	bytes uint64
 	// leastPercent of what is live is always allowed, so that a large heap is not collected without pause.
 	leastPercent int
+	// spareBytes may hold garbage too, up to sparePercent of what is live.
+	spareBytes uint64
 }
 
-var (
-	nodeHeadroom = headroom{96 << 20, 50}
-	// A gateway's heap is large only under overload, when it may have a gigabyte live.
-	gatewayHeadroom = headroom{256 << 20, 25}
-)
+var nodeHeadroom = headroom{bytes: 96 << 20, leastPercent: 50}
+
+// gatewayHeadroom returns the headroom of a gateway that has so many bytes of memory. Every collection scans
+// all of a gateway's connections, so a gateway with thousands spends spare memory on collecting less often.
+// See journal/collector.md.
+func gatewayHeadroom(usable uint64) headroom {
+	return headroom{bytes: 256 << 20, leastPercent: 25, spareBytes: usable / 16}
+}
+
+// sparePercent bounds the garbage that spare memory may hold, as a share of what is live. It is
+// about the most that keeps a gateway within its target of 1.5 GB at the grid's peak.
+const sparePercent = 75
 
 // percent returns the GOGC that allows this much garbage, given the bytes that the collector multiplies it by.
 func (h headroom) percent(ceiling int, scanned uint64) int {
-	return min(ceiling, max(h.leastPercent, int(100*h.bytes/max(scanned, 1<<20))))
+	share := func(bytes uint64) int { return int(100 * bytes / max(scanned, 1<<20)) }
+	return min(ceiling, max(h.leastPercent, share(h.bytes), min(sparePercent, share(h.spareBytes))))
+}
+
+// usableMemory returns the least of the machine's memory, the control group's limit and GOMEMLIMIT,
+// in bytes. It returns 0 if the machine's memory is unknown.
+func usableMemory() uint64 {
+	usable := min(memory.TotalMemory(), uint64(debug.SetMemoryLimit(-1))) // a negative limit only reads
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		return min(usable, limit)
+	}
+	return usable
 }
 
 var pacing sync.Once

@@ -1,14 +1,44 @@
 package daemon
 
-import "testing"
+import (
+	"runtime/debug"
+	"testing"
+)
 
 func TestGarbageIsCappedInBytes(t *testing.T) {
-	for h, largest := range map[headroom]uint64{nodeHeadroom: 192 << 20, gatewayHeadroom: 1 << 30} {
+	for h, largest := range map[headroom]uint64{nodeHeadroom: 192 << 20, gatewayHeadroom(4 << 30): 1 << 30} {
 		for live := uint64(1 << 20); live <= largest; live += 1 << 20 {
 			garbage := live * uint64(h.percent(defaultGOGC, live)) / 100
 			if garbage > h.bytes || garbage < min(4*live, h.bytes*9/10) {
 				t.Fatalf("with %d MiB live, %d MiB of garbage may pile up", live>>20, garbage>>20)
 			}
 		}
+	}
+}
+
+func TestAGatewayKeepsGarbageOnlyInMemoryThatItHas(t *testing.T) {
+	for _, c := range []struct{ usableMiB, liveMiB, garbageMiB uint64 }{
+		{0, 800, 256},
+		{2 << 10, 800, 256},
+		{2 << 10, 1600, 400},
+		{8 << 10, 800, 512},
+		{32 << 10, 200, 256},
+		{32 << 10, 800, 600},
+		{32 << 10, 1600, 1200},
+		{32 << 10, 4096, 2048},
+		{1 << 20, 800, 600},
+	} {
+		percent := gatewayHeadroom(c.usableMiB<<20).percent(defaultGOGC, c.liveMiB<<20)
+		if got := c.liveMiB * uint64(percent) / 100; got != c.garbageMiB {
+			t.Errorf("%+v: %d MiB of garbage may pile up", c, got)
+		}
+	}
+}
+
+func TestTheSoftLimitBoundsUsableMemory(t *testing.T) {
+	const limit = 256 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	if got := usableMemory(); got != limit {
+		t.Errorf("%d bytes are usable under a limit of %d", got, limit)
 	}
 }
