@@ -51,6 +51,17 @@ The aim was 60 MB with 40,000 members. The first guess was that the two rosters 
 
 Strict JSON had copied a roster's 8 MB once to look for a byte order mark, and written it out whole to compare. Every program that loads a roster gains from that change.
 
+The test later reached 61 MB on a busy machine. Eight copies of it at once, on eight shared cores with `GOMAXPROCS=32`, all failed while saving bodies of 64 KB.
+
+| | Peaks | CPU for a trade of 64 KB, with 96 callers |
+|---|---|---|
+| The soft limit alone | 74 to 84 MB | 14 to 17 ms |
+| With `GOGC=25` | 65 to 80 | 12 to 15 |
+| With one core | 47 to 51 | 9 to 11 |
+| With two cores (chosen; 16 runs) | 49 to 52 | 8 to 11 |
+
+One core saved 26 to 40 such trades a second. Two saved 40 to 49, and 14 to 49 in a later set. Run alone on 24 cores, the test saved 68 a second with the cap and without, but its peak rose from 45 MB to 49.
+
 ## Size
 
 The aim was 25 MB. The first build took 25.5 with its symbols, although [the SDK had shed Pebble](releases.md). Leaving out the progress bar's library, a wrong guess, gained nothing.

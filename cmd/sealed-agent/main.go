@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
@@ -77,6 +78,7 @@ func (c *command) run(ctx context.Context) error {
 	defer log.Close()
 	c.Log = slog.New(slog.NewJSONHandler(log, nil))
 
+	limitCores()
 	limitMemory(0)
 	a, err := agent.Open(c.Options)
 	if err != nil {
@@ -92,6 +94,10 @@ func (c *command) run(ctx context.Context) error {
 	fmt.Printf("http://%v\n", listener.Addr())
 	return a.Serve(ctx, listener)
 }
+
+// limitCores keeps the soft limit on memory effective. With many threads on a busy
+// machine, trades allocate faster than the collector frees. See journal/agent.md.
+func limitCores() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) }
 
 // limitMemory has the collector work harder before the process outgrows a controller. The limit is soft, and it
 // grows with the roster, so that a larger cooperative's agent does not spend its time collecting. See journal/agent.md.
