@@ -25,6 +25,9 @@ const (
 	// So each challenge waits repollPause longer than the last, and there are at most maxRepolls.
 	repollPause = 100 * time.Millisecond
 	maxRepolls  = 8
+
+	// A dealer that takes this long to answer with no claim has been waiting for a block that is undecided.
+	undecidedAfter = 250 * time.Millisecond
 )
 
 // A Tip is the highest block header that any node has proven.
@@ -93,6 +96,7 @@ func ProveTip(ctx context.Context, network peer.Network, v *ledger.Verifier, cha
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p := newTipPoll(v, challenge)
+	p.patient = true
 	p.ask(ctx, remote.Dealers(network, p.sitting))
 	for p.waiting > 0 && !p.proven() && v.Latest() == p.sitting && ctx.Err() == nil {
 		select {
@@ -126,6 +130,7 @@ type tipPoll struct {
 	challenge digest.Hash
 	replies   chan *remote.TipReply // nil for a node that gave none
 	waiting   int                   // replies that are yet to be taken
+	patient   bool                  // it needs claims, and asks a dealer again until its block is decided
 
 	sitting *committee.Committee
 	highest *ledger.SealedHeader
@@ -160,9 +165,7 @@ func (p *tipPoll) ask(ctx context.Context, nodes []remote.Node) {
 	p.waiting += len(nodes)
 	for _, from := range nodes {
 		go func() {
-			call, cancel := context.WithTimeout(ctx, askTimeout)
-			defer cancel()
-			reply, err := from.Tip(call, request)
+			reply, err := p.call(ctx, from, request)
 			if err == nil && len(reply.Later) > 0 && ctx.Err() == nil {
 				_, _ = p.verifier.AdvanceFrom(p.pages.walk(ctx, from), reply.Later) // a false or stale proof changes nothing
 			}
@@ -171,6 +174,20 @@ func (p *tipPoll) ask(ctx context.Context, nodes []remote.Node) {
 			case <-ctx.Done():
 			}
 		}()
+	}
+}
+
+// call asks one node. A patient poll outlasts a slow block, which would otherwise fail the
+// proofs of all gateways together, and send all their members to try other gateways.
+func (p *tipPoll) call(ctx context.Context, from remote.Node, request remote.TipRequest) (*remote.TipReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for {
+		began := time.Now()
+		reply, err := from.Tip(ctx, request)
+		if err != nil || !p.patient || reply.Claim != nil || len(reply.Later) > 0 || time.Since(began) < undecidedAfter || ctx.Err() != nil {
+			return reply, err
+		}
 	}
 }
 

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+)
+
+// An undecided is dealers who have voted for a block that is not sealed until some time. As nodes do, they wait
+// for it for half a second, and then answer a challenge with no claim.
+type undecided struct {
+	*fakeDealers
+	until atomic.Int64 // in Unix nanoseconds
+	asked atomic.Int64
+}
+
+func (n *undecided) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m.ID != remote.Tip.ID || time.Now().UnixNano() >= n.until.Load() {
+		return n.fakeDealers.Call(ctx, to, m, request)
+	}
+	n.asked.Add(1)
+	time.Sleep(500 * time.Millisecond)
+	return wire.Marshal(new(remote.TipReply)), nil
+}
+
+func TestAProofOfTheTipOutlastsASlowBlock(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		dealers := &undecided{fakeDealers: r.fakeDealers}
+		client := r.startGatewayOn(dealers)
+		prove := func(block time.Duration) error {
+			dealers.asked.Store(0)
+			dealers.until.Store(time.Now().Add(block).UnixNano())
+			_, err := client.Tip(r.ctx, r.as(0), make([]byte, 32))
+			return err
+		}
+		r.must(prove(2 * time.Second))
+		r.want(code.Unconfirmed, prove(time.Hour))
+		if asked := dealers.asked.Load(); asked > 4*7 {
+			t.Errorf("four dealers were asked %d times for one proof", asked)
+		}
+	})
+}
