@@ -120,14 +120,14 @@ func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
 	const capacity, ticks = 2000, int(time.Second / admission.Tick)
 	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
 		d, now := newLimiters(nil), time.Now()
-		run := func(rate, seconds int) (reads int, bulk float64) {
-			for range seconds * ticks {
+		run := func(rate, span int) (reads int, bulk float64) {
+			for range span {
 				now = now.Add(admission.Tick)
 				oldest := latency
 				if rate > capacity {
 					oldest = time.Duration(d.trades.Places()) * time.Second / capacity
 					for range (rate - capacity) / ticks {
-						d.trades.Book(now)
+						d.trades.Book(new(admission.Share), now)
 					}
 				}
 				var held admission.Share
@@ -138,17 +138,17 @@ func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
 			}
 			return d.queues[readingOne].Places(), float64(d.bulk.Limit())
 		}
-		open, resting := run(1500, 20)
+		open, resting := run(1500, 20*ticks)
 		if open != queueBounds[readingOne].Most || resting < 1e6 {
 			t.Errorf("latency %v: %d reads at once and %.0f bulk bytes a second within capacity", latency, open, resting)
 		}
-		run(10_000, 20)
-		for range 25 {
-			if reads, bulk := run(10_000, 1); reads > 100 || bulk > resting/4 {
+		run(10_000, 20*ticks)
+		for range 100 {
+			if reads, bulk := run(10_000, 1); reads < queueBounds[readingOne].Least || reads > 100 || bulk > resting/4 {
 				t.Fatalf("latency %v: %d reads at once and %.0f bulk bytes a second under overload", latency, reads, bulk)
 			}
 		}
-		if reads, _ := run(500, 20); reads != open {
+		if reads, _ := run(500, 20*ticks); reads != open {
 			t.Errorf("latency %v: %d reads at once after it", latency, reads)
 		}
 	}

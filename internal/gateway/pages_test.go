@@ -70,7 +70,7 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 							if call == nil || call.ended {
 								calls[i] = new(squatter)
 								calls[i].ended = g.limiters.questions.Admit(&shares[i], places, calls[i]) == nil
-								g.limiters.questions.Book(time.Now()) // as the gate does for the call that was ended
+								g.limiters.questions.Book(new(admission.Share), time.Now()) // as the gate does for the call that was ended
 							}
 						}
 					}

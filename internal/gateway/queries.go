@@ -65,7 +65,8 @@ func (l *limiters) send(ctx context.Context, kind queryKind, places int) (done f
 
 // dealersBusy turns away a query of the visit in ctx.
 func (l *limiters) dealersBusy(ctx context.Context, kind queryKind) error {
-	return overloaded(l.queues[kind].Book(ctx.Value(visitKey{}).(*visit).member.class, time.Now()))
+	member := ctx.Value(visitKey{}).(*visit).member
+	return overloaded(l.queues[kind].Book(member.class, &member.queries[kind], time.Now()))
 }
 
 // pace waits until the visit in ctx may be sent so many bytes of bulk data. Members take turns.

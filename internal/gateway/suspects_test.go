@@ -51,7 +51,7 @@ func TestAMemberWhoseTradesArePointedOutIsNotThrottled(t *testing.T) {
 	}
 
 	// While others are being turned away it may still have one trade at a time.
-	d.trades.Book(time.Now().Add(time.Hour))
+	d.trades.Book(&new(account).trades, time.Now().Add(time.Hour))
 	_, err := submit(0)
 	r.must(err)
 	_, err = submit(0)

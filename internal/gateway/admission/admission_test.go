@@ -8,12 +8,16 @@ import (
 
 var start = time.Unix(1e9, 0)
 
+const step, steps = 10 * time.Millisecond, 100 // of a model, in a second
+
 // A model is a ledger that saves capacity trades a second in order of arrival,
 // each no sooner than latency, behind a Limiter and a Window. Its members are drawn
 // nearly as Zipf(1) does, and do not come back when they are turned away.
 type model struct {
 	capacity int
 	latency  time.Duration
+	batch    time.Duration // answers come together this often
+	refused  map[*Share]bool
 
 	now     time.Time
 	limiter *Limiter
@@ -41,13 +45,13 @@ func newLimiter(places int) *Limiter {
 
 func newModel(capacity int, latency time.Duration) *model {
 	return &model{
-		capacity: capacity, latency: latency, now: start, limiter: newLimiter(MaxWindow), shares: make([]Share, 40_001),
+		capacity: capacity, latency: latency, batch: step, refused: make(map[*Share]bool),
+		now: start, limiter: newLimiter(MaxWindow), shares: make([]Share, 40_001),
 		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
 	}
 }
 
 func (m *model) run(rate int, span time.Duration) (r result) {
-	const step, steps = 10 * time.Millisecond, 100
 	for end := m.now.Add(span); m.now.Before(end); {
 		for range rate / steps {
 			a := arrival{&m.shares[m.zipf.Uint64()], m.now}
@@ -55,12 +59,17 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 				m.unsaved = append(m.unsaved, a)
 			} else {
 				r.shed++
-				m.limiter.Book(m.now)
+				m.refused[a.member] = true
+				m.limiter.Book(a.member, m.now)
 			}
 		}
 		r.mostUnsaved = max(r.mostUnsaved, len(m.unsaved))
 		m.now = m.now.Add(step)
-		for range min(m.capacity/steps, len(m.unsaved)) {
+		answers := 0
+		if m.now.Sub(start)%m.batch == 0 {
+			answers = m.capacity / steps * int(m.batch/step)
+		}
+		for range min(answers, len(m.unsaved)) {
 			delay := m.now.Sub(m.unsaved[0].at)
 			if delay < m.latency {
 				break
@@ -75,6 +84,7 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 				oldest = m.now.Sub(m.unsaved[0].at)
 			}
 			m.limiter.Resize(m.window.Adjust(m.limiter.Taken(), oldest), m.window.Target())
+			m.limiter.Ration(m.window.Congested())
 		}
 	}
 	return r
@@ -147,7 +157,7 @@ func TestACrowdReturnsAsATrickle(t *testing.T) {
 	limiter := newLimiter(1000)
 	returning := map[time.Duration]int{}
 	for range 9000 {
-		returning[limiter.Book(start)/time.Second]++
+		returning[limiter.Book(new(Share), start)/time.Second]++
 	}
 	for second, count := range returning {
 		if count > limiter.Places() {
@@ -155,7 +165,7 @@ func TestACrowdReturnsAsATrickle(t *testing.T) {
 		}
 	}
 	for range 5000 {
-		if retry := limiter.Book(start); retry > maxRetry {
+		if retry := limiter.Book(new(Share), start); retry > maxRetry {
 			t.Fatalf("told to wait %v", retry)
 		}
 	}
@@ -166,7 +176,7 @@ func TestAClosedQueueCallsFewBack(t *testing.T) {
 	d.Adjust(0, start)
 	soon := 0
 	for range 1000 {
-		if d.Book(Crowd, start) <= time.Second {
+		if d.Book(Crowd, new(Flow), start) <= time.Second {
 			soon++
 		}
 	}
@@ -208,5 +218,36 @@ func TestAnswersThatBecomeSlowAtAnyLoadDoNotKeepTheWindowClosed(t *testing.T) {
 	m.run(3000, 10*time.Second)
 	if r := m.run(3000, 10*time.Second); r.shed > 0 {
 		t.Errorf("%d trades were shed well after the latency rose", r.shed)
+	}
+}
+
+func TestOneMemberCannotFillTheRetrySchedule(t *testing.T) {
+	limiter, queue := newLimiter(1000), NewQueue(small)
+	var hog Share
+	for range 100_000 {
+		limiter.Book(&hog, start)
+	}
+	if retry := limiter.Book(new(Share), start); retry > 2*minRetry {
+		t.Errorf("another member's trade was sent away for %v", retry)
+	}
+	var reader Flow
+	for range 100_000 {
+		queue.Book(Crowd, &reader, start)
+	}
+	if retry := queue.Book(Crowd, new(Flow), start); retry > 2*minRetry {
+		t.Errorf("another member's read was sent away for %v", retry)
+	}
+}
+
+// Each member that is refused dials another gateway, so an overload costs least when few are.
+func TestALastingOverloadSparesMostMembers(t *testing.T) {
+	m := newModel(2000, 400*time.Millisecond)
+	m.batch = 400 * time.Millisecond
+	m.run(4000, 30*time.Second)
+	m.refused = make(map[*Share]bool)
+	r := m.run(4000, time.Minute)
+	t.Logf("%d members were refused: %+v", len(m.refused), r)
+	if len(m.refused) > len(m.shares)/4 || r.saved < 60*2000*95/100 {
+		t.Error("want at most a quarter of the members refused, and 95% of the capacity saved")
 	}
 }

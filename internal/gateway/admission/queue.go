@@ -178,11 +178,11 @@ func (q *Queue) dispatch() {
 
 // Book returns when a caller that was turned away should come back. A queue that has all but closed calls few of
 // the Crowd back, since they would only be turned away again. Grantees are few, and never wait behind them.
-func (q *Queue) Book(class Class, now time.Time) time.Duration {
+func (q *Queue) Book(class Class, f *Flow, now time.Time) time.Duration {
 	if class == Grantees {
 		return Tick
 	}
-	return q.limiter.book(now, turnover*q.Places())
+	return q.limiter.book(&f.held, now, turnover*q.Places())
 }
 
 // Adjust ends a tick, and leaves the window no larger than the ceiling, unless that is below its Bounds.

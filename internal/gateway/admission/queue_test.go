@@ -100,10 +100,10 @@ func TestAGranteeWithManyCallsHasNoneRefusedBesideACrowd(t *testing.T) {
 		c := newCrowd(t, small)
 		for range 2 * maxWaiting {
 			c.member(Crowd, 1, 1, aTenth)
-			c.Book(Crowd, time.Now())
+			c.Book(Crowd, new(Flow), time.Now())
 		}
 		settlement := c.member(Grantees, 64, 1, aTenth)
-		if retry := c.Book(Grantees, time.Now()); retry > time.Second {
+		if retry := c.Book(Grantees, new(Flow), time.Now()); retry > time.Second {
 			t.Errorf("it would be told to wait %v", retry)
 		}
 		time.Sleep(10 * time.Second)
