@@ -10,6 +10,7 @@ import (
 
 const (
 	// tipGap is the least time between a member's overlapping proofs of the tip. A gateway asks the dealers no more often.
+	// When proofs are slow the gap is half the time of one, so that a busy member has about two under way.
 	tipGap = 50 * time.Millisecond
 	// backloggedTipGap takes its place while the member's trades are queued, since a new one could not be sent sooner anyway.
 	backloggedTipGap = time.Second
@@ -19,9 +20,10 @@ const (
 // before its challenge is drawn, so every call in it began before the dealers were asked.
 type tipBatches struct {
 	mu       sync.Mutex
-	open     *tipBatch // or nil
-	asking   int       // batches that are closed and not done
-	closedAt time.Time // of the latest
+	open     *tipBatch     // or nil
+	asking   int           // batches that are closed and not done
+	closedAt time.Time     // of the latest
+	took     time.Duration // by the batch that was last done
 }
 
 type tipBatch struct {
@@ -39,7 +41,7 @@ func (t *tipBatches) join(backlogged bool) (_ *tipBatch, opened bool, wait time.
 	case backlogged:
 		wait = time.Until(t.closedAt.Add(backloggedTipGap))
 	case t.asking > 0:
-		wait = time.Until(t.closedAt.Add(tipGap))
+		wait = time.Until(t.closedAt.Add(min(max(tipGap, t.took/2), backloggedTipGap)))
 	}
 	t.open = &tipBatch{done: make(chan struct{})}
 	return t.open, true, wait
@@ -52,10 +54,11 @@ func (t *tipBatches) close() {
 	t.asking++
 }
 
-func (t *tipBatches) finish(b *tipBatch, tip *ledger.Header) {
+func (t *tipBatches) finish(b *tipBatch, tip *ledger.Header, took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.asking--
+	t.took = took
 	b.tip = tip
 	close(b.done)
 }
@@ -79,8 +82,9 @@ func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
 		}
 	}
 	m.tips.close()
+	began := time.Now()
 	tip, err := ask()
-	m.tips.finish(b, tip)
+	m.tips.finish(b, tip, time.Since(began))
 	return tip, err
 }
 
