@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays a small copy of `peak`, with real clients, through gateways whose uplinks and open files are cut in proportion.
 
-It needs root, iproute2 and util-linux. Each scene takes four cores, a network namespace of its own and under three
+It needs root, iproute2 and util-linux. Each scene takes eight cores, a network namespace of its own and under three
 minutes, and as many play at once as there are cores for. The trouble begins at second 10.
 
 Where it is a lasting overload, receipts must stay at 80% of capacity in every 10 s. In any other scene, receipts must
@@ -28,6 +28,7 @@ BEGIN, END = 10, 20  # the seconds between which passing trouble lasts
 RECOVERY_S = 10
 PROMPT_MS = 3000
 SHARE_OF_CAPACITY = 0.8
+CORES = 8  # with fewer, the clients fall behind their schedule, and never overload the gateways
 HUB = "192.0.2.1"
 
 Phase = dict[str, float]
@@ -269,7 +270,7 @@ def play_scene(args: argparse.Namespace, name: str) -> bool:
 def play_all(names: list[str]) -> bool:
     """Runs this program again for each scene, in a namespace and on cores of its own."""
     cores = sorted(os.sched_getaffinity(0))
-    lanes = max(1, min(len(cores) // 4, len(names)))
+    lanes = max(1, min(len(cores) // CORES, len(names)))
     free: queue.SimpleQueue[list[int]] = queue.SimpleQueue()
     for lane in range(lanes):
         free.put(cores[lane * len(cores) // lanes:(lane + 1) * len(cores) // lanes])
