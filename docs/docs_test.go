@@ -95,18 +95,16 @@ func TestEveryBugSaysWhoFoundIt(t *testing.T) {
 	}
 }
 
-// section returns the text under a heading of the second level.
-func section(document, title string) string {
-	_, text, _ := strings.Cut(document, "\n## "+title+"\n")
-	text, _, _ = strings.Cut(text, "\n## ")
-	return text
-}
-
 // A bug has a test that is expected to fail exactly if its journal file says that it is not fixed.
-// The README then lists it: under its limits if no fix exists, and otherwise under its known issues.
+// limits.md then lists it if no fix exists, and otherwise known-issues.md does. The README links to both.
 func TestOpenBugsAreListedAndTested(t *testing.T) {
 	documents := files(t, ".md")
-	issues, limits := section(documents["README.md"], "Known issues"), section(documents["README.md"], "Limits")
+	issues, limits := documents["docs/known-issues.md"], documents["docs/limits.md"]
+	for _, page := range []string{"docs/known-issues.md", "docs/limits.md"} {
+		if !strings.Contains(documents["README.md"], "("+page+")") {
+			t.Errorf("the README does not link to %s", page)
+		}
+	}
 	tested := make(map[string]bool)
 	for _, text := range files(t, "_test.go") {
 		for _, match := range bugTest.FindAllStringSubmatch(text, -1) {
@@ -123,11 +121,11 @@ func TestOpenBugsAreListedAndTested(t *testing.T) {
 			continue
 		}
 		open, limit := status[0][1] != "fixed", status[0][1] == "a limit"
-		if limit && !strings.Contains(limits, "("+name+")") {
-			t.Errorf("%s is a limit, and the README's limits do not link to it", name)
+		if limit && !strings.Contains(limits, "(../"+name+")") {
+			t.Errorf("%s is a limit, and docs/limits.md does not link to it", name)
 		}
-		if listed := strings.Contains(issues, "("+name+")"); listed != (open && !limit) {
-			t.Errorf("%s is %s; linked from the README's known issues: %t", name, status[0][1], listed)
+		if listed := strings.Contains(issues, "(../"+name+")"); listed != (open && !limit) {
+			t.Errorf("%s is %s; linked from docs/known-issues.md: %t", name, status[0][1], listed)
 		}
 		if tested[number[1]] != open {
 			t.Errorf("%s is %s; has a test that is expected to fail: %t", name, status[0][1], tested[number[1]])

@@ -1,7 +1,7 @@
 # Bugs
 
 One line for each bug that was found in code that had been thought finished. The bugs found since commit 1724c7b are numbered, and each has a file in [bugs/](bugs).
-The open ones are the README's [known issues](../README.md#known-issues).
+The open ones are the [known issues](../docs/known-issues.md).
 
 | What went wrong | Found by | Fix | Test |
 |---|---|---|---|
