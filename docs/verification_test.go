@@ -56,7 +56,7 @@ func TestTheWatcherFindsTheKeysInANodesSecrets(t *testing.T) {
 	}
 
 	// Reading the script has `go test` run this again when it changes.
-	script, err := os.ReadFile("reports/verification/watch.py")
+	script, err := os.ReadFile("../tools/verification/watch.py")
 	must(err)
 	out, err := exec.Command("python3", "-c", string(script), "keys", cluster, "here").CombinedOutput()
 	if err != nil {

@@ -79,6 +79,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |
 | [bugs](bugs.md) | The earlier bugs that were found in code that had been thought finished, a line each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of the numbered bugs cost together, at the peak and under siege. |
+| [reports/](reports) | The raw reports of past runs, from which `make plots` draws its figures. |
 | [bugs/](bugs) | The numbered bugs, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |

@@ -107,7 +107,7 @@ slow the recovery from a stall. An SDK that held back a whole process's calls wo
 
 ## Five times too much
 
-On an idle machine `TestOverload` saved 62% of its best, and a gateway took 2.3 GB. It now saves [70 to 79.6%, in under 900 MB](../docs/reports/shown.md#overload). **80% is still missed.**
+On an idle machine `TestOverload` saved 62% of its best, and a gateway took 2.3 GB. It now saves [70 to 79.6%, in under 900 MB](reports/shown.md#overload). **80% is still missed.**
 Figures here are from idle 32-core EPYC virtual machines, a fresh one for each table and up to a fifth apart in speed. Each is one run.
 Settings were varied through the environment, in builds that were not kept.
 

@@ -24,4 +24,4 @@ missed at 2,500 (6,501 ms).
 
 This commit has a bug that none of these runs met: settlement cannot pass a batch of 1,006 trades or more (e127c13).
 
-The reports are in [docs/reports/one-machine](../docs/reports/one-machine/README.md), and what came after is in [one-machine.md](one-machine.md).
+The reports are in [journal/reports/one-machine](reports/one-machine/README.md), and what came after is in [one-machine.md](one-machine.md).

@@ -93,7 +93,7 @@ a new page (a71d42f). A second test set the moment up: it failed 16 runs of 16 b
 
 ## Eight nodes that stayed behind
 
-`siege` at the full rate with 600 nodes ([report](../docs/reports/many-machines/siege-600-3.json), 5be602e) saved every trade, and 585 logs were the same. But eight nodes gained no block for a minute after the load,
+`siege` at the full rate with 600 nodes ([report](reports/many-machines/siege-600-3.json), 5be602e) saved every trade, and 585 logs were the same. But eight nodes gained no block for a minute after the load,
 and that fails P4's check. The one that the report names shares a VM with seven others that their logs show three epochs behind. That VM lost about one of its four cores to its host throughout, and by the end resent
 about 900 segments a second. The logs that we kept end before the check, so **the cause is not proved.**
 
@@ -171,8 +171,8 @@ The pace failed because it made a node wait, and whoever makes a node wait can b
 
 The size travels in a field that older builds ignore, so builds can be mixed. An older source sends a full reply.
 
-[narrow.py](../docs/reports/narrow.py) runs 64 dealers of 192 nodes, has some miss 20 s of trades, and lets them return over narrow links. Old and new builds share one cluster:
-`unshare --net docs/reports/narrow.py bin /tmp/narrow 500 old,1000,standby,killed bin,1000,standby,killed`. At 500 trades a second a node has 4 to 6 MB to fetch.
+[narrow.py](../tools/narrow.py) runs 64 dealers of 192 nodes, has some miss 20 s of trades, and lets them return over narrow links. Old and new builds share one cluster:
+`unshare --net tools/narrow.py bin /tmp/narrow 500 old,1000,standby,killed bin,1000,standby,killed`. At 500 trades a second a node has 4 to 6 MB to fetch.
 A cell is the time until it had blocks and columns, in one run on a 32-core Xeon shared with other work. "No" is not within 200 s. The last column's run had five cores, and half as many blocks.
 
 | Link, and who returns | a35b596, two runs | 4a05bb3 | da21715, kept |

@@ -97,4 +97,4 @@ These compare 356b2db, which has the fixes up to bug 179. Each is one run, and n
 
 No read failed. All four missed the workloads' limit of 2 s for the slowest 1%, and nothing else.
 
-[`TestOverload`](../docs/reports/shown.md#overload) failed on both commits. 1724c7b saved 1,753 trades a second in the flood, which is 82% of its best, where 80% is wanted. 356b2db saved 1,459, or 78% of its own best. Both also missed the 99% of failed attempts that should be told when to try again, with 98.7% and 98.6%. So the fixes cost a sixth of the throughput on eight cores that are overloaded.
+[`TestOverload`](reports/shown.md#overload) failed on both commits. 1724c7b saved 1,753 trades a second in the flood, which is 82% of its best, where 80% is wanted. 356b2db saved 1,459, or 78% of its own best. Both also missed the 99% of failed attempts that should be told when to try again, with 98.7% and 98.6%. So the fixes cost a sixth of the throughput on eight cores that are overloaded.

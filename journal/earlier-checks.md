@@ -68,7 +68,7 @@ a partition, a pause, and wiped and rolled-back data folders. The faults were pl
 
 | | `liars`: 11 nodes and two gateways lie | `rot`: 306 flipped bits, and a deleted key file |
 |---|---|---|
-| Verdict | Passed: [lab](../docs/reports/verification/vms/256fedf/liars.json), [cross-check](../docs/reports/verification/vms/256fedf/liars.crosscheck.json) | Passed: [lab](../docs/reports/verification/vms/256fedf/rot.json), [cross-check](../docs/reports/verification/vms/256fedf/rot.crosscheck.json) |
+| Verdict | Passed: [lab](reports/verification/vms/256fedf/liars.json), [cross-check](reports/verification/vms/256fedf/liars.crosscheck.json) | Passed: [lab](reports/verification/vms/256fedf/rot.json), [cross-check](reports/verification/vms/256fedf/rot.crosscheck.json) |
 | Honest trades, all saved and settled (P1, P3, P5) | 319,661 | 320,123 |
 | Reads, all right (P7) | 31,751 | 31,569 |
 | Acks found on disk after a restart (P2, P33) | 156,351 | Not checked |
@@ -87,7 +87,7 @@ a partition, a pause, and wiped and rolled-back data folders. The faults were pl
 | `sealed audit` of one node (P37) | Passed | Passed |
 | The blackout struck the phase that it aimed at | Yes: a re-sharing, which was that of a refresh | Yes: the winners of a draw were offering keys |
 
-Both ledgers then lost all power during the re-sharing of a draw, under the same load, and passed again ([`liars`](../docs/reports/verification/vms/256fedf/liars.blackout.json), [`rot`](../docs/reports/verification/vms/256fedf/rot.blackout.json)).
+Both ledgers then lost all power during the re-sharing of a draw, under the same load, and passed again ([`liars`](reports/verification/vms/256fedf/liars.blackout.json), [`rot`](reports/verification/vms/256fedf/rot.blackout.json)).
 All 199,836 new honest trades were saved, and no earlier one was lost. Disks and secrecy were not checked that time.
 
 The check did not flip bits in the index, steal a key, write off a batch, or read with only 22 dealers left. Nor did it raise the version (P28), forge a committee (P30), run the liar `locker` (P31),
@@ -97,7 +97,7 @@ give each controller a client of its own (P32) or narrow a link (P34).
 
 One VM with 32 Xeon cores and 128 GB held everything: 128 nodes with 64 dealers, the gateways, the load and the checks. Each run was played once, with the seeds of the last two checks. Later commits change only documents and the fixtures of unit tests.
 
-| | [`during`](../docs/reports/verification/one-machine/a16ef77/during.json) | [`between`](../docs/reports/verification/one-machine/a16ef77/between.json) | [`third`](../docs/reports/verification/one-machine/a16ef77/third.json) | [`heavy`](../docs/reports/verification/one-machine/a16ef77/heavy.json) | [`erasure`](../docs/reports/verification/one-machine/a16ef77/erasure.json) | All |
+| | [`during`](reports/verification/one-machine/a16ef77/during.json) | [`between`](reports/verification/one-machine/a16ef77/between.json) | [`third`](reports/verification/one-machine/a16ef77/third.json) | [`heavy`](reports/verification/one-machine/a16ef77/heavy.json) | [`erasure`](reports/verification/one-machine/a16ef77/erasure.json) | All |
 |---|---|---|---|---|---|---|
 | Verdict | Passed | Passed | Passed | Passed | Passed | |
 | Honest trades due | 277,347 | 254,752 | 280,025 | 270,527 | 119,484 | 1,202,135 |
@@ -144,19 +144,19 @@ The list was drawn afresh from the requirements, the README, the threat model an
 | Saving resumes by itself, within 10 s of a partition and 60 s of a blackout (P18) | Held: within 3 s of each healing and 15 s of the power's return, counted to the first second with a quarter of the load saved. |
 | A failed write stops the node, and nothing crashes (P19) | Held. All 32 nodes on full disks stopped and came back: 30 with that error, and two because the lab's tap met it first. No log has a panic. |
 | Only the authority's threshold can decree (P24) | Held as far as tried: all 20 decrees took effect, and `sealed authority apply` refused each while it had one signature. |
-| A fair draw (P14), overload (P20), speed and cost (P21 to P23), and P25 to P28 | Not checked here, except that `sealed audit` verified every draw. See [performance.md](../docs/performance.md) and [reports/shown.md](../docs/reports/shown.md), where overload misses its target. |
+| A fair draw (P14), overload (P20), speed and cost (P21 to P23), and P25 to P28 | Not checked here, except that `sealed audit` verified every draw. See [performance.md](../docs/performance.md) and [reports/shown.md](reports/shown.md), where overload misses its target. |
 
 ### Starved nodes among 600
 
-On VMs, `siege` with 600 nodes once left [eight nodes behind](catch-up.md#eight-nodes-that-stayed-behind). [starved.py](../docs/reports/verification/starved.py) plays it on one machine, with no limit on waits, and holds eight standbys
+On VMs, `siege` with 600 nodes once left [eight nodes behind](catch-up.md#eight-nodes-that-stayed-behind). [starved.py](../tools/verification/starved.py) plays it on one machine, with no limit on waits, and holds eight standbys
 to half of the CPU that they were using: 0.06 to 0.1 cores for them all. That stops a process for seconds on end, and is far harsher than that VM, which lost one core of four. So it neither repeats nor clears that failure.
 
 | Commit | Trades a second | The eight, after the load | Result |
 |---|---|---|---|
 | `b978ccc`, a rehearsal | 300 | Stay starved | **Failed** P4: they stopped answering. Seven never got far enough for P12 to be judged. |
 | `b09cdbb`, a rehearsal | 500 | Get back what they had used | **Failed**, in the same way. |
-| [`dd06471`](../docs/reports/verification/one-machine/dd06471/starved.json) | 1,500 | Were to be freed, but the script missed its cue | **Failed** P4: one did not answer. |
-| [`a16ef77`](../docs/reports/verification/one-machine/a16ef77/starved.json) | 1,500 | Are freed | Passed: all 593 honest logs were the same. The two that we watched had been over 300 blocks behind. |
+| [`dd06471`](reports/verification/one-machine/dd06471/starved.json) | 1,500 | Were to be freed, but the script missed its cue | **Failed** P4: one did not answer. |
+| [`a16ef77`](reports/verification/one-machine/a16ef77/starved.json) | 1,500 | Are freed | Passed: all 593 honest logs were the same. The two that we watched had been over 300 blocks behind. |
 
 Every trade was saved in each. The last run is the first in which the eight were freed, so it shows that they recover, and not that the change to catching up helped them.
 The failures stand: while a node has so little CPU, it falls behind and cannot be relied on to answer.
@@ -175,8 +175,8 @@ The load is `siege`'s mix, with its reads, resends, settlement and cheaters. The
 and `heavy` was set to two thirds of that before it ran. Each run is judged twice:
 
 - **By the lab,** with [its commands for many machines](../docs/lab.md#on-many-machines), on the records of all clients and a copy of the nodes' disks, taps and logs.
-- **By a cross-check** that shares no code with the lab or the system. [members.py](../docs/reports/verification/members.py) trades, reads and decrees throughout, with the `sealed` command alone.
-  [watch.py](../docs/reports/verification/watch.py) looks at the nodes four times a second, to time erasures and to show that the faults took effect. [crosscheck.py](../docs/reports/verification/crosscheck.py) judges.
+- **By a cross-check** that shares no code with the lab or the system. [members.py](../tools/verification/members.py) trades, reads and decrees throughout, with the `sealed` command alone.
+  [watch.py](../tools/verification/watch.py) looks at the nodes four times a second, to time erasures and to show that the faults took effect. [crosscheck.py](../tools/verification/crosscheck.py) judges.
 
 The criteria were fixed before the runs: no violation, every honest trade saved, every fault seen to take effect, erasure within 15 s, and saving again within 10 s of a partition and 60 s of a blackout. There is no limit on waits.
 Since the VMs they have grown. Two others read all but two of the additions, and found nothing weaker. That for `twins` [has changed](#the-check-of-3a16aab). Erasure is timed until the key shares are gone too. A blackout's return counts from when the power is back. After `during` every node is killed, and members read until
@@ -185,15 +185,15 @@ five errors quote a gateway's made-up `throttled`.
 To repeat a run, as root on Linux with Go and nftables (we tried only version 1 of cgroups):
 
 ```sh
-docs/reports/verification/one_machine.py during /tmp/during                            # 7 minutes, on 32 cores
-docs/reports/verification/one_machine.py erasure /tmp/erasure --dealers 16 --rate 300  # 2 minutes, on 8
+tools/verification/one_machine.py during /tmp/during                            # 7 minutes, on 32 cores
+tools/verification/one_machine.py erasure /tmp/erasure --dealers 16 --rate 300  # 2 minutes, on 8
 ```
 
 `make test-one-machine` runs the second.
 
 ### Faults
 
-Numbers are dealers, and times are seconds into the load. The [workloads and timetables](../docs/reports/verification/runs) have the rest.
+Numbers are dealers, and times are seconds into the load. The [workloads and timetables](../tools/verification/runs) have the rest.
 
 | Fault | Between handovers | During a handover |
 |---|---|---|
@@ -213,7 +213,7 @@ Numbers are dealers, and times are seconds into the load. The [workloads and tim
 
 The lab makes the liars, the dead dealers, and the lost and rolled-back disks. The rest strikes groups of four nodes from outside. Before a power loss of all, the nodes are frozen: 0.1 s into the re-sharing, if one begins in time.
 
-On one machine [machine.py](../docs/reports/verification/machine.py) stands in for each VM:
+On one machine [machine.py](../tools/verification/machine.py) stands in for each VM:
 
 | | How | Unlike a VM |
 |---|---|---|
@@ -230,7 +230,7 @@ On one machine [machine.py](../docs/reports/verification/machine.py) stands in f
 
 ### The check of 3a16aab
 
-The same five runs. All 1,202,135 trades were saved, no promise was broken, and no erasure took over 10.6 s. Its [reports](../docs/reports/verification/one-machine/3a16aab) are kept.
+The same five runs. All 1,202,135 trades were saved, no promise was broken, and no erasure took over 10.6 s. Its [reports](reports/verification/one-machine/3a16aab) are kept.
 
 **`between` failed, and was not run again.** Every liar must have lied by 38 s, and `n12` had not. It was `twins`, who then lied only in their turn to propose. Each epoch draws a new order of its 64 turns,
 and two epochs ended after `n12` had lied through 47 and 31 blocks. So the test left its coverage to chance. Since `338e7ec` the twins also sign two votes in everyone else's turn.
@@ -254,7 +254,7 @@ That is no proof: we did not measure the host then, and six runs cannot rule out
 
 ### The check of dd06471
 
-The same five runs, with the same seeds. All 1,202,135 trades were saved, and none was lost, misread or exposed. Its [reports](../docs/reports/verification/one-machine/dd06471) are kept.
+The same five runs, with the same seeds. All 1,202,135 trades were saved, and none was lost, misread or exposed. Its [reports](reports/verification/one-machine/dd06471) are kept.
 
 - **`erasure` failed P12.** Eight dealers kept old secrets for over 15 s, and one for 25.3 s, until its disk was quick again. Each sat in both committees, and the erasure queued behind the syncs of its new term.
 - `during` passed by 22 ms, and only because its slow disks recovered in time. We count that as the same fault.
@@ -294,13 +294,13 @@ Since then `f5404c6` replaced the rule by which the lab excuses a dealer's erase
 ## On separate machines
 
 These are the earlier checks. 41 VMs with AMD EPYC processors and 160 cores: 32 for the nodes, four for the gateways, and five for the load and the checks. Power loss, partitions, slow disks and clocks struck whole VMs.
-The [reports](../docs/reports/verification/vms) are kept, and this page at `00ff582` has all their figures.
+The [reports](reports/verification/vms) are kept, and this page at `00ff582` has all their figures.
 
 | Commit | Runs | Honest trades, all saved | Reads | Slowest erasure | Verdict |
 |---|---|---|---|---|---|
 | `d4d9393`, reported at `79b591b` | An earlier method | 563,549 | | Not timed | Nothing lost or exposed. One run failed P12, on a copy taken too early. |
-| [`5be602e`](../docs/reports/verification/vms/5be602e) | All four, after [rehearsals](../docs/reports/verification/vms/rehearsals) | 1,713,340 | 169,425 | 14.4 s | Passed at the first try. |
-| [`a71d42f`](../docs/reports/verification/vms/a71d42f) | All but `heavy`, for lack of machine time | 810,906 | 80,197 | 16.3 s | **`during` failed.** `between` and `third` passed. |
+| [`5be602e`](reports/verification/vms/5be602e) | All four, after [rehearsals](reports/verification/vms/rehearsals) | 1,713,340 | 169,425 | 14.4 s | Passed at the first try. |
+| [`a71d42f`](reports/verification/vms/a71d42f) | All but `heavy`, for lack of machine time | 810,906 | 80,197 | 16.3 s | **`during` failed.** `between` and `third` passed. |
 
 No trade was left unsaved, lost, moved, misread or exposed, and no order forked. Saving resumed within 2 s of each healing and 4.4 s of each restart. In `third` the slowest 1% waited 0.92 and 1.12 s.
 In `heavy`, at 10,000 a second, the slowest trade waited 52 s, and secrecy was not checked. What failed on `a71d42f`:

@@ -35,7 +35,7 @@ was saved, no read failed, every fault took effect and there was no violation.
 | the same with no cheaters | ca1c97a | 387 ms | under 9% in I/O wait | p50 230 ms |
 
 So only `blackout` passed there, and the slow seconds lined up with the machine's other work. On an otherwise idle 32-core EPYC
-[all five passed](../docs/reports/shown.md#the-fault-workloads-on-an-idle-machine), on the given seed and a new one (161263d to 19ce653). The worst windows were 600 and 705 ms
+[all five passed](reports/shown.md#the-fault-workloads-on-an-idle-machine), on the given seed and a new one (161263d to 19ce653). The worst windows were 600 and 705 ms
 for `slow_dealer`, 450 and 459 for the storm, 1,198 and 1,058 for `handover`, and 1,813 and 1,212 for `siege`. The code had become faster
 in between, so the idle machine is not the only difference.
 

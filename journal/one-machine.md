@@ -25,7 +25,7 @@ rate held, where we wanted three. In every run every trade was saved and settled
 | 7 | 4da84e4 | **3,200** | 307 ms | 554 ms | 5,750 | 837 | 1,541 |
 
 The steps are coarse, and the host was busy during runs 1 and 2. So the ratio of 2.3 is no sharper than "about two". Run 2 kept up with 4,500, late.
-The [reports](../docs/reports/one-machine/README.md) also have short runs at other rates and committee sizes.
+The [reports](reports/one-machine/README.md) also have short runs at other rates and committee sizes.
 
 ## What was kept
 Trials ran the workload cut to 17 s, once each, with settings passed through the environment in builds that were not kept. The machine's own

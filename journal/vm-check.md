@@ -40,7 +40,7 @@ And 20 nodes in `rot` logged that `the disk cannot read some records`, though bi
 
 The set-up is that of [performance.md](../docs/performance.md). A slip in our script started 24 of the 64 VMs about half a minute late, before the founding could begin. The load came after all were ready.
 
-| | Before node keys, 5be602e | [Now](../docs/reports/many-machines/handovers-600-3.json) |
+| | Before node keys, 5be602e | [Now](reports/many-machines/handovers-600-3.json) |
 |---|---|---|
 | Pause at each handover | 206 and 178 ms | 271 and 216 ms |
 | p50, and the worst window's p99 | 316 and 2,211 ms | 277 and 874 ms |
@@ -49,13 +49,13 @@ The set-up is that of [performance.md](../docs/performance.md). A slip in our sc
 | Half of the nodes have rekeyed, after the closing block | | 7.8 and 7.9 s |
 | All 600 have | | 34.7 and 35.9 s |
 
-These are single runs on different VMs, so neither the better p99 nor the standbys' 15% more CPU can be put down to the code. [rekeys](../docs/reports/verification/rekeys/main.go) takes the last two rows from the blocks.
+These are single runs on different VMs, so neither the better p99 nor the standbys' 15% more CPU can be put down to the code. [rekeys](../internal/lab/rekeys/main.go) takes the last two rows from the blocks.
 The handovers were 27 s apart, so the second began before the last rekeys of the first were in. We did not find out why the slowest took over two of the 15 s periods at which a node picks a dealer.
 
 ## The same timetable after the last fixes (95793de)
 
 The scripts, seeds, times and limits were unchanged. Every trade was saved, every honest node gave one order, and `sealed log` did not break off. **Both runs failed as first judged,** for four reasons.
-[The reports](../docs/reports/verification/vms/95793de) named `later` are of the same ledgers four minutes on, with no fault played again.
+[The reports](reports/verification/vms/95793de) named `later` are of the same ledgers four minutes on, with no fault played again.
 
 1. **Rekeys were slow, which is a defect of the system.** Ten nodes of `rot` were overdue 182 s into the run. None was behind, and all had rekeyed 51 s after the last draw's handover. In other rounds the last took up to 77 s.
    A node left a dealer before that dealer's turn to propose had come. [Node keys](node-keys.md) has the fix, b0394ac, which came after this run.
@@ -77,7 +77,7 @@ The lab's `boaster` ended locked out and overdue, as a liar that spends its reke
 
 Fetching, the gateway's limits and the rules for blocks had changed, so `two_handovers` was played once more. It met its limit of 2 s and broke no promise, and it was slower in every figure of waiting and CPU.
 
-| | ec6e5c1 | [95793de](../docs/reports/many-machines/handovers-600-4.json) |
+| | ec6e5c1 | [95793de](reports/many-machines/handovers-600-4.json) |
 |---|---|---|
 | Pause at each handover | 271 and 216 ms | 532 and 308 ms |
 | p50, and the worst window's p99 | 277 and 874 ms | 376 and 1,320 ms |
@@ -95,7 +95,7 @@ The copy now waits until there has been no block for 15 s, and every node has th
 Who is overdue, behind or short of columns is still judged from 182 s, and erasures are timed on the nodes as they happen, so a later copy excuses neither. Only the lab's own check of `liars`, with its search for leftover keys, comes later.
 Here the ledger was at rest when first asked, at 215 s. The checker wrote this step. A second reader found it as strict: erasure is timed on the spot whenever the copy is taken, and the run now also fails if the ledger never comes to rest. All seeds, workloads, limits and times of faults were unchanged.
 
-**`rot` passed, and `liars` failed as first judged, for one reason.** The lab found no violation in either, and no honest node was overdue, behind or short of columns. [The reports](../docs/reports/verification/vms/b0394ac) are kept.
+**`rot` passed, and `liars` failed as first judged, for one reason.** The lab found no violation in either, and no honest node was overdue, behind or short of columns. [The reports](reports/verification/vms/b0394ac) are kept.
 
 **The blackout in `liars` again missed the re-sharing, which is a defect of the scripts.** They freeze the nodes when re-sharing begins, or else 6 s after the round is called. A handover waits 7 s for a winner that offers no keys.
 Since ff85e99, which came after the first check, the lab's `boaster` never offers any. It won a seat in that round, and the logs show 63 of 64 winners with keys. So whenever the boaster wins, the freeze cannot come late enough.
@@ -106,9 +106,9 @@ All 16 VMs lost power in that wait, and the handover finished 12 s after they re
 | Round | 2 | 3 | 4 | 5 | 6 | 7 |
 |---|---|---|---|---|---|---|
 | `liars`, 95793de | 29 | 62 | 75 | 93 | 71 | 83 |
-| `liars`, [b0394ac](../docs/reports/verification/vms/b0394ac/liars.rekeys.json) | 24 | 55 | 43 | 53 | 25 | 46 |
+| `liars`, [b0394ac](reports/verification/vms/b0394ac/liars.rekeys.json) | 24 | 55 | 43 | 53 | 25 | 46 |
 | `rot`, 95793de | 48 | 46 | 74 | 77 | 49 | 51 |
-| `rot`, [b0394ac](../docs/reports/verification/vms/b0394ac/rot.rekeys.json) | 32 | 46 | 77 | 64 | 34 | 37 |
+| `rot`, [b0394ac](reports/verification/vms/b0394ac/rot.rekeys.json) | 32 | 46 | 77 | 64 | 34 | 37 |
 
 In `rot`, round 6's last rekey was ordered at 178 s, under 4 s before the judgement, so another run could still find a node overdue. Round 7's last came 37 s and over 120 blocks after its handover, which is more than one round of turns.
 A likely cause is that a node signs no rekey while its last is pending, so the waits add up when draws are 9 s apart. We did not confirm that.
@@ -121,7 +121,7 @@ A slow restart put every fault from the pause on about 1.6 s late. In `rot`, 29 
 ## The timetable after ordering, fetching and the gateway were rebuilt (06281e3)
 
 Since b0394ac the rules of ordering, the fetcher, the gateways' beat and reserve, the members' transport and the proofs of committees had all been replaced. Someone who wrote none of them played the same timetable once.
-Two flags keep it the same test under the lab's new defaults: `layout --whole-pools` and `check --unmetered`. No seed, workload, time or limit changed. [The reports](../docs/reports/verification/vms/06281e3) are kept.
+Two flags keep it the same test under the lab's new defaults: `layout --whole-pools` and `check --unmetered`. No seed, workload, time or limit changed. [The reports](reports/verification/vms/06281e3) are kept.
 
 **`rot` passed. `liars` broke no promise and failed, for the same reason as at b0394ac.** The round of 118 s was still waiting for winners' keys at 124 s, when the scripts freeze the nodes in any case.
 After the restart it went on with 61 of 64 winners. We left the script and its verdict as they were, and added the blackout below.
@@ -181,7 +181,7 @@ and in 6 to 9.3 s otherwise. The scripts waited 6 s. Three cures were weighed:
 That is no milder: the round comes sooner after 32 nodes have restarted, and the ledger may stay frozen for longer. No other seed, time, rate or limit changed. The check of the further blackout was mended too:
 it had put all machines' records of the lies into one, of which the lab reads only the first. The checker wrote both changes. A second reader checked them before the run, and found nothing milder.
 
-**Both runs passed, and so did the further blackout on both ledgers.** Each was played once, and [the reports](../docs/reports/verification/vms/256fedf) are kept.
+**Both runs passed, and so did the further blackout on both ledgers.** Each was played once, and [the reports](reports/verification/vms/256fedf) are kept.
 
 **The re-sharing that the blackout struck was not the one that we expected.** In `liars`, round 5 closed only at 105 s, and a refresh followed it. The round that we called at about 114 s waited behind that refresh.
 All 16 VMs froze within 0.3 s of the start of the refresh's re-sharing, at 117.4 s. It closed at 136 s, after the restart, and round 6 at 143 s. The criterion has always been any re-sharing, and the old script would have caught this one too.

@@ -26,7 +26,7 @@ var (
 
 	// -gateway-cores had an overloaded cluster save 72% of its best, against 42%, in one pair of runs on a busy
 	// machine. It is off because the test is of a cluster that shares its cores. Set it to tell the gateways'
-	// limit from the nodes'. The journal has no entry on it; see docs/reports/shown.md.
+	// limit from the nodes'. The journal has no entry on it; see journal/reports/shown.md.
 	gatewayCores = flag.String("gateway-cores", "", "moves its gateways to cores of their own")
 	tooMuch      = flag.Float64("too-much", 4000, "a rate that those cores cannot hold")
 )

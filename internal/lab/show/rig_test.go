@@ -2,7 +2,7 @@
 
 // The build tag show adds the demonstrations on real processes, of which one showed saving collapse under
 // overload. It is off because they want a whole machine for minutes. Turn it on, with `make show`, to renew the
-// figures in docs/reports/shown.md. Its gain was not measured. See journal/admission.md.
+// figures in journal/reports/shown.md. Its gain was not measured. See journal/admission.md.
 
 package show
 

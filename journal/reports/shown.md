@@ -32,7 +32,7 @@ In `blackout`, half of the dealers are cut off for 15 s, in which nothing can be
 | Claim | Verdict | Measured, on the given seed and the new |
 |---|---|---|
 | In the storm, honest p99 is within 20% of the same load without cheaters | holds | 7% and 11% above that of `peak`; in the worst window, 3% and 5%. |
-| A bad trade causes no more traffic than a good one | **missed** | In the storm, 54.3 and 55.7 KB against 53.6. In `siege`, 53.9 against 49.2, and 47.0 against 49.5. [Second certificates](../../journal/faults.md#what-a-bad-trade-costs) are the cost. |
+| A bad trade causes no more traffic than a good one | **missed** | In the storm, 54.3 and 55.7 KB against 53.6. In `siege`, 53.9 against 49.2, and 47.0 against 49.5. [Second certificates](../faults.md#what-a-bad-trade-costs) are the cost. |
 | Saving resumes within 10 s of a partition healing | holds | 1.9 and 1.7 s. |
 | And within 60 s of all nodes losing power | holds | 1.7 and 1.8 s from the power's return. |
 | 21 dealers of each epoch, with all that the gateways relayed, open no trade | holds | None of 9,470. With a 22nd dealer, the same code opened them. |
@@ -84,7 +84,7 @@ largest had 116 MB. All logs agreed. That run was so starved that its p99 was 11
 
 A node starts by replaying its log from the last checkpoint but one, and keeps those trades' IDs in memory. 1,367 trades fill neither that
 stretch nor any cache, and 134,967 begin to. Both are bounded: the store alone started in 259 ms after 400,000 trades and in 268 ms after
-40,000,000 ([journal/storage.md](../../journal/storage.md)). A whole node has not been measured over that range.
+40,000,000 ([journal/storage.md](../storage.md)). A whole node has not been measured over that range.
 
 ## Bytes kept
 
@@ -110,7 +110,7 @@ members when to return. These are all of them, each on an otherwise idle 32-core
 | Reads served | | 8% | 16% | 11% | 11% | 12% |
 | Settlement behind, at the most | | 21 s | 6 s | 18 s | 12 s | 7 s |
 
-No run had a violation. Most of the shortfall is in the first 20 s. [The journal](../../journal/admission.md#five-times-too-much) has the options tried.
+No run had a violation. Most of the shortfall is in the first 20 s. [The journal](../admission.md#five-times-too-much) has the options tried.
 
 ### The test, and the runs before those changes
 
@@ -138,5 +138,5 @@ make show ARGS='-run Overload -cluster-cores 14-21 -gateway-cores 22-25 -load-co
 
 Saving no longer collapsed, but the claim was missed, on the idle machine too, where only 3,332 of 40,067 reads were served. Turning away 743,000 attempts
 took cores from the dealers, and the calls waiting to be turned away took the memory. The load keeps at most 65,536
-trades in flight, so after some ten seconds it presses with those and their retries. [journal/admission.md](../../journal/admission.md#when-reads-come-too)
+trades in flight, so after some ten seconds it presses with those and their retries. [journal/admission.md](../admission.md#when-reads-come-too)
 has the earlier runs, and where the rest of the time goes.

@@ -1,7 +1,7 @@
 # Reports from one machine
 
 An otherwise idle virtual machine with 32 cores of an AMD EPYC, which has AVX2 and no AVX-512. `baseline` is ce65ee4 and `new` is 4da84e4.
-[The journal](../../../journal/one-machine.md) discusses them.
+[The journal](../../one-machine.md) discusses them.
 
     sealed-lab run --workload workloads/peak.json --nodes 64 --scale X --json
 

@@ -246,7 +246,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", help="during, between, heavy, third or erasure")
     parser.add_argument("results", help="a new folder")
-    parser.add_argument("--source", default=f"{HERE}/../../..", help="the checkout to build and test")
+    parser.add_argument("--source", default=f"{HERE}/../..", help="the checkout to build and test")
     parser.add_argument("--dealers", type=int, default=64, help="16 or 32 for a small trial")
     parser.add_argument("--rate", type=int, help="trades a second, for a trial")
     parser.add_argument("--seed", type=int, help="for a trial")
