@@ -63,7 +63,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
 | [collector](collector.md) | How often a gateway collects garbage, and what memory it spends on that. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
-| [earlier-checks](earlier-checks.md) | Every independent check of the promises before that of the present code, and the method of those on many machines. |
+| [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
+| [earlier-checks](earlier-checks.md) | Every independent check of the promises before that one, and the method of those on many machines. |
 | [vm-check](vm-check.md) | Node keys and recovery under true losses of power, and 600 nodes rekeying at the peak. |
 | [moving-attacker](moving-attacker.md) | A thief in the lab who copies other nodes each round and uses the copies, with the ratchet and without. |
 | [arithmetic](arithmetic.md) | Holding the assembly to outside references and a proof, and the planted bugs that they catch. |

@@ -1,6 +1,6 @@
 # Earlier checks of the promises
 
-[docs/verification.md](../docs/verification.md) describes the present code. This page has the checks before it.
+This page has the checks before [that of 356b2db](check-of-356b2db.md).
 
 ## While the numbered bugs were fixed
 
