@@ -24,7 +24,7 @@ orders sources, where nodes that stalled already come last. The store is synced 
 | Who mends | The scrub; the paths that follow any failed read | The latter, so there is one way to mend. |
 
 The rate of 50 MB/s follows from a review's decision to check everything in 30 days, and from its estimate of 93 to 130 TB. We first took bytes to be the only cost. By arithmetic, at a tenth of the peak the
-6.4 billion look-ups take longer than the reading does, so [the specification](../docs/spec/storage.md#the-scrub) gives both.
+6.4 billion look-ups take longer than the reading does, so [the specification](../docs/internals/recovery.md#the-scrub) gives both.
 
 Two faults in the first design were found by reading it:
 
