@@ -43,7 +43,7 @@ var (
 	Post    = peer.Method{ID: 6, Name: "post", Lane: peer.Bulk, MaxRequest: ledger.MaxNoteBytes + small}
 	Whisper = peer.Method{ID: 7, Name: "whisper", Lane: peer.Bulk, MaxRequest: 64 << 10} // a handover's messages off the ledger
 	Accuse  = peer.Method{ID: 31, Name: "accuse", Lane: peer.Repair, MaxRequest: small}
-	Summon  = peer.Method{ID: 33, Name: "summon", Lane: peer.Prompt, MaxRequest: small} // a dealer's height, to the winner of its seat
+	Summon  = peer.Method{ID: 33, Name: "summon", Lane: peer.Prompt, MaxRequest: small} // a dealer's height, to a winner that has yet to offer
 	Repair  = peer.Method{ID: 13, Name: "repair", Lane: peer.Repair, MaxRequest: small, MaxReply: small}
 )
 
