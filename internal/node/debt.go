@@ -4,14 +4,14 @@ package node
 // would then stop counting it as faulty, and the next wipes could take the last copies of a trade. So a node
 // that has lost history does not vote, and is not ready, until it durably holds its columns again.
 
-// noteDebt records that the node owes its columns, if it starts below its watermark.
-// It may lack the last block that it held, which is kept beside the watermark.
+// noteDebt records that the node owes its columns, if it starts below its watermark, or has lost that.
+// One block counts too: the last one is kept beside the watermark, but its columns are not.
 func (n *node) noteDebt() error {
 	var held uint64
 	if tip := n.store.Tip(); tip != nil {
 		held = tip.Header.Height
 	}
-	if held+1 < n.before.Height {
+	if held < n.before.Height || n.before.Unsure {
 		return n.mark.OweColumns()
 	}
 	return nil

@@ -28,7 +28,7 @@ func (n *node) newScrub() *scrub.Scrub {
 	return s
 }
 
-// heed notes a write-off that is valid for the next block. A new committee that waits for a lost batch
+// heed notes a write-off that is valid for the next block. A committee that is new or in debt, and waits for a lost batch,
 // could never order the decree that writes it off, so its dealers do not wait for what such a decree names.
 // They give nothing up for it, because it may never be ordered.
 func (t *term) heed(d *ledger.Decree) {

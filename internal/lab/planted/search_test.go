@@ -50,7 +50,7 @@ var stormQuarry = []struct {
 		`{"Seats":4,"Pool":3,"HopMs":1,"Storms":4,"StormS":20,"Troubles":["calls","absences","deserted"]}`},
 
 	{bug{"wipes in a row lose a trade", []edit{ // bug 5
-		{"internal/node/debt.go", "held+1 < n.before.Height", "held+1 < n.before.Height && false"},
+		{"internal/node/debt.go", "held < n.before.Height", "held < n.before.Height && false"},
 	}, []string{"handover", "settlement", "read"}},
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","no repairs"]}`},
 

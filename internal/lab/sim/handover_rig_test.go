@@ -115,9 +115,11 @@ func (r *handoverRig) read(trade sentTrade, limit time.Duration) error {
 }
 
 // callRound has the authority call a draw, and waits until that is ordered.
-func (r *handoverRig) callRound() {
-	witness := r.furthest()
-	d, err := r.Endorsed(ledger.Decree{Act: ledger.CallRound}, witness)
+func (r *handoverRig) callRound() { r.decree(ledger.Decree{Act: ledger.CallRound}) }
+
+// decree has the authority issue a decree, and waits until that is ordered.
+func (r *handoverRig) decree(draft ledger.Decree) {
+	d, err := r.Endorsed(draft, r.furthest())
 	must(r.t, err)
 	for range 300 {
 		go r.Post(r.Context(), d, r.Gateways[0])
@@ -125,7 +127,7 @@ func (r *handoverRig) callRound() {
 			return
 		}
 	}
-	r.t.Fatalf("the call was never ordered\n%s", r.describe())
+	r.t.Fatalf("the decree was never ordered\n%s", r.describe())
 }
 
 // ask posts a dealer's request for a renewal, once the ledger would open one at once.

@@ -209,10 +209,7 @@ func TestDealersThatReturnByTheirTwinsLoseNoTrade(t *testing.T) {
 	t.Parallel()
 	withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
 		must(r.t, r.save(time.Minute))
-		for range 2 {
-			r.draw(r.Nodes()[3])
-			time.Sleep(15 * time.Second)
-		}
+		r.outliveSpares(r.Nodes()[3])
 		epoch := r.furthest().Status().Epoch
 		for _, p := range r.Nodes()[:3] {
 			held.Store(true)

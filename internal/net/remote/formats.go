@@ -138,6 +138,7 @@ type StatusReply struct {
 	Dealing  bool   `json:"dealing"`          // takes deliveries
 	Vault    bool   `json:"vault"`            // holds a vault share
 	Escrow   bool   `json:"escrow,omitempty"` // it missed its handover, and its peers have yet to release its shares
+	Owes     bool   `json:"owes,omitempty"`   // it has lost history, and has not held all its columns since
 	Missing  int    `json:"missing"`          // columns still to fetch, up to a cap
 	Handover string `json:"handover"`         // its phase, and what it waits for
 
@@ -253,7 +254,7 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	c.U32(&s.Protocol)
 	c.U32(&s.Supports)
 	c.Int(&s.Seat, quorum.MaxSeats)
-	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.Escrow, &s.LockedOut, &s.Full} {
+	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.Escrow, &s.Owes, &s.LockedOut, &s.Full} {
 		c.Bool(flag)
 	}
 	c.Int(&s.Missing, 1<<20)

@@ -211,6 +211,14 @@ func (p *process) nodeReady(ctx context.Context, l *listing) error {
 	if err != nil {
 		return err
 	}
+	if err := checkReady(status); err != nil {
+		return err
+	}
+	return l.check(ctx)
+}
+
+// checkReady says why a node with this status is not ready, or returns nil.
+func checkReady(status *remote.StatusReply) error {
 	if status.Protocol > status.Supports {
 		return fmt.Errorf("too old: install a release that supports version %d of the protocol", status.Protocol)
 	}
@@ -220,7 +228,10 @@ func (p *process) nodeReady(ctx context.Context, l *listing) error {
 	if status.Damaged > 0 || status.Stuck.Count > 0 {
 		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
 	}
-	return l.check(ctx)
+	if status.Owes {
+		return errors.New("it has lost history, and is fetching its columns")
+	}
+	return nil
 }
 
 // gatewayReady asks the gateway as a member would.

@@ -15,8 +15,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
+
+// Whoever replaces machines one by one takes the next when the last is ready.
+func TestANodeThatOwesItsColumnsIsNotReady(t *testing.T) {
+	for _, owes := range []bool{false, true} {
+		if err := checkReady(&remote.StatusReply{CaughtUp: true, Owes: owes}); (err != nil) != owes {
+			t.Errorf("it owes its columns: %v, and the verdict is %v", owes, err)
+		}
+	}
+}
 
 func TestMonitor(t *testing.T) {
 	const here, elsewhere = "127.0.0.1:1", "192.0.2.1:1"
