@@ -100,3 +100,4 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [agent](agent.md) | HTTP for any language: a queue above the outbox, draining 40,000 of them, and fitting a controller. |
 | [releases](releases.md) | Taking Pebble and Sentry out of the SDK, and how the packages are made and tried. |
 | [testing-billing-rosters-anchors](testing-billing-rosters-anchors.md) | What an independent tester broke in those three, and what held. |
+| [testing-escrow](testing-escrow.md) | Attempts on the vault key, a saved trade and a draw: five faults, and what held. |

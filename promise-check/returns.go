@@ -81,6 +81,36 @@ func (p *play) wipesInARow() {
 	})
 }
 
+// fewFromEscrow has f pools dead through a whole handover.
+func (p *play) fewFromEscrow() {
+	b := p.killing(p.pools(p.f()))
+	e := p.aim(b, "", nil)
+	p.handOver()
+	p.requireSaving("B11 P16")
+	p.record.end(e, nil)
+	p.readFromReturned(b.undo)
+}
+
+// fewFromTwins wipes f pools.
+func (p *play) fewFromTwins() {
+	p.readFromReturned(func() { p.wipeUntilBack(p.dealers[:p.f()]) })
+}
+
+// readFromReturned brings back the first f pools. Once they are ready, in the same epoch,
+// it leaves only their dealers and one other, so that every read needs them all.
+func (p *play) readFromReturned(bringBack func()) {
+	witness := p.dealers[len(p.dealers)-1]
+	before := witness.sitting().Epoch
+	bringBack()
+	looks := p.returns
+	p.returns = nil // or recover would call a round
+	returned := p.recover() && witness.sitting().Epoch == before
+	p.returns = looks
+	p.record.saw("return", "B15 P29", unless(returned, "%s were not ready again in their epoch", names(p.pools(p.f()))))
+	sitting := where(p.list(), func(n process) bool { return n.Role == "dealer" })
+	p.few(p.leaving(without(sitting, without(sitting, p.pools(p.f()+1))), nil), "")
+}
+
 // refreshBesideLiars wipes one pool while f-1 others spend their turns on empty blocks. Those f then go down,
 // so that saving needs every other dealer to have kept its keys.
 func (p *play) refreshBesideLiars() {
