@@ -60,6 +60,20 @@ A straggler stops at the block that brings in version 2, with a message that rea
 - Three of the four scenarios of misleading links, and the count of open files after a stop, still have no heir.
 - The tests that changed with the new delivery are as strict as before, by reading their changes.
 
+## After the fixes
+
+- The four lab runs were repeated at e167009f, and again saved every trade with no violation.
+- The engine's simulator found no fork or halt in 2,000 new seeds with 104,085 crashes, nor in 3,000 on a draft of the fixes. Seven liars' tricks over a whole epoch at 64 seats kept their limits.
+- The promise check ended as incomplete at e167009f. The lab's `refuser` had panicked on a short delivery, which has no commitments. With that liar mended, on ff4fecdf, the same ten scenes and seed held.
+
+## Three later changes
+
+None gave a finding.
+
+- **Proposals that name certificates by digest,** by reading. The proposer's signature covers the restored body. A lying gateway can push only its own certificates out of the cache, which costs a round trip. Each offer makes every waiting proposal look for its missing digests again, so 21 liars can add up to 5,376 look-ups to an offer for a minute at a time. That was not measured.
+- **Repeats of a certificate only on a sign of loss,** by reading. The probe goes to the offer that was sent longest ago, so one that can never be ordered starves no other.
+- **One tolerance of bad shares for all members.** An offence still takes f + 1 refusals or a malformed request. With 16 dealers, five `refuser`s, a `selective` gateway, 200 cheaters, a loss of power and a handover, all 18,022 honest trades were saved and none was throttled, while 5,105 bad ones were. An upload that its link cuts short is no offence (`TestATradeThatItsLinkCutsShortIsNotMalformed`). The margin is gone, though: during a siege, one more dealer that refuses wrongly, or one fault in a controller, costs a member four minutes at that gateway.
+
 ## Wrong guesses
 
 The first liar for bug 199 let its own turns time out. Those count toward a majority, so it helped the waits grow. The first test for bug 200 had pools of one, and passed.
