@@ -77,6 +77,9 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [fetcher](fetcher.md) | One scheduler for all bulk data: its window, what was tried, standbys' cost, the machine that fell behind, and forged column roots. |
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
+| [standby-chain](standby-chain.md) | Standbys feed each other, and go round a slow mate without all turning to the dealer. |
+| [standby-cpu](standby-cpu.md) | What the index costs a standby, and merging tables of IDs once. |
+| [bulk-catch-up](bulk-catch-up.md) | A wiped node fetches manifests with its blocks, and columns in bundles. |
 | [standbys](standbys.md) | What hundreds of lying standbys could make a node hold, and the bound on it. |
 | [bugs](bugs.md) | The earlier bugs that were found in code that had been thought finished, a line each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of the numbered bugs cost together, at the peak and under siege. |

@@ -77,7 +77,7 @@ func TestADrawEndsTheWaitForAPoolMate(t *testing.T) {
 		n.view.Store(&view{seated.State, nil, &directory{seat: 0}})
 		time.AfterFunc(time.Second, func() { n.view.Store(seated); n.changed.raise() })
 		began := time.Now()
-		n.awaitRepairer(offer.Certificate.Batch)
+		n.awaitRepairer(offer.Certificate.Batch, n.now().repairers(offer.Certificate.Batch))
 		if time.Since(began) != time.Second {
 			t.Errorf("the column was needed after 1s, and the wait went on for %v", time.Since(began))
 		}

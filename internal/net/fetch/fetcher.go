@@ -104,6 +104,13 @@ func (f *Fetcher) Size() int {
 	return f.scheduler.Size()
 }
 
+// BundleSize is [Scheduler.BundleSize].
+func (f *Fetcher) BundleSize() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.scheduler.BundleSize()
+}
+
 // Transit is [Scheduler.Transit].
 func (f *Fetcher) Transit() int {
 	f.mu.Lock()

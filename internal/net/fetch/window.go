@@ -63,6 +63,7 @@ type window struct {
 	rate         float64       // of verified bytes, a second
 	counting     time.Time     // since when counted has been added up
 	counted      int
+	fast         time.Time // when rate was last over narrowRate
 }
 
 type sample struct {
@@ -226,6 +227,20 @@ func (w *window) count(now time.Time, bytes int) {
 	if span := now.Sub(w.counting); span >= time.Second {
 		w.rate = max(w.rate*0.9/span.Seconds(), float64(w.counted)/span.Seconds())
 		w.counting, w.counted = now, 0
+		if w.rate > narrowRate {
+			w.fast = now
+		}
 	}
 	w.counted += bytes
+}
+
+// BundleSize returns up to what size small pieces are best asked for together. Large answers choke a narrow link
+// that drops packets. A busy machine shrinks the window too, so it is the rate that tells the two apart.
+func (s *Scheduler) BundleSize() int {
+	const narrowBundle, leastBundle = 3 << 10, 16 << 10
+	w := &s.window
+	if w.bytes < narrowRate && (w.fast.IsZero() || w.counting.Sub(w.fast) > trialLife) {
+		return narrowBundle
+	}
+	return max(w.bytes/8, leastBundle)
 }

@@ -259,7 +259,7 @@ func (w *world) pull(n *node, pull catchup.Pull) {
 
 func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 	l, from, had, began, deadline := n.life, w.find(r.From), n.head(), w.now, w.now.Add(pull.Wait)
-	withManifests, withColumns := pull.Attached(), pull.Attached() && from.seat == n.seat
+	withManifests, withColumns := pull.Attached() || pull.Bulk, pull.Attached() && from.seat == n.seat
 	each := w.blockBytes + w.contents.attached(withManifests, withColumns)
 	fit := uint64((r.Bytes-1)/each + 1)
 	if pull.Count > 0 {
@@ -298,6 +298,7 @@ func (w *world) askBlocks(n *node, pull catchup.Pull, r *fetch.Request) {
 			}
 			outcome = l.planner.Replied(w.now, pull, r.From, catchup.Reply{
 				Took: w.now.Sub(began), Blocks: int(count), Bytes: bytes, Early: early, Tip: claimed, Full: count >= fit, ClaimsAhead: claimed > had+count,
+				Attached: bytes - int(count)*w.blockBytes, Listed: int(count) * w.contents.attached(true, false),
 			})
 		}
 		l.done(w.now, r, outcome)

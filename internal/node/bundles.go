@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/storage/store"
+)
+
+// A small column costs less than the request for it. So a node that lacks many asks for them in bundles, and
+// then searches singly for any that its bundle did not bring. See journal/bulk-catch-up.md.
+
+// bundleFrom is how many gaps must be due at once before they are bundled.
+const bundleFrom = fillPage / 2
+
+// A bundle is some gaps whose columns are asked for together.
+type bundle struct {
+	gaps  []store.Gap
+	bytes int // of one seat's columns
+}
+
+// bundles divides gaps among bundles. One standby answers for all the batches of each.
+func (n *node) bundles(v *view, gaps []store.Gap) (all []*bundle) {
+	limit := min(n.fetcher.BundleSize(), remote.MaxBundleBytes)
+	open := make(map[sign.PublicKey]*bundle)
+	for _, gap := range gaps {
+		if len(gaps) < bundleFrom {
+			all = append(all, &bundle{gaps: []store.Gap{gap}})
+			continue
+		}
+		size := limit // so that a batch which is damaged or written off goes alone
+		if m, err := n.store.Manifest(gap.Batch); err == nil && !n.isWithin(v.WrittenOff, gap) {
+			size = m.ColumnSize()
+		}
+		var repairer sign.PublicKey
+		if mates := v.repairers(gap.Batch); len(mates) > 0 {
+			repairer = mates[0].Key
+		}
+		b := open[repairer]
+		if b == nil || len(b.gaps) == remote.MaxBundled || b.bytes+size > limit {
+			b = new(bundle)
+			open[repairer], all = b, append(all, b)
+		}
+		b.gaps, b.bytes = append(b.gaps, gap), b.bytes+size
+	}
+	return all
+}
+
+// fetchBundle gets this seat's columns of a bundle, as far as the pool and the dealers have them.
+func (h *gapsInHand) fetchBundle(n *node, b *bundle) {
+	v, last := n.now(), b.gaps[len(b.gaps)-1]
+	if len(b.gaps) == 1 || v.seat < 0 {
+		return
+	}
+	var gatherings []*gathering
+	for _, gap := range b.gaps {
+		m, err := n.store.Manifest(gap.Batch)
+		if err != nil {
+			return
+		}
+		gatherings = append(gatherings, &gathering{node: n, id: gap.Batch, manifest: m, seat: v.seat})
+	}
+	// A dealer that lacks this much rebuilds it all before it votes, so its standbys need only copy.
+	holder := n.awaitRepairer(last.Batch, slices.Concat(v.dealers[v.seat:][:1], v.repairers(last.Batch)))
+	want := n.columnWant(v, last, gatherings[0].manifest, holder)
+	want.Bytes, want.Fallback, want.LastResort, want.Persistent = b.bytes, nil, nil, false
+	if supplier := h.supplier.Load(); supplier != nil {
+		want.Preferred = append(want.Preferred, *supplier)
+	}
+	room := int64(want.Bytes * want.Parts)
+	if n.gathering.Acquire(n.ctx, room) != nil {
+		return
+	}
+	defer n.gathering.Release(room)
+	_ = n.fetcher.Get(n.ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+		return h.askBundle(ctx, n, from, gatherings)
+	})
+	for _, g := range gatherings {
+		g.release()
+	}
+}
+
+// askBundle asks one node for those columns of a bundle that are still lacking. It is a [fetch.Call].
+func (h *gapsInHand) askBundle(ctx context.Context, n *node, from committee.Node, all []*gathering) (check func() fetch.Outcome, _ error) {
+	open := slices.DeleteFunc(slices.Clone(all), func(g *gathering) bool { return g.kept.Load() })
+	switch len(open) {
+	case 0:
+		return nil, fetch.ErrNeedless
+	case 1:
+		return open[0].ask(ctx, from, 0)
+	}
+	ids, bytes := make(remote.BatchList, len(open)), 0
+	for i, g := range open {
+		ids[i], bytes = g.id, bytes+g.manifest.ColumnSize()
+	}
+	columns, err := remote.At(n.Network, from).Bundle(ctx, ids, bytes)
+	return func() fetch.Outcome {
+		outcome := takeBundle(open, from, columns)
+		own := slices.ContainsFunc(columns, func(c batch.Column) bool { return c.Seat == open[0].seat && len(c.Pieces) > 0 })
+		if own && outcome != fetch.False && !n.now().isPoolMate(from.Key) {
+			h.supplier.Store(&from)
+		}
+		return outcome
+	}, err
+}
+
+// takeBundle gives each column of an answer to its gathering. The answer is a part only if it is one for every batch still open.
+func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Column) fetch.Outcome {
+	outcome := fetch.Whole
+	for i, g := range gatherings {
+		var given []batch.Column
+		if i < len(columns) && len(columns[i].Pieces) > 0 {
+			given = columns[i : i+1]
+		}
+		switch one := g.take(from, given); {
+		case one == fetch.False:
+			return one
+		case one == fetch.Failed, one == fetch.Part && outcome == fetch.Whole:
+			outcome = one
+		}
+	}
+	return outcome
+}
+
+func (n *node) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {
+	release, err := n.lookBack(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	var reply remote.ColumnList
+	bytes := 0
+	for i := 0; i < len(*ids) && bytes < remote.MaxBundleBytes; i++ {
+		columns := n.columnsFor(from.Key, (*ids)[i])
+		for _, column := range columns {
+			bytes += len(column.Pieces)
+		}
+		if len(*ids) > 1 && len(columns) != 1 {
+			columns = make([]batch.Column, 1)
+		}
+		reply = append(reply, columns...)
+	}
+	if bytes == 0 {
+		return nil, errNotHeld
+	}
+	return wire.Marshal(&reply), nil
+}
+
+// columnsFor returns what this node can give another of a batch, if anything.
+func (n *node) columnsFor(to sign.PublicKey, id batch.ID) []batch.Column {
+	columns, err := n.store.Columns(id)
+	if err != nil {
+		return nil
+	}
+	if supplied := n.supply(to, id, columns); supplied != nil {
+		return supplied
+	}
+	return columns
+}
