@@ -71,6 +71,6 @@ A hidden old seal is tested on the engines' own files, and not in whole nodes at
 ## What was checked
 
 - Spin finds a fault with each of 11 rules taken out, and none in five configurations of 0.9 to 3.9 million states. That takes 80 s. Four rounds first ran out of 11 GB. They have 74 million states, and 1.8 million once the model stops telling apart who signed.
-- 10,000 new seeds of chaos gave no fork or halt, through 515,126 crashes. The longest wait afterwards was 8.6 s.
+- 10,000 new seeds of chaos gave no fork or halt, through 515,126 crashes. The longest wait afterwards was 8.6 s. Nor did 10,000 others after the fixes of the attack, through 516,916 crashes.
 - Every planted flaw is caught. Four safety flaws at first were not, by the 15 seeds that `make test` runs, and now have tests of their own.
 - Three minutes each of `make search` and `make storms` found nothing, in 104 and 60 trials. The search still finds a planted fork, a withheld manifest and an old folder that signs twice. Its other planted bugs were not run.
