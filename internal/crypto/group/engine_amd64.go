@@ -5,7 +5,6 @@ package group
 import (
 	"unsafe"
 
-	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"tidewater.example/sealed/internal/crypto/group/lanes"
@@ -50,32 +49,32 @@ func (e eightLanes) mulEach(s *Scalar, points []Point, out []Encoded) {
 func (eightLanes) multiMul(scalars []Scalar, points []Point) Point {
 	p := Point{set: true}
 	*coordinates(&p.v) = lanes.MultiMul(len(points),
-		func(i int) *edwards25519.Scalar { return &scalars[i].v },
+		func(i int) lanes.Scalar { return scalars[i].Bytes() },
 		func(i int) *lanes.Point { return coordinates(points[i].get()) })
 	return p
 }
 
 func (eightLanes) combineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
 	lanes.Combine(len(rows),
-		func(j int) *edwards25519.Scalar { return &scalars[j].v },
+		func(j int) lanes.Scalar { return scalars[j].Bytes() },
 		func(j, i int) *lanes.Point { return coordinates(rows[j][i].get()) }, out)
 }
 
 func (eightLanes) newBases(points []Point) *Bases {
 	count := len(points)
 	tables := lanes.NewTables(count, func(i int) *lanes.Point { return coordinates(points[i].get()) })
-	return &Bases{func(s *Scalar, out []Encoded) { lanes.MulTables(&s.v, tables, out[:count]) }}
+	return &Bases{func(s *Scalar, out []Encoded) { lanes.MulTables(s.Bytes(), tables, out[:count]) }}
 }
 
 func (eightLanes) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
 	lanes.MulPairs(
-		func(i int) *edwards25519.Scalar { return &scalars[i].v },
+		func(i int) lanes.Scalar { return scalars[i].Bytes() },
 		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
 }
 
 func (eightLanes) newBase(base *Point) *Base {
 	table := lanes.NewTable(coordinates(base.get()))
 	return &Base{func(scalars []Scalar, out []Encoded) {
-		lanes.MulTable(func(i int) *edwards25519.Scalar { return &scalars[i].v }, table, out)
+		lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table, out)
 	}}
 }

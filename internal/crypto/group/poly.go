@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
@@ -31,41 +30,30 @@ const (
 
 // AtSeats sets out[i] to the value at i+1.
 func (f Poly) AtSeats(out []Scalar) {
-	f.eachValue(len(out), func(i int, value [32]byte) { must(out[i].v.SetCanonicalBytes(value[:])) })
+	small := len(f) <= maxSmallTerms && len(out) <= maxSmallX
+	for i := range out {
+		if small {
+			out[i].reduce(new(horner(f, uint64(i+1))))
+		} else {
+			out[i] = f.At(i + 1)
+		}
+	}
 }
 
-// EncodedAtSeats sets out[i] to the encoding of the value at i+1. It is for values that are only
-// hashed or sent, and saves converting each to a Scalar and back.
+// EncodedAtSeats sets out[i] to the encoding of the value at i+1.
 func (f Poly) EncodedAtSeats(out [][32]byte) {
-	f.eachValue(len(out), func(i int, value [32]byte) { out[i] = value })
-}
-
-// eachValue passes on the encoded value at i+1, for each i below count.
-func (f Poly) eachValue(count int, use func(i int, value [32]byte)) {
-	if len(f) > maxSmallTerms || count > maxSmallX {
-		for i := range count {
-			y := f.At(i + 1)
-			use(i, y.Bytes())
-		}
-		return
-	}
-	var terms [maxSmallTerms][4]uint64
-	for i := range f {
-		b := f[i].Bytes()
-		for k := range terms[i] {
-			terms[i][k] = binary.LittleEndian.Uint64(b[8*k:])
-		}
-	}
-	for i := range count {
-		use(i, reduce(horner(terms[:len(f)], uint64(i+1))))
+	values := slices.Grow(make([]Scalar, 0, maxSmallX), len(out))[:len(out)]
+	f.AtSeats(values)
+	for i := range out {
+		out[i] = values[i].Bytes()
 	}
 }
 
 // horner evaluates over the integers.
-func horner(terms [][4]uint64, x uint64) [6]uint64 {
+func horner(terms Poly, x uint64) [6]uint64 {
 	var w0, w1, w2, w3, w4, w5, carry uint64
 	for i := len(terms) - 1; i >= 0; i-- {
-		c := &terms[i]
+		c := &terms[i].w
 		carry, w0 = mulAdd(w0, x, c[0], 0)
 		carry, w1 = mulAdd(w1, x, c[1], carry)
 		carry, w2 = mulAdd(w2, x, c[2], carry)
@@ -84,30 +72,6 @@ func mulAdd(a, b, c, d uint64) (hi, lo uint64) {
 	lo, d = bits.Add64(lo, d, 0)
 	hi, _ = bits.Add64(hi, 0, d)
 	return hi, lo
-}
-
-// reduce encodes a number below 2^379 as a scalar. The order is 2^252 + δ with δ < 2^125, so
-// high·2^252 + low is low - high·δ, to which the order is added at most once.
-func reduce(w [6]uint64) (b [32]byte) {
-	order := [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
-	high0, high1 := w[3]>>60|w[4]<<4, w[4]>>60|w[5]<<4
-	w[3] &= 1<<60 - 1
-
-	var excess [4]uint64
-	var carry, borrow uint64
-	carry, excess[0] = bits.Mul64(high0, order[0])
-	excess[2], excess[1] = mulAdd(high0, order[1], 0, carry)
-	carry, excess[1] = mulAdd(high1, order[0], excess[1], 0)
-	excess[3], excess[2] = mulAdd(high1, order[1], excess[2], carry)
-	for k := range excess {
-		w[k], borrow = bits.Sub64(w[k], excess[k], borrow)
-	}
-	carry = 0
-	for k := range order {
-		w[k], carry = bits.Add64(w[k], order[k]&-borrow, carry)
-		binary.LittleEndian.PutUint64(b[8*k:], w[k])
-	}
-	return b
 }
 
 // inverses holds 1/k for k up to the last seat's x.

@@ -79,7 +79,7 @@ func holdInLanes(claims []claim) bool {
 		return false
 	}
 	sum := lanes.MultiMul(count+1,
-		func(i int) *edwards25519.Scalar { return &t.scalars[i] },
+		func(i int) lanes.Scalar { return lanes.Scalar(t.scalars[i].Bytes()) },
 		func(i int) *lanes.Point { return &t.points[i] })
 	return sum.HasSmallOrder()
 }

@@ -43,6 +43,9 @@ var bugs = []bug{
 	{"points need not be on the curve", avx2, lanes + "edwards_amd64.go", "return plus | minus", "return plus | minus | 0xff"},
 	{"24-bit weights for signatures", avx2, "internal/crypto/sign/batch_amd64.go", "copy(weight[:16],", "copy(weight[:3],"},
 	{"24-bit weights for Schnorr claims", pureGo, "internal/protocol/batch/schnorr.go", "copy(wide[:16],", "copy(wide[:3],"},
+	{"a lost carry in a product of scalars", pureGo, "internal/crypto/group/scalar.go", "bits.Add64(r3, c3, carry)", "bits.Add64(r3, c3, 0)"},
+	{"a word left out of the comparison with the order", pureGo, "internal/crypto/group/scalar.go", "\t_, below = bits.Sub64(w[2], 0, below)\n", ""},
+	{"a word left out of the comparison of scalars", pureGo, "internal/crypto/group/scalar.go", "(s.w[2]^t.w[2])|", ""},
 }
 
 // overlay writes the edited source, and returns the file that tells the compiler of it.

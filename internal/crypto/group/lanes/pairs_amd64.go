@@ -2,15 +2,13 @@
 
 package lanes
 
-import "filippo.io/edwards25519"
-
 // This file multiplies by a different secret scalar in each lane.
 
 // laneSigns are the recoded scalars of eight lanes.
 type laneSigns [width]signs
 
 // load recodes scalars first to first+7 of count. Lanes past the end keep what they held.
-func (s *laneSigns) load(scalar func(i int) *edwards25519.Scalar, first, count int) {
+func (s *laneSigns) load(scalar func(i int) Scalar, first, count int) {
 	for lane := range min(width, count-first) {
 		s[lane] = signsOfHalf(scalar(first + lane))
 	}
@@ -47,7 +45,7 @@ func (a *affine) negate(where mask) {
 }
 
 // MulPairs sets out[i] to the encoding of scalar(i)·at(i).
-func MulPairs[E ~[32]byte](scalar func(i int) *edwards25519.Scalar, at func(i int) *Point, out []E) {
+func MulPairs[E ~[32]byte](scalar func(i int) Scalar, at func(i int) *Point, out []E) {
 	w := workspaces.Get().(*workspace)
 	defer w.release()
 	table, recoded := new([8]addend), new(laneSigns)
@@ -82,7 +80,7 @@ func NewTable(base *Point) *Table {
 }
 
 // MulTable sets out[i] to the encoding of scalar(i) times the table's base.
-func MulTable[E ~[32]byte](scalar func(i int) *edwards25519.Scalar, table *Table, out []E) {
+func MulTable[E ~[32]byte](scalar func(i int) Scalar, table *Table, out []E) {
 	w := workspaces.Get().(*workspace)
 	defer w.release()
 	recoded := new(laneSigns)

@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-
-	"filippo.io/edwards25519"
 )
 
 // maxWindow is the widest window, in bits. Its buckets take 165 KB.
@@ -37,7 +35,7 @@ var (
 )
 
 // MultiMul returns the sum of scalar(i)·at(i). Its time depends on both.
-func MultiMul(count int, scalar func(i int) *edwards25519.Scalar, at func(i int) *Point) (sum Point) {
+func MultiMul(count int, scalar func(i int) Scalar, at func(i int) *Point) (sum Point) {
 	w, in := pippengers.Get().(*pippenger), termLists.Get().(*terms)
 	defer pippengers.Put(w)
 	defer termLists.Put(in)
@@ -97,8 +95,8 @@ func bestWindow(long, short int) (best int) {
 	return best
 }
 
-func (s *shifted) set(scalar *edwards25519.Scalar) {
-	b, carry := scalar.Bytes(), uint64(0)
+func (s *shifted) set(b Scalar) {
+	carry := uint64(0)
 	for i := 0; i < len(b); i += 8 {
 		word := binary.LittleEndian.Uint64(b[i:])
 		binary.LittleEndian.PutUint64(s[i:], word<<1|carry)

@@ -238,7 +238,7 @@ func TestChosenPointsMatchTheReference(t *testing.T) {
 			s, _ := new(edwards25519.Scalar).SetUniformBytes(uniform[:])
 			// The first point fills the buckets, since a sum with the identity ignores 2·d·x·y.
 			terms := []*Point{&points[0], &points[i]}
-			sum := MultiMul(len(terms), func(int) *edwards25519.Scalar { return s }, func(k int) *Point { return terms[k] })
+			sum := MultiMul(len(terms), func(int) Scalar { return Scalar(s.Bytes()) }, func(k int) *Point { return terms[k] })
 			want := new(edwards25519.Point).Add(theirs[0], theirs[i])
 			if toReference(t, &sum).Equal(want.ScalarMult(s, want)) != 1 {
 				t.Fatalf("a multiple of %x is wrong", encoded[i])

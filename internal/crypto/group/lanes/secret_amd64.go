@@ -9,6 +9,9 @@ import (
 	"filippo.io/edwards25519"
 )
 
+// A Scalar is a number below the group's order, in little-endian.
+type Scalar = [32]byte
+
 // signs writes a scalar as the sum of ±2^i for i below 256, with a set bit for
 // plus (Hamburg, "Fast and compact elliptic-curve cryptography", 2012). Any four
 // of its terms are then one of eight sums or its negative, and never zero.
@@ -32,9 +35,12 @@ var quarter, signsOffset = func() (quarter, offset edwards25519.Scalar) {
 
 // signsOfHalf recodes s/2, because the encoder doubles. The bits b stand for
 // 2b - (2^256 - 1), so b = s/4 + (2^256 - 1)/2.
-func signsOfHalf(s *edwards25519.Scalar) signs {
+func signsOfHalf(s Scalar) signs {
 	var b edwards25519.Scalar
-	return signs(b.MultiplyAdd(s, &quarter, &signsOffset).Bytes())
+	if _, err := b.SetCanonicalBytes(s[:]); err != nil {
+		panic(err)
+	}
+	return signs(b.MultiplyAdd(&b, &quarter, &signsOffset).Bytes())
 }
 
 // digit reads four terms, step apart. Tables hold the sums whose top term is plus.
@@ -67,7 +73,7 @@ func (w *workspace) release() {
 }
 
 // Combine sets out[i] to the encoding of the sum of scalar(j)·at(j, i) over the rows j.
-func Combine[E ~[32]byte](rows int, scalar func(j int) *edwards25519.Scalar, at func(j, i int) *Point, out []E) {
+func Combine[E ~[32]byte](rows int, scalar func(j int) Scalar, at func(j, i int) *Point, out []E) {
 	w, pooled := workspaces.Get().(*workspace), oddTables.Get().(*[][8]addend)
 	defer w.release()
 	defer oddTables.Put(pooled)
@@ -162,7 +168,7 @@ func (a *affine) setSum(teeth *[4]addend, plus int) {
 }
 
 // MulTables sets out[i] to the encoding of s times the i-th base.
-func MulTables[E ~[32]byte](s *edwards25519.Scalar, tables Tables, out []E) {
+func MulTables[E ~[32]byte](s Scalar, tables Tables, out []E) {
 	w := workspaces.Get().(*workspace)
 	defer w.release()
 	recoded := signsOfHalf(s)
