@@ -78,3 +78,11 @@ func (eightLanes) newBase(base *Point) *Base {
 		lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table, out)
 	}}
 }
+
+// evaluateInLanes sets out[i] to a small polynomial's unreduced value at i+1, and reports whether the processor could.
+func (f Poly) evaluateInLanes(out [][6]uint64) bool {
+	if wide {
+		lanes.Evaluate(len(f), func(k int) *[4]uint64 { return &f[k].w }, out)
+	}
+	return wide
+}

@@ -9,3 +9,5 @@ package group
 var fastest engine = library{}
 
 const wide = false
+
+func (Poly) evaluateInLanes([][6]uint64) bool { return false }

@@ -30,13 +30,20 @@ const (
 
 // AtSeats sets out[i] to the value at i+1.
 func (f Poly) AtSeats(out []Scalar) {
-	small := len(f) <= maxSmallTerms && len(out) <= maxSmallX
-	for i := range out {
-		if small {
-			out[i].reduce(new(horner(f, uint64(i+1))))
-		} else {
+	if len(f) > maxSmallTerms || len(out) > maxSmallX {
+		for i := range out {
 			out[i] = f.At(i + 1)
 		}
+		return
+	}
+	var values [maxSmallX][6]uint64
+	if !f.evaluateInLanes(values[:len(out)]) {
+		for i := range out {
+			values[i] = horner(f, uint64(i+1))
+		}
+	}
+	for i := range out {
+		out[i].reduce(&values[i])
 	}
 }
 

@@ -56,3 +56,24 @@ func TestOnlyScalarsBelowTheOrderAreDecoded(t *testing.T) {
 		}
 	}
 }
+
+func TestSeatsOfCornerPolynomials(t *testing.T) {
+	t.Parallel()
+	all := cornerNumbers()
+	for terms := range maxSmallTerms + 2 {
+		for first := range all {
+			for _, stride := range []int{0, 7} {
+				f, got := make(Poly, terms), make([]Scalar, maxSmallX-first%9)
+				for k := range f {
+					f[k] = scalarOfBig(all[(first+k*stride)%len(all)])
+				}
+				f.AtSeats(got)
+				for i := range got {
+					if got[i] != f.At(i+1) {
+						t.Fatalf("%x is wrong at %d", f, i+1)
+					}
+				}
+			}
+		}
+	}
+}

@@ -46,6 +46,8 @@ var bugs = []bug{
 	{"a lost carry in a product of scalars", pureGo, "internal/crypto/group/scalar.go", "bits.Add64(r3, c3, carry)", "bits.Add64(r3, c3, 0)"},
 	{"a word left out of the comparison with the order", pureGo, "internal/crypto/group/scalar.go", "\t_, below = bits.Sub64(w[2], 0, below)\n", ""},
 	{"a word left out of the comparison of scalars", pureGo, "internal/crypto/group/scalar.go", "(s.w[2]^t.w[2])|", ""},
+	{"a lost carry in a polynomial", ifma, lanes + "poly_amd64.s", "; CARRY42(Z7, Z8)", ""},
+	{"a read past the coefficients", ifma, lanes + "poly_amd64.s", "ADDQ $144, SI", "ADDQ $144, SI; MOVQ (SI), AX"},
 }
 
 // overlay writes the edited source, and returns the file that tells the compiler of it.

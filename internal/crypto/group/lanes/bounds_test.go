@@ -83,6 +83,42 @@ func TestLimbBounds(t *testing.T) {
 	}
 }
 
+// One turn of hornerIFMA takes carried limbs to carried limbs, and is exactly three steps of Horner's rule.
+// The top limb is never carried out of. It stays within 43 bits because the whole sum is below 2^379.
+func TestHornerBoundsAndFormula(t *testing.T) {
+	const bits = 42
+	m := newMachine(t, assemble(t))
+	// next puts a number of unknown limbs, stride bytes apart, at the end of an operand.
+	next := func(register string, count, stride int) (sum polynomial) {
+		m.pointers[register] = address{register, 0}
+		for i := range count {
+			limb := m.unknown(allOnes(bits))
+			if i == count-1 {
+				limb = m.unknown(allOnes(bits + 1))
+			}
+			m.memory[address{register, m.operandSize[register]}] = limb
+			m.operandSize[register] += stride
+			sum = sum.plus(limb.shifted(uint(i * bits)))
+		}
+		return sum
+	}
+	x := m.unknown(big.NewInt(64))
+	m.pointers["DX"], m.operandSize["DX"], m.memory[address{"DX", 0}] = address{"DX", 0}, limbBytes, x
+	difference := next("DI", 9, limbBytes)
+	for range 3 {
+		difference = difference.times(x).plus(next("SI", 6, 8))
+	}
+	m.run("hornerIFMA", 0)
+	for at, limb := range m.results {
+		difference = difference.minus(limb.shifted(uint(at.offset / limbBytes * bits)))
+	}
+	if len(m.expand(difference)) > 0 {
+		t.Error("the result differs from Horner's rule")
+	}
+	delete(m.results, address{"DI", 8 * limbBytes})
+	m.expectResultsUpTo(allOnes(bits))
+}
+
 // The sources are embedded so that a build overlay, which plants bugs, reaches them too.
 //
 //go:embed *.s *.h
@@ -124,7 +160,7 @@ func assemble(t *testing.T) listing {
 	}
 	include := filepath.Join(strings.TrimSpace(goTool("env", "GOROOT")), "pkg", "include")
 	out := goTool("tool", "asm", "-S", "-p", "lanes", "-I", include, "-o", filepath.Join(dir, "lanes.o"),
-		filepath.Join(dir, "ifma_amd64.s"), filepath.Join(dir, "avx2_amd64.s"))
+		filepath.Join(dir, "ifma_amd64.s"), filepath.Join(dir, "avx2_amd64.s"), filepath.Join(dir, "poly_amd64.s"))
 
 	l := listing{map[string][]instruction{}, map[string][]byte{}}
 	var name, section string
@@ -257,7 +293,7 @@ func (m *machine) evaluate(op string, args []string) word {
 		if args[0] != args[1] {
 			m.fail("the proof knows this only as a way to make zero")
 		}
-	case "VPADDQ":
+	case "VPADDQ", "VPADDQ.BCST":
 		result = m.load(args[1], 64).plus(m.load(args[0], 64))
 	case "VPSUBQ":
 		result = m.load(args[1], 64).minus(m.load(args[0], 64))
@@ -271,6 +307,8 @@ func (m *machine) evaluate(op string, args []string) word {
 		result = x.shifted(shift)
 	case "VPAND", "VPANDQ":
 		result = m.masked(m.fetch(args[0]), m.fetch(args[1]))
+	case "VPMULLQ":
+		result = m.load(args[0], 64).times(m.load(args[1], 64))
 	case "VPMULUDQ":
 		result = m.load(args[0], 32).times(m.load(args[1], 32))
 	case "VPMADD52LUQ":
@@ -351,6 +389,9 @@ func (m *machine) resolve(operand string) address {
 	at.offset += integer(match[1])
 	if strings.Contains(strings.Join(m.at.args, " "), "Z") {
 		size = 64
+	}
+	if strings.HasSuffix(m.at.op, ".BCST") {
+		size = 8
 	}
 	room := m.operandSize[at.base]
 	if at.base == "SP" {

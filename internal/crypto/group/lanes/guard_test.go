@@ -32,6 +32,10 @@ func TestArithmeticStaysInItsOperands(t *testing.T) {
 		for skip := range omit(4) {
 			addPoint(p, q, skip)
 		}
+		if ifma {
+			steps := guardtest.New[[2]hornerStep](t, side)
+			hornerIFMA(guardtest.New[integers](t, side), &steps[0], len(steps), guardtest.New[[width]uint64](t, side))
+		}
 	})
 }
 
