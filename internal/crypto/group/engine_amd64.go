@@ -3,6 +3,7 @@
 package group
 
 import (
+	"sync"
 	"unsafe"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -11,6 +12,9 @@ import (
 )
 
 var wide = lanes.Wide()
+
+// spreads says that even one product is quicker in the lanes, spread across them.
+var spreads = wide && sameLayout()
 
 var fastest = func() engine {
 	if lanes.Supported() && sameLayout() {
@@ -60,8 +64,12 @@ func (eightLanes) combineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
 		func(j, i int) *lanes.Point { return coordinates(rows[j][i].get()) }, out)
 }
 
-func (eightLanes) newBases(points []Point) *Bases {
+func (e eightLanes) newBases(points []Point) *Bases {
 	count := len(points)
+	if count == 1 && spreads {
+		base := e.newBase(&points[0])
+		return &Bases{func(s *Scalar, out []Encoded) { base.mulEach([]Scalar{*s}, out[:1]) }}
+	}
 	tables := lanes.NewTables(count, func(i int) *lanes.Point { return coordinates(points[i].get()) })
 	return &Bases{func(s *Scalar, out []Encoded) { lanes.MulTables(s.Bytes(), tables, out[:count]) }}
 }
@@ -72,10 +80,19 @@ func (eightLanes) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
 		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
 }
 
-func (eightLanes) newBase(base *Point) *Base {
-	table := lanes.NewTable(coordinates(base.get()))
+// newBase builds each of two tables when it is first needed. Most callers always have one scalar, or always many.
+func (eightLanes) newBase(p *Point) *Base {
+	base := *coordinates(p.get())
+	table := sync.OnceValue(func() *lanes.Table { return lanes.NewTable(&base) })
+	comb := sync.OnceValue(func() *lanes.Comb { return lanes.NewComb(&base) })
 	return &Base{func(scalars []Scalar, out []Encoded) {
-		lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table, out)
+		if len(out) == 1 && spreads {
+			product := Point{set: true}
+			*coordinates(&product.v) = comb().Mul(scalars[0].Bytes())
+			out[0] = product.Encode()
+			return
+		}
+		lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table(), out)
 	}}
 }
 
@@ -85,4 +102,22 @@ func (f Poly) evaluateInLanes(out [][6]uint64) bool {
 		lanes.Evaluate(len(f), func(k int) *[4]uint64 { return &f[k].w }, out)
 	}
 	return wide
+}
+
+var generatorComb = sync.OnceValue(func() *lanes.Comb { return lanes.NewComb(coordinates(curve.RISTRETTO_BASEPOINT_POINT)) })
+
+// baseMulInLanes sets p's coordinates to those of s·G, and reports whether the processor could.
+func (p *Point) baseMulInLanes(s *Scalar) bool {
+	if spreads {
+		*coordinates(&p.v) = generatorComb().Mul(s.Bytes())
+	}
+	return spreads
+}
+
+// mulInLanes sets p's coordinates to those of s·q, and reports whether the processor could.
+func (p *Point) mulInLanes(s *Scalar, q *Point) bool {
+	if spreads {
+		*coordinates(&p.v) = coordinates(q.get()).Mul(s.Bytes())
+	}
+	return spreads
 }

@@ -10,4 +10,6 @@ var fastest engine = library{}
 
 const wide = false
 
-func (Poly) evaluateInLanes([][6]uint64) bool { return false }
+func (Poly) evaluateInLanes([][6]uint64) bool  { return false }
+func (*Point) baseMulInLanes(*Scalar) bool     { return false }
+func (*Point) mulInLanes(*Scalar, *Point) bool { return false }

@@ -54,7 +54,7 @@ type Bases struct {
 }
 
 // NewBases builds the tables.
-func NewBases(points []Point) *Bases { return engineFor(len(points), 2, 4).newBases(points) }
+func NewBases(points []Point) *Bases { return engineFor(len(points), 1, 4).newBases(points) }
 
 // MulEach sets out[i] to the encoding of s times the i-th base.
 func (b *Bases) MulEach(s *Scalar, out []Encoded) { b.mulEach(s, out) }

@@ -188,3 +188,19 @@ func BenchmarkMulEachOnAllCores(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkSingle(b *testing.B) {
+	s := RandomScalar(source(nil))
+	p := new(Point).BaseMul(&s)
+	for name, operation := range map[string]func(){
+		"Mul":     func() { p.Mul(&s, p) },
+		"BaseMul": func() { p.BaseMul(&s) },
+		"Encode":  func() { p.Encode() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				operation()
+			}
+		})
+	}
+}

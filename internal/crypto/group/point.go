@@ -61,14 +61,18 @@ func (p *Point) IsIdentity() bool       { return p.Equal(&Point{}) }
 
 // Mul sets p to s·q.
 func (p *Point) Mul(s *Scalar, q *Point) *Point {
-	p.v.Mul(q.get(), s.multiplier())
+	if !p.mulInLanes(s, q) {
+		p.v.Mul(q.get(), s.multiplier())
+	}
 	p.set = true
 	return p
 }
 
 // BaseMul sets p to s·G.
 func (p *Point) BaseMul(s *Scalar) *Point {
-	p.v.MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, s.multiplier())
+	if !p.baseMulInLanes(s) {
+		p.v.MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, s.multiplier())
+	}
 	p.set = true
 	return p
 }

@@ -88,9 +88,13 @@ func edgeScalars() []Scalar {
 		}
 	}
 	// The lanes recode s as b = s/4 + (2^256 - 1)/2, so these make b itself an edge.
-	shift := scalarOfBig(offset(powerOfTwo(257), -2))
+	shift, half := scalarOfBig(offset(powerOfTwo(257), -2)), inverses()[2]
 	for _, b := range slices.Concat(small, extreme) {
 		shifted = append(shifted, *b.Mul(&b, new(ScalarOf(4))).Sub(&b, &shift))
+	}
+	// A single product has s/2 in place of s/4.
+	for _, s := range shifted {
+		shifted = append(shifted, *s.Mul(&s, &half))
 	}
 	return slices.Concat(small, powers, extreme, shifted)
 }
@@ -237,6 +241,28 @@ func TestMultiplesOfTheGeneratorMatchTheReference(t *testing.T) {
 			t.Fatalf("%x times the generator is wrong", s.Bytes())
 		}
 	}
+}
+
+// Each lane, or each part of one product, picks its own entry of a table.
+func TestProductsWithAScalarEachMatchTheReference(t *testing.T) {
+	scalars := edgeScalars()
+	ours, theirs := pairedPoints(source([]byte("pairs")), len(scalars))
+	onEachEngine(t, func(t *testing.T, e engine) {
+		for first, turn := 0, 0; first < len(scalars); turn++ {
+			count := min([]int{1, 1, 9}[turn%3], len(scalars)-first)
+			some, pairs := scalars[first:][:count], make([]Encoded, count)
+			e.mulPairs(some, ours[first:][:count], pairs)
+			for i, multiple := range e.newBase(&ours[first]).MulEach(some) {
+				times := func(p *ristretto255.Element) Encoded {
+					return Encoded(ristretto255.NewIdentityElement().ScalarMult(referenceScalar(some[i]), p).Bytes())
+				}
+				if pairs[i] != times(theirs[first+i]) || multiple != times(theirs[first]) {
+					t.Fatalf("a product by %x is wrong in place %d of %d", some[i].Bytes(), i, count)
+				}
+			}
+			first += count
+		}
+	})
 }
 
 func TestSumsMatchTheReference(t *testing.T) {

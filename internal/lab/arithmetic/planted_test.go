@@ -48,6 +48,10 @@ var bugs = []bug{
 	{"a word left out of the comparison of scalars", pureGo, "internal/crypto/group/scalar.go", "(s.w[2]^t.w[2])|", ""},
 	{"a lost carry in a polynomial", ifma, lanes + "poly_amd64.s", "; CARRY42(Z7, Z8)", ""},
 	{"a read past the coefficients", ifma, lanes + "poly_amd64.s", "ADDQ $144, SI", "ADDQ $144, SI; MOVQ (SI), AX"},
+	{"no carry before a product of quads", ifma, lanes + "single_amd64.s", "EACH_LIMB(ADD_FACTOR); CARRY;", "EACH_LIMB(ADD_FACTOR);"},
+	{"no bias in the doubling of a quad", ifma, lanes + "single_amd64.s", "VPADDQ bias, other, z;", "VMOVDQA64 other, z;"},
+	{"a wrong lane in the addition of quads", ifma, lanes + "single_amd64.s", "LANES(12, K3)", "LANES(10, K3)"},
+	{"a read past a table of quads", ifma, lanes + "single_amd64.s", "ENTRY(7)", "ENTRY(7); ENTRY(8)"},
 }
 
 // overlay writes the edited source, and returns the file that tells the compiler of it.

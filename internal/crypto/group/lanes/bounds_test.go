@@ -160,7 +160,7 @@ func assemble(t *testing.T) listing {
 	}
 	include := filepath.Join(strings.TrimSpace(goTool("env", "GOROOT")), "pkg", "include")
 	out := goTool("tool", "asm", "-S", "-p", "lanes", "-I", include, "-o", filepath.Join(dir, "lanes.o"),
-		filepath.Join(dir, "ifma_amd64.s"), filepath.Join(dir, "avx2_amd64.s"), filepath.Join(dir, "poly_amd64.s"))
+		filepath.Join(dir, "ifma_amd64.s"), filepath.Join(dir, "avx2_amd64.s"), filepath.Join(dir, "poly_amd64.s"), filepath.Join(dir, "single_amd64.s"))
 
 	l := listing{map[string][]instruction{}, map[string][]byte{}}
 	var name, section string

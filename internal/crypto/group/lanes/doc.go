@@ -3,8 +3,9 @@
 // packages group and sign, and is empty on other architectures and under the
 // purego build tag. GODEBUG=cpu.avx512ifma=off selects AVX2 where both exist.
 //
-// The eight lanes never mix: each holds its own number, and every formula is the
-// ordinary one. Assembly supplies field arithmetic, one point addition, one
-// doubling and table look-ups; algorithms are in Go. No branch or address
+// Each lane holds its own number and every formula is the ordinary one, except in
+// single_amd64.go, which spreads one product over the lanes. Assembly supplies field
+// arithmetic, point addition and doubling, table look-ups and steps of Horner's rule;
+// algorithms are in Go. No branch or address
 // depends on a secret, except in MultiMul, which must be given none.
 package lanes

@@ -33,6 +33,8 @@ func TestArithmeticStaysInItsOperands(t *testing.T) {
 			addPoint(p, q, skip)
 		}
 		if ifma {
+			quadDoubleIFMA((*quad)(out), 2)
+			quadAddIFMA((*quad)(out), (*quadAddend)(a))
 			steps := guardtest.New[[2]hornerStep](t, side)
 			hornerIFMA(guardtest.New[integers](t, side), &steps[0], len(steps), guardtest.New[[width]uint64](t, side))
 		}
@@ -94,6 +96,51 @@ func TestTableSelectionWithEveryMask(t *testing.T) {
 				for lane := range width {
 					expectSigned(t, "spread", &got.affine, lane, &from.affine, i, negative)
 					expect(t, "spread", &got.z, lane, 52, from.z.number(i))
+				}
+			}
+		}
+	})
+}
+
+func TestEachLaneChoosesItsOwnEntry(t *testing.T) {
+	betweenGuardPages(t, func(t *testing.T, side guardtest.Side, rng *rand.Rand) {
+		addends, affines, got := guardtest.New[[8]addend](t, side), guardtest.New[[8]affine](t, side), guardtest.New[[2]addend](t, side)
+		for i := range addends {
+			affines[i] = affine{corner(rng, 52), corner(rng, 52), corner(rng, 51)}
+			addends[i] = addend{affines[i], corner(rng, 52)}
+		}
+		for negative := 0; negative < 1<<width && !t.Failed(); negative++ {
+			var chosen choices
+			var entries [width]int
+			for lane := range entries {
+				entries[lane] = rng.IntN(len(addends))
+				chosen.add(lane, digit{uint8(entries[lane]), mask(negative)})
+			}
+			got[0].chooseAffine(affines, chosen)
+			got[1].chooseAddend(addends, chosen)
+			for lane, i := range entries {
+				expectSigned(t, "chooseAffine", &got[0].affine, lane, &affines[i], lane, mask(negative))
+				expectSigned(t, "chooseAddend", &got[1].affine, lane, &affines[i], lane, mask(negative))
+				expect(t, "chooseAddend", &got[1].z, lane, 52, addends[i].z.number(lane))
+			}
+		}
+	})
+}
+
+func TestQuadSelectionWithEveryDigit(t *testing.T) {
+	betweenGuardPages(t, func(t *testing.T, side guardtest.Side, rng *rand.Rand) {
+		if !ifma {
+			t.Skip("only AVX-512 has quads")
+		}
+		table, got := guardtest.New[[8]quadAddend](t, side), guardtest.New[quadAddend](t, side)
+		for i := range table {
+			table[i] = quadAddend(corner(rng, 52))
+		}
+		for i := range table {
+			for _, swap := range []int{0, width / 2} {
+				quadPickIFMA(got, table, digit{uint8(i), allLanesIf(swap > 0)})
+				for lane := range width {
+					expect(t, "quadPick", (*element)(got), lane, 52, (*element)(&table[i]).number(lane^swap))
 				}
 			}
 		}

@@ -30,6 +30,11 @@
 #define CLEAR(a, b, c, d, e) \
 	VPXORQ a, a, a; VPXORQ b, b, b; VPXORQ c, c, c; VPXORQ d, d, d; VPXORQ e, e, e
 
+// KEEP ors in m & Z20. A masked load would do, but might skip the cache line.
+#define KEEP(m, a, b, c, d, e) \
+	VPTERNLOGQ $0xf8, 0+m, Z20, a; VPTERNLOGQ $0xf8, 64+m, Z20, b; VPTERNLOGQ $0xf8, 128+m, Z20, c; \
+	VPTERNLOGQ $0xf8, 192+m, Z20, d; VPTERNLOGQ $0xf8, 256+m, Z20, e
+
 #define LIMBWISE(op, a, b, c, d, e) \
 	op a, Z0, Z0; op b, Z1, Z1; op c, Z2, Z2; op d, Z3, Z3; op e, Z4, Z4
 
@@ -79,8 +84,10 @@
 #define WEIGHT7(half, c) half Z8, Z4, c; half Z9, Z3, c
 #define WEIGHT8(half, c) half Z9, Z4, c
 
-#define MUL(m) \
-	READ(m, Z5, Z6, Z7, Z8, Z9); \
+#define MUL(m) READ(m, Z5, Z6, Z7, Z8, Z9); MUL_HELD
+
+// MUL_HELD multiplies by Z5-Z9.
+#define MUL_HELD \
 	CLEAR(Z15, Z16, Z17, Z18, Z19); \
 	WEIGHT4(HI, Z15); WEIGHT5(HI, Z16); WEIGHT6(HI, Z17); WEIGHT7(HI, Z18); WEIGHT8(HI, Z19); \
 	DOUBLE_UPPER; \

@@ -147,27 +147,22 @@ noT:
 	WRITE(320(DI), Z5, Z6, Z7, Z8, Z9); \
 	WRITE(640(DI), Z10, Z11, Z12, Z13, Z14)
 
-// KEEP ors in m & Z20. A masked load would do, but might skip the cache line.
-#define KEEP(m, a, b, c, d, e) \
-	VPTERNLOGQ $0xf8, 0+m, Z20, a; VPTERNLOGQ $0xf8, 64+m, Z20, b; VPTERNLOGQ $0xf8, 128+m, Z20, c; \
-	VPTERNLOGQ $0xf8, 192+m, Z20, d; VPTERNLOGQ $0xf8, 256+m, Z20, e
-
-// func pickIFMA(out *addend, table *affine, stride uintptr, d digit)
-TEXT ·pickIFMA(SB), NOSPLIT, $0-26
+// func pickIFMA(out *addend, table *affine, stride uintptr, wanted uint64, negative mask)
+TEXT ·pickIFMA(SB), NOSPLIT, $0-33
 	MOVQ    out+0(FP), DI
 	MOVQ    table+8(FP), SI
 	MOVQ    stride+16(FP), DX
-	MOVBQZX d_index+24(FP), AX
-	KMOVB   d_negative+25(FP), K1
+	MOVQ    wanted+24(FP), AX
+	KMOVB   negative+32(FP), K1
 	CONSTANTS
 	CLEAR(Z0, Z1, Z2, Z3, Z4); CLEAR(Z5, Z6, Z7, Z8, Z9)
 	CLEAR(Z10, Z11, Z12, Z13, Z14); CLEAR(Z15, Z16, Z17, Z18, Z19)
 	MOVQ    $8, CX
 
 entry:
-	SUBQ $1, AX // borrows at the wanted entry alone
-	SBBQ BX, BX
-	VPBROADCASTQ BX, Z20
+	KMOVB    AX, K2 // the lanes that want this entry
+	SHRQ     $8, AX
+	VPMOVM2Q K2, Z20
 	KEEP(QSUM, Z0, Z1, Z2, Z3, Z4)
 	KEEP(QDIFF, Z5, Z6, Z7, Z8, Z9)
 	KEEP(QT, Z10, Z11, Z12, Z13, Z14)

@@ -85,7 +85,7 @@ func addPoint(p *point, q *addend, skip omit) {
 // one that d names.
 func pick(out *addend, table *affine, stride uintptr, d digit) {
 	if ifma {
-		pickIFMA(out, table, stride, d)
+		pickIFMA(out, table, stride, 0xff<<(8*d.index&63), d.negative)
 	} else {
 		pickAVX2(out, table, stride, d)
 	}
@@ -165,7 +165,7 @@ func addPointIFMA(p *point, q *addend, skip omit)
 func addPointAVX2(p *point, q *addend, skip omit)
 
 //go:noescape
-func pickIFMA(out *addend, table *affine, stride uintptr, d digit)
+func pickIFMA(out *addend, table *affine, stride uintptr, wanted uint64, negative mask)
 
 //go:noescape
 func pickAVX2(out *addend, table *affine, stride uintptr, d digit)

@@ -2,6 +2,8 @@
 
 package lanes
 
+import "unsafe"
+
 // This file multiplies by a different secret scalar in each lane.
 
 // laneSigns are the recoded scalars of eight lanes.
@@ -14,19 +16,47 @@ func (s *laneSigns) load(scalar func(i int) Scalar, first, count int) {
 	}
 }
 
-// digits returns, for each entry of a table, the lanes whose digit names it, and
-// the lanes whose digit is negative.
-func (s *laneSigns) digits(first, step int) (wanted [8]mask, negative mask) {
-	var all uint64 // a byte for each entry
+// choices are a digit for each lane.
+type choices struct {
+	wanted   uint64 // for each entry of a table, a byte with the lanes that name it
+	negative mask
+}
+
+func (c *choices) add(lane int, d digit) {
+	c.wanted |= 1 << ((8*uint(d.index) + uint(lane)) & 63)
+	c.negative |= d.negative & (1 << (lane & 7))
+}
+
+func (s *laneSigns) digits(first, step int) (c choices) {
 	for lane := range s {
-		d := s[lane].digit(first, step)
-		all |= 1 << ((8*uint(d.index) + uint(lane)) & 63)
-		negative |= d.negative & (1 << lane)
+		c.add(lane, s[lane].digit(first, step))
 	}
-	for entry := range wanted {
-		wanted[entry] = mask(all >> (8 * entry))
+	return c
+}
+
+// chooseAffine is pickAffine with a digit for each lane.
+func (q *addend) chooseAffine(table *[8]affine, c choices) {
+	if ifma {
+		pickIFMA(q, &table[0], unsafe.Sizeof(table[0]), c.wanted, c.negative)
+		return
 	}
-	return wanted, negative
+	for entry := range table {
+		q.take(&table[entry], mask(c.wanted>>(8*entry)))
+	}
+	q.negate(c.negative)
+}
+
+// chooseAddend is pickAddend with a digit for each lane.
+func (q *addend) chooseAddend(table *[8]addend, c choices) {
+	if ifma {
+		pickIFMA(q, &table[0].affine, unsafe.Sizeof(table[0]), c.wanted, c.negative)
+		return
+	}
+	for entry := range table {
+		q.take(&table[entry].affine, mask(c.wanted>>(8*entry)))
+		replace(&q.z, &table[entry].z, mask(c.wanted>>(8*entry)))
+	}
+	q.negate(c.negative)
 }
 
 // take copies some lanes of from.
@@ -56,12 +86,7 @@ func MulPairs[E ~[32]byte](scalar func(i int) Scalar, at func(i int) *Point, out
 		w.oddMultiples(table)
 		w.sum = identity
 		for bit := 252; bit >= 0; bit -= 4 {
-			wanted, negative := recoded.digits(bit, 1)
-			for entry := range table {
-				w.q.take(&table[entry].affine, wanted[entry])
-				replace(&w.q.z, &table[entry].z, wanted[entry])
-			}
-			w.q.negate(negative)
+			w.q.chooseAddend(table, recoded.digits(bit, 1))
 			addPoint(&w.sum, &w.q, omitT)
 			if bit > 0 {
 				double(&w.sum, 4)
@@ -90,11 +115,7 @@ func MulTable[E ~[32]byte](scalar func(i int) Scalar, table *Table, out []E) {
 		w.sum = identity
 		for shift := spacing - 1; shift >= 0; shift-- {
 			for c := range table {
-				wanted, negative := recoded.digits(4*spacing*c+shift, spacing)
-				for entry := range table[c] {
-					w.q.take(&table[c][entry], wanted[entry])
-				}
-				w.q.negate(negative)
+				w.q.chooseAffine(&table[c], recoded.digits(4*spacing*c+shift, spacing))
 				skip := omitZ
 				if c == combs-1 {
 					skip |= omitT

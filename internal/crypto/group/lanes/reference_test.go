@@ -243,6 +243,17 @@ func TestChosenPointsMatchTheReference(t *testing.T) {
 			if toReference(t, &sum).Equal(want.ScalarMult(s, want)) != 1 {
 				t.Fatalf("a multiple of %x is wrong", encoded[i])
 			}
+			// These points have parts of small order, of which a single product may hold any multiple.
+			want.ScalarMult(s, theirs[i]).MultByCofactor(want)
+			singles := []Point{NewComb(&points[i]).Mul(Scalar(s.Bytes()))}
+			if ifma {
+				singles = append(singles, points[i].Mul(Scalar(s.Bytes())))
+			}
+			for _, product := range singles {
+				if want.Equal(new(edwards25519.Point).MultByCofactor(toReference(t, &product))) != 1 {
+					t.Fatalf("a single product of %x is wrong", encoded[i])
+				}
+			}
 		}
 	})
 }

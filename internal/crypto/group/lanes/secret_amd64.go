@@ -3,6 +3,7 @@
 package lanes
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -23,33 +24,34 @@ type digit struct {
 	negative mask
 }
 
-var quarter, signsOffset = func() (quarter, offset edwards25519.Scalar) {
+var oneHalf, quarter, signsOffset = func() (half, quarter, offset edwards25519.Scalar) {
 	small := func(b ...byte) *edwards25519.Scalar {
 		s, _ := new(edwards25519.Scalar).SetUniformBytes(append(b, make([]byte, 64-len(b))...))
 		return s
 	}
 	quarter.Invert(small(4))
-	offset.Multiply(small(slices.Repeat([]byte{0xff}, 32)...), new(edwards25519.Scalar).Invert(small(2)))
-	return quarter, offset
+	offset.Multiply(small(slices.Repeat([]byte{0xff}, 32)...), half.Invert(small(2)))
+	return half, quarter, offset
 }()
 
-// signsOfHalf recodes s/2, because the encoder doubles. The bits b stand for
-// 2b - (2^256 - 1), so b = s/4 + (2^256 - 1)/2.
-func signsOfHalf(s Scalar) signs {
+// signsOf recodes s. The bits b stand for 2b - (2^256 - 1), so b = s/2 + (2^256 - 1)/2.
+func signsOf(s Scalar) signs { return recode(s, &oneHalf) }
+
+// signsOfHalf recodes s/2, for products that go through the encoder, which doubles.
+func signsOfHalf(s Scalar) signs { return recode(s, &quarter) }
+
+func recode(s Scalar, factor *edwards25519.Scalar) signs {
 	var b edwards25519.Scalar
 	if _, err := b.SetCanonicalBytes(s[:]); err != nil {
 		panic(err)
 	}
-	return signs(b.MultiplyAdd(&b, &quarter, &signsOffset).Bytes())
+	return signs(b.MultiplyAdd(&b, factor, &signsOffset).Bytes())
 }
 
-// digit reads four terms, step apart. Tables hold the sums whose top term is plus.
+// digit reads four terms, step apart, that lie in one 64-bit word. Tables hold the sums whose top term is plus.
 func (s *signs) digit(first, step int) digit {
-	var bits uint8
-	for k := range 4 {
-		i := first + k*step
-		bits |= s[i/8] >> (i % 8) & 1 << k
-	}
+	word, gap := binary.LittleEndian.Uint64(s[first>>6*8:])>>(first&63), uint(step-1)&15
+	bits := uint8(word&1 | word>>gap&2 | word>>(2*gap)&4 | word>>(3*gap)&8)
 	negative := bits>>3 - 1
 	return digit{(bits ^ negative) & 7, mask(negative)}
 }
@@ -135,18 +137,23 @@ func NewTables(count int, at func(i int) *Point) Tables {
 	for v := range tables {
 		var p point
 		p.load(at, v*width, count)
-		for c := range tables[v] {
-			var teeth [4]addend
-			for k := range teeth {
-				teeth[k].set(&p)
-				double(&p, spacing)
-			}
-			for index := range tables[v][c] {
-				tables[v][c][index].setSum(&teeth, 8|index)
-			}
-		}
+		fillCombs(tables[v][:], &p, spacing)
 	}
 	return tables
+}
+
+// fillCombs builds combs whose teeth are so many doublings of p apart. It spoils p.
+func fillCombs(out [][8]affine, p *point, apart int) {
+	for c := range out {
+		var teeth [4]addend
+		for k := range teeth {
+			teeth[k].set(p)
+			double(p, apart)
+		}
+		for index := range out[c] {
+			out[c][index].setSum(&teeth, 8|index)
+		}
+	}
 }
 
 // setSum adds the teeth whose bit is set in plus, and subtracts the others.
