@@ -44,13 +44,7 @@ func (b *Batch) Verify() (all bool, each []bool) {
 
 // VerifyEach is Verify for signatures from many parties, of which a few may be bad on purpose.
 // It finds those by checking ever smaller parts, so that the rest are not checked singly. If most are bad it is slower than Verify.
-func (b *Batch) VerifyEach() []bool {
-	if len(b.claims) == 1 {
-		c := &b.claims[0]
-		return []bool{holdsAlone(c.key, c.message, c.signature)}
-	}
-	return verifyByParts(b.claims, verifyByLibrary)
-}
+func (b *Batch) VerifyEach() []bool { return verifyByParts(b.claims, verifyByLibrary) }
 
 func verifyByParts(claims []claim, slowly func([]claim) (bool, []bool)) (each []bool) {
 	if len(claims) == 0 || holdInLanes(claims) {

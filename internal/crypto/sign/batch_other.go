@@ -4,10 +4,6 @@
 
 package sign
 
-import voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-var signOnce, holdsAlone = voi.Sign, holdsByLibrary
-
 func fitsLanes(int) bool { return false }
 
 func holdInLanes([]claim) bool { return false }

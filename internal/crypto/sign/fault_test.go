@@ -105,15 +105,7 @@ func BenchmarkSign(b *testing.B) {
 	})
 	b.Run("unchecked", func(b *testing.B) {
 		for b.Loop() {
-			signOnce(k[:], h[:])
+			voi.Sign(k[:], h[:])
 		}
 	})
-	for name, holds := range map[string]func(PublicKey, []byte, Signature) bool{"verify": holdsAlone, "verifyByLibrary": holdsByLibrary} {
-		b.Run(name, func(b *testing.B) {
-			s := k.Sign(h)
-			for b.Loop() {
-				holds(k.Public(), h[:], s)
-			}
-		})
-	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"filippo.io/edwards25519"
 	"github.com/hdevalence/ed25519consensus"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/sealed/internal/crypto/digest"
 )
@@ -56,15 +57,6 @@ func TestSigningMatchesTheStandardLibrary(t *testing.T) {
 		key := ed25519.NewKeyFromSeed(c.message) // the message is also the seed
 		if !bytes.Equal(c.key[:], key[32:]) || !bytes.Equal(c.signature[:], ed25519.Sign(key, c.message)) {
 			t.Fatalf("the key or the signature from seed %x differs", c.message)
-		}
-	}
-}
-
-func TestMessagesOfAnyLengthAreSignedAsByTheStandardLibrary(t *testing.T) {
-	for size := range 400 {
-		key, message := KeyFromSeed(digest.Sum("test", digest.U64(uint64(size)))), bytes.Repeat([]byte{byte(size)}, size)
-		if key.SignBytes(message) != Signature(ed25519.Sign(key.Std(), message)) {
-			t.Fatalf("the signature of %d bytes differs", size)
 		}
 	}
 }
@@ -115,7 +107,7 @@ func verifyAlone(c claim) bool {
 	if len(c.message) == len(digest.Hash{}) {
 		return c.key.Verify(digest.Hash(c.message), c.signature)
 	}
-	return holdsAlone(c.key, c.message, c.signature)
+	return voi.VerifyWithOptions(c.key[:], c.message, c.signature[:], zip215)
 }
 
 func hashToScalar(parts ...[]byte) *edwards25519.Scalar {

@@ -43,7 +43,7 @@ func (k *PrivateKey) Std() ed25519.PrivateKey { return k[:] }
 func (k *PrivateKey) Sign(h digest.Hash) Signature { return k.SignBytes(h[:]) }
 
 // SignBytes signs a message whose format is not ours to choose, such as a vote of CometBFT's.
-func (k *PrivateKey) SignBytes(message []byte) Signature { return k.signChecked(message, signOnce) }
+func (k *PrivateKey) SignBytes(message []byte) Signature { return k.signChecked(message, voi.Sign) }
 
 // signAttempts bounds how often a signature that fails its checks is made again.
 const signAttempts = 3
@@ -56,7 +56,7 @@ const signAttempts = 3
 func (k *PrivateKey) signChecked(message []byte, compute func(voi.PrivateKey, []byte) []byte) Signature {
 	for range signAttempts {
 		s, again := Signature(compute(k[:], message)), Signature(compute(k[:], message))
-		if s == again && holdsAlone(k.Public(), message, s) {
+		if s == again && voi.VerifyWithOptions(k[32:], message, s[:], zip215) {
 			return s
 		}
 	}
@@ -66,10 +66,8 @@ func (k *PrivateKey) signChecked(message []byte, compute func(voi.PrivateKey, []
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
 // Verify checks a signature of a labelled digest.
-func (p PublicKey) Verify(h digest.Hash, s Signature) bool { return holdsAlone(p, h[:], s) }
-
-func holdsByLibrary(p PublicKey, message []byte, s Signature) bool {
-	return voi.VerifyWithOptions(p[:], message, s[:], zip215)
+func (p PublicKey) Verify(h digest.Hash, s Signature) bool {
+	return voi.VerifyWithOptions(p[:], h[:], s[:], zip215)
 }
 
 // Sound reports whether p is a point that only its owner can sign for. Under

@@ -52,9 +52,6 @@ var bugs = []bug{
 	{"no bias in the doubling of a quad", ifma, lanes + "single_amd64.s", "VPADDQ bias, other, z;", "VMOVDQA64 other, z;"},
 	{"a wrong lane in the addition of quads", ifma, lanes + "single_amd64.s", "LANES(12, K3)", "LANES(10, K3)"},
 	{"a read past a table of quads", ifma, lanes + "single_amd64.s", "ENTRY(7)", "ENTRY(7); ENTRY(8)"},
-	{"a single signature's s need not be reduced", ifma, "internal/crypto/sign/single_amd64.go",
-		"SetCanonicalBytes(signature[32:])", "SetUniformBytes(append(signature[32:], make([]byte, 32)...))"},
-	{"a single signature's points need not decode", ifma, "internal/crypto/sign/single_amd64.go", "key}, points[:]) {", "key}, points[:]) && message == nil {"},
 }
 
 // overlay writes the edited source, and returns the file that tells the compiler of it.

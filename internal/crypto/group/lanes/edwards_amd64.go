@@ -47,22 +47,6 @@ func (p *point) recoverX(negative mask) (valid mask) {
 	return plus | minus
 }
 
-// EncodeEdwards encodes p as RFC 8032 does in section 5.1.2.
-func (p *Point) EncodeEdwards() [32]byte {
-	w := newSingleWorkspace()
-	defer w.release()
-	q, overZ := &w.p, &w.sum.z
-	q.fill(p)
-	q.tighten()
-	invert(overZ, &q.z)
-	mul(&q.x, &q.x, overZ)
-	mul(&q.y, &q.y, overZ)
-	reduce(&q.y, &q.y)
-	b := q.y.bytes(0)
-	b[31] |= byte(isNegative(&q.x)) << 7
-	return b
-}
-
 // HasSmallOrder reports whether eight times p is the identity.
 func (p *Point) HasSmallOrder() bool {
 	var q point

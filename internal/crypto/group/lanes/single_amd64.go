@@ -88,14 +88,14 @@ func (comb *Comb) Mul(s Scalar) Point {
 			double(&w.sum, 1)
 		}
 	}
-	return w.total(width)
+	return w.total()
 }
 
-// total adds up the first lanes of w.sum, whose number is a power of two.
-func (w *singleWorkspace) total(lanes int) Point {
+// total adds up the lanes of w.sum.
+func (w *singleWorkspace) total() Point {
 	var parts [width]Point
 	at := [width]*Point{&parts[0], &parts[1], &parts[2], &parts[3], &parts[4], &parts[5], &parts[6], &parts[7]}
-	for half := lanes / 2; half > 0; half /= 2 {
+	for half := width / 2; half > 0; half /= 2 {
 		scatter(&w.sum, &at)
 		var opposite [width]*Point
 		for lane := range opposite {
@@ -108,14 +108,6 @@ func (w *singleWorkspace) total(lanes int) Point {
 	w.sum.tighten()
 	scatter(&w.sum, &at)
 	return parts[0]
-}
-
-// Sum adds three points.
-func Sum(a, b, c *Point) Point {
-	w := newSingleWorkspace()
-	defer w.release()
-	gather(&w.sum, &[width]*Point{a, b, c, &identityOne, a, b, c, &identityOne})
-	return w.total(4)
 }
 
 // Mul returns s·p, but for a multiple of any part of p that has small order. It needs Wide.
