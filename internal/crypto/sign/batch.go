@@ -68,6 +68,11 @@ func verifyByParts(claims []claim, slowly func([]claim) (bool, []bool)) (each []
 var expanded = cache.NewVerifier(cache.NewLRUCache(512))
 
 func verifyByLibrary(claims []claim) (all bool, each []bool) {
+	if len(claims) == 1 && claims[0].stranger { // a batch of one takes longer than a single check
+		c := &claims[0]
+		holds := voi.VerifyWithOptions(c.key[:], c.message, c.signature[:], zip215)
+		return holds, []bool{holds}
+	}
 	v := voi.NewBatchVerifierWithCapacity(len(claims))
 	for i := range claims {
 		if c := &claims[i]; c.stranger {
