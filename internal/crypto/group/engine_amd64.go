@@ -66,7 +66,7 @@ func (eightLanes) combineEach(scalars []Scalar, rows [][]Point, out []Encoded) {
 
 func (e eightLanes) newBases(points []Point) *Bases {
 	count := len(points)
-	if count == 1 && spreads {
+	if count == 1 {
 		base := e.newBase(&points[0])
 		return &Bases{func(s *Scalar, out []Encoded) { base.mulEach([]Scalar{*s}, out[:1]) }}
 	}
@@ -86,7 +86,7 @@ func (eightLanes) newBase(p *Point) *Base {
 	table := sync.OnceValue(func() *lanes.Table { return lanes.NewTable(&base) })
 	comb := sync.OnceValue(func() *lanes.Comb { return lanes.NewComb(&base) })
 	return &Base{func(scalars []Scalar, out []Encoded) {
-		if len(out) == 1 && spreads {
+		if len(out) == 1 {
 			product := Point{set: true}
 			*coordinates(&product.v) = comb().Mul(scalars[0].Bytes())
 			out[0] = product.Encode()
