@@ -58,6 +58,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [real-clients](real-clients.md) | A client for each controller, pools across machines, and what the lab no longer lets pass. |
 | [spells](spells.md) | Why a few trades waited for seconds, and how the SDK gets round a gateway that stalls. |
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
+| [one-trade](one-trade.md) | A controller's arithmetic: what each change gained, the losers, and the roofline. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | **Checking and attacking** | |
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |

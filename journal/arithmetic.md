@@ -13,6 +13,7 @@ Nothing said when a processor had left AVX-512 untested, either. The inputs, the
 | Decoding, products and sums in `group`, and Schnorr batches | gtank/ristretto255, and RFC 9496's vectors |
 | The field and point kernels | `math/big` and filippo.io/edwards25519, on limbs at the corners and on points that a sender can choose |
 | Signatures, alone, in batches and in the lanes | hdevalence/ed25519consensus, on 1,109 published cases and 627 crafted ones |
+| Scalars and polynomials | `math/big`, on numbers at the edges of words and limbs |
 | SHA-256 in lanes | `crypto/sha256` |
 | Erasure coding, on each of the library's six kernels | Lagrange's formula, a byte at a time |
 | Addresses in the assembly | Guard pages on either side of each operand |
@@ -39,6 +40,14 @@ Nothing said when a processor had left AVX-512 untested, either. The inputs, the
 | 24-bit weights for Schnorr claims (ours) | Pure Go | `TestSchnorrWeightsHave128RandomBits` |
 
 Short weights give the right verdict on everything but a crafted batch, so no comparison with a reference can see them. The tests look at the weights.
+
+The kernels for [one trade](one-trade.md) brought nine more, and all 23 are caught.
+
+| Bugs | Caught by |
+|---|---|
+| In scalars: a lost carry, and a word left out of either comparison | `TestScalarsMatchBigNumbers`, `TestOnlyScalarsBelowTheOrderAreDecoded`. No older test caught the comparisons |
+| In polynomials: a lost carry, and a read past the coefficients | `TestHornerBoundsAndFormula`, which proves the kernel's formula too, and a guard page |
+| In a single product: no carry, no bias, a wrong lane, and a read past the table | `TestQuadLimbBounds`, which runs four lanes in step, the references, and a guard page |
 
 ## Choices
 

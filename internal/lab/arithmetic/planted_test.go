@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// -planted shows that the tests can fail: they caught all 14 bugs, in 18 s. It is off because it tests only the
+// -planted shows that the tests can fail: they caught all 23 bugs, in about 30 s. It is off because it tests only the
 // tests. Turn it on after changing them or the arithmetic. See journal/arithmetic.md.
 var planted = flag.Bool("planted", false, "run the arithmetic's tests once for each planted bug")
 
