@@ -45,7 +45,7 @@ The kernels for [one trade](one-trade.md) brought nine more, and all 23 are caug
 
 | Bugs | Caught by |
 |---|---|
-| In scalars: a lost carry, and a word left out of either comparison | `TestScalarsMatchBigNumbers`, `TestOnlyScalarsBelowTheOrderAreDecoded`. No older test caught the comparisons |
+| In scalars: a lost carry, and a word left out of either comparison | `TestScalarsMatchBigNumbers`, `TestOnlyScalarsBelowTheOrderAreDecoded`. No older test of `group` caught the comparisons |
 | In polynomials: a lost carry, and a read past the coefficients | `TestHornerBoundsAndFormula`, which proves the kernel's formula too, and a guard page |
 | In a single product: no carry, no bias, a wrong lane, and a read past the table | `TestQuadLimbBounds`, which runs four lanes in step, the references, and a guard page |
 
