@@ -77,8 +77,10 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Split         []byte                 `protobuf:"bytes,1,opt,name=split,proto3" json:"split,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Split []byte                 `protobuf:"bytes,1,opt,name=split,proto3" json:"split,omitempty"`
+	// The epoch after the split's, if the caller holds the hint of its committee.
+	HintedEpoch   uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,9 +122,20 @@ func (x *SubmitRequest) GetSplit() []byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetHintedEpoch() uint64 {
+	if x != nil {
+		return x.HintedEpoch
+	}
+	return 0
+}
+
 type SubmitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// If not zero, a handover is about to close. The caller may fetch the hint at a random moment within this time.
+	HintWithinMs uint32 `protobuf:"varint,2,opt,name=hint_within_ms,json=hintWithinMs,proto3" json:"hint_within_ms,omitempty"`
+	// In place of the refusal stale_epoch, if the hinted epoch has begun: what makes the hint a proven committee.
+	Completion    []byte `protobuf:"bytes,3,opt,name=completion,proto3" json:"completion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +173,20 @@ func (*SubmitResponse) Descriptor() ([]byte, []int) {
 func (x *SubmitResponse) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetHintWithinMs() uint32 {
+	if x != nil {
+		return x.HintWithinMs
+	}
+	return 0
+}
+
+func (x *SubmitResponse) GetCompletion() []byte {
+	if x != nil {
+		return x.Completion
 	}
 	return nil
 }
@@ -378,7 +405,9 @@ type CommitteeRequest struct {
 	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	// If set, the request is for a page from the committee of known_epoch toward that of this epoch. The page is the
 	// gateway's anchor if that lies on the way, or else the seals up to epoch. With epoch 0, only an anchor is wanted.
-	GoalEpoch     uint64 `protobuf:"varint,3,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
+	GoalEpoch uint64 `protobuf:"varint,3,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
+	// If set, the request is for the hint of the coming committee, which has no proof. The answer is empty unless a notice runs.
+	Hint          bool `protobuf:"varint,4,opt,name=hint,proto3" json:"hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +461,13 @@ func (x *CommitteeRequest) GetGoalEpoch() uint64 {
 		return x.GoalEpoch
 	}
 	return 0
+}
+
+func (x *CommitteeRequest) GetHint() bool {
+	if x != nil {
+		return x.Hint
+	}
+	return false
 }
 
 type CommitteeResponse struct {
@@ -1813,11 +1849,16 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x17sealed/v1/gateway.proto\x12\tsealed.v1\"C\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"%\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"H\n" +
 	"\rSubmitRequest\x12\x14\n" +
-	"\x05split\x18\x01 \x01(\fR\x05split\"*\n" +
+	"\x05split\x18\x01 \x01(\fR\x05split\x12!\n" +
+	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\"p\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"U\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12$\n" +
+	"\x0ehint_within_ms\x18\x02 \x01(\rR\fhintWithinMs\x12\x1e\n" +
+	"\n" +
+	"completion\x18\x03 \x01(\fR\n" +
+	"completion\"U\n" +
 	"\rLookupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x16\n" +
@@ -1829,13 +1870,14 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"TipRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"#\n" +
 	"\vTipResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"h\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"|\n" +
 	"\x10CommitteeRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
 	"knownEpoch\x12\x1d\n" +
 	"\n" +
-	"goal_epoch\x18\x03 \x01(\x04R\tgoalEpoch\"E\n" +
+	"goal_epoch\x18\x03 \x01(\x04R\tgoalEpoch\x12\x12\n" +
+	"\x04hint\x18\x04 \x01(\bR\x04hint\"E\n" +
 	"\x11CommitteeResponse\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\fR\tcommittee\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"\xbc\x01\n" +

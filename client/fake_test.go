@@ -74,6 +74,7 @@ type vice struct {
 	claimed   func(grantClaim []byte)                                       // sees what each call for blocks carries
 	registry  uint64                                                        // the height that it passes off as the last
 	record    func(*ledger.RegistryRecord)
+	notice    *notice
 }
 
 func newFake(t testing.TB, w *readtest.World, name string) *fake {
@@ -200,11 +201,17 @@ func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitRespo
 	if err := wire.Unmarshal(r.Split, s); err != nil {
 		return nil, err
 	}
+	n := f.get().notice
+	if n != nil && r.HintedEpoch > s.Epoch {
+		n.claimed.Store(true)
+		return &api.SubmitResponse{Completion: n.coming.Load().Completion()}, nil
+	}
 	if _, err := f.world.Save(0, s); err != nil {
 		return nil, err
 	}
 	receipt, err := f.receipt(s.Commitment.ID())
-	return &api.SubmitResponse{Receipt: receipt}, err
+	response := &api.SubmitResponse{Receipt: receipt}
+	return response, cmp.Or(err, n.give(f.world, response))
 }
 
 func (f *fake) show(sealed []byte) error {
@@ -275,6 +282,9 @@ func (f *fake) Roster(ctx context.Context, r *api.RosterRequest) (*api.RosterRes
 
 func (f *fake) Committee(_ context.Context, r *api.CommitteeRequest) (_ *api.CommitteeResponse, err error) {
 	response := new(api.CommitteeResponse)
+	if r.Hint {
+		return &api.CommitteeResponse{Committee: f.get().notice.hint()}, nil
+	}
 	if r.GoalEpoch > 0 {
 		return f.page(r)
 	}

@@ -62,3 +62,13 @@ func TestTypeScriptBelievesNoCommitteeThatAPagePassesOver(t *testing.T) {
 		}
 	}
 }
+
+func TestTypeScriptSparesAFetchByAHintAndNeverTrustsIt(t *testing.T) {
+	for hint := range hints {
+		t.Run(hint, func(t *testing.T) {
+			s, ts := scripted(t, 4)
+			submit := request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body}
+			meetAClosing(t, s.good, hint, func() { ts.saves(s.Genesis, submit) })
+		})
+	}
+}

@@ -27,3 +27,4 @@
 | AFreshCopyRaisesTheAlarmAndTheResetEvictsIt, and the lab's thief | The authority calls a draw after the reset | **Weaker, by design:** a reset alone evicts the thief only at the next handover |
 | The storms of the search | No wait is excused as bug 51 or 52. The planted bug 5 is now a missing debt of columns | |
 | Runbook | After the loss of a whole machine the authority calls a round. With the wrong genesis, the twin is refused before the watermark | **Weaker, by design:** a seat that has lost both folders waits for a handover |
+| The referee of Heists | A copy of a late winner that is locked out, and so still has its old voting key, counts in that committee. Two seeds in three of Storms and Heists now have a notice | By the rule it has not erased that key, but the referee took it for erased once the ledger listed another. Seed 13 at 4 seats showed it |

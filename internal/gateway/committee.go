@@ -22,8 +22,9 @@ type committees struct {
 }
 
 type encodedCommittee struct {
-	epoch uint64
-	data  []byte
+	epoch      uint64
+	data       []byte
+	completion []byte // for a member that has its hint
 }
 
 // Committee implements api.GatewayServiceHandler.
@@ -34,11 +35,15 @@ func (g *gateway) Committee(ctx context.Context, r *api.CommitteeRequest) (*api.
 	latest := g.verifier.LatestProven()
 	var data []byte
 	switch {
+	case r.Hint:
+		if n := g.notice(); n != nil {
+			data = n.hint
+		}
 	case r.GoalEpoch > 0:
 		return g.servePage(ctx, r)
 	case r.Epoch == 0 && latest.Epoch <= r.KnownEpoch:
 	case r.Epoch == 0 || r.Epoch == latest.Epoch:
-		data = g.committees.encodeLatest(latest)
+		data = g.committees.encodeLatest(latest).data
 	default:
 		c, err := g.pastCommittee(ctx, r.Epoch)
 		if err != nil {
@@ -52,13 +57,16 @@ func (g *gateway) Committee(ctx context.Context, r *api.CommitteeRequest) (*api.
 	return &api.CommitteeResponse{Committee: data}, nil
 }
 
-func (c *committees) encodeLatest(latest *ledger.ProvenCommittee) []byte {
+func (c *committees) encodeLatest(latest *ledger.ProvenCommittee) *encodedCommittee {
 	kept := c.latest.Load()
 	if kept == nil || kept.epoch != latest.Epoch {
-		kept = &encodedCommittee{latest.Epoch, latest.Encode()}
+		kept = &encodedCommittee{epoch: latest.Epoch, data: latest.Encode()}
+		if latest.Epoch > 1 {
+			kept.completion = latest.Completion()
+		}
 		c.latest.Store(kept)
 	}
-	return kept.data
+	return kept
 }
 
 // pastCommittee returns the committee of an epoch that the gateway has reached. If the verifier

@@ -69,7 +69,7 @@ func TestTheLatestCommitteeIsEncodedOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	var c committees
-	if first, second := c.encodeLatest(v.LatestProven()), c.encodeLatest(v.LatestProven()); &first[0] != &second[0] {
+	if first, second := c.encodeLatest(v.LatestProven()), c.encodeLatest(v.LatestProven()); &first.data[0] != &second.data[0] {
 		t.Error("two callers got two encodings")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -42,4 +43,13 @@ func (n *node) serveCommittee(ctx context.Context, from peer.Caller, asked *remo
 		n.sittingProof.Store(&encodedCommittee{epoch, data})
 	}
 	return data, nil
+}
+
+// serveComing returns the hint of the next committee, if a notice runs.
+func (n *node) serveComing(ctx context.Context, _ peer.Caller, seen *remote.Height) ([]byte, error) {
+	await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= uint64(*seen) })
+	if coming := n.now().Handover.Coming(); coming != nil {
+		return wire.Marshal(coming), nil
+	}
+	return nil, nil
 }

@@ -47,7 +47,7 @@ func newMetrics(n *node) *metrics {
 	gauge("protocol_version", "The version of the protocol in force.", func() uint64 { return uint64(n.now().Committee.Version) })
 	gauge("protocol_allowed", "The highest version that the authority lets a handover bring in.", func() uint64 { return uint64(n.now().Handover.Status().Allowed) })
 	gauge("handover_lapses", "Handovers that lapsed since genesis.", func() uint64 { return n.now().Handover.Status().Lapses })
-	for _, phase := range []handover.Phase{handover.Drawing, handover.Keying, handover.Dealing, handover.Idle} {
+	for _, phase := range []handover.Phase{handover.Drawing, handover.Keying, handover.Dealing, handover.Notice, handover.Idle} {
 		o := opts("handover_phase", "1 for the phase that the latest handover is in.")
 		o.ConstLabels = prometheus.Labels{"phase": phase.String()}
 		with.NewGaugeFunc(prometheus.GaugeOpts(o), oneIf(func() bool { return n.now().Handover.Status().Phase == phase }))

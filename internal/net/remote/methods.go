@@ -30,6 +30,7 @@ var (
 	Certify  = peer.Method{ID: 2, Name: "certify", Lane: peer.Prompt, MaxRequest: batch.MaxOffer}
 	Sealed   = peer.Method{ID: 42, Name: "sealed", Lane: peer.Fetch, MaxRequest: 2 * ReplyBudget} // a block whose seal they may have missed
 	Seal     = peer.Method{ID: 47, Name: "seal", Lane: peer.Fetch, MaxRequest: 8 * small}         // the same without its body, as a reader showed it
+	Coming   = peer.Method{ID: 54, Name: "coming", Lane: peer.Fetch, MaxRequest: small, MaxReply: ledger.MaxProvenCommittee}
 	Lookup   = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
 	Deny     = peer.Method{ID: 15, Name: "deny", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 	ReadList = peer.Method{ID: 41, Name: "read_list", Lane: peer.Reads, MaxRequest: read.MaxListed * small, MaxReply: 2 * ReplyBudget}

@@ -170,6 +170,11 @@ func (n Node) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
 	return call[ledger.Block](ctx, n, Block, wire.Marshal((*Height)(&height)))
 }
 
+// Coming returns the unchecked hint of the next committee, or nothing if no notice runs. The node waits a little for the block at a height.
+func (n Node) Coming(ctx context.Context, height uint64) ([]byte, error) {
+	return n.Network.Call(ctx, n.Addr, Coming, wire.Marshal((*Height)(&height)))
+}
+
 // Committee returns the unchecked ledger.ProvenCommittee of an epoch, or of LatestEpoch.
 func (n Node) Committee(ctx context.Context, epoch uint64) ([]byte, error) {
 	n.Addr.Holds = sign.PublicKey{} // the answer proves itself

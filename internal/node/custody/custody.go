@@ -109,6 +109,8 @@ type Keeper struct {
 	spare       []byte                // what the spare should contain; nil if there is none yet
 	seated      uint64                // one more than the epoch that the host was last told of
 	alarm       alarm
+	noticed     time.Time // the last moment at which no notice ran
+	stagger     stagger
 
 	lockedOut  atomic.Bool
 	whispers   chan whisper                  // has room for every seat's
@@ -237,6 +239,7 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 		_, ready := host.Readiness() // after the state, so that an offer vouches for all its earlier epochs
 		in.Ready = in.CaughtUp && ready
 		in.Crammed = host.Crammed(s.Committee.Epoch)
+		in.Busy = k.stagger.waits(s, time.Now())
 		in.Rekeys = host.WaitingRekeys(s)
 		err := k.step(host, s, in)
 		if err == nil && time.Since(mended) >= mendEvery {

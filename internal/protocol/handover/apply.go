@@ -88,7 +88,7 @@ func (s *State) timing(n *Note) timing {
 	if n.Body.kind() == kindAsk && s.takesAsks() {
 		phase = s.phase
 	}
-	return timing(cmp.Or(cmp.Compare(n.Epoch, s.sitting.Epoch), cmp.Compare(n.Attempt, s.number), cmp.Compare(phase, s.phase)))
+	return timing(cmp.Or(cmp.Compare(n.Epoch, s.sitting.Epoch), cmp.Compare(n.Attempt, s.number), cmp.Compare(phase.rank(), s.phase.rank())))
 }
 
 // takesAsks reports whether a dealer may ask for a renewal now. Version 1 also took a request while Dealing.

@@ -25,7 +25,8 @@ func BenchmarkClose(b *testing.B) {
 	b.Run("commitments", func(b *testing.B) {
 		for b.Loop() {
 			s := m.blocks[last-1].state.Clone()
-			s.close(m.env())
+			s.beginNotice(m.env())
+			s.closeIfDue(m.env())
 			s.Advance()
 		}
 	})

@@ -14,7 +14,7 @@
 //  3. Dealing. Sitting dealers post a [Resharing] of their shares (Desmedt and
 //     Jajodia, 1997). Winners [Accept] them, or strike one out with a [Complaint].
 //  4. When one quorum has accepted the same threshold of re-sharings, their
-//     interpolation is the new sharing, and the epoch closes.
+//     interpolation is the new sharing, and the epoch closes after a [Notice].
 //
 // Each re-sharing also vouches for the sitting committee, so the chosen ones are its
 // [committee.Certificate], by which a newcomer believes it without the history.

@@ -74,7 +74,7 @@ func (p *Participant) post(s *State, in Input) {
 	case s.phase == Dealing && s.offered.Has(seat):
 		p.postVerdicts(s, seat, in.NowMs)
 	}
-	p.postRekey(s, in.NowMs)
+	p.postRekey(s, in)
 }
 
 // A signer is a seat, and the seed of the key that signs for it.

@@ -37,6 +37,7 @@ type plan struct {
 
 func newHeist(t testing.TB, seed uint64, n quorum.Size) *heist {
 	m := newSim(t, seed, n, 2, 30_000)
+	m.trades = seed % 3 * 8_000
 	h := &heist{sim: m, thief: m.newThief(), muted: map[*node]uint64{}, events: map[string]int{}}
 	h.referee = m.newReferee(h.thief)
 	m.untilEpoch(1, 5_000)

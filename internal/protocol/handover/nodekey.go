@@ -115,7 +115,7 @@ func (p *Participant) keepSpare(s *State) {
 }
 
 // postRekey rekeys once after each draw, and to claim an escrow. It repeats the pending note until the ledger has it.
-func (p *Participant) postRekey(s *State, nowMs uint64) {
+func (p *Participant) postRekey(s *State, in Input) {
 	e := s.keys.Entry(p.key.ID)
 	if e == nil || !s.serves(e) {
 		return
@@ -127,7 +127,7 @@ func (p *Participant) postRekey(s *State, nowMs uint64) {
 	case !p.mayRekey():
 	case unclaimed:
 		p.rekey(s, s.LateOffer(t.seat, &t.secrets.Resharing))
-	case e.Draws < s.drawsEnded():
+	case e.Draws < s.drawsEnded() && !in.Busy:
 		p.rekey(s, nil)
 	}
 	if p.key.Pending == nil || p.verdict != ratchet.Current && p.verdict != ratchet.Resetting {
@@ -137,7 +137,7 @@ func (p *Participant) postRekey(s *State, nowMs uint64) {
 	seat := s.wonSeat(p.key.ID)
 	urgent := unclaimed || seat >= 0 && s.phase == Keying && !s.offered.Has(seat)
 	hastened := urgent && !p.duties.hastened
-	if !p.courier.sent.every(repeatMs, nowMs) && !hastened {
+	if !p.courier.sent.every(repeatMs, in.NowMs) && !hastened {
 		return
 	}
 	note := (&Rekey{p.key.Pending.Note}).Encode()
@@ -147,7 +147,7 @@ func (p *Participant) postRekey(s *State, nowMs uint64) {
 	case urgent:
 		p.out.Rekey, p.out.RekeyTo = note, s.size().All()
 	default:
-		p.out.Rekey, p.out.RekeyTo = note, p.courier.pick(s.size(), nowMs, p.rand)
+		p.out.Rekey, p.out.RekeyTo = note, p.courier.pick(s.size(), in.NowMs, p.rand)
 	}
 	p.duties.hastened = p.duties.hastened || urgent
 }

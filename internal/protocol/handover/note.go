@@ -125,6 +125,12 @@ func IsAsk(note []byte) bool {
 	return wire.Unmarshal(note, &n) == nil && n.Body.kind() == kindAsk
 }
 
+// SuggestsNotice reports whether an encoded note is of a kind that begins a notice, or counts its time.
+func SuggestsNotice(note []byte) bool {
+	var n Note
+	return wire.Unmarshal(note, &n) == nil && (n.Body.kind() == kindAccept || n.Body.kind() == kindTick)
+}
+
 // WinnerKey returns the key that an encoded accept or complaint names as its signer.
 func WinnerKey(note []byte) (key sign.PublicKey, ok bool) {
 	var n Note

@@ -22,6 +22,8 @@ type Input struct {
 	CaughtUp bool   // the State is at the ledger's head, as far as it can tell
 	Ready    bool   // it is caught up and holds its seat's columns; implies CaughtUp
 	Crammed  bool   // unordered batches have taken all of a gateway's room, which only the epoch's end frees
+	// Busy puts off the routine rekey after a draw, which is never urgent.
+	Busy bool
 
 	// Rekeys has, by seat, the hashes of the rekeys that wait on a dealer's agenda from winners that have yet to offer.
 	Rekeys map[int]digest.Hash
@@ -135,7 +137,7 @@ func (p *Participant) Step(s *State, in Input) Output {
 			p.post(s, in)
 		} else if p.verdict == ratchet.Resetting {
 			// Until the ledger has its reset the node is a stranger, whom a flood can keep from catching up.
-			p.postRekey(s, in.NowMs)
+			p.postRekey(s, in)
 		}
 		p.keepSpare(s)
 		p.tenure.answers.renew(in.NowMs)

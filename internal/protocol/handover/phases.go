@@ -6,8 +6,6 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/crypto/vault"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/draw"
 )
 
@@ -59,7 +57,7 @@ func (s *State) Due(env Env) []byte {
 
 func (s *State) tickDue(env Env) bool {
 	switch s.phase {
-	case Keying, Dealing:
+	case Keying, Dealing, Notice:
 		return env.TimeMs >= s.tickMs+tickMs
 	case Idle:
 		return s.paused != nil || s.drawDue(env) || s.renewalDue(env)
@@ -111,10 +109,13 @@ func (s *State) settle(env Env) {
 		}
 	case Dealing:
 		if s.acceptors().Len() >= n.Quorum() {
-			s.close(env)
+			s.beginNotice(env)
+			s.closeIfDue(env)
 		} else if s.waitedMs >= LapseMs {
 			s.giveUp(env)
 		}
+	case Notice:
+		s.closeIfDue(env)
 	}
 }
 
@@ -186,43 +187,4 @@ func (s *State) giveUp(env Env) {
 		}
 		s.attempt = attempt{number: s.number, phase: Idle}
 	}
-}
-
-func (s *State) close(env Env) {
-	next := &committee.Committee{Version: s.nextVersion(env), Epoch: s.sitting.Epoch + 1, Round: s.sitting.Round, First: env.Height + 1, Seed: s.seed}
-	next.Vault, next.Draw = interpolate(s.chosenDeals())
-	next.Seats = s.nextSeats(next.Vault)
-
-	switch {
-	case s.founding():
-		s.round, next.Round, s.dueMs = 1, 1, env.TimeMs+s.rules.RoundMs
-	case !s.renewal:
-		next.Round = s.round
-		// A slow handover must not leave its committee no time to serve.
-		s.dueMs = max(s.dueMs, env.TimeMs+s.rules.RoundMs/2)
-	}
-	if next.Round != s.sitting.Round && !s.dealsEverySeat() {
-		s.resetRation(env)
-	}
-	s.asked, s.endedMs, s.lapse = 0, env.TimeMs, ""
-	s.phase, s.next = Closed, next
-}
-
-// nextSeats returns the winners with their keys. A seat in escrow has its public share of the vault
-// key for a delivery key, so members seal to it from the first block, as to any other.
-func (s *State) nextSeats(vaultKey []group.Encoded) (seats []committee.Seat) {
-	shares, err := vault.Decode(vaultKey)
-	if err != nil {
-		panic("handover: computed commitments do not decode")
-	}
-	for seat, node := range s.winners {
-		keys := committee.Seat{Node: node, Signing: s.IncomingKey(seat)}
-		if offer := s.offers[seat]; offer != nil {
-			keys.Delivery = offer.Delivery
-		} else if s.dealsEverySeat() {
-			keys.Delivery = new(shares.At(seat)).Encode()
-		}
-		seats = append(seats, keys)
-	}
-	return seats
 }

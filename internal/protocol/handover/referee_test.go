@@ -131,7 +131,9 @@ func (r *referee) allowCopy(nd *node) bool {
 	unerased := func(t *tally) bool {
 		key, late := t.lateKey(nd.seat)
 		stillVotes := func(other *tally) bool { same, _ := other.lateKey(nd.seat); return same == key && other.live(seen) }
-		return t.live(seen) || late && (key == seen.NodeKey(nd.Key) || slices.ContainsFunc(r.tallies, stillVotes))
+		// A node that is locked out cannot rekey, which is how a late winner erases its voting key from its key file.
+		stuck := rec.lockedOut && slices.ContainsFunc(decode[ratchet.File](r.m.t, nd.keyFile()).Keys(), func(k *sign.PrivateKey) bool { return k.Public() == key })
+		return t.live(seen) || late && (stuck || key == seen.NodeKey(nd.Key) || slices.ContainsFunc(r.tallies, stillVotes))
 	}
 	if !r.charge(nd, unerased) {
 		return false

@@ -46,6 +46,7 @@ type sim struct {
 	refused []error // what liars were blamed for
 	weather weather
 
+	trades  uint64 // that the ledger has saved, which sets the length of a notice
 	halted  bool   // the ledger makes no blocks
 	rushing bool   // liars' notes come first in each block
 	call    bool   // the authority calls a round in the next block
@@ -167,7 +168,7 @@ func (m *sim) chance(p float64) bool { return p > 0 && m.rng.Float64() < p }
 
 func (m *sim) env() Env {
 	last := m.blocks[len(m.blocks)-1].env
-	return Env{Height: last.Height + 1, TimeMs: max(last.TimeMs, m.nowMs+m.aheadMs), Pools: m.pools}
+	return Env{Height: last.Height + 1, TimeMs: max(last.TimeMs, m.nowMs+m.aheadMs), Trades: m.trades, Pools: m.pools}
 }
 
 func (m *sim) run(ms uint64) {

@@ -104,8 +104,8 @@ func (s *State) waitingFor() string {
 }
 
 func (p Phase) String() string {
-	if p < Drawing || p > Idle {
+	if p < Drawing || p > Notice {
 		return "unknown"
 	}
-	return [...]string{Drawing: "drawing", Keying: "keying", Dealing: "dealing", Closed: "closed", Idle: "idle"}[p]
+	return [...]string{Drawing: "drawing", Keying: "keying", Dealing: "dealing", Notice: "notice", Closed: "closed", Idle: "idle"}[p]
 }

@@ -19,6 +19,7 @@ var seeds = flag.Uint64("seeds", 100, "storms to simulate among 4 seats; half as
 // losing disks. Then the weather clears, but the liars stay, and all must come right.
 func storm(t testing.TB, seed uint64, n quorum.Size) *sim {
 	m := newSim(t, seed, n, 2, 40_000)
+	m.trades = seed % 3 * 8_000
 	var faulty quorum.Seats
 	for _, seat := range m.rng.Perm(int(n))[:n.Faulty()] {
 		faulty.Add(seat)

@@ -103,7 +103,7 @@ const tally = (seats, needed) => el("span", "", el("b", "", seats.length), ` (${
 
 function drawHandover() {
   const { handover: h, quorum, threshold, seats, changes } = picture;
-  const running = ["drawing", "keying", "dealing"].includes(h.phase);
+  const running = ["drawing", "keying", "dealing", "notice"].includes(h.phase);
   const dealers = seats.map(s => s.name), dealt = h.reshared.length >= threshold;
   const step = (label, now, done, needed, names, bad = []) => strip(label, { bad, good: done },
     running ? tally(done, needed) : `${needed} needed`, now ? "now" : "", names);

@@ -1,0 +1,91 @@
+package client_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+)
+
+// A notice is what a fake gateway says of a handover. The world cannot name a committee before it
+// sits, so the fake saves the next trade, hands over, and gives notice along with that trade's receipt.
+type notice struct {
+	falsify func(*committee.Committee)
+
+	coming          atomic.Pointer[ledger.ProvenCommittee]
+	served, claimed atomic.Bool // the hint was fetched, and named by a trade
+}
+
+func (n *notice) give(w *readtest.World, response *api.SubmitResponse) error {
+	if n == nil || n.coming.Load() != nil {
+		return nil
+	}
+	w.Handover()
+	data, _ := w.Committee(w.Epoch())
+	proven, err := ledger.NewVerifier(w.Genesis).Resume(data)
+	n.coming.Store(proven)
+	response.HintWithinMs = 1
+	return err
+}
+
+func (n *notice) hint() []byte {
+	c := wire.Clone(n.coming.Load().Committee)
+	c.First = 0
+	for seat := range c.Seats {
+		clear(c.Seats[seat].Signing[:])
+	}
+	n.falsify(c)
+	n.served.Store(true)
+	return wire.Marshal(c)
+}
+
+var hints = map[string]func(*committee.Committee){
+	"true":                       func(*committee.Committee) {},
+	"with a liar's delivery key": func(c *committee.Committee) { c.Seats[1].Delivery, c.Seats[2].Delivery = c.Draw[0], c.Draw[1] },
+	"with another vault key":     func(c *committee.Committee) { c.Vault[0] = c.Seats[0].Delivery },
+}
+
+// meetAClosing saves a trade before a closing and one after it. With a true hint the second must fetch no committee.
+func meetAClosing(t *testing.T, f *fake, hint string, save func()) {
+	n := &notice{falsify: hints[hint]}
+	f.set(vice{notice: n})
+	save()
+	for ctx := within(t, time.Minute); !n.served.Load() && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(2 * time.Second) // nothing shows when the member has taken the hint in
+	before := f.count(committees)
+	save()
+	if fetches := f.count(committees) - before; !n.claimed.Load() || (fetches == 0) != (hint == "true") {
+		t.Errorf("the member named its hint: %v, and fetched %d committees at the closing", n.claimed.Load(), fetches)
+	}
+}
+
+func TestAHintSparesAFetchAndIsNeverTrusted(t *testing.T) {
+	t.Parallel()
+	for hint := range hints {
+		t.Run(hint, func(t *testing.T) {
+			t.Parallel()
+			w := readtest.New(t, 4)
+			f := newFake(t, w, "good")
+			m := (&site{World: w, bad: f, good: f}).connect(t, client.Options{Patience: ample}).Member(readtest.Author)
+			meetAClosing(t, f, hint, func() {
+				receipt, err := m.Submit(within(t, time.Minute), counterparty, body)
+				for _, road := range []client.Road{client.KeyRoad, client.VaultRoad} {
+					if err == nil && receipt.Epoch == w.Epoch() {
+						_, err = m.By(road).ReadReceipt(within(t, time.Minute), receipt)
+					}
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
+}
