@@ -91,6 +91,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
 | [restored-outboxes](restored-outboxes.md) | Saving once across a restoration, by a mark of the reference inside each trade's secret. |
 | [files](files.md) | Logs that nobody reads, symbolic links, checksums on typed keys, and which settings to refuse. |
+| [notice](notice.md) | Preparing for a closing, and where the rest of a handover's delay goes. |
 | [escrow](escrow.md) | Dealing to an absent winner in place of refreshing for it, the guards that takes, and [the tests that changed](escrow-tests.md). |
 | [decrees](decrees.md) | Proving the registry against a header, and why a decree signed today cannot follow one signed tomorrow. |
 | [founders](founders.md) | Drawing the first committee by commit and reveal, and what withholding buys. |

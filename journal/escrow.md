@@ -19,7 +19,7 @@ Shorter rests gave liars 240 epochs in a round, and longer ones stopped saving f
 
 ## What the first design got wrong
 
-A model that had not written the prototype attacked it, and found these. Each is now a planted flaw that a test must catch.
+A model that had not written the prototype attacked it, and found these. Each is now a planted flaw that a test catches.
 
 | Flaw | Effect | Mend |
 |---|---|---|

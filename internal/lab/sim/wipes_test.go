@@ -5,6 +5,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"flag"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -260,4 +261,43 @@ func TestAWipedNodeErasesItsOutdatedTwinAndClaimsItsEscrow(t *testing.T) {
 			must(t, r.read(trade, time.Minute))
 		}
 	})
+}
+
+var returningSeats = flag.Int("returning-seats", 7, "seats in TestAThirdServesReadsAgainWithinItsEpoch")
+
+// In the end only one other dealer is left, so a read needs each of those that returned.
+func TestAThirdServesReadsAgainWithinItsEpoch(t *testing.T) {
+	t.Parallel()
+	for name, wiped := range map[string]bool{"dead through a handover": false, "wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Seats: *returningSeats}, func(t *testing.T, c *Cluster) {
+				r, f := newHandoverRig(t, c), c.Genesis.Size().Faulty()
+				must(t, r.save(time.Minute))
+				away, witness := c.Nodes()[:f], c.Nodes()[f]
+				for _, p := range away {
+					p.WipeIf(func() bool { return wiped })
+				}
+				if !wiped {
+					r.draw(witness)
+				}
+				must(t, r.save(time.Minute))
+				epoch := witness.Status().Epoch
+				startAll(away)
+				r.require("their return", func() bool {
+					return r.allWork(epoch) && !slices.ContainsFunc(away, func(p *Process) bool { return p.Status().Missing > 0 })
+				})
+				must(t, r.save(time.Minute))
+				time.Sleep(5 * time.Second)
+				for _, p := range c.Nodes()[f+1:] {
+					p.Crash()
+				}
+				for _, trade := range r.trades {
+					must(t, r.read(trade, time.Minute))
+				}
+				if now := witness.Status().Epoch; now != epoch {
+					t.Errorf("their return took the ledger from epoch %d to %d", epoch, now)
+				}
+			})
+		})
+	}
 }

@@ -1,0 +1,46 @@
+# Notice of a handover
+
+## The problem
+
+At the grid's peak a handover gave a p99 of 5.3 s. Ordering paused for 1.2 s, and at that same moment 40,000 controllers each fetched 22 KB and built their tables, gateways dialled 64 winners, and 600 nodes rekeyed.
+The targets were a pause under 300 ms, and a worst p99 within 500 ms of the same run without handovers. **The first is met on a machine that carries the load. The second is missed.**
+
+## What was built
+
+[The notice](../docs/spec/handover.md#notice) fixes the next committee some seconds before it sits. Winners dial each other and gateways dial them in that time, and members fetch a hint.
+Rekeys are spread over the seconds after the closing, and standbys that won nothing go on following in steps. These went in together, so no change has a gain of its own to show.
+
+| Option | Verdict |
+|---|---|
+| Dealers sign the hint, and members send a split for each committee | Not built. 22 voting keys could then redirect a trade, where a seal takes 43 |
+| The notice's length in genesis | Ledgers of version 1 have no such field, and every test would need a setting. It grows with the trades saved instead |
+| Winners save that they are seated during the notice | A lost watermark is rebuilt from that, and would bar a re-elected dealer from the closing vote |
+| Winners compute their shares and create their files during the notice | Not built. With files in memory a winner votes about 30 ms after it has the closing block. On one shared disk it takes 100 to 200 ms, so this may yet pay |
+
+## Measurements
+
+Each row is one run of `two_handovers` with `--nodes 128 --real-clients --no-taps`, on a virtual AMD EPYC of 32 CPUs that ran nothing else. Every trade was saved in every run, with no violation.
+"Before" has escrow and no notice.
+
+| Setting | Build | Pauses, ms | Worst p99, ms | Longest gap, ms | `stale_epoch` |
+|---|---|---|---|---|---|
+| 1,000 a second, 4 gateways, one disk | before | 569, 704 | 36,458 | 6,155 | 5,739 |
+| | notice | 219, 297 | 7,613 | 1,137 | 1,274 |
+| | notice, no handovers | | 1,025 | 433 | |
+| 300 a second, the same; the host was taking CPU time | before | 1,231, 908 | 8,389 | 6,612 | 655 |
+| | notice | 517, 212 | 9,170 | 7,563 | 585 |
+| | notice, no handovers | | 680 | 246 | |
+| 300 a second, 8,000 controllers, 1 gateway, files in memory | notice | 128, 54 | 1,485 | 851 | 52 |
+| | notice, no handovers | | 221 | 115 | |
+
+A wrong guess was that a lower rate would leave the machine idle. Dealers pay for each batch and block, so with four gateways they took 17 CPUs at 300 trades a second, and the first two settings measure a full machine.
+Only the third has room, and it is not the workload as written. Its notices lasted 1 and 3 s.
+
+## Where the rest goes
+
+In the third setting the closing is no longer the trouble: from the second before it on, none had a p99 above 580 ms. The peaks of 1,640 and 1,050 ms belong to trades that fell due in **Keying and Dealing**.
+There 64 winners each open a link to all 64 dealers, prove new keys on every link, and have their offers checked by 128 nodes, all on one machine. In a profile of three handovers among 22 seats,
+handshakes took 17% of the CPU, proving new keys on old links 10%, and applying notes 14%.
+
+Two things are open. Offers could go to a few dealers, or through gateways, whose links exist. And three of the four runs with handovers on a full machine had 6 to 7.5 s without a block, as Keying took that long.
+The cause was not found. It occurs with and without the notice, and not in the third setting.
