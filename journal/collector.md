@@ -21,3 +21,6 @@ Nothing changes for a gateway with under 340 MiB live, or with at most 4 GiB of 
 The memory is the least of the machine's, the control group's and `GOMEMLIMIT`. Reading both versions of control groups is left to KimMachineGun/automemlimit.
 
 Cutting allocations was looked at and left. No single site had more than 1.6% of the profile: growing a buffer in `wire.Codec.Fixed` had that, and a request's frame 1.2%.
+
+**One machine could not show the gain.** Two runs of `short_peak` at 5,000 a second had 10 dealers, four gateways and 40,000 real clients, the first with `GOMEMLIMIT=4GiB` to get the old rule.
+The gateways peaked at 559 and 557 MB, too little for the new rule to apply, and took 532 and 528 µs a trade. The second run missed its p99, with 1,178 ms against 382, while other work had the machine 88% busy.
