@@ -44,6 +44,7 @@ Each row of [the list](escrow-tests.md) was held against its diff, apart from th
 ## Wrong guesses, and what is left
 
 - The first test of the write-off failed after its fix too. Three dealers that are wiped at once all abstain, and need their operators' consent, as the runbook says.
+- The judge crashed on the record of the halted run, at a read of a trade that was never saved. It now reports that trade.
 - A rollback by one block together with a loss of power makes no debt, since the watermark's height is not synced. It looks like a crash before that block. `sealed status` still says `fetching`.
 - A winner that is a whole epoch behind does not know the dealers that summon it, and depends on its audit and its lookout.
 - A twin is found by the key file's path. By reading, one is left behind, unerased, if an operator moves the key file alone.
