@@ -120,13 +120,30 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 }
 
 // orderBy puts the Ledger's own gateway first, and the rest at random, led by one that is standing in.
+// Failing that, one that has a connection leads, so that hedges and detours of all duties share a handshake.
 // Dealers see by which gateways a slow call comes, so an order that lasted would name the member.
 func (r *race) orderBy(a *affinity, now time.Time) {
 	order := a.order()
 	slices.SortFunc(r.lanes, func(x, y lane) int { return order(x.gateway, y.gateway) })
 	rest := r.lanes[1:]
 	random.Shared.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-	if i := slices.IndexFunc(rest, func(l lane) bool { return l.health[r.duty].get().standsIn(now) }); i > 0 {
+	i := slices.IndexFunc(rest, func(l lane) bool { return l.health[r.duty].get().standsIn(now) })
+	if i < 0 {
+		i = slices.IndexFunc(rest, func(l lane) bool { return l.connected(now) })
+	}
+	if i > 0 {
 		rest[0], rest[i] = rest[i], rest[0]
 	}
+}
+
+// connected reports whether a call of any duty has just gone to the gateway, and none has found fault with it.
+func (g *gateway) connected(now time.Time) (called bool) {
+	for d := range g.health {
+		s := g.health[d].get()
+		if !s.fit() {
+			return false
+		}
+		called = called || s.calls > 0 || now.Sub(s.ended) < orderMemory
+	}
+	return called
 }
