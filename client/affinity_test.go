@@ -189,3 +189,18 @@ func TestASilentGatewayCostsItsControllersAQuarterOfASecond(t *testing.T) {
 		t.Errorf("after the first trade, one took %v", worst)
 	}
 }
+
+func TestCallsOfAllDutiesGoOnToTheSameFurtherGateway(t *testing.T) {
+	l, m := bareMember()
+	for i := range 6 {
+		l.gateways = append(l.gateways, &gateway{rank: uint64(i)})
+	}
+	now := time.Now()
+	l.gateways[3].health[proving].begin()
+	l.gateways[3].health[proving].end(now, errAbandoned, now)
+	for range 100 {
+		if second := m.newRace(policy{duty: saving}, now.Add(time.Second)).lanes[1]; second.rank != 3 {
+			t.Fatalf("a trade would dial gateway %d, though gateway 3 has a connection", second.rank)
+		}
+	}
+}

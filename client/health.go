@@ -22,6 +22,7 @@ const (
 	listing
 	reading
 	settling
+	proving // the tip, for a trade. A look-up that is shed must not hold that up.
 	duties
 )
 

@@ -14,6 +14,8 @@ const (
 	tipGap = 50 * time.Millisecond
 	// backloggedTipGap takes its place while the member's trades are queued, since a new one could not be sent sooner anyway.
 	backloggedTipGap = time.Second
+	// backloggedTipGaps is how many of those a proof is put off for, if the queue lasts.
+	backloggedTipGaps = 5
 )
 
 // tipBatches lets a member's concurrent calls share a proof of the tip. A batch is closed
@@ -27,8 +29,9 @@ type tipBatches struct {
 }
 
 type tipBatch struct {
-	done chan struct{}
-	tip  *ledger.Header // once done; nil if the call that asked has failed
+	done      chan struct{}
+	tip       *ledger.Header // once done; nil if the call that asked has failed
+	abandoned bool           // once done; that call's context has ended, so the others may yet share a proof
 }
 
 // join returns the open batch, and whether the caller has opened it. If so, it must wait, close the batch and finish it.
@@ -67,13 +70,34 @@ func (t *tipBatches) finish(b *tipBatch, tip *ledger.Header, took time.Duration)
 func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
 	ctx, stop := m.timed(ctx)
 	defer stop()
-	ask := func() (*ledger.Header, error) { return anyGateway(ctx, m, policy{duty: listing}, m.awaitedTip) }
+	ask := func() (*ledger.Header, error) { return anyGateway(ctx, m, policy{duty: proving}, m.awaitedTip) }
 	b, opened, wait := m.tips.join(m.windows[saving].backlogged())
-	if !opened {
-		if tip := b.await(ctx, m.delay); tip != nil {
+	for !opened {
+		tip, abandoned := b.await(ctx, m.delay)
+		if tip != nil {
 			return tip, nil
 		}
-		return ask() // for an error and reports of its own
+		if !abandoned || ctx.Err() != nil {
+			return ask() // for an error and reports of its own
+		}
+		b, opened, wait = m.tips.join(m.windows[saving].backlogged())
+	}
+	pause(ctx, wait)
+	for waits := 1; waits < backloggedTipGaps && m.windows[saving].backlogged(); waits++ {
+		pause(ctx, backloggedTipGap)
+	}
+	m.tips.close()
+	began := time.Now()
+	tip, err := ask()
+	b.abandoned = ctx.Err() != nil
+	m.tips.finish(b, tip, time.Since(began))
+	return tip, err
+}
+
+// pause waits for so long, or for less if ctx has little time left: all the pauses before one proof take at most half of that.
+func pause(ctx context.Context, wait time.Duration) {
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/(2*backloggedTipGaps))
 	}
 	if wait > 0 {
 		select {
@@ -81,24 +105,19 @@ func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
 		case <-ctx.Done():
 		}
 	}
-	m.tips.close()
-	began := time.Now()
-	tip, err := ask()
-	m.tips.finish(b, tip, time.Since(began))
-	return tip, err
 }
 
 // await returns the batch's tip, or nil if it has none when the context ends or a limit that is not zero has passed.
-func (b *tipBatch) await(ctx context.Context, limit time.Duration) *ledger.Header {
+func (b *tipBatch) await(ctx context.Context, limit time.Duration) (_ *ledger.Header, abandoned bool) {
 	var late <-chan time.Time
 	if limit > 0 {
 		late = time.After(limit)
 	}
 	select {
 	case <-b.done:
-		return b.tip
+		return b.tip, b.abandoned
 	case <-late:
 	case <-ctx.Done():
 	}
-	return nil
+	return nil, false
 }

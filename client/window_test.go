@@ -99,3 +99,13 @@ func TestSlowProofsAreAskedForLessOften(t *testing.T) {
 		}
 	})
 }
+
+// OpenTipBatch stands for a call that opens a batch. Its context ends when abandon is called.
+func (m *Member) OpenTipBatch() (abandon func()) {
+	b, _, _ := m.tips.join(false)
+	return func() {
+		m.tips.close()
+		b.abandoned = true
+		m.tips.finish(b, nil, 0)
+	}
+}

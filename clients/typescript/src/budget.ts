@@ -9,7 +9,7 @@ const MEMORY = 60;
 export const CALLS_PER_TOKEN = 25;
 
 /** A kind of call. A gateway is judged on each apart, so that serving reads well does not excuse swallowing trades. */
-export type Duty = "saving" | "listing" | "reading";
+export type Duty = "saving" | "listing" | "reading" | "proving";
 
 /**
  * Tokens are given back when another gateway serves the call promptly, since the first one was then at fault.
