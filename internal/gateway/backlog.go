@@ -65,12 +65,14 @@ func (e *epoch) leaveWindow(id batch.ID) {
 	}
 }
 
-// oldestUnanswered returns the age of the oldest trade in the backlog, or zero.
+// oldestUnanswered returns the age of the oldest trade in the backlog, or zero. It leaves out what a longer
+// beat has added to that, since a smaller window would not shorten that wait, and would only leave the link idle.
 func (e *epoch) oldestUnanswered() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if first := e.backlog.tickets.Front(); first != nil {
-		return time.Since(first.Value.(*ticket).began)
+		stretch := e.pipeline.Beat() - batch.ShortestBeat
+		return max(time.Since(first.Value.(*ticket).began)-stretch, 0)
 	}
 	return 0
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/attest"
 	"tidewater.example/sealed/internal/protocol/read"
 )
 
@@ -152,4 +153,46 @@ func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
 			t.Errorf("latency %v: %d reads at once after it", latency, reads)
 		}
 	}
+}
+
+// The window opens while those whom it refused are away. Reads that took the link meanwhile would close it again.
+func TestReadsYieldUntilTheRefusedHaveReturned(t *testing.T) {
+	d, now := newLimiters(nil), time.Now()
+	tick := func(oldest time.Duration) (reads int) {
+		now = now.Add(admission.Tick)
+		d.window.Answered(100, time.Millisecond)
+		d.adjust(true, oldest, now)
+		return d.queues[readingOne].Places()
+	}
+	for d.trades.Book(new(admission.Share), now) < 8*time.Second {
+	}
+	tick(2 * admission.Patience)
+	for range 8 * time.Second / admission.Tick {
+		if reads := tick(time.Millisecond); reads > 100 {
+			t.Fatalf("%d reads at once, while members wait to trade", reads)
+		}
+	}
+}
+
+func TestLookUpsOfRecentTradesYieldToo(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		id, _ := r.trade(0)
+		live := r.gateway.Load()
+		g := &gateway{limiters: newLimiters(nil), recent: live.recent}
+		g.sitting.Store(live.sitting.Load())
+		ctx := context.WithValue(r.ctx, visitKey{}, &visit{member: new(account)})
+		for overloaded, want := range map[bool]int{false: 100, true: queueBounds[lookingUp].Least} {
+			g.limiters.trades.Ration(overloaded)
+			g.limiters.adjustQueues(0, time.Now())
+			served := 0
+			for range 100 {
+				if _, err := g.lookup(ctx, id, attest.NewChallenge()); err == nil {
+					served++
+				}
+			}
+			if served != want {
+				t.Errorf("overloaded %v: %d look-ups were served in one tick, not %d", overloaded, served, want)
+			}
+		}
+	})
 }

@@ -84,7 +84,7 @@ func (m *model) run(rate int, span time.Duration) (r result) {
 				oldest = m.now.Sub(m.unsaved[0].at)
 			}
 			m.limiter.Resize(m.window.Adjust(m.limiter.Taken(), oldest), m.window.Target())
-			m.limiter.Ration(m.window.Congested())
+			m.limiter.Ration(m.window.Overloaded())
 		}
 	}
 	return r
@@ -249,5 +249,24 @@ func TestALastingOverloadSparesMostMembers(t *testing.T) {
 	t.Logf("%d members were refused: %+v", len(m.refused), r)
 	if len(m.refused) > len(m.shares)/4 || r.saved < 60*2000*95/100 {
 		t.Error("want at most a quarter of the members refused, and 95% of the capacity saved")
+	}
+}
+
+func TestFewAreCalledBackInAnOverloadAndAllInAStall(t *testing.T) {
+	for capacity, want := range map[int][2]int{300: {50, 150}, 0: {900, 1000}} {
+		m := newModel(capacity, 400*time.Millisecond)
+		m.run(600, 20*time.Second)
+		later, soon := m.now.Add(maxRetry), 0
+		for range 2000 {
+			retry := m.limiter.Book(new(Share), later)
+			if retry <= time.Second {
+				soon++
+			} else if retry > 8*time.Second {
+				t.Fatalf("capacity %d: a member was sent away for %v", capacity, retry)
+			}
+		}
+		if soon < want[0] || soon > want[1] {
+			t.Errorf("capacity %d: %d members are to return within a second", capacity, soon)
+		}
 	}
 }
