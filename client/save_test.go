@@ -316,7 +316,8 @@ func TestHandoversGoUnnoticed(t *testing.T) {
 
 func TestRawSplitsAndShares(t *testing.T) {
 	s := newSite(t, 4)
-	m, ctx := s.as(readtest.Author), within(t, ample)
+	// A hedge that lost could otherwise bring news of the handover before the test expects it.
+	m, ctx := s.connect(t, client.Options{Patience: ample}).Member(readtest.Author).Via("bad"), within(t, ample)
 	draft, _ := m.Prepare(counterparty, body)
 	shares, err := m.Shares(ctx, draft)
 	if err != nil || len(shares) != 4 {
