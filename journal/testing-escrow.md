@@ -32,6 +32,7 @@ Changing the witness more often was rejected: it costs handshakes all the time, 
 | A false hint in a notice. | By reading, before it was merged: nothing is split for a hint, its tables are used only if the proven committee has the same epoch and keys, a completion goes through the usual verifier, and a gateway dials only what t dealers name. |
 | Real processes, 7 dealers, 50 trades a second, seed 48, after the fixes: a third killed or wiped in a handover, four kinds of liar in one, and wipes in a row. | Every promise that was checked held, over 8,718 saves. |
 | The new scenes `few-from-escrow` and `few-from-twins`, in which every read needs the dealers that returned. | Held, over 2,596 saves. Their first run failed through the scene's own fault: its wait called a round. |
+| With the notice merged: those two, `wipes-in-a-row` and `lying-handovers`; and `moving_attacker` at 7 dealers and a hundredth of its load. | Held, over 4,271 saves. The thief took 8 nodes over in 4 rounds, and the run passed. |
 
 ## The changed tests
 
