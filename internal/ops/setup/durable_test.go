@@ -16,12 +16,21 @@ type syncedNames struct {
 	files map[string]fs.FileInfo
 }
 
-func (s *syncedNames) OpenDir(dir string) (disk.File, error) {
+func (s *syncedNames) note(dir string) {
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
 		s.files[filepath.Join(dir, e.Name())], _ = e.Info()
 	}
+}
+
+func (s *syncedNames) OpenDir(dir string) (disk.File, error) {
+	s.note(dir)
 	return s.FS.OpenDir(dir)
+}
+
+func (s *syncedNames) openPlainDir(dir string) (*os.File, error) {
+	s.note(dir)
+	return os.Open(dir)
 }
 
 func TestEveryStepOfSetupIsDurableWhenItReturns(t *testing.T) {
@@ -29,8 +38,8 @@ func TestEveryStepOfSetupIsDurableWhenItReturns(t *testing.T) {
 	root, err := plain.Resolve(t.TempDir())
 	check(t, err)
 	synced := &syncedNames{disk.OS, make(map[string]fs.FileInfo)}
-	disk.OS = synced
-	defer func() { disk.OS = synced.FS }()
+	disk.OS, plain.OpenDir = synced, synced.openPlainDir
+	defer func() { disk.OS, plain.OpenDir = synced.FS, os.Open }()
 	durable := func(step string, err error) {
 		check(t, err)
 		check(t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {

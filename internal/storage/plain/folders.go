@@ -56,9 +56,12 @@ func MakeHomeIn(t Tree, dir string) error {
 	return MakeDirIn(t, dir)
 }
 
+// OpenDir opens a folder that is about to be synced. Tests replace it to see which names become durable.
+var OpenDir = os.Open
+
 // SyncDir makes the creations, renames and removals in dir durable. Windows has no such call.
 func SyncDir(dir string) error {
-	d, err := os.Open(dir)
+	d, err := OpenDir(dir)
 	if err != nil {
 		return err
 	}
