@@ -11,24 +11,24 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-func (n *node) serveAnchor(_ context.Context, _ peer.Caller, after *remote.Epoch) ([]byte, error) {
+func (sv *server) serveAnchor(_ context.Context, _ peer.Caller, after *remote.Epoch) ([]byte, error) {
 	var reply remote.AnchorReply
-	if newest := n.now().Anchor; newest.AnchoredEpoch() > uint64(*after) {
+	if newest := sv.now().Anchor; newest.AnchoredEpoch() > uint64(*after) {
 		reply.Decree = newest
 	}
 	return wire.Marshal(&reply), nil
 }
 
-func (n *node) serveSteps(ctx context.Context, from peer.Caller, epochs *ledger.Stretch) ([]byte, error) {
-	steps, err := n.readSteps(ctx, from, *epochs)
+func (sv *server) serveSteps(ctx context.Context, from peer.Caller, epochs *ledger.Stretch) ([]byte, error) {
+	steps, err := sv.readSteps(ctx, from, *epochs)
 	if err != nil {
 		return nil, err
 	}
 	return wire.Marshal(&steps), nil
 }
 
-func (n *node) serveLineage(ctx context.Context, from peer.Caller, epochs *ledger.Stretch) ([]byte, error) {
-	steps, err := n.readSteps(ctx, from, *epochs)
+func (sv *server) serveLineage(ctx context.Context, from peer.Caller, epochs *ledger.Stretch) ([]byte, error) {
+	steps, err := sv.readSteps(ctx, from, *epochs)
 	if err != nil {
 		return nil, err
 	}
@@ -40,17 +40,17 @@ func (n *node) serveLineage(ctx context.Context, from peer.Caller, epochs *ledge
 }
 
 // readSteps waits for its turn at the disk before each block, so that a long page holds up no other caller.
-func (n *node) readSteps(ctx context.Context, from peer.Caller, epochs ledger.Stretch) (ledger.Steps, error) {
-	if epochs.To > n.now().Committee.Epoch {
+func (sv *server) readSteps(ctx context.Context, from peer.Caller, epochs ledger.Stretch) (ledger.Steps, error) {
+	if epochs.To > sv.now().Committee.Epoch {
 		return nil, code.Unavailable.Errorf("this node has not reached epoch %d", epochs.To)
 	}
-	return ledger.StepsOf(epochs, n.Genesis.Founders(), func(epoch uint64) (*ledger.Block, error) {
-		release, err := n.lookBack(ctx, from)
+	return ledger.StepsOf(epochs, sv.Genesis.Founders(), func(epoch uint64) (*ledger.Block, error) {
+		release, err := sv.lookBack(ctx, from)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
-		return n.closingBlock(epoch)
+		return sv.closingBlock(epoch)
 	})
 }
 
@@ -68,33 +68,33 @@ type anchorCheck struct {
 
 // checkAnchor compares an anchor that s would take with the node's history. That reads every closing
 // block since the last anchor, so it runs in the background, and once for all who ask.
-func (n *node) checkAnchor(s *ledger.State, a ledger.Anchor) *anchorCheck {
-	n.anchors.mu.Lock()
-	defer n.anchors.mu.Unlock()
-	if c := n.anchors.latest; c != nil && c.anchor == a {
+func (dl *dealer) checkAnchor(s *ledger.State, a ledger.Anchor) *anchorCheck {
+	dl.anchors.mu.Lock()
+	defer dl.anchors.mu.Unlock()
+	if c := dl.anchors.latest; c != nil && c.anchor == a {
 		return c
 	}
 	c := &anchorCheck{anchor: a, done: make(chan struct{})}
-	n.anchors.latest = c
-	n.running.Go(func() {
+	dl.anchors.latest = c
+	dl.running.Go(func() {
 		defer close(c.done)
-		c.err = ledger.MatchAnchor(&a, s.Anchor, n.closingHeader)
+		c.err = ledger.MatchAnchor(&a, s.Anchor, dl.closingHeader)
 		if code.Of(c.err) == code.BadNote {
-			n.Log.Error("the authority has signed an anchor that is not of this ledger's history; tell its holders", "epoch", a.Committee.Epoch)
+			dl.Log.Error("the authority has signed an anchor that is not of this ledger's history; tell its holders", "epoch", a.Committee.Epoch)
 		} else if c.err != nil { // the history may be mended by the time that the decree comes again
-			n.anchors.mu.Lock()
-			defer n.anchors.mu.Unlock()
-			n.anchors.latest = nil
+			dl.anchors.mu.Lock()
+			defer dl.anchors.mu.Unlock()
+			dl.anchors.latest = nil
 		}
 	})
 	return c
 }
 
-func (n *node) closingHeader(epoch uint64) (*ledger.Header, error) {
-	if n.ctx.Err() != nil {
+func (dl *dealer) closingHeader(epoch uint64) (*ledger.Header, error) {
+	if dl.ctx.Err() != nil {
 		return nil, errStopping
 	}
-	b, err := n.closingBlock(epoch)
+	b, err := dl.closingBlock(epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -103,11 +103,11 @@ func (n *node) closingHeader(epoch uint64) (*ledger.Header, error) {
 
 // tryNote is State.Try, and also holds an anchor against the history. It refuses
 // the anchor until that check has ended, since the sender of a decree repeats it.
-func (n *node) tryNote(s *ledger.State, note *ledger.Note) error {
+func (dl *dealer) tryNote(s *ledger.State, note *ledger.Note) error {
 	if err := s.Try(note, nowMs()); err != nil || note.Decree.AnchoredEpoch() == 0 {
 		return err
 	}
-	c := n.checkAnchor(s, note.Decree.Anchor)
+	c := dl.checkAnchor(s, note.Decree.Anchor)
 	select {
 	case <-c.done:
 		return c.err
@@ -117,12 +117,12 @@ func (n *node) tryNote(s *ledger.State, note *ledger.Note) error {
 }
 
 // awaitAnchors holds the anchors among the notes of a block that follows s against the history.
-func (n *node) awaitAnchors(ctx context.Context, s *ledger.State, notes []ledger.Note) error {
+func (dl *dealer) awaitAnchors(ctx context.Context, s *ledger.State, notes []ledger.Note) error {
 	for _, note := range notes {
 		if note.Decree.AnchoredEpoch() == 0 {
 			continue
 		}
-		c := n.checkAnchor(s, note.Decree.Anchor)
+		c := dl.checkAnchor(s, note.Decree.Anchor)
 		select {
 		case <-c.done:
 		case <-ctx.Done():

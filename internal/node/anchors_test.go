@@ -34,9 +34,9 @@ func TestADealerTakesOnlyAnAnchorOfItsOwnHistory(t *testing.T) {
 		anchor := l.Anchor(3).Decree.Anchor
 		c.change(&anchor)
 		note := l.Decree(ledger.Decree{Act: ledger.SetAnchor, Anchor: anchor, ExpiresMs: max(nowMs(), l.State.Tip.TimeMs) + 3_600_000})
-		posted := voter.node.tryNote(l.State, &note)
+		posted := voter.node.dealer.tryNote(l.State, &note)
 		for ; code.Of(posted) == code.Unavailable; time.Sleep(time.Millisecond) {
-			posted = voter.node.tryNote(l.State, &note)
+			posted = voter.node.dealer.tryNote(l.State, &note)
 		}
 		b := composed(t, voter, l.State.Tip.TimeMs, note)
 		voted := voter.Check(t.Context(), b.Header.Height, 1, wire.Marshal(&b.Header), wire.Marshal(&b.Body))

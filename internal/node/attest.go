@@ -21,20 +21,20 @@ const attestInterval = 20 * time.Millisecond
 // term, and a view that holds those blocks and in which that term's epoch still sits.
 // Only such a view is a ground for saying that something has not happened: once the
 // epoch has closed, the next committee seals blocks that this dealer has no part in.
-func (n *node) awaitVoted(ctx context.Context) (*term, *view, error) {
-	t := n.term(n.now().Committee.Epoch)
+func (dl *dealer) awaitVoted(ctx context.Context) (*term, *view, error) {
+	t := dl.rotation.term(dl.now().Committee.Epoch)
 	if t == nil {
 		return nil, nil, errNotVoting
 	}
 	e := t.engine.Load()
-	if e == nil || !n.answering.Load() {
+	if e == nil || !dl.answering.Load() {
 		return nil, nil, errNotVoting
 	}
 	voted := e.Locked()
-	if !await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= voted }) {
+	if !await(ctx, &dl.changed, blockWait, func() bool { return dl.now().Tip.Height >= voted }) {
 		return nil, nil, code.Unavailable.Errorf("block %d is undecided", voted)
 	}
-	v := n.now()
+	v := dl.now()
 	if v.Committee.Epoch != t.scope.Epoch {
 		return nil, nil, code.Unavailable.Errorf("epoch %d has just closed", t.scope.Epoch)
 	}
@@ -57,14 +57,14 @@ type attestedTip struct {
 
 // attestTip returns the node's tip, with a claim that it is the last if the node is
 // a dealer that can make one.
-func (n *node) attestTip(ctx context.Context, root digest.Hash) (*attestedTip, error) {
-	t, v, err := n.awaitVoted(ctx)
+func (dl *dealer) attestTip(ctx context.Context, root digest.Hash) (*attestedTip, error) {
+	t, v, err := dl.awaitVoted(ctx)
 	if err != nil {
-		v = n.now()
+		v = dl.now()
 	}
 	a := &attestedTip{epoch: v.Committee.Epoch}
 	if v.Tip.Height > 0 {
-		b, err := n.block(v.Tip.Height)
+		b, err := dl.block(v.Tip.Height)
 		if err != nil {
 			return nil, err
 		}
@@ -79,18 +79,18 @@ func (n *node) attestTip(ctx context.Context, root digest.Hash) (*attestedTip, e
 }
 
 // tip answers a challenge, or proves the sitting committee to an asker that knows only an earlier one.
-func (n *node) tip(ctx context.Context, from peer.Caller, r *remote.TipRequest) ([]byte, error) {
+func (dl *dealer) tip(ctx context.Context, from peer.Caller, r *remote.TipRequest) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(n.ctx, cancel)() // the batcher stops with the node
-	a, inclusion, err := n.challenges.Ask(ctx, r.Challenge)
+	defer context.AfterFunc(dl.ctx, cancel)() // the batcher stops with the node
+	a, inclusion, err := dl.challenges.Ask(ctx, r.Challenge)
 	if err != nil {
 		return nil, err
 	}
 	reply := remote.TipReply{Tip: a.Tip}
 	switch {
 	case r.Epoch < a.epoch:
-		later, err := n.serveCommittee(ctx, from, new(remote.Epoch(remote.LatestEpoch)))
+		later, err := dl.server.serveCommittee(ctx, from, new(remote.Epoch(remote.LatestEpoch)))
 		if err != nil {
 			return nil, err
 		}
@@ -104,18 +104,18 @@ func (n *node) tip(ctx context.Context, from peer.Caller, r *remote.TipRequest) 
 
 // deny signs that a trade is not saved. Only gateways may ask, and each signature
 // takes a turn among the questions.
-func (n *node) deny(ctx context.Context, from peer.Caller, r *remote.DenyRequest) ([]byte, error) {
-	if err := n.admitReader(from.Key); err != nil {
+func (dl *dealer) deny(ctx context.Context, from peer.Caller, r *remote.DenyRequest) ([]byte, error) {
+	if err := dl.admitReader(from.Key); err != nil {
 		return nil, err
 	}
 	// A dealer that can deny nothing still says that it has the trade.
-	t, _, unsure := n.awaitVoted(ctx)
-	release, err := n.takeQuestion(ctx, from.Key)
+	t, _, unsure := dl.awaitVoted(ctx)
+	release, err := dl.takeQuestion(ctx, from.Key)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	_, saved, err := n.store.Position(r.ID)
+	_, saved, err := dl.store.Position(r.ID)
 	switch {
 	case err != nil:
 		return nil, err

@@ -13,24 +13,24 @@ import (
 )
 
 // ballot hands a message to its epoch's engine.
-func (n *node) ballot(_ context.Context, from peer.Caller, message []byte) ([]byte, error) {
-	v, epoch := n.now(), ibft.EpochOf(message)
+func (dl *dealer) ballot(_ context.Context, from peer.Caller, message []byte) ([]byte, error) {
+	v, epoch := dl.now(), ibft.EpochOf(message)
 	if epoch < v.Committee.Epoch {
 		return nil, nil
 	}
 	if epoch > v.Committee.Epoch {
 		if sender, _, ok := v.Registry.Node(from.Key); ok {
-			n.hint(sender)
+			dl.sources.hint(sender)
 		}
 	}
 	if from.Standing != peer.Insider {
 		return nil, nil
 	}
-	started := func() bool { t := n.term(epoch); return t != nil && t.engine.Load() != nil }
-	if !started() && v.dealsOrWon(n.self) && v.dealsOrWon(from.Key) && n.early.hold(earlyBallot{from.Key, message}, started) {
+	started := func() bool { t := dl.rotation.term(epoch); return t != nil && t.engine.Load() != nil }
+	if !started() && v.dealsOrWon(dl.self) && v.dealsOrWon(from.Key) && dl.early.hold(earlyBallot{from.Key, message}, started) {
 		return nil, nil
 	}
-	if t := n.term(epoch); t != nil {
+	if t := dl.rotation.term(epoch); t != nil {
 		t.receive(from.Key, message)
 	}
 	return nil, nil
@@ -46,8 +46,8 @@ func (t *term) receive(from sign.PublicKey, message []byte) {
 
 // passOnClosing sends the other dealers the seal of a fetched block, if it closes an epoch in which this node votes. The engine
 // does that only for a seal that it gets itself. A liar could otherwise have one dealer leave, while the rest wait for its vote.
-func (n *node) passOnClosing(b *ledger.Block) {
-	t := n.term(b.Header.Epoch)
+func (ro *rotation) passOnClosing(b *ledger.Block) {
+	t := ro.term(b.Header.Epoch)
 	if t == nil || !b.Header.Closes() {
 		return
 	}

@@ -27,8 +27,8 @@ type bundle struct {
 }
 
 // bundles divides gaps among bundles. One standby answers for all the batches of each.
-func (n *node) bundles(v *view, gaps []store.Gap) (all []*bundle) {
-	limit := min(n.fetcher.BundleSize(), remote.MaxBundleBytes)
+func (bf *backfill) bundles(v *view, gaps []store.Gap) (all []*bundle) {
+	limit := min(bf.sources.fetcher.BundleSize(), remote.MaxBundleBytes)
 	open := make(map[sign.PublicKey]*bundle)
 	for _, gap := range gaps {
 		if len(gaps) < bundleFrom {
@@ -36,7 +36,7 @@ func (n *node) bundles(v *view, gaps []store.Gap) (all []*bundle) {
 			continue
 		}
 		size := limit // so that a batch which is damaged or written off goes alone
-		if m, err := n.store.Manifest(gap.Batch); err == nil && !n.isWithin(v.WrittenOff, gap) {
+		if m, err := bf.store.Manifest(gap.Batch); err == nil && !bf.isWithin(v.WrittenOff, gap) {
 			size = m.ColumnSize()
 		}
 		var repairer sign.PublicKey
@@ -54,33 +54,33 @@ func (n *node) bundles(v *view, gaps []store.Gap) (all []*bundle) {
 }
 
 // fetchBundle gets this seat's columns of a bundle, as far as the pool and the dealers have them.
-func (h *gapsInHand) fetchBundle(n *node, b *bundle) {
-	v, last := n.now(), b.gaps[len(b.gaps)-1]
+func (h *gapsInHand) fetchBundle(bf *backfill, b *bundle) {
+	v, last := bf.now(), b.gaps[len(b.gaps)-1]
 	if len(b.gaps) == 1 || v.seat < 0 {
 		return
 	}
 	var gatherings []*gathering
 	for _, gap := range b.gaps {
-		m, err := n.store.Manifest(gap.Batch)
+		m, err := bf.store.Manifest(gap.Batch)
 		if err != nil {
 			return
 		}
-		gatherings = append(gatherings, &gathering{node: n, id: gap.Batch, manifest: m, seat: v.seat})
+		gatherings = append(gatherings, &gathering{backfill: bf, id: gap.Batch, manifest: m, seat: v.seat})
 	}
 	// A dealer that lacks this much rebuilds it all before it votes, so its standbys need only copy.
-	holder := n.awaitRepairer(last.Batch, slices.Concat(v.dealers[v.seat:][:1], v.repairers(last.Batch)))
-	want := n.columnWant(v, last, gatherings[0].manifest, holder)
+	holder := bf.awaitRepairer(last.Batch, slices.Concat(v.dealers[v.seat:][:1], v.repairers(last.Batch)))
+	want := bf.columnWant(v, last, gatherings[0].manifest, holder)
 	want.Bytes, want.Fallback, want.LastResort, want.Persistent = b.bytes, nil, nil, false
 	if supplier := h.supplier.Load(); supplier != nil {
 		want.Preferred = append(want.Preferred, *supplier)
 	}
 	room := int64(want.Bytes * want.Parts)
-	if n.gathering.Acquire(n.ctx, room) != nil {
+	if bf.gathering.Acquire(bf.ctx, room) != nil {
 		return
 	}
-	defer n.gathering.Release(room)
-	_ = n.fetcher.Get(n.ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
-		return h.askBundle(ctx, n, from, gatherings)
+	defer bf.gathering.Release(room)
+	_ = bf.sources.fetcher.Get(bf.ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+		return h.askBundle(ctx, bf, from, gatherings)
 	})
 	for _, g := range gatherings {
 		g.release()
@@ -88,7 +88,7 @@ func (h *gapsInHand) fetchBundle(n *node, b *bundle) {
 }
 
 // askBundle asks one node for those columns of a bundle that are still lacking. It is a [fetch.Call].
-func (h *gapsInHand) askBundle(ctx context.Context, n *node, from committee.Node, all []*gathering) (check func() fetch.Outcome, _ error) {
+func (h *gapsInHand) askBundle(ctx context.Context, bf *backfill, from committee.Node, all []*gathering) (check func() fetch.Outcome, _ error) {
 	open := slices.DeleteFunc(slices.Clone(all), func(g *gathering) bool { return g.kept.Load() })
 	switch len(open) {
 	case 0:
@@ -100,11 +100,11 @@ func (h *gapsInHand) askBundle(ctx context.Context, n *node, from committee.Node
 	for i, g := range open {
 		ids[i], bytes = g.id, bytes+g.manifest.ColumnSize()
 	}
-	columns, err := remote.At(n.Network, from).Bundle(ctx, ids, bytes)
+	columns, err := remote.At(bf.Network, from).Bundle(ctx, ids, bytes)
 	return func() fetch.Outcome {
 		outcome := takeBundle(open, from, columns)
 		own := slices.ContainsFunc(columns, func(c batch.Column) bool { return c.Seat == open[0].seat && len(c.Pieces) > 0 })
-		if own && outcome != fetch.False && !n.now().isPoolMate(from.Key) {
+		if own && outcome != fetch.False && !bf.now().isPoolMate(from.Key) {
 			h.supplier.Store(&from)
 		}
 		return outcome
@@ -129,8 +129,8 @@ func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Co
 	return outcome
 }
 
-func (n *node) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {
-	release, err := n.lookBack(ctx, from)
+func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {
+	release, err := sv.lookBack(ctx, from)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (n *node) serveColumns(ctx context.Context, from peer.Caller, ids *remote.B
 	var reply remote.ColumnList
 	bytes := 0
 	for i := 0; i < len(*ids) && bytes < remote.MaxBundleBytes; i++ {
-		columns := n.columnsFor(from.Key, (*ids)[i])
+		columns := sv.columnsFor(from.Key, (*ids)[i])
 		for _, column := range columns {
 			bytes += len(column.Pieces)
 		}
@@ -154,12 +154,12 @@ func (n *node) serveColumns(ctx context.Context, from peer.Caller, ids *remote.B
 }
 
 // columnsFor returns what this node can give another of a batch, if anything.
-func (n *node) columnsFor(to sign.PublicKey, id batch.ID) []batch.Column {
-	columns, err := n.store.Columns(id)
+func (sv *server) columnsFor(to sign.PublicKey, id batch.ID) []batch.Column {
+	columns, err := sv.store.Columns(id)
 	if err != nil {
 		return nil
 	}
-	if supplied := n.supply(to, id, columns); supplied != nil {
+	if supplied := sv.supply(to, id, columns); supplied != nil {
 		return supplied
 	}
 	return columns

@@ -73,20 +73,20 @@ func TestAWipedNodeCatchesUpInBulk(t *testing.T) {
 					case seat == 0:
 						return nil, code.Unavailable
 					case m == remote.Blocks:
-						return answerAs[remote.BlocksReply](ctx, dealer.blocks, request)
+						return answerAs[remote.BlocksReply](ctx, dealer.server.blocks, request)
 					case m == remote.Manifest:
 						manifests.Add(1)
-						return answerAs[batch.Manifest](ctx, dealer.serveManifest, request)
+						return answerAs[batch.Manifest](ctx, dealer.server.serveManifest, request)
 					case m == remote.Columns:
 						columns.Add(1)
-						reply, err := answerAs[remote.ColumnList](ctx, dealer.serveColumns, request)
+						reply, err := answerAs[remote.ColumnList](ctx, dealer.server.serveColumns, request)
 						if err == nil && seat <= 2 {
 							*reply = alter(ctx, *reply)
 						}
 						return reply, errors.Join(err, ctx.Err())
 					}
 					return &remote.StatusReply{Ledger: l.State.Ledger, Height: l.State.Tip.Height}, nil
-				}}, n.catchUp, n.addFetched, n.fillColumns, n.syncColumns)
+				}}, n.follower.catchUp, n.follower.addFetched, n.backfill.fillColumns, n.backfill.syncColumns)
 				whole := func() bool { return n.now().Tip.Height == l.State.Tip.Height && len(history.Missing(1)) == 0 }
 				if !await(n.ctx, &n.changed, 10*time.Second, whole) {
 					t.Fatalf("the node has %d blocks, and lacks %d columns", n.now().Tip.Height, len(history.Missing(batches)))
@@ -111,7 +111,7 @@ func TestAnAnswerForSeveralBatchesIsBoundedAndKeepsItsOrder(t *testing.T) {
 	n := stockedDealer(t, l, 1)
 	ids := slices.Repeat(remote.BatchList{id}, remote.MaxBundled)
 	ids[0] = batch.ID{1}
-	reply, err := answerAs[remote.ColumnList](t.Context(), n.serveColumns, wire.Marshal(&ids))
+	reply, err := answerAs[remote.ColumnList](t.Context(), n.server.serveColumns, wire.Marshal(&ids))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,37 +18,37 @@ type encodedCommittee struct {
 
 // serveCommittee returns a committee with its proof. The sitting one, which everybody asks
 // for, is read from the disk once.
-func (n *node) serveCommittee(ctx context.Context, from peer.Caller, asked *remote.Epoch) ([]byte, error) {
-	epoch, sitting := uint64(*asked), n.now().Committee.Epoch
+func (sv *server) serveCommittee(ctx context.Context, from peer.Caller, asked *remote.Epoch) ([]byte, error) {
+	epoch, sitting := uint64(*asked), sv.now().Committee.Epoch
 	if epoch == remote.LatestEpoch {
 		epoch = sitting
 	}
 	if epoch == 0 || epoch > sitting {
 		return nil, code.Unavailable.Errorf("this node has no proof of that committee")
 	}
-	if kept := n.sittingProof.Load(); kept != nil && kept.epoch == epoch {
+	if kept := sv.sittingProof.Load(); kept != nil && kept.epoch == epoch {
 		return kept.data, nil
 	}
-	release, err := n.lookBack(ctx, from)
+	release, err := sv.lookBack(ctx, from)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	proven, err := ledger.Prove(epoch, n.closingBlock)
+	proven, err := ledger.Prove(epoch, sv.closingBlock)
 	if err != nil {
 		return nil, err
 	}
 	data := proven.Encode()
 	if epoch == sitting {
-		n.sittingProof.Store(&encodedCommittee{epoch, data})
+		sv.sittingProof.Store(&encodedCommittee{epoch, data})
 	}
 	return data, nil
 }
 
 // serveComing returns the hint of the next committee, if a notice runs.
-func (n *node) serveComing(ctx context.Context, _ peer.Caller, seen *remote.Height) ([]byte, error) {
-	await(ctx, &n.changed, blockWait, func() bool { return n.now().Tip.Height >= uint64(*seen) })
-	if coming := n.now().Handover.Coming(); coming != nil {
+func (sv *server) serveComing(ctx context.Context, _ peer.Caller, seen *remote.Height) ([]byte, error) {
+	await(ctx, &sv.changed, blockWait, func() bool { return sv.now().Tip.Height >= uint64(*seen) })
+	if coming := sv.now().Handover.Coming(); coming != nil {
 		return wire.Marshal(coming), nil
 	}
 	return nil, nil

@@ -75,28 +75,28 @@ func (c *covers) needsSearch(id batch.ID, d *batch.Delivery) bool {
 // function that it returns waits for that. A search that has begun outlasts its caller, and what it got is
 // kept, so that a gateway cannot have the same columns fetched again by repeating a delivery.
 func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) (wait func() error) {
-	n := t.node
-	if len(d.Cover.Spares) == 0 && !n.covers.needsSearch(id, d) {
+	dl := t.dealer
+	if len(d.Cover.Spares) == 0 && !dl.covers.needsSearch(id, d) {
 		return func() error { return nil }
 	}
-	done := n.covers.running.DoChan(string(id[:]), func() (_ any, err error) {
+	done := dl.covers.running.DoChan(string(id[:]), func() (_ any, err error) {
 		if !t.running.Begin() {
 			return nil, errStopping
 		}
 		defer t.running.End()
 		spares := d.Cover.Spares
 		if len(spares) > 0 {
-			n.covers.relayed.Store(id, spares)
-			defer n.covers.relayed.Delete(id)
-			n.arrived.raise()
+			dl.covers.relayed.Store(id, spares)
+			defer dl.covers.relayed.Delete(id)
+			dl.arrived.raise()
 		}
-		searches := n.covers.needsSearch(id, d)
+		searches := dl.covers.needsSearch(id, d)
 		if searches {
 			spares, err = t.gatherSpares(ctx, id, d)
 		}
-		n.keepSpares(t.committee.Round, d.Manifest.Gateway, id, spares)
+		dl.keepSpares(t.committee.Round, d.Manifest.Gateway, id, spares)
 		if searches && err == nil { // not before the sync, or a repeat would be acknowledged too soon
-			n.covers.searched.Store(id, true)
+			dl.covers.searched.Store(id, true)
 		}
 		return nil, err
 	})
@@ -112,13 +112,13 @@ func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) 
 
 // gatherSpares returns the spares of a cover together with those that it lacks, or with some of them and an error.
 func (t *term) gatherSpares(ctx context.Context, id batch.ID, d *batch.Delivery) (spares []batch.Column, err error) {
-	n := t.node
-	release, err := n.covers.searching.take(ctx, d.Manifest.Gateway)
+	dl := t.dealer
+	release, err := dl.covers.searching.take(ctx, d.Manifest.Gateway)
 	if err != nil {
 		return d.Cover.Spares, errNoSpares
 	}
 	defer release()
-	earlier := n.spares.Get(id, d.Column.Seat) // all of them, since the dealer's own column is no spare
+	earlier := dl.spares.Get(id, d.Column.Seat) // all of them, since the dealer's own column is no spare
 	if d.Manifest.CheckColumns(t.scope.Ledger, earlier) != nil {
 		earlier = nil
 	}
@@ -129,7 +129,7 @@ func (t *term) gatherSpares(ctx context.Context, id batch.ID, d *batch.Delivery)
 			spares = append(spares, column)
 		}
 	}
-	fetched, err := t.runSearch(n.covers.newSearch(d, held), id, &d.Manifest)
+	fetched, err := t.runSearch(dl.covers.newSearch(d, held), id, &d.Manifest)
 	return append(spares, fetched...), err
 }
 
@@ -147,7 +147,7 @@ func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest) (
 	for !search.Done() {
 		var requests []batch.Request
 		var wake time.Time
-		t.node.covers.with(func(now time.Time) { requests, wake = search.Next(now) })
+		t.dealer.covers.with(func(now time.Time) { requests, wake = search.Next(now) })
 		if search.Exhausted() {
 			return fetched, errNoSpares
 		}
@@ -157,13 +157,13 @@ func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest) (
 		select {
 		case a := <-answers:
 			if a.column == nil {
-				t.node.covers.with(func(now time.Time) { search.Failed(a.Request, now) })
+				t.dealer.covers.with(func(now time.Time) { search.Failed(a.Request, now) })
 				continue
 			}
 			if !slices.ContainsFunc(fetched, func(c batch.Column) bool { return c.Seat == a.Column }) { // both relays may answer
 				fetched = append(fetched, *a.column)
 			}
-			t.node.covers.with(func(now time.Time) { search.Got(a.Request, now) })
+			t.dealer.covers.with(func(now time.Time) { search.Got(a.Request, now) })
 		case <-time.After(time.Until(wake)):
 		case <-ctx.Done():
 			return fetched, errNoSpares
@@ -174,7 +174,7 @@ func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest) (
 
 // fetchSpare returns the checked column that a request brings, or nil.
 func (t *term) fetchSpare(ctx context.Context, id batch.ID, m *batch.Manifest, r batch.Request) *batch.Column {
-	count := func(outcome string) { t.node.metrics.spareRequests.WithLabelValues(outcome).Inc() }
+	count := func(outcome string) { t.dealer.metrics.spareRequests.WithLabelValues(outcome).Inc() }
 	source := t.dealers[r.From]
 	column, err := source.Spare(ctx, remote.SpareRequest{Batch: id, Seat: r.Column})
 	switch {
@@ -187,7 +187,7 @@ func (t *term) fetchSpare(ctx context.Context, id batch.ID, m *batch.Manifest, r
 	}
 	if err := m.CheckColumn(t.scope.Ledger, column); err != nil {
 		count("wrong")
-		t.node.blame(source.Addr.Key, "spare", err)
+		t.dealer.sources.blame(source.Addr.Key, "spare", err)
 		return nil
 	}
 	count("ok")
@@ -195,28 +195,28 @@ func (t *term) fetchSpare(ctx context.Context, id batch.ID, m *batch.Manifest, r
 }
 
 // serveSpare gives another dealer this dealer's own column of a batch, or one that it relays.
-func (n *node) serveSpare(ctx context.Context, from peer.Caller, r *remote.SpareRequest) ([]byte, error) {
-	v := n.now()
+func (dl *dealer) serveSpare(ctx context.Context, from peer.Caller, r *remote.SpareRequest) ([]byte, error) {
+	v := dl.now()
 	if _, sits := v.Committee.SeatOf(from.Key); !sits {
 		return nil, code.Unavailable.Errorf("spare columns are for sitting dealers")
 	}
 	var columns []batch.Column
 	if r.Seat != v.seat {
-		await(ctx, &n.arrived, relayWait, func() bool {
-			relayed, _ := n.covers.relayed.Load(r.Batch)
+		await(ctx, &dl.arrived, relayWait, func() bool {
+			relayed, _ := dl.covers.relayed.Load(r.Batch)
 			columns, _ = relayed.([]batch.Column)
-			return columns != nil || n.spares.Has(r.Batch)
+			return columns != nil || dl.spares.Has(r.Batch)
 		})
 	}
-	release, err := n.lookBack(ctx, from)
+	release, err := dl.server.lookBack(ctx, from)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	if r.Seat == v.seat {
-		columns, _ = n.store.Columns(r.Batch)
+		columns, _ = dl.store.Columns(r.Batch)
 	} else if columns == nil {
-		columns = n.spares.Get(r.Batch, r.Seat)
+		columns = dl.spares.Get(r.Batch, r.Seat)
 	}
 	for _, column := range columns {
 		if column.Seat == r.Seat {

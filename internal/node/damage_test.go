@@ -75,8 +75,8 @@ func TestLiarsThatStallCannotKeepANodeBehind(t *testing.T) {
 			n.Network = &stalling{ledger: l, method: method, liars: map[sign.PublicKey]bool{}}
 			n.metrics = newMetrics(n)
 			n.raiseFloor(l.State.Tip.Height)
-			n.running.Go(n.tendHistory)
-			defer n.fetcher.Close()
+			n.running.Go(n.follower.tendHistory)
+			defer n.sources.fetcher.Close()
 			defer n.running.Close()
 			defer cancel()
 			if !await(ctx, &n.changed, time.Minute, func() bool { return n.now().Tip.Height == l.State.Tip.Height }) {
@@ -110,13 +110,13 @@ func TestADealerMendsItsLastBlockFromBesideItsWatermark(t *testing.T) {
 			n.ctx, n.store, n.Log, n.FS = ctx, emptyHistory(t), slog.New(slog.DiscardHandler), disktest.NewMem()
 			n.Network = &lacking{stalling{ledger: l}, last.Header.Height, cancel}
 			n.metrics = newMetrics(n)
-			defer n.fetcher.Close()
+			defer n.sources.fetcher.Close()
 			defer n.running.Close()
 			n.raiseFloor(last.Header.Height)
 			if err := errors.Join(n.mark.SetTip(c.kept.Header.Height, wire.Marshal(c.kept)), n.hold(l.State)); err != nil {
 				t.Fatal(err)
 			}
-			for n.fillHole() {
+			for n.follower.fillHole() {
 			}
 			want := last.Header.Height
 			if !c.mended {

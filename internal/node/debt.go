@@ -6,30 +6,30 @@ package node
 
 // noteDebt records that the node owes its columns, if it starts below its watermark, or has lost that.
 // One block counts too: the last one is kept beside the watermark, but its columns are not.
-func (n *node) noteDebt() error {
+func (bf *backfill) noteDebt() error {
 	var held uint64
-	if tip := n.store.Tip(); tip != nil {
+	if tip := bf.store.Tip(); tip != nil {
 		held = tip.Header.Height
 	}
-	if held < n.before.Height || n.before.Unsure {
-		return n.mark.OweColumns()
+	if held < bf.before.Height || bf.before.Unsure {
+		return bf.mark.OweColumns()
 	}
 	return nil
 }
 
 // settleDebt ends the debt once the node holds its columns up to the block at which it caught up. That is
 // past the watermark, because batches that it had acknowledged may have been ordered while it was down.
-func (n *node) settleDebt() error {
-	if !n.mark.OwesColumns() || !n.caughtUp.Load() {
+func (bf *backfill) settleDebt() error {
+	if !bf.mark.OwesColumns() || !bf.caughtUp.Load() {
 		return nil
 	}
-	n.owedUpTo.CompareAndSwap(0, n.now().Tip.Height)
-	if n.store.MissingUpTo(n.owedUpTo.Load()) {
+	bf.owedUpTo.CompareAndSwap(0, bf.now().Tip.Height)
+	if bf.store.MissingUpTo(bf.owedUpTo.Load()) {
 		return nil
 	}
-	if err := n.store.Sync(); err != nil {
+	if err := bf.store.Sync(); err != nil {
 		return err
 	}
-	n.Log.Info("this node holds its columns again", "height", n.owedUpTo.Load())
-	return n.mark.SettleDebt()
+	bf.Log.Info("this node holds its columns again", "height", bf.owedUpTo.Load())
+	return bf.mark.SettleDebt()
 }

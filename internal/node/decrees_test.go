@@ -27,15 +27,21 @@ import (
 	"tidewater.example/sealed/internal/protocol/ratchet"
 )
 
+// A bareTerm is a term, and the node that it was made in.
+type bareTerm struct {
+	*term
+	node *node
+}
+
 // bareDealer returns the term of a dealer that has a view of l, and no engine or network.
-func bareDealer(t *testing.T, l *ledgertest.Ledger) *term {
+func bareDealer(t *testing.T, l *ledgertest.Ledger) bareTerm {
 	c := l.State.Committee
 	n := bare(l, c.Seats[0].Key)
 	n.store, n.Log = emptyHistory(t), slog.New(slog.DiscardHandler)
 	n.metrics = newMetrics(n)
-	own := &term{node: n, committee: c, scope: l.State.Scope(c.Epoch), dealers: remote.Dealers(nil, c), agenda: agenda.New(c.Size())}
-	n.terms.add(own)
-	return own
+	own := &term{dealer: n.dealer, committee: c, scope: l.State.Scope(c.Epoch), dealers: remote.Dealers(nil, c), agenda: agenda.New(c.Size())}
+	n.rotation.terms.add(own)
+	return bareTerm{own, n}
 }
 
 // A faulty proposer dates its block back to the one before, which on an idle ledger
@@ -106,7 +112,9 @@ func TestADormantDecreeTakesNoRoomOnTheAgenda(t *testing.T) {
 	}
 	l.State = ledger.NewState(l.Genesis)
 	dealer := bareDealer(t, l)
-	post := func(note ledger.Note) { dealer.node.post(t.Context(), dealer.node.caller(l.Gateway.Public()), &note) }
+	post := func(note ledger.Note) {
+		dealer.node.dealer.post(t.Context(), dealer.node.caller(l.Gateway.Public()), &note)
+	}
 
 	dormant := ledger.Decree{Number: 9, ExpiresMs: math.MaxInt64, Act: ledger.CallRound}
 	var signatures []genesis.Endorsement
@@ -138,12 +146,12 @@ func TestAGatewayIsBlamedOnlyForADecreeThatIsNotSigned(t *testing.T) {
 	var log strings.Builder
 	dealer.node.Log = slog.New(slog.NewTextHandler(&log, nil))
 	blamed := func() bool { return strings.Contains(log.String(), "msg=refused") }
-	dealer.node.post(t.Context(), dealer.node.caller(gateway), &note)
+	dealer.node.dealer.post(t.Context(), dealer.node.caller(gateway), &note)
 	if blamed() || dealer.knows(&note) {
 		t.Error("a signed revocation of no grant was kept, or its gateway was blamed")
 	}
 	note.Decree.Endorsements[0].Signature[0]++
-	dealer.node.post(t.Context(), dealer.node.caller(gateway), &note)
+	dealer.node.dealer.post(t.Context(), dealer.node.caller(gateway), &note)
 	if !blamed() {
 		t.Error("a forged decree went unblamed")
 	}
@@ -159,7 +167,7 @@ func TestForgedDecreesAreRationedAndStarveNoTrueOne(t *testing.T) {
 	forged.Decree.Endorsements[0].Signature[0]++
 
 	bubble.Test(t, func(t *testing.T) {
-		n.ctx, n.decreeing = t.Context(), newNode(n.self).decreeing // simulated time needs channels of its own
+		n.ctx, n.dealer.decreeing = t.Context(), newNode(n.self).dealer.decreeing // simulated time needs channels of its own
 		ctx, stop := context.WithCancel(t.Context())
 		var flood sync.WaitGroup
 		defer flood.Wait()
@@ -168,7 +176,7 @@ func TestForgedDecreesAreRationedAndStarveNoTrueOne(t *testing.T) {
 		for range places {
 			flood.Go(func() {
 				for ctx.Err() == nil && checked.Add(1) < 10*most {
-					n.postDecree(ctx, peer.Caller{}, forged.Decree)
+					n.dealer.postDecree(ctx, peer.Caller{}, forged.Decree)
 				}
 			})
 		}
@@ -177,13 +185,13 @@ func TestForgedDecreesAreRationedAndStarveNoTrueOne(t *testing.T) {
 			t.Errorf("%d forgeries were checked in a second", checked.Load())
 		}
 		began := time.Now()
-		n.postDecree(ctx, peer.Caller{}, signed.Decree)
+		n.dealer.postDecree(ctx, peer.Caller{}, signed.Decree)
 		if !dealer.knows(&signed) || dealer.knows(&forged) || time.Since(began) > time.Second/2 {
 			t.Errorf("after %v the true decree is kept: %v, and the forgery: %v", time.Since(began), dealer.knows(&signed), dealer.knows(&forged))
 		}
 
 		// Hundreds of standbys could make the queue far longer.
-		_, err := n.postDecree(ctx, peer.Caller{Key: sign.NewKey().Public(), Standing: peer.Outsider}, forged.Decree)
+		_, err := n.dealer.postDecree(ctx, peer.Caller{Key: sign.NewKey().Public(), Standing: peer.Outsider}, forged.Decree)
 		if code.Of(err) != code.Unauthenticated {
 			t.Errorf("a standby's decree: %v", err)
 		}

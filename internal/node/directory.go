@@ -84,7 +84,7 @@ func unlistedPeers(s *ledger.State, seeds []string) []committee.Node {
 	})
 }
 
-func (n *node) is(other committee.Node) bool { return other.Key == n.self }
+func (pr *process) is(other committee.Node) bool { return other.Key == pr.self }
 
 // seatOf returns the sitting seat that a caller speaks for, which takes its voting key.
 func (v *view) seatOf(from peer.Caller) (seat int, ok bool) {

@@ -11,11 +11,11 @@ import (
 // disk will not take the proof, the log gets it and the node goes on: the liar chooses this
 // moment, and must not be able to stop a node with it.
 func (t *term) DoubleVote(proof *evidence.DoubleVote) {
-	n, accused := t.node, t.committee.Seats[proof.Seat]
-	n.running.Go(func() {
-		path, err := n.evidence.Keep(accused.Key, proof)
-		n.metrics.doubleVotes.WithLabelValues(accused.Name).Inc()
-		log := n.Log.With("dealer", accused.Name, "signed", proof.Position.String())
+	dl, accused := t.dealer, t.committee.Seats[proof.Seat]
+	dl.running.Go(func() {
+		path, err := dl.evidence.Keep(accused.Key, proof)
+		dl.metrics.doubleVotes.WithLabelValues(accused.Name).Inc()
+		log := dl.Log.With("dealer", accused.Name, "signed", proof.Position.String())
 		if err != nil {
 			log.Error("a dealer signed twice, and the proof could not be kept", "error", err, "proof_hex", hex.EncodeToString(wire.Marshal(proof)))
 			return

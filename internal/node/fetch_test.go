@@ -55,7 +55,7 @@ func runBare(t *testing.T, n *node, history *store.Store, network peer.Network, 
 	t.Cleanup(func() {
 		n.fail(nil)
 		n.running.Close()
-		n.fetcher.Close()
+		n.sources.fetcher.Close()
 	})
 }
 
@@ -82,7 +82,7 @@ func TestGapsThatNobodyAnswersForDoNotHoldUpTheOthers(t *testing.T) {
 				return nil, ctx.Err()
 			}
 			return &remote.ColumnList{l.Column(id, seat)}, nil
-		}}, n.fillColumns, n.syncColumns)
+		}}, n.backfill.fillColumns, n.backfill.syncColumns)
 		time.Sleep(6 * time.Second)
 		if left := len(history.Missing(batches)); left != unanswered {
 			t.Errorf("%d gaps are left, of which %d cannot be closed", left, unanswered)
@@ -119,7 +119,7 @@ func TestForgedSealsInRangesOfBlocksAreNeverStored(t *testing.T) {
 				reply.Blocks[len(reply.Blocks)/2].Seal.Signatures[0][0]++
 			}
 			return reply, nil
-		}}, n.catchUp, n.addFetched)
+		}}, n.follower.catchUp, n.follower.addFetched)
 		if !await(n.ctx, &n.changed, 10*time.Second, func() bool { return n.now().Tip.Height == tip }) {
 			t.Fatalf("the node has %d of %d blocks: %v", n.now().Tip.Height, tip, context.Cause(n.ctx))
 		}
@@ -180,7 +180,7 @@ func TestOnlyAFarNodeConnectsToItsSourcesAheadOfNeed(t *testing.T) {
 				}
 				follow.Sleep(ctx, roundTrip)
 				return &remote.StatusReply{Ledger: l.State.Ledger, Height: l.State.Tip.Height + 1}, nil
-			}}, n.catchUp)
+			}}, n.follower.catchUp)
 			time.Sleep(10 * time.Second)
 			if dialled.Load() != wanted {
 				t.Errorf("with a round trip of %v it connected to %d dealers", roundTrip, dialled.Load())
@@ -199,9 +199,9 @@ func TestANodeThatWonItsSeatWhileAwayCopiesFromItsFormerDealer(t *testing.T) {
 	later := &committee.Committee{Epoch: l.State.Committee.Epoch + 1, Seats: slices.Clone(l.State.Committee.Seats)}
 	later.Seats[0].Node = self
 	n := bare(l, self.Key)
-	n.ahead.Store(later)
+	n.sources.ahead.Store(later)
 	id := offer.Certificate.Batch
-	if want := n.columnWant(n.now(), store.Gap{Batch: id}, l.Manifests[id], nil); !slices.Contains(want.Preferred, former) {
+	if want := n.backfill.columnWant(n.now(), store.Gap{Batch: id}, l.Manifests[id], nil); !slices.Contains(want.Preferred, former) {
 		t.Errorf("the column is to be copied from %d nodes, and %s is not among them", len(want.Preferred), former.Name)
 	}
 }

@@ -27,13 +27,13 @@ func newLookout(self sign.PublicKey) *lookout {
 }
 
 // admit says how a party stands. A stranger that states a node's ID may hold a key which this node has yet to learn.
-func (n *node) admit(p peer.Party) peer.Standing {
-	v := n.now()
+func (so *sources) admit(p peer.Party) peer.Standing {
+	v := so.now()
 	standing := v.standing(p)
 	if _, listed := v.outsiders[p.ID]; listed && standing == peer.Stranger {
-		n.lookout.mu.Lock()
-		defer n.lookout.mu.Unlock()
-		n.lookout.Called(p.ID)
+		so.lookout.mu.Lock()
+		defer so.lookout.mu.Unlock()
+		so.lookout.Called(p.ID)
 	}
 	return standing
 }
@@ -42,81 +42,81 @@ func (n *node) admit(p peer.Party) peer.Standing {
 // its tip is stale. The committees that the node meets on its way may be gone, so it fetches from the latest.
 // That one is proven from genesis, and one honest node outweighs any number that prove an older one.
 // The chain key is proof enough here, because the node checks every block that it fetches from them.
-func (n *node) lookOut() {
-	seeds, proven := remote.Seeds(n.Network, n.Seeds), ledger.NewHintVerifier(n.Genesis)
+func (so *sources) lookOut() {
+	seeds, proven := remote.Seeds(so.Network, so.Seeds), ledger.NewHintVerifier(so.Genesis)
 	for {
-		v := n.now()
-		n.lookout.mu.Lock()
-		look := n.lookout.Step(time.Now(), v.Tip.Height, time.UnixMilli(int64(v.Tip.TimeMs)), v.nodes)
-		prover, claimed := n.lookout.Prover(max(v.Committee.Epoch, proven.Latest().Epoch), v.nodes)
-		asking := n.ctx
+		v := so.now()
+		so.lookout.mu.Lock()
+		look := so.lookout.Step(time.Now(), v.Tip.Height, time.UnixMilli(int64(v.Tip.TimeMs)), v.nodes)
+		prover, claimed := so.lookout.Prover(max(v.Committee.Epoch, proven.Latest().Epoch), v.nodes)
+		asking := so.ctx
 		if claimed {
-			asking = peer.WithMaxReply(asking, n.lookout.MaxProof(len(wire.Marshal(v.Committee))))
+			asking = peer.WithMaxReply(asking, so.lookout.MaxProof(len(wire.Marshal(v.Committee))))
 		}
-		n.lookout.mu.Unlock()
-		caughtUp := n.caughtUp.Load()
-		if caughtUp && !look.Stale && n.ahead.Swap(nil) != nil { // what was proven on the way is of no more use
-			proven = ledger.NewHintVerifier(n.Genesis)
+		so.lookout.mu.Unlock()
+		caughtUp := so.caughtUp.Load()
+		if caughtUp && !look.Stale && so.ahead.Swap(nil) != nil { // what was proven on the way is of no more use
+			proven = ledger.NewHintVerifier(so.Genesis)
 		}
 		verifier := proven
 		if look.Seeds || !caughtUp {
 			for _, seed := range seeds {
-				n.running.Go(func() { n.learnLatest(n.ctx, seed, verifier) })
+				so.running.Go(func() { so.learnLatest(so.ctx, seed, verifier) })
 			}
 		}
 		for _, other := range look.Nodes {
-			n.running.Go(func() { n.askIfAhead(other) })
+			so.running.Go(func() { so.askIfAhead(other) })
 		}
 		if claimed {
-			n.running.Go(func() { n.learnLatest(asking, remote.At(n.Network, prover), verifier) })
+			so.running.Go(func() { so.learnLatest(asking, remote.At(so.Network, prover), verifier) })
 		}
-		n.turnToLatest(verifier)
-		if !follow.Sleep(n.ctx, catchup.LookEvery) {
+		so.turnToLatest(verifier)
+		if !follow.Sleep(so.ctx, catchup.LookEvery) {
 			return
 		}
 	}
 }
 
 // askIfAhead asks a node for its status, which is small, and tells the lookout what epoch it claims.
-func (n *node) askIfAhead(other committee.Node) {
-	ctx, cancel := context.WithTimeout(n.ctx, callTimeout)
+func (so *sources) askIfAhead(other committee.Node) {
+	ctx, cancel := context.WithTimeout(so.ctx, callTimeout)
 	defer cancel()
-	s, err := remote.At(n.Network, other).Status(peer.WithMaxReply(ctx, catchup.MaxStatus), remote.StatusRequest{Brief: true})
-	v := n.now()
+	s, err := remote.At(so.Network, other).Status(peer.WithMaxReply(ctx, catchup.MaxStatus), remote.StatusRequest{Brief: true})
+	v := so.now()
 	if err != nil || s.Ledger != v.Ledger || s.Height <= v.Tip.Height {
 		return
 	}
-	n.hint(other)
-	n.lookout.mu.Lock()
-	defer n.lookout.mu.Unlock()
-	n.lookout.Claimed(other.Key, s.Epoch)
+	so.hint(other)
+	so.lookout.mu.Lock()
+	defer so.lookout.mu.Unlock()
+	so.lookout.Claimed(other.Key, s.Epoch)
 }
 
 // learnLatest has one node prove who sits now.
-func (n *node) learnLatest(ctx context.Context, from remote.Node, proven *ledger.Verifier) {
+func (so *sources) learnLatest(ctx context.Context, from remote.Node, proven *ledger.Verifier) {
 	if _, err := follow.Latest(ctx, from, proven); err != nil {
-		n.Log.Debug("a node proves no later committee", "node", from.Name, "error", err)
+		so.Log.Debug("a node proves no later committee", "node", from.Name, "error", err)
 	}
-	n.turnToLatest(proven)
+	so.turnToLatest(proven)
 }
 
 // turnToLatest has the node fetch from the dealers of the latest proven committee, if that is later than its own.
-func (n *node) turnToLatest(proven *ledger.Verifier) {
+func (so *sources) turnToLatest(proven *ledger.Verifier) {
 	latest := proven.Latest()
-	if latest.Epoch <= n.now().Committee.Epoch {
+	if latest.Epoch <= so.now().Committee.Epoch {
 		return
 	}
-	n.ahead.Store(latest)
+	so.ahead.Store(latest)
 	for _, dealer := range latest.Nodes() {
-		if !n.is(dealer) {
-			n.hint(dealer)
+		if !so.is(dealer) {
+			so.hint(dealer)
 		}
 	}
 }
 
 // latestDealers returns whom to fetch history from, by seat: the dealers of v, or later ones that have been proven.
-func (n *node) latestDealers(v *view) []committee.Node {
-	if ahead := n.ahead.Load(); ahead != nil && ahead.Epoch > v.Committee.Epoch {
+func (so *sources) latestDealers(v *view) []committee.Node {
+	if ahead := so.ahead.Load(); ahead != nil && ahead.Epoch > v.Committee.Epoch {
 		return ahead.Nodes()
 	}
 	return v.dealers

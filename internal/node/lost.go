@@ -17,13 +17,13 @@ import (
 // and stops waiting for it once the authority has written its positions off.
 
 // newScrub returns the scrub of the node's history, which is how cold damage comes to light.
-func (n *node) newScrub() *scrub.Scrub {
+func (rp *replica) newScrub() *scrub.Scrub {
 	s := scrub.New(scrub.Config{
-		Options: n.Scrub, Stagger: scrub.StaggerOf(n.self), FS: n.FS, Path: n.FS.PathJoin(n.Dir, ScrubFile), Log: n.Log,
-		NewChecker: func(pace func(int) error) scrub.Checker { return n.store.NewChecker(pace) },
+		Options: rp.Scrub, Stagger: scrub.StaggerOf(rp.self), FS: rp.FS, Path: rp.FS.PathJoin(rp.Dir, ScrubFile), Log: rp.Log,
+		NewChecker: func(pace func(int) error) scrub.Checker { return rp.store.NewChecker(pace) },
 	})
-	if n.Metrics != nil {
-		s.Register(n.Metrics)
+	if rp.Metrics != nil {
+		s.Register(rp.Metrics)
 	}
 	return s
 }
@@ -45,8 +45,8 @@ func (t *term) heed(d *ledger.Decree) {
 
 // heeded returns the positions that the write-offs name which this dealer has heeded, and which have not expired.
 // It takes all of them, or anyone could undo a whole write-off by posting a partial one again.
-func (n *node) heeded(v *view) (positions ledger.Spans) {
-	t := n.term(v.Committee.Epoch)
+func (ro *rotation) heeded(v *view) (positions ledger.Spans) {
+	t := ro.term(v.Committee.Epoch)
 	if t == nil {
 		return nil
 	}
@@ -62,8 +62,8 @@ func (n *node) heeded(v *view) (positions ledger.Spans) {
 
 // waive stops waiting for a batch if the ledger has written off all its positions, and reports
 // whether it did. That includes a batch whose trades had all been saved before.
-func (n *node) waive(gap store.Gap, writtenOff ledger.Spans) bool {
-	waived, err := n.store.Waive(gap, writtenOff)
+func (bf *backfill) waive(gap store.Gap, writtenOff ledger.Spans) bool {
+	waived, err := bf.store.Waive(gap, writtenOff)
 	return waived && err == nil
 }
 
@@ -76,58 +76,58 @@ type shortage struct {
 func (s shortage) Unwrap() error { return s.error }
 
 // noteFailure records a failed attempt at a gap, and tells the operator once it is stuck.
-func (n *node) noteFailure(gap store.Gap, cause error) {
-	if n.awaitsBlocks(gap) {
-		n.backlog.Deferred(time.Now(), gap)
+func (bf *backfill) noteFailure(gap store.Gap, cause error) {
+	if bf.awaitsBlocks(gap) {
+		bf.backlog.Deferred(time.Now(), gap)
 		return
 	}
 	short, _ := errors.AsType[shortage](cause)
-	if !n.backlog.Failed(time.Now(), gap, short.found) || !n.metrics.blames.Allow() {
+	if !bf.backlog.Failed(time.Now(), gap, short.found) || !bf.metrics.blames.Allow() {
 		return
 	}
-	positions, _ := n.store.Positions(gap) // an error stops the store
-	n.Log.Warn("the other nodes cannot supply a batch; see the runbook's section \"Lost batch\"",
+	positions, _ := bf.store.Positions(gap) // an error stops the store
+	bf.Log.Warn("the other nodes cannot supply a batch; see the runbook's section \"Lost batch\"",
 		"batch", gap.Batch, "height", gap.Height, "positions", positions.String(),
-		"columns_found", short.found, "columns_needed", n.now().Committee.Size().Threshold(), "error", cause)
+		"columns_found", short.found, "columns_needed", bf.now().Committee.Size().Threshold(), "error", cause)
 }
 
 // awaitsBlocks reports whether a gap's manifest may only be waiting for blocks that are being mended.
 // It cannot be checked without them, so its failure says nothing about the other nodes.
-func (n *node) awaitsBlocks(gap store.Gap) bool {
-	manifest, _ := n.store.Has(gap.Batch)
-	return !manifest && !n.blockLost.Load() && len(n.store.SuspectBlocks(1)) > 0
+func (bf *backfill) awaitsBlocks(gap store.Gap) bool {
+	manifest, _ := bf.store.Has(gap.Batch)
+	return !manifest && !bf.follower.blockLost.Load() && len(bf.store.SuspectBlocks(1)) > 0
 }
 
-// watchHoles keeps n.holes up to date. It does not wait on a search, which can take seconds.
-func (n *node) watchHoles() {
+// watchHoles keeps bf.holes up to date. It does not wait on a search, which can take seconds.
+func (bf *backfill) watchHoles() {
 	seconds := time.NewTicker(time.Second)
 	defer seconds.Stop()
-	for n.ctx.Err() == nil {
-		changed := n.changed.next()
-		n.takeStock()
-		follow.Sleep(n.ctx, time.Duration(n.holes.Load().stuck.Count/fillPage)*fillPause/5) // many lost batches must not keep a core busy
+	for bf.ctx.Err() == nil {
+		changed := bf.changed.next()
+		bf.takeStock()
+		follow.Sleep(bf.ctx, time.Duration(bf.holes.Load().stuck.Count/fillPage)*fillPause/5) // many lost batches must not keep a core busy
 		select {
 		case <-changed:
 		case <-seconds.C:
-		case <-n.ctx.Done():
+		case <-bf.ctx.Done():
 		}
 	}
 }
 
-func (n *node) takeStock() {
-	v, gaps := n.now(), n.store.Missing(fillPage)
-	manifests := n.store.SuspectManifests(fillPage) // no write-off makes up for one of these
-	damaged := len(n.store.SuspectBlocks(fillPage)) + len(manifests)
+func (bf *backfill) takeStock() {
+	v, gaps := bf.now(), bf.store.Missing(fillPage)
+	manifests := bf.store.SuspectManifests(fillPage) // no write-off makes up for one of these
+	damaged := len(bf.store.SuspectBlocks(fillPage)) + len(manifests)
 	for _, gap := range gaps {
-		if n.store.Damaged(gap.Batch) && !slices.Contains(manifests, gap.Batch) && !n.isWithin(v.WrittenOff, gap) {
+		if bf.store.Damaged(gap.Batch) && !slices.Contains(manifests, gap.Batch) && !bf.isWithin(v.WrittenOff, gap) {
 			damaged++
 		}
 	}
 	var stuck remote.Stuck
 	var all []ledger.Span
-	for _, s := range n.backlog.Stuck() {
+	for _, s := range bf.backlog.Stuck() {
 		stuck.Count++
-		positions, _ := n.store.Positions(s.Gap) // an error stops the store
+		positions, _ := bf.store.Positions(s.Gap) // an error stops the store
 		all = append(all, positions...)
 		if len(stuck.Oldest) < remote.MaxStuck {
 			stuck.Oldest = append(stuck.Oldest, remote.StuckBatch{Batch: s.Batch, Height: s.Height, Positions: positions, Found: s.Found})
@@ -136,12 +136,12 @@ func (n *node) takeStock() {
 	exact := ledger.Spans{}.With(all...)
 	stuck.Positions = exact.Joined(ledger.MaxSpans)
 	stuck.Between = stuck.Positions.Len() - exact.Len()
-	n.holes.Store(&holes{missing: len(gaps), damaged: damaged, stuck: stuck})
+	bf.holes.Store(&holes{missing: len(gaps), damaged: damaged, stuck: stuck})
 }
 
 // isWithin reports whether spans hold every position of a gap's batch.
-func (n *node) isWithin(spans ledger.Spans, gap store.Gap) bool {
-	positions, err := n.store.Positions(gap)
+func (bf *backfill) isWithin(spans ledger.Spans, gap store.Gap) bool {
+	positions, err := bf.store.Positions(gap)
 	return err == nil && spans.Covers(positions...)
 }
 

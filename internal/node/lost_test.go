@@ -52,7 +52,7 @@ func TestADealerWaitsOnlyForTheColumnsThatItsVoteVouchesFor(t *testing.T) {
 		}
 		n := bare(l, state.Committee.Seats[0].Key)
 		n.store = withoutColumns(t, l)
-		if got := n.awaitsColumns(n.newView(&state, nil, nil)); got != want {
+		if got := n.backfill.awaitsColumns(n.newView(&state, nil, nil)); got != want {
 			t.Errorf("%s, it waits: %v", when, got)
 		}
 	}
@@ -97,8 +97,8 @@ func TestAPageOfLostBatchesDoesNotHideTheNextGap(t *testing.T) {
 		n, network := bare(l, l.State.Committee.Seats[0].Key), empty{asked: make(chan batch.ID)}
 		n.ctx, n.store, n.Network, n.Log = ctx, history, network, slog.New(slog.DiscardHandler)
 		n.metrics = newMetrics(n)
-		n.running.Go(n.fillColumns)
-		defer n.fetcher.Close()
+		n.running.Go(n.backfill.fillColumns)
+		defer n.sources.fetcher.Close()
 		defer n.running.Close()
 		defer cancel()
 		for {
@@ -137,10 +137,10 @@ func waitingForLostBatches(t *testing.T, batches int, test func(*testing.T, *led
 		n := bare(l, l.State.Committee.Seats[0].Key)
 		n.ctx, n.store, n.Network, n.Log = ctx, history, &remnant{ledger: l}, slog.New(slog.DiscardHandler)
 		n.metrics = newMetrics(n)
-		n.terms.add(&term{node: n, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)})
-		n.running.Go(n.fillColumns)
-		n.running.Go(n.watchHoles)
-		defer n.fetcher.Close()
+		n.rotation.terms.add(&term{dealer: n.dealer, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)})
+		n.running.Go(n.backfill.fillColumns)
+		n.running.Go(n.backfill.watchHoles)
+		defer n.sources.fetcher.Close()
 		defer n.running.Close()
 		defer cancel()
 		time.Sleep(2 * backlog.StuckAfter)
@@ -152,7 +152,7 @@ func waitingForLostBatches(t *testing.T, batches int, test func(*testing.T, *led
 func postWriteOff(t *testing.T, l *ledgertest.Ledger, n *node, lost ledger.Spans) ledger.Note {
 	t.Helper()
 	note := l.Decree(ledger.Decree{Act: ledger.WriteOff, Lost: lost, ExpiresMs: max(nowMs(), l.State.Tip.TimeMs) + 3_600_000})
-	if _, err := n.post(t.Context(), peer.Caller{Standing: peer.Insider}, &note); err != nil {
+	if _, err := n.dealer.post(t.Context(), peer.Caller{Standing: peer.Insider}, &note); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(3 * time.Second)
@@ -162,11 +162,11 @@ func postWriteOff(t *testing.T, l *ledgertest.Ledger, n *node, lost ledger.Spans
 func TestAWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T) {
 	waitingForLostBatches(t, 2, func(t *testing.T, l *ledgertest.Ledger, n *node) {
 		postWriteOff(t, l, n, ledger.Spans{{First: 2, Last: 2}})
-		if !n.awaitsColumns(n.now()) {
+		if !n.backfill.awaitsColumns(n.now()) {
 			t.Error("the dealer votes, although no decree names position 4")
 		}
 		second := postWriteOff(t, l, n, ledger.Spans{{First: 4, Last: 4}})
-		if n.awaitsColumns(n.now()) {
+		if n.backfill.awaitsColumns(n.now()) {
 			t.Error("the dealer waits for batches that the authority has named")
 		}
 		// A restart keeps what the store lists.
@@ -176,7 +176,7 @@ func TestAWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T) {
 		l.Add(ledger.Proposal{Notes: []ledger.Note{second}})
 		n.view.Store(n.newView(l.State, nil, nil))
 		time.Sleep(time.Minute)
-		if stuck := n.holes.Load().stuck; stuck.Count != 1 || stuck.Oldest[0].Positions.String() != "2" {
+		if stuck := n.backfill.holes.Load().stuck; stuck.Count != 1 || stuck.Oldest[0].Positions.String() != "2" {
 			t.Errorf("the ledger has written off only position 4, and the dealer reports %+v", stuck)
 		}
 	})
@@ -185,11 +185,11 @@ func TestAWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T) {
 func TestAnExpiredWriteOffIsNotHeeded(t *testing.T) {
 	waitingForLostBatches(t, 1, func(t *testing.T, l *ledgertest.Ledger, n *node) {
 		note := postWriteOff(t, l, n, ledger.Spans{{First: 2, Last: 2}})
-		if n.awaitsColumns(n.now()) {
+		if n.backfill.awaitsColumns(n.now()) {
 			t.Error("the dealer does not heed the write-off")
 		}
 		note.Decree.ExpiresMs = nowMs() - 1 // an hour of searches would take long, even in simulated time
-		if !n.awaitsColumns(n.now()) {
+		if !n.backfill.awaitsColumns(n.now()) {
 			t.Error("the dealer votes without the batch")
 		}
 	})
@@ -204,8 +204,8 @@ func TestOneWriteOffCanNameMoreBatchesThanAStatusLists(t *testing.T) {
 			t.Fatal(err)
 		}
 		postWriteOff(t, l, n, status.Stuck.Positions)
-		if status.Stuck.Positions.Len() != lost || n.awaitsColumns(n.now()) {
-			t.Errorf("of %d lost trades, the status names %v, and the dealer waits: %v", lost, status.Stuck.Positions, n.awaitsColumns(n.now()))
+		if status.Stuck.Positions.Len() != lost || n.backfill.awaitsColumns(n.now()) {
+			t.Errorf("of %d lost trades, the status names %v, and the dealer waits: %v", lost, status.Stuck.Positions, n.backfill.awaitsColumns(n.now()))
 		}
 	})
 }
@@ -254,13 +254,13 @@ func TestALostManifestCountsAsDamageEvenIfItsBatchIsWaived(t *testing.T) {
 	n.store = rottedHistory(t, l, offer.Manifest)
 	expect := func(when string) {
 		t.Helper()
-		n.takeStock()
-		if damaged := n.holes.Load().damaged; damaged != 1 {
+		n.backfill.takeStock()
+		if damaged := n.backfill.holes.Load().damaged; damaged != 1 {
 			t.Errorf("%s, the node counts %d damaged records", when, damaged)
 		}
 	}
 	expect("while the batch is sought")
-	if !n.waive(store.Gap{Height: b.Header.Height, Batch: offer.Certificate.Batch}, ledger.Spans{{First: 1, Last: 1}}) {
+	if !n.backfill.waive(store.Gap{Height: b.Header.Height, Batch: offer.Certificate.Batch}, ledger.Spans{{First: 1, Last: 1}}) {
 		t.Fatal("the gap was not waived")
 	}
 	expect("once it is waived")
@@ -275,17 +275,17 @@ func TestABatchIsNotStuckWhileItsBlockIsBeingMended(t *testing.T) {
 	n := bare(l, l.State.Committee.Seats[0].Key)
 	n.ctx, n.store, n.Network, n.Log = t.Context(), rottedHistory(t, l, offer.Manifest, b), &remnant{ledger: l}, slog.New(slog.DiscardHandler)
 	n.FS, n.Genesis, n.metrics = disk.OS, l.Genesis, newMetrics(n)
-	defer n.fetcher.Close()
+	defer n.sources.fetcher.Close()
 	stuckAfterFailing := func() bool {
 		gap := store.Gap{Height: b.Header.Height, Batch: offer.Certificate.Batch}
-		n.backlog.Failed(time.Now().Add(-backlog.StuckAfter), gap, 0)
-		n.fillOrWaive(gap)
-		return len(n.backlog.Stuck()) > 0
+		n.backfill.backlog.Failed(time.Now().Add(-backlog.StuckAfter), gap, 0)
+		n.backfill.fillOrWaive(gap)
+		return len(n.backfill.backlog.Stuck()) > 0
 	}
 	if stuckAfterFailing() {
 		t.Error("before it has asked any node, the node reports that they cannot supply the batch")
 	}
-	if err := n.mendHistory(); err != nil {
+	if err := n.follower.mendHistory(); err != nil {
 		t.Fatal(err)
 	}
 	if !stuckAfterFailing() {

@@ -50,7 +50,7 @@ func fillBesideALateMate(t *testing.T, l *ledgertest.Ledger, own int, id batch.I
 			}
 			return &remote.ColumnList{l.Column(id, seat)}, nil
 		}})
-		if err := n.fill(store.Gap{Batch: id}); err != nil {
+		if err := n.backfill.fill(store.Gap{Batch: id}); err != nil {
 			t.Fatal(err)
 		}
 		took, parts = time.Since(began), asked.Load()
@@ -109,7 +109,7 @@ func TestARepairOverASlowLinkDoesNotAskEveryNode(t *testing.T) {
 		for i := range 250 {
 			v.nodes = append(v.nodes, committee.Node{Key: sign.PublicKey{1, byte(i)}})
 		}
-		runBare(t, n, history, network, func() { n.fetchColumn(store.Gap{Batch: id}, manifest, nil) })
+		runBare(t, n, history, network, func() { n.backfill.fetchColumn(store.Gap{Batch: id}, manifest, nil) })
 		time.Sleep(15 * time.Second)
 		asked := 0
 		for range network.called.Range {

@@ -52,29 +52,29 @@ func newMetrics(n *node) *metrics {
 		o.ConstLabels = prometheus.Labels{"phase": phase.String()}
 		with.NewGaugeFunc(prometheus.GaugeOpts(o), oneIf(func() bool { return n.now().Handover.Status().Phase == phase }))
 	}
-	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.holes.Load().missing) })
-	gauge("damaged_records", "Blocks and batches that the disk has damaged and that are yet to be mended, up to a cap.", func() uint64 { return uint64(n.holes.Load().damaged) })
-	gauge("fetch_window_bytes", "How many bytes of blocks, manifests and columns the node may have in flight.", func() uint64 { return uint64(n.fetcher.Window()) })
-	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.holes.Load().stuck.Count) })
+	gauge("missing_columns", "Ordered batches whose column is yet to be fetched, up to a cap.", func() uint64 { return uint64(n.backfill.holes.Load().missing) })
+	gauge("damaged_records", "Blocks and batches that the disk has damaged and that are yet to be mended, up to a cap.", func() uint64 { return uint64(n.backfill.holes.Load().damaged) })
+	gauge("fetch_window_bytes", "How many bytes of blocks, manifests and columns the node may have in flight.", func() uint64 { return uint64(n.sources.fetcher.Window()) })
+	gauge("stuck_batches", "Batches that the node lacks and that the other nodes have not been able to supply.", func() uint64 { return uint64(n.backfill.holes.Load().stuck.Count) })
 	gauge("written_off_trades", "Positions that the authority has written off.", func() uint64 { return n.now().WrittenOff.Len() })
 	with.NewCounterFunc(opts("mended_records_total", "Records that were read or written again after a failed read."), func() float64 { return float64(n.store.Mended()) })
 	gauge("spare_bytes", "What the columns that are kept for other seats take of the disk.", func() uint64 { return uint64(n.spares.Bytes()) })
 	with.NewCounterFunc(opts("spare_dropped_bytes_total", "Spare columns that were dropped early, for want of room."), func() float64 { return float64(n.spares.Dropped()) })
-	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.evidence.Len()) })
+	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.dealer.evidence.Len()) })
 	gauge("disk_free_bytes", "The room that is left on the data folder's disk.", n.room.free.Load)
 	gauge("disk_shortfall", "1 if the node takes no trades for want of room, and 2 if it does not vote either.", func() uint64 { return uint64(n.room.shortfall()) })
-	flag("stocked", "Whether the node has caught up, and holds its columns of all but the latest blocks.", func() bool { return n.caughtUp.Load() && n.stocked(n.now()) })
+	flag("stocked", "Whether the node has caught up, and holds its columns of all but the latest blocks.", func() bool { return n.caughtUp.Load() && n.backfill.stocked(n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)
 	gauge("overdue_nodes", "Nodes that have not rekeyed since the draw before last.", func() uint64 { return uint64(len(n.now().Handover.Overdue())) })
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })
-	gauge("ordering_round", "The round of voting on the next block, from 0.", func() uint64 { return uint64(n.waiting().Round) })
-	gauge("ordering_timeout_level", "How many times the timeouts of voting have been doubled.", func() uint64 { return uint64(n.waiting().Level) })
+	gauge("ordering_round", "The round of voting on the next block, from 0.", func() uint64 { return uint64(n.rotation.waiting().Round) })
+	gauge("ordering_timeout_level", "How many times the timeouts of voting have been doubled.", func() uint64 { return uint64(n.rotation.waiting().Level) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ordering_proposal_timeout_seconds", "How long this dealer waits for a proposal.")),
-		func() float64 { return n.waiting().Timeout.Seconds() })
-	flag("voting", "Whether the node votes.", n.voting)
+		func() float64 { return n.rotation.waiting().Timeout.Seconds() })
+	flag("voting", "Whether the node votes.", n.rotation.voting)
 	flag("vault_share", "Whether the node holds a share of the vault key.", func() bool {
-		t := n.term(n.now().Committee.Epoch)
+		t := n.rotation.term(n.now().Committee.Epoch)
 		return t != nil && t.vault.Load() != nil
 	})
 	return &metrics{
@@ -102,19 +102,19 @@ func oneIf(holds func() bool) func() float64 {
 }
 
 // blame names the sender of something invalid, and returns err.
-func (n *node) blame(sender sign.PublicKey, what string, err error) error {
-	if n.now().tooOld() || code.Of(err) == code.TooOld {
+func (so *sources) blame(sender sign.PublicKey, what string, err error) error {
+	if so.now().tooOld() || code.Of(err) == code.TooOld {
 		return err // this build cannot tell what is invalid by now
 	}
-	name := n.now().names[sender]
+	name := so.now().names[sender]
 	if name == "" {
 		name = "stranger"
 	} else {
-		n.shun(sender)
+		so.shun(sender)
 	}
-	n.metrics.refused.WithLabelValues(what, name).Inc()
-	if n.metrics.blames.Allow() {
-		n.Log.Warn("refused", "what", what, "sender", name, "error", err)
+	so.metrics.refused.WithLabelValues(what, name).Inc()
+	if so.metrics.blames.Allow() {
+		so.Log.Warn("refused", "what", what, "sender", name, "error", err)
 	}
 	return err
 }

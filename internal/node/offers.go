@@ -34,45 +34,45 @@ func (o *offers) allow(gateway sign.PublicKey) bool {
 }
 
 // admitOffer returns the chain that an offered header must follow, and whether the offer is worth checking.
-func (n *node) admitOffer(from sign.PublicKey, h *ledger.Header) (head ledger.Chain, wanted bool, _ error) {
-	v := n.now()
+func (fo *follower) admitOffer(from sign.PublicKey, h *ledger.Header) (head ledger.Chain, wanted bool, _ error) {
+	v := fo.now()
 	if !v.gateways[from] {
-		return head, false, n.blame(from, "sealed", code.Unauthenticated.Errorf("only a gateway may offer a block"))
+		return head, false, fo.sources.blame(from, "sealed", code.Unauthenticated.Errorf("only a gateway may offer a block"))
 	}
-	head, full := n.queue.head(v.Chain)
-	return head, !full && h.Height == head.Tip.Height+1 && n.offers.allow(from), nil
+	head, full := fo.queue.head(v.Chain)
+	return head, !full && h.Height == head.Tip.Height+1 && fo.offers.allow(from), nil
 }
 
 // offeredTip takes the next block from a gateway.
-func (n *node) offeredTip(_ context.Context, from peer.Caller, b *ledger.Block) ([]byte, error) {
-	if _, wanted, err := n.admitOffer(from.Key, &b.Header); !wanted {
+func (fo *follower) offeredTip(_ context.Context, from peer.Caller, b *ledger.Block) ([]byte, error) {
+	if _, wanted, err := fo.admitOffer(from.Key, &b.Header); !wanted {
 		return nil, err
 	}
-	return nil, n.takeOffered(from.Key, b)
+	return nil, fo.takeOffered(from.Key, b)
 }
 
 // offeredSeal takes the next block's header and seal from a gateway, and the body from this
 // dealer's own lock. A dealer that did not precommit the block gets it later from one that did.
-func (n *node) offeredSeal(_ context.Context, from peer.Caller, s *ledger.SealedHeader) ([]byte, error) {
-	head, wanted, err := n.admitOffer(from.Key, &s.Header)
+func (fo *follower) offeredSeal(_ context.Context, from peer.Caller, s *ledger.SealedHeader) ([]byte, error) {
+	head, wanted, err := fo.admitOffer(from.Key, &s.Header)
 	if !wanted {
 		return nil, err
 	}
 	if err := s.Header.Verify(head.Ledger, head.Committee, &s.Seal); err != nil {
-		return nil, n.blame(from.Key, "sealed", err)
+		return nil, fo.sources.blame(from.Key, "sealed", err)
 	}
-	for _, body := range signing.LockedBodies(n.FS, n.engineDir(), s.Header.Epoch, wire.Marshal(&s.Header)) {
+	for _, body := range signing.LockedBodies(fo.FS, fo.engineDir(), s.Header.Epoch, wire.Marshal(&s.Header)) {
 		// A copy that is damaged, or is being written, is no fault of the gateway's.
 		b := &ledger.Block{Header: s.Header, Seal: s.Seal}
 		if wire.Unmarshal(body, &b.Body) == nil && head.Check(b) == nil {
-			return nil, n.takeOffered(from.Key, b)
+			return nil, fo.takeOffered(from.Key, b)
 		}
 	}
 	return nil, nil
 }
 
 // takeOffered checks and queues a block like one that was pulled.
-func (n *node) takeOffered(from sign.PublicKey, b *ledger.Block) error {
-	_, err := n.takeBlocks(pulled{&remote.BlocksReply{Blocks: []ledger.Block{*b}}, committee.Node{Key: from}, b.Header.Height})
+func (fo *follower) takeOffered(from sign.PublicKey, b *ledger.Block) error {
+	_, err := fo.takeBlocks(pulled{&remote.BlocksReply{Blocks: []ledger.Block{*b}}, committee.Node{Key: from}, b.Header.Height})
 	return err
 }

@@ -66,7 +66,7 @@ func (t *term) abridged(message []byte) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.whole == nil || &p.whole[0] != &message[0] {
-		p.whole, p.shorter = message, p.certificates.Abridge(t.node.self, message)
+		p.whole, p.shorter = message, p.certificates.Abridge(t.dealer.self, message)
 	}
 	return p.shorter
 }
@@ -122,10 +122,10 @@ func (t *term) askProposer(seat int, a *abridge.Abridged) bool {
 }
 
 // serveCertificates gives another dealer the certificates that this one's proposal named.
-func (n *node) serveCertificates(_ context.Context, from peer.Caller, digests *remote.DigestList) ([]byte, error) {
-	v := n.now()
+func (dl *dealer) serveCertificates(_ context.Context, from peer.Caller, digests *remote.DigestList) ([]byte, error) {
+	v := dl.now()
 	seat, sits := v.seatOf(from)
-	t := n.term(v.Committee.Epoch)
+	t := dl.rotation.term(v.Committee.Epoch)
 	if !sits || t == nil {
 		return nil, code.Unavailable.Errorf("only sitting dealers give each other certificates")
 	}

@@ -9,7 +9,7 @@ import (
 
 func TestQuestionsBeyondTheSlotsAreShed(t *testing.T) {
 	t.Parallel()
-	n := &node{questions: newSlots(1)}
+	n := &dealer{questions: newSlots(1)}
 	release, err := n.takeQuestion(t.Context(), sign.PublicKey{1})
 	if err != nil {
 		t.Fatal(err)

@@ -84,120 +84,120 @@ func (c *Config) probeRoom() error {
 }
 
 // awaitRoom ends a read-only run once the disk has twice the room below which such a run begins.
-func (n *node) awaitRoom() {
-	c := &n.readOnly.beneath
-	follow.Sleep(n.ctx, n.readOnly.patience)
-	for follow.Sleep(n.ctx, measureEvery) {
+func (pr *process) awaitRoom() {
+	c := &pr.readOnly.beneath
+	follow.Sleep(pr.ctx, pr.readOnly.patience)
+	for follow.Sleep(pr.ctx, measureEvery) {
 		usage, _ := c.FS.GetDiskUsage(c.Dir) // for the metric, which is 0 if that is unknown
-		n.room.free.Store(usage.AvailBytes)
+		pr.room.free.Store(usage.AvailBytes)
 		err := c.checkFree(2)
 		if err == nil {
 			err = c.probeRoom()
 		}
 		if err == nil {
-			n.fail(errRoomAgain)
+			pr.fail(errRoomAgain)
 		}
 	}
 }
 
 // overlayIsFull reports whether the node is read-only, and has no memory for more history.
-func (n *node) overlayIsFull() bool {
-	return n.readOnly != nil && n.readOnly.overlay.Written() > n.OverlayBytes
+func (pr *process) overlayIsFull() bool {
+	return pr.readOnly != nil && pr.readOnly.overlay.Written() > pr.OverlayBytes
 }
 
 // skimming reports whether the node has dropped blocks for that reason, so that its tip is not the ledger's.
-func (n *node) skimming() bool { return n.readOnly != nil && n.readOnly.skimming.Load() }
+func (pr *process) skimming() bool { return pr.readOnly != nil && pr.readOnly.skimming.Load() }
 
 // skim has a read-only node act on a checked run of blocks that follows head, before it keeps them.
 // It returns those that are to be queued. Once the overlay is full that is none, and only the head moves on.
-func (n *node) skim(head ledger.Chain, run []ledger.Block) []ledger.Block {
-	if n.readOnly == nil || len(run) == 0 {
+func (fo *follower) skim(head ledger.Chain, run []ledger.Block) []ledger.Block {
+	if fo.readOnly == nil || len(run) == 0 {
 		return run
 	}
 	for i := range run {
 		for _, note := range run[i].Body.Notes {
 			if d := note.Decree; d != nil && d.Act == ledger.RevokeGrant {
-				n.noteDecrees(d.Number)
+				fo.noteDecrees(d.Number)
 			}
 		}
 		head = head.After(&run[i])
 	}
-	n.noteSealedIn(head.Tip.Epoch)
-	if !n.overlayIsFull() {
+	fo.noteSealedIn(head.Tip.Epoch)
+	if !fo.overlayIsFull() {
 		return run
 	}
-	if !n.skimming() {
-		n.readOnly.skimming.Store(true)
-		n.Log.Warn("this read-only node has no memory for more blocks; it goes on checking them for revocations and handovers")
+	if !fo.skimming() {
+		fo.readOnly.skimming.Store(true)
+		fo.Log.Warn("this read-only node has no memory for more blocks; it goes on checking them for revocations and handovers")
 	}
-	n.queue.skipTo(head)
-	if epoch := head.Committee.Epoch; epoch > n.sitting() {
-		n.succeeded.Store(epoch) // the keeper then erases from memory and from the overlay alone
-		n.beginGrace(epoch)
+	fo.queue.skipTo(head)
+	if epoch := head.Committee.Epoch; epoch > fo.rotation.sitting() {
+		fo.rotation.succeeded.Store(epoch) // the keeper then erases from memory and from the overlay alone
+		fo.rotation.beginGrace(epoch)
 	}
-	n.changed.raise()
+	fo.changed.raise()
 	return nil
 }
 
 // beginReadOnly turns off batches and votes. It finds out whether a revocation could be recorded,
 // and what the disk holds that is to be erased.
-func (n *node) beginReadOnly() {
-	r, v := n.readOnly, n.now()
-	n.room.state.Store(int32(notVoting))
-	if err := watermark.NoteDecrees(r.beneath.KeyFS, n.KeyFile, v.Decrees); err != nil {
+func (rp *replica) beginReadOnly() {
+	r, v := rp.readOnly, rp.now()
+	rp.room.state.Store(int32(notVoting))
+	if err := watermark.NoteDecrees(r.beneath.KeyFS, rp.KeyFile, v.Decrees); err != nil {
 		r.decrees.Store(math.MaxUint64)
-		n.Log.Warn("this read-only node could not record a revocation, so it serves the parties of a trade and no grant", "error", err)
+		rp.Log.Warn("this read-only node could not record a revocation, so it serves the parties of a trade and no grant", "error", err)
 	}
-	if v.Tip.Height <= n.before.Height { // the tip was synced, so if it is a closing block, that is durable
-		n.noteSealedIn(v.Committee.Epoch)
+	if v.Tip.Height <= rp.before.Height { // the tip was synced, so if it is a closing block, that is durable
+		rp.noteSealedIn(v.Committee.Epoch)
 	}
 }
 
 // noteDecrees keeps a read-only node from serving grants by a view with fewer decrees, in this run and in later ones.
-func (n *node) noteDecrees(count uint64) {
-	r := n.readOnly
+func (rp *replica) noteDecrees(count uint64) {
+	r := rp.readOnly
 	r.noting.Lock()
 	defer r.noting.Unlock()
 	if count <= r.decrees.Load() {
 		return
 	}
 	r.decrees.Store(count)
-	if err := watermark.NoteDecrees(r.beneath.KeyFS, n.KeyFile, count); err != nil {
-		n.Log.Warn("could not record a decree in the watermark; after a restart this node must hear of it again", "error", err)
+	if err := watermark.NoteDecrees(r.beneath.KeyFS, rp.KeyFile, count); err != nil {
+		rp.Log.Warn("could not record a decree in the watermark; after a restart this node must hear of it again", "error", err)
 	}
 }
 
 // lacksDecrees reports whether the node has seen a decree that v does not have.
-func (n *node) lacksDecrees(v *view) bool {
-	return v.Decrees < n.before.Decrees || n.readOnly != nil && v.Decrees < n.readOnly.decrees.Load()
+func (rp *replica) lacksDecrees(v *view) bool {
+	return v.Decrees < rp.before.Decrees || rp.readOnly != nil && v.Decrees < rp.readOnly.decrees.Load()
 }
 
 // noteSealedIn tells eraseBeneath that the epochs before this one are over for good. A closing block
 // in the overlay is not enough, because a loss of power could still take that from everybody.
-func (n *node) noteSealedIn(epoch uint64) {
-	r := n.readOnly
+func (rp *replica) noteSealedIn(epoch uint64) {
+	r := rp.readOnly
 	r.noting.Lock()
 	defer r.noting.Unlock()
 	if epoch > r.sealedIn.Load() {
 		r.sealedIn.Store(epoch)
-		n.changed.raise()
+		rp.changed.raise()
 	}
 }
 
 // eraseBeneath erases old secrets from the real disk, for as long as a read-only node runs.
-func (n *node) eraseBeneath() {
-	c := &n.readOnly.beneath
-	for erased := uint64(0); n.ctx.Err() == nil; {
-		changed := n.changed.next()
-		if first := n.readOnly.sealedIn.Load(); first > erased {
+func (rp *replica) eraseBeneath() {
+	c := &rp.readOnly.beneath
+	for erased := uint64(0); rp.ctx.Err() == nil; {
+		changed := rp.changed.next()
+		if first := rp.readOnly.sealedIn.Load(); first > erased {
 			erased = first
-			n.must(custody.Erase(c.custody(), first), "erasing from the full disk")
+			rp.must(custody.Erase(c.custody(), first), "erasing from the full disk")
 			needed := func(epoch uint64) bool { return epoch >= first }
-			n.must(store.DestroyKeyShares(c.FS, c.FS.PathJoin(c.Dir, KeySharesDir), needed), "removing old key shares")
+			rp.must(store.DestroyKeyShares(c.FS, c.FS.PathJoin(c.Dir, KeySharesDir), needed), "removing old key shares")
 		}
 		select {
 		case <-changed:
-		case <-n.ctx.Done():
+		case <-rp.ctx.Done():
 		}
 	}
 }

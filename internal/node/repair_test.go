@@ -46,7 +46,7 @@ func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
 	if err := history.PutManifest(offer.Certificate.Batch, offer.Manifest); err != nil {
 		t.Fatal(err)
 	}
-	if err := n.fill(store.Gap{Batch: offer.Certificate.Batch}); code.Of(err) != code.Unavailable {
+	if err := n.backfill.fill(store.Gap{Batch: offer.Certificate.Batch}); code.Of(err) != code.Unavailable {
 		t.Errorf("through its pool: %v", err)
 	}
 }
@@ -77,7 +77,7 @@ func TestADrawEndsTheWaitForAPoolMate(t *testing.T) {
 		n.view.Store(&view{seated.State, nil, &directory{seat: 0}})
 		time.AfterFunc(time.Second, func() { n.view.Store(seated); n.changed.raise() })
 		began := time.Now()
-		n.awaitRepairer(offer.Certificate.Batch, n.now().repairers(offer.Certificate.Batch))
+		n.backfill.awaitRepairer(offer.Certificate.Batch, n.now().repairers(offer.Certificate.Batch))
 		if time.Since(began) != time.Second {
 			t.Errorf("the column was needed after 1s, and the wait went on for %v", time.Since(began))
 		}
@@ -101,8 +101,8 @@ func TestADealerThatLostItsHistoryWaitsForNoPoolMate(t *testing.T) {
 		}
 		n.view.Store(n.newView(l.State, nil, nil))
 		n.caughtUp.Store(true)
-		err = errors.Join(n.noteDebt(), n.settleDebt())
-		if hurries, waits := n.columnsNeeded(n.now()), n.awaitsColumns(n.now()); err != nil || hurries != lost || waits != lost {
+		err = errors.Join(n.backfill.noteDebt(), n.backfill.settleDebt())
+		if hurries, waits := n.backfill.columnsNeeded(n.now()), n.backfill.awaitsColumns(n.now()); err != nil || hurries != lost || waits != lost {
 			t.Errorf("lost history: %v, hurries: %v, waits: %v, error: %v", lost, hurries, waits, err)
 		}
 	}
@@ -127,7 +127,7 @@ func TestARepairForWhichAVoteWaitsAsksEveryNode(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, network := bare(l, l.State.Committee.Seats[0].Key), new(silent)
 		n.ctx, n.store, n.Network = t.Context(), history, network
-		defer n.fetcher.Close()
+		defer n.sources.fetcher.Close()
 		pools := n.now().Registry.Pools
 		for seat := range pools {
 			for i := range 150 {
@@ -136,7 +136,7 @@ func TestARepairForWhichAVoteWaitsAsksEveryNode(t *testing.T) {
 		}
 		n.now().nodes = slices.Concat(pools...)
 		began := time.Now()
-		n.fill(store.Gap{Batch: offer.Certificate.Batch})
+		n.backfill.fill(store.Gap{Batch: offer.Certificate.Batch})
 		missed := 0
 		for _, other := range slices.Concat(pools...) {
 			if _, called := network.called.Load(other.Key); !called && other.Key != n.self {
@@ -232,8 +232,8 @@ func TestHistoryIsFetchedFromReplacedNodesAsALastResort(t *testing.T) {
 			n.ctx, n.store, n.Network, n.Log, n.Seeds = t.Context(), history, network, slog.New(slog.DiscardHandler), []string{moved}
 			n.view.Store(n.newView(restarted, nil, nil))
 			n.metrics = newMetrics(n)
-			defer n.fetcher.Close()
-			b, _, err := n.fetchBlock(gap.Height, before.Check)
+			defer n.sources.fetcher.Close()
+			b, _, err := n.sources.fetchBlock(gap.Height, before.Check)
 			if err != nil || before.Check(b) != nil {
 				t.Fatalf("%s: the block: %v", name, err)
 			}
@@ -242,14 +242,14 @@ func TestHistoryIsFetchedFromReplacedNodesAsALastResort(t *testing.T) {
 					t.Errorf("%s: a listed node was not asked first: %v", name, network.called)
 				}
 			}
-			m, err := n.manifest(n.ctx, fetch.Want{Priority: fetch.Manifests, Height: gap.Height}, b.Header.Epoch, offer.Certificate, 0)
+			m, err := n.follower.manifest(n.ctx, fetch.Want{Priority: fetch.Manifests, Height: gap.Height}, b.Header.Epoch, offer.Certificate, 0)
 			if err != nil {
 				t.Fatalf("%s: the manifest: %v", name, err)
 			}
 			if err := history.Append(b); err != nil {
 				t.Fatal(err)
 			}
-			err = n.fetchColumn(gap, m, nil)
+			err = n.backfill.fetchColumn(gap, m, nil)
 			columns, _ := history.Columns(gap.Batch)
 			if got := len(columns) == 1 && m.CheckColumn(l.State.Ledger, &columns[0]) == nil; got != c.whole || (err == nil) != c.whole {
 				t.Errorf("%s: the node has %d columns: %v", name, len(columns), err)

@@ -48,7 +48,7 @@ func TestReplayedCertificatesCostNoLookUps(t *testing.T) {
 		t.Fatalf("with every look-up: %+v, %v", want, err)
 	}
 	index := &countingIndex{Index: voter.store}
-	got, _, err := l.State.Compose(voter.withCounted(p, want.Header.Height), index)
+	got, _, err := l.State.Compose(voter.dealer.withCounted(p, want.Header.Height), index)
 	if err != nil || got.Header != want.Header {
 		t.Fatalf("the voter composed another block: %+v, %v", got, err)
 	}
@@ -56,7 +56,7 @@ func TestReplayedCertificatesCostNoLookUps(t *testing.T) {
 		t.Errorf("%d trades were looked up, of which one is new", index.lookUps)
 	}
 	// The index may be ahead of the state, as after damage, and must then spare nothing.
-	for _, o := range voter.withCounted(p, want.Header.Height-1).Offers {
+	for _, o := range voter.dealer.withCounted(p, want.Header.Height-1).Offers {
 		if o.Counted.Len() > 0 {
 			t.Error("a block was taken for one that precedes itself")
 		}

@@ -63,26 +63,26 @@ func (r *room) shortfall() shortfall { return shortfall(r.state.Load()) }
 var errNoRoom = code.NoRoom.Errorf("this dealer's disk is nearly full, so it takes no batches")
 
 // watchRoom measures the disk for as long as the node runs.
-func (n *node) watchRoom() {
-	for follow.Sleep(n.ctx, measureEvery) {
-		n.measureRoom()
+func (pr *process) watchRoom() {
+	for follow.Sleep(pr.ctx, measureEvery) {
+		pr.measureRoom()
 	}
 }
 
 // measureRoom changes nothing if the file system will not say how much is free. An overlay never does.
-func (n *node) measureRoom() {
-	usage, err := n.FS.GetDiskUsage(n.Dir)
+func (pr *process) measureRoom() {
+	usage, err := pr.FS.GetDiskUsage(pr.Dir)
 	if err != nil {
 		return
 	}
-	n.room.free.Store(usage.AvailBytes)
-	before := n.room.shortfall()
+	pr.room.free.Store(usage.AvailBytes)
+	before := pr.room.shortfall()
 	now := before.after(usage.AvailBytes, usage.TotalBytes)
 	if now == before {
 		return
 	}
-	n.room.state.Store(int32(now))
-	log := n.Log.With("dir", n.Dir, "free_bytes", usage.AvailBytes)
+	pr.room.state.Store(int32(now))
+	log := pr.Log.With("dir", pr.Dir, "free_bytes", usage.AvailBytes)
 	switch now {
 	case roomy:
 		log.Info("the disk has room again, so this node takes trades")

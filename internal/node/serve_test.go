@@ -106,7 +106,7 @@ func TestABriefStatusFitsALookoutHoweverManyBatchesAreStuck(t *testing.T) {
 		}
 	}
 	stuck.Positions = make(ledger.Spans, ledger.MaxSpans)
-	n.holes.Store(&holes{stuck: stuck})
+	n.backfill.holes.Store(&holes{stuck: stuck})
 	reply, err := n.status(t.Context(), peer.Caller{}, &remote.StatusRequest{Brief: true})
 	if err != nil || len(reply) > catchup.MaxStatus {
 		t.Errorf("a brief status takes %d bytes: %v", len(reply), err)

@@ -24,8 +24,8 @@ type summons struct {
 }
 
 // summon calls the winner of this dealer's seat once it is drawn, and later every winner that has yet to offer.
-func (n *node) summon(last *summons, v *view) {
-	if !v.dealer || len(v.Handover.Incoming()) == 0 || !n.caughtUp.Load() {
+func (so *sources) summon(last *summons, v *view) {
+	if !v.dealer || len(v.Handover.Incoming()) == 0 || !so.caughtUp.Load() {
 		return
 	}
 	status := v.Handover.Status()
@@ -36,22 +36,22 @@ func (n *node) summon(last *summons, v *view) {
 	*last = summons{status.Attempt, time.Now()}
 	height := wire.Marshal(new(remote.Height(v.Tip.Height)))
 	for seat, winner := range v.Handover.Incoming() {
-		if !status.Offered.Has(seat) && !n.is(winner) && (!first || seat == v.seat) {
-			n.Network.Send(remote.At(n.Network, winner).Addr, remote.Summon, height)
+		if !status.Offered.Has(seat) && !so.is(winner) && (!first || seat == v.seat) {
+			so.Network.Send(remote.At(so.Network, winner).Addr, remote.Summon, height)
 		}
 	}
 }
 
 // summoned has a standby follow the dealer of its seat. Another dealer's summons is only a hint, so a false one costs
 // its sender the blocks, and sends no pool to an honest dealer. Any other caller may be a later dealer, so it is not blamed.
-func (n *node) summoned(_ context.Context, from peer.Caller, height *remote.Height) ([]byte, error) {
-	v := n.now()
+func (so *sources) summoned(_ context.Context, from peer.Caller, height *remote.Height) ([]byte, error) {
+	v := so.now()
 	switch seat, sits := v.Committee.SeatOf(from.Key); {
 	case !sits || uint64(*height) <= v.Tip.Height:
 	case seat == v.seat:
-		n.plan.tell(func(p *catchup.Planner, now time.Time) { p.Summoned(now) })
+		so.plan.tell(func(p *catchup.Planner, now time.Time) { p.Summoned(now) })
 	default:
-		n.hint(v.Committee.Seats[seat].Node)
+		so.hint(v.Committee.Seats[seat].Node)
 	}
 	return nil, nil
 }

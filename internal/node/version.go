@@ -21,29 +21,29 @@ func (v *view) tooOld() bool { return v.Committee.Supported() != nil }
 // The last epoch's secrets must be erased, since the node may stay down for weeks. And the new
 // committee must have sealed a block: until then the outgoing dealers, who may all be too
 // old, can be the only ones to hold the closing block and the last columns.
-func (n *node) stopIfTooOld() {
-	sitting := n.now().Committee
+func (fo *follower) stopIfTooOld() {
+	sitting := fo.now().Committee
 	tooOld := sitting.Supported()
 	if tooOld == nil {
 		return
 	}
-	n.caughtUp.Store(false)
-	n.answering.Store(false)
-	n.Log.Error("this node only serves its history, and exits once the new committee has sealed a block", "error", tooOld)
-	for n.attended.Load() <= sitting.Epoch || !n.hasSealed(sitting) {
-		if !follow.Sleep(n.ctx, askSuccessorsEvery) {
+	fo.caughtUp.Store(false)
+	fo.answering.Store(false)
+	fo.Log.Error("this node only serves its history, and exits once the new committee has sealed a block", "error", tooOld)
+	for fo.rotation.attended.Load() <= sitting.Epoch || !fo.hasSealed(sitting) {
+		if !follow.Sleep(fo.ctx, askSuccessorsEvery) {
 			return
 		}
 	}
-	n.fail(tooOld)
+	fo.fail(tooOld)
 }
 
 // hasSealed reports whether a threshold of a committee's dealers, and so an honest one, say that
 // it has sealed a block. Their word must do, because this build may be unable to read the block.
-func (n *node) hasSealed(c *committee.Committee) bool {
-	ctx, cancel := context.WithTimeout(n.ctx, callTimeout)
+func (fo *follower) hasSealed(c *committee.Committee) bool {
+	ctx, cancel := context.WithTimeout(fo.ctx, callTimeout)
 	defer cancel()
-	dealers, agreed := remote.Dealers(n.Network, c), 0
+	dealers, agreed := remote.Dealers(fo.Network, c), 0
 	err := follow.Ask(ctx, follow.Search{Sources: dealers, Width: len(dealers), Hedge: callTimeout},
 		func(ctx context.Context, from remote.Node) (*remote.StatusReply, error) {
 			return from.Status(ctx, remote.StatusRequest{})

@@ -53,7 +53,7 @@ func TestACheckEndsWhenItsRoundDoes(t *testing.T) {
 }
 
 // composed returns the block that a proposer in the voter's state would make.
-func composed(t *testing.T, voter *term, timeMs uint64, notes ...ledger.Note) *ledger.Block {
+func composed(t *testing.T, voter bareTerm, timeMs uint64, notes ...ledger.Note) *ledger.Block {
 	b, _, err := voter.node.now().Compose(ledger.Proposal{TimeMs: timeMs, Notes: notes}, voter.node.store)
 	if err != nil {
 		t.Fatal(err)

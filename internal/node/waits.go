@@ -16,14 +16,14 @@ func (n *node) waits() []stall.Wait {
 	v := n.now()
 	if !n.caughtUp.Load() {
 		var progress catchup.Progress
-		n.plan.with(func(p *catchup.Planner, _ time.Time) { progress = p.Progress() })
+		n.sources.plan.with(func(p *catchup.Planner, _ time.Time) { progress = p.Progress() })
 		return []stall.Wait{{
 			For: "heights", From: v.Committee.Names(progress.Unheard), Item: v.Tip.Height,
 			Detail: fmt.Sprintf("%d dealers are level with this node, and it needs %d", progress.Level, v.Committee.Size().Quorum()),
 		}}
 	}
 	waits := handoverWaits(v)
-	if t := n.term(v.Committee.Epoch); t != nil {
+	if t := n.rotation.term(v.Committee.Epoch); t != nil {
 		waits = append(waits, t.waits(v)...)
 	}
 	return waits
@@ -60,9 +60,9 @@ func (t *term) waits(v *view) (waits []stall.Wait) {
 		waits = append(waits, wait)
 	}
 	switch engine := t.engine.Load(); {
-	case engine == nil && t.node.awaitsColumns(v):
+	case engine == nil && t.dealer.backfill.awaitsColumns(v):
 		wait := stall.Wait{For: "columns", Item: v.Committee.Epoch, Detail: "this dealer votes only once it holds every earlier batch"}
-		if last := t.node.outgoing(v); last != nil {
+		if last := t.dealer.outgoing(v); last != nil {
 			wait.From = last.Names(last.Size().All())
 		}
 		waits = append(waits, wait)

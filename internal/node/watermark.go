@@ -44,79 +44,79 @@ func (n *node) openWatermark() (err error) {
 		n.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
 			"file", n.KeyFile+watermark.Suffix)
 	}
-	return errors.Join(err, n.noteDebt(), n.keepTip(v, v.block), n.hold(v.State))
+	return errors.Join(err, n.backfill.noteDebt(), n.keepTip(v, v.block), n.hold(v.State))
 }
 
 // hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.
-func (n *node) hold(s *ledger.State) error {
-	if n.readOnly != nil {
-		n.noteDecrees(s.Decrees)
-		n.noteSealedIn(s.Tip.Epoch)
+func (rp *replica) hold(s *ledger.State) error {
+	if rp.readOnly != nil {
+		rp.noteDecrees(s.Decrees)
+		rp.noteSealedIn(s.Tip.Epoch)
 	}
-	return n.mark.Hold(s.Tip.Height, s.Decrees)
+	return rp.mark.Hold(s.Tip.Height, s.Decrees)
 }
 
 // keepTip puts a block beside the watermark, if the node is a dealer in v. It comes before hold.
-func (n *node) keepTip(v *view, b *ledger.Block) error {
+func (rp *replica) keepTip(v *view, b *ledger.Block) error {
 	if !v.dealer || b == nil {
 		return nil
 	}
-	return n.mark.SetTip(b.Header.Height, wire.Marshal(b))
+	return rp.mark.SetTip(b.Header.Height, wire.Marshal(b))
 }
 
 // keptTip returns the block that keepTip last put beside the watermark. The caller must check it.
-func (n *node) keptTip() (*ledger.Block, error) {
+func (rp *replica) keptTip() (*ledger.Block, error) {
 	b := new(ledger.Block)
-	return b, wire.Unmarshal(n.mark.Tip(), b)
+	return b, wire.Unmarshal(rp.mark.Tip(), b)
 }
 
 // restoreTip adds the block from beside the watermark, if the node comes to lack only that one.
 // It has gone on from there, and so may not vote for it again, and no other honest dealer need have its seal.
-func (n *node) restoreTip() {
-	b, err := n.keptTip()
+func (fo *follower) restoreTip() {
+	b, err := fo.keptTip()
 	if err != nil {
 		return
 	}
 	for {
-		changed := n.changed.next()
-		v := n.now()
-		if !n.rolledBack(v) {
+		changed := fo.changed.next()
+		v := fo.now()
+		if !fo.rolledBack(v) {
 			return
 		}
 		if v.Tip.Height+1 >= b.Header.Height {
 			if good, _ := v.Chain.CheckRun([]ledger.Block{*b}); good == 1 {
-				n.addSealed(b)
+				fo.addSealed(b)
 			}
 			return
 		}
 		select {
 		case <-changed:
-		case <-n.ctx.Done():
+		case <-fo.ctx.Done():
 			return
 		}
 	}
 }
 
 // addSealed queues a checked block, as if it had been fetched.
-func (n *node) addSealed(b *ledger.Block) {
+func (fo *follower) addSealed(b *ledger.Block) {
 	reply := &remote.BlocksReply{Blocks: []ledger.Block{*b}}
-	_, _ = n.takeBlocks(pulled{BlocksReply: reply, first: b.Header.Height}) // only a false block is refused
+	_, _ = fo.takeBlocks(pulled{BlocksReply: reply, first: b.Header.Height}) // only a false block is refused
 }
 
 // rolledBack reports whether v is too far below the watermark for the node to vote, or to tell its height.
 // It may lack the last block that it held: if every copy of that is lost, its voters decide it again.
-func (n *node) rolledBack(v *view) bool {
-	return v.Tip.Height+1 < max(n.before.Height, n.before.Signed) || v.Committee.Epoch+1 < n.before.Epochs
+func (rp *replica) rolledBack(v *view) bool {
+	return v.Tip.Height+1 < max(rp.before.Height, rp.before.Signed) || v.Committee.Epoch+1 < rp.before.Epochs
 }
 
 // restored reports whether v has every block, and so every decree, that the node has ever held.
-func (n *node) restored(v *view) bool { return v.Tip.Height >= n.before.Height }
+func (rp *replica) restored(v *view) bool { return v.Tip.Height >= rp.before.Height }
 
 // mendWatermark puts back a watermark that was removed while the node ran.
-func (n *node) mendWatermark() error {
-	mended, err := n.mark.Mend()
+func (rp *replica) mendWatermark() error {
+	mended, err := rp.mark.Mend()
 	if mended {
-		n.Log.Warn("the watermark was gone, and is written again", "file", n.KeyFile+watermark.Suffix)
+		rp.Log.Warn("the watermark was gone, and is written again", "file", rp.KeyFile+watermark.Suffix)
 	}
 	return err
 }
@@ -127,7 +127,7 @@ var everyKey group.Encoded
 
 // precommitting notes the revocation, if any, in a block that the dealer is about to precommit.
 // The block may be sealed, and the revocation confirmed, with no further word to this dealer.
-func (n *node) precommitting(height uint64, body []byte) error {
+func (rp *replica) precommitting(height uint64, body []byte) error {
 	var b ledger.Body
 	if err := wire.Unmarshal(body, &b); err != nil {
 		return err
@@ -142,15 +142,15 @@ func (n *node) precommitting(height uint64, body []byte) error {
 			revoked = &everyKey
 		}
 	}
-	return n.mark.Precommit(height, revoked)
+	return rp.mark.Precommit(height, revoked)
 }
 
 // revoking reports whether the dealer may have seen or precommitted a block after v that revokes a key's grants.
-func (n *node) revoking(v *view, key group.Encoded) bool {
-	if n.lacksDecrees(v) {
+func (rp *replica) revoking(v *view, key group.Encoded) bool {
+	if rp.lacksDecrees(v) {
 		return true
 	}
-	m := n.mark.Mark()
+	m := rp.mark.Mark()
 	if m.Revoking == v.Tip.Height+1 {
 		return m.Revoked == key || m.Revoked == everyKey
 	}

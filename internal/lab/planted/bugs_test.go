@@ -121,7 +121,7 @@ var bugs = []bug{
 	}, []string{"P10: a secret lies in the open: a key share"}},
 
 	{"a dealer logs a key share", []edit{
-		{"internal/node/deliver.go", "defer clear(keyShares)", `defer clear(keyShares); n.Log.Info("opened", "first", keyShares[0])`},
+		{"internal/node/deliver.go", "defer clear(keyShares)", `defer clear(keyShares); dl.Log.Info("opened", "first", keyShares[0])`},
 	}, []string{"P10: a secret lies in the open: a key share, in the log"}},
 
 	{"an author always reads with one key", []edit{
@@ -140,8 +140,8 @@ var bugs = []bug{
 // unsyncedColumn needs a trial in which ordering has stopped when the power fails. Each block syncs
 // the columns before it, so in the usual trial the bug shows only if the power fails between two.
 var unsyncedColumn = bug{"ack before the column is synced", []edit{
-	{"internal/node/deliver.go", "synced <- n.store.SyncBatch(id)", "synced <- nil"},
-	{"internal/node/deliver.go", "err := n.store.SyncBatch(id);", "err := error(nil);"},
+	{"internal/node/deliver.go", "synced <- dl.store.SyncBatch(id)", "synced <- nil"},
+	{"internal/node/deliver.go", "err := dl.store.SyncBatch(id);", "err := error(nil);"},
 }, []string{"P2: an ack is not backed"}}
 
 // longGrace needs a trial of its own, since the usual one's loss of power ends every grace.

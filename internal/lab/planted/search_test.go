@@ -19,7 +19,7 @@ var quarry = []bug{
 	}, []string{"fork"}},
 
 	{"a lost trade", []edit{ // a new committee votes before it holds the last one's batches
-		{"internal/node/columns.go", "due == 0 || !n.store.MissingUpTo(due)", "true"},
+		{"internal/node/columns.go", "due == 0 || !bf.store.MissingUpTo(due)", "true"},
 	}, []string{"settlement", "columns", "read"}},
 
 	// The next three are the halts of journal/stalls.md.
@@ -32,7 +32,7 @@ var quarry = []bug{
 	}, []string{"first block", "trade"}},
 
 	{"a replaced dealer is never asked", []edit{
-		{"internal/node/repair.go", "last := n.outgoing(v); last != nil", "last := n.outgoing(v); false"},
+		{"internal/node/repair.go", "last := bf.outgoing(v); last != nil", "last := bf.outgoing(v); false"},
 		{"internal/node/repair.go", "seat, found := v.Committee.SeatOf(key)", "seat, found := 0, false"},
 		{"internal/node/repair.go", "LastResort: v.unlisted, ", ""},
 	}, []string{"first block", "trade", "settlement"}},
@@ -50,7 +50,7 @@ var stormQuarry = []struct {
 		`{"Seats":4,"Pool":3,"HopMs":1,"Storms":4,"StormS":20,"Troubles":["calls","absences","deserted"]}`},
 
 	{bug{"wipes in a row lose a trade", []edit{ // bug 5
-		{"internal/node/debt.go", "held < n.before.Height", "held < n.before.Height && false"},
+		{"internal/node/debt.go", "held < bf.before.Height", "held < bf.before.Height && false"},
 	}, []string{"handover", "settlement", "read"}},
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","no repairs"]}`},
 

@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/node/backlog"
+	"tidewater.example/sealed/internal/node/custody"
+	"tidewater.example/sealed/internal/protocol/attest/challenges"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/storage/evidence"
+	"tidewater.example/sealed/internal/storage/store"
+	"tidewater.example/sealed/internal/storage/watermark"
+)
+
+// The parts of a node. Each holds only parts that are declared before it, and none holds the node.
+// The one way back is a term, which the rotation lists and which holds its dealer.
+
+// A process is one run of a node: its config, its lifetime and the room on its disk.
+type process struct {
+	Config
+	self    sign.PublicKey
+	metrics *metrics
+
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	running tasks
+
+	room     room
+	readOnly *readOnly // nil unless the node runs on an overlay
+}
+
+// A replica is the node's copy of the ledger, and what it knows of how current that is. Every later part embeds it.
+type replica struct {
+	*process
+
+	store  *store.Store
+	spares *store.Spares
+	mark   *watermark.File
+	before watermark.Mark // as the node found it at its start
+
+	view    atomic.Pointer[view]
+	floor   atomic.Pointer[floor]
+	changed signal // the tip moved, a term began, or the node caught up
+	arrived signal // a manifest was stored
+
+	caughtUp  atomic.Bool // a quorum was seen to be no further along
+	answering atomic.Bool // that, or all that could be reached were
+}
+
+// sources knows which other nodes to ask, which are ahead, and which have lied.
+type sources struct {
+	*replica
+
+	plan      *plan
+	lookout   *lookout
+	fetcher   *fetch.Fetcher
+	ahead     atomic.Pointer[committee.Committee] // the latest that other nodes have proven, or nil
+	foreigner atomic.Pointer[string]              // a dealer that lately answered for another ledger
+}
+
+// A rotation lists the node's terms, and ends each when its committee has been succeeded.
+type rotation struct {
+	*replica
+
+	terms     terms
+	attended  atomic.Uint64 // the first epoch that the terms do not yet reflect
+	succeeded atomic.Uint64 // the last epoch that was seen to seal a block while the one before was slow to close here
+}
+
+// A server sends history to those who ask for it.
+type server struct {
+	*replica
+
+	sittingProof atomic.Pointer[encodedCommittee]
+	lookingBack  *slots // for dealers and gateways that read history
+	trailing     *slots // for others that do
+	following    *slots // for others that ask for the tip
+}
+
+// A follower moves the replica's tip, and fetches the blocks and manifests that it lacks.
+type follower struct {
+	*replica
+	sources  *sources
+	rotation *rotation
+
+	extending sync.Mutex // held while the tip moves, and by those who need it still
+	queue     blockQueue
+	offers    offers
+	blockLost atomic.Bool // the last attempt to mend blocks came to one that no node sent
+}
+
+// An accuser convicts the gateways that forge, tells other nodes, and hears their accusations.
+type accuser struct {
+	*replica
+	sources *sources
+
+	forgeries forgeries
+	hearing   *slots // for accusations of gateways
+}
+
+// A backfill fetches or rebuilds the columns that the replica lacks.
+type backfill struct {
+	*replica
+	sources  *sources
+	rotation *rotation
+	follower *follower
+	accuser  *accuser
+
+	owedUpTo  atomic.Uint64       // the height at which a node that owes its columns caught up, or 0
+	filled    signal              // a column was fetched
+	gathering *semaphore.Weighted // bytes of the columns that may be gathered at once
+	idlers    sync.Map            // by key, until when a pool mate is not waited for
+	backlog   backlog.Backlog     // the gaps that could not be filled
+	holes     atomic.Pointer[holes]
+}
+
+// A dealer opens terms, hands them batches, ballots, notes and questions, and holds what they share.
+type dealer struct {
+	*replica
+	sources  *sources
+	rotation *rotation
+	server   *server
+	follower *follower
+	accuser  *accuser
+	backfill *backfill
+
+	anchors    anchorChecks
+	covers     covers
+	early      earlyBallots
+	evidence   evidence.Folder
+	challenges *challenges.Batcher[*attestedTip]
+	opening    *slots
+	storing    *slots
+	questions  *slots
+	decreeing  *slots // for strangers' decrees
+}
+
+// A node starts and stops its parts, routes requests to them, and reports on them.
+type node struct {
+	*replica
+	sources  *sources
+	rotation *rotation
+	server   *server
+	follower *follower
+	accuser  *accuser
+	backfill *backfill
+	dealer   *dealer
+	keeper   *custody.Keeper
+}
+
+func newNode(self sign.PublicKey) *node {
+	r := &replica{process: &process{self: self}}
+	r.floor.Store(&floor{certain: true})
+
+	n := &node{replica: r}
+	n.sources = &sources{replica: r, plan: newPlan(self), lookout: newLookout(self), fetcher: fetch.New(self, random.New())}
+	n.rotation = &rotation{replica: r}
+	n.server = &server{
+		replica:     r,
+		lookingBack: newSlots(lookBackSlots),
+		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
+		following:   newRationedSlots(outsiderSlots, outsiderTurns),
+	}
+	n.follower = &follower{replica: r, sources: n.sources, rotation: n.rotation}
+	n.accuser = &accuser{replica: r, sources: n.sources, hearing: newRationedSlots(hearings, 1)}
+	n.backfill = &backfill{
+		replica: r, sources: n.sources, rotation: n.rotation, follower: n.follower, accuser: n.accuser,
+		gathering: semaphore.NewWeighted(maxGathered),
+	}
+	n.backfill.holes.Store(new(holes))
+	n.dealer = &dealer{
+		replica: r, sources: n.sources, rotation: n.rotation, server: n.server, follower: n.follower, accuser: n.accuser, backfill: n.backfill,
+		covers:     covers{searching: newRationedSlots(maxSearches, searchesPerGateway)},
+		challenges: challenges.NewBatcher[*attestedTip](),
+		opening:    newSlots(openingSlots()),
+		storing:    newSlots(openingSlots()),
+		questions:  newSlots(questionSlots()),
+		decreeing:  newSlots(1),
+	}
+	return n
+}
