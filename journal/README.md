@@ -107,4 +107,5 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [releases](releases.md) | Taking Pebble and Sentry out of the SDK, and how the packages are made and tried. |
 | [testing-billing-rosters-anchors](testing-billing-rosters-anchors.md) | What an independent tester broke in those three, and what held. |
 | [testing-escrow](testing-escrow.md) | Attempts on the vault key, a saved trade and a draw: five faults, and what held. |
+| [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |
 | [node-parts](node-parts.md) | Splitting a type of 52 fields and 182 methods into nine parts, and why four would not do. |

@@ -30,3 +30,5 @@ A rebuild then takes in f + 1 times what it keeps, which is the floor for this c
 - Bundles of an eighth of the window fell apart just where they are needed. At a load of 526 the window shrank, and a node made 5,113 requests for columns.
 - A floor of 16 KiB for all links failed the simulation of a link of 250 KB/s that drops packets, and so did 7 KiB, on 3 seeds of 16 ([bug 72](bugs/72-narrow-links.md)). So bundles stay at 3 KiB until the link has carried 512 KiB in a second or holds as much in flight.
   A node that is too starved ever to do so gains little from them.
+
+[A second reading](second-reading.md) records an independent check of these changes.

@@ -73,3 +73,5 @@ That is about 305 µs, against 383 on the busy machine. So what is left lies in 
 Larger tables would save at most the doublings, a fifth of the pads, and the tables are already half of a member's memory.
 
 Not measured: the grid with these changes, a processor that really lacks AVX-512, and ARM, which gets only the least residues and the single check.
+
+[A second reading](second-reading.md) records an independent check of these changes.

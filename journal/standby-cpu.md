@@ -46,3 +46,5 @@ One pair of runs with 24 million trades, by their profiles:
 
 By the grid's shares that is a fifth to a quarter of a standby, which leaves about 1,450 µs, and [the chain](standby-chain.md) adds the sending that it takes from dealers. This was not measured on the grid, and the floor is not reached.
 What remains is the checks, the writes, the first writing of each ID (0.23 µs), and the lookups in Pebble for each batch (0.34 µs).
+
+[A second reading](second-reading.md) records an independent check of these changes.

@@ -49,3 +49,5 @@ Each row of [the list](escrow-tests.md) was held against its diff, apart from th
 - A rollback by one block together with a loss of power makes no debt, since the watermark's height is not synced. It looks like a crash before that block. `sealed status` still says `fetching`.
 - A winner that is a whole epoch behind does not know the dealers that summon it, and depends on its audit and its lookout.
 - A twin is found by the key file's path. By reading, one is left behind, unerased, if an operator moves the key file alone.
+
+[A second reading](second-reading.md) records an independent check of these changes.

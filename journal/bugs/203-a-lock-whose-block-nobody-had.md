@@ -14,4 +14,4 @@
 
 **Cost.** None in messages.
 
-**Attempts to break it.** By arithmetic, 21 liars that all report locks can still put the one honest holder 22nd in line. A turn has time for four to six of those requests, and each proposer has its own order, so that costs a few turns. It was not run.
+**Attempts to break it.** By arithmetic, 21 liars that all report locks can still put the one honest holder 22nd in line. A turn has time for four to six of those requests, and each proposer has its own order, so that costs a few turns. [A second reading](../second-reading.md) ran one such turn, and tried forged locks.

@@ -87,7 +87,7 @@ func expectZIP215(t *testing.T, cases []claim) {
 			c.stranger = n/len(batchSizes)%2 == 0
 			claims[n%size], wantEach[n%size] = c, want
 			all, each := (&Batch{claims}).Verify()
-			if all != want || !slices.Equal(each, wantEach) {
+			if all != want || !slices.Equal(each, wantEach) || !slices.Equal((&Batch{claims}).VerifyEach(), wantEach) {
 				t.Fatalf("in a batch of %d, the verdict should be %v on %+v", size, want, c)
 			}
 		}
