@@ -38,6 +38,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Gateways** | |
 | [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
+| [cost-of-refusing](cost-of-refusing.md) | Where an overloaded gateway's CPU and link go, rations, and attacks on the design for overload. |
 | [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
 | [client-budget](client-budget.md) | One budget for hedges, detours and redials, and what each of the SDK's devices is worth. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |

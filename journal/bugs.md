@@ -238,3 +238,6 @@ The open ones are the [known issues](../docs/known-issues.md).
 | No target ran `TestAGatewayThatForgesRootsIsRefusedByAll` | listing the build tags | [checking](checking.md#three-checks-that-depended-on-luck) | `make test-simulated` |
 | `TestScatteredNotes` took a node's tip for the block of a decree, and could damage a later block that no restart reads. The two differed 29 times in 96 | a whole run of CI | [checking](checking.md#three-checks-that-depended-on-luck) | `TestScatteredNotes` |
 | After an outage, a batch waited twice its length again for mute liars before it called up its reserve, and the gateway took no trades meanwhile | the seeded search | [search](search.md#an-hour-on-32-cores) | `TestAnOutageDoesNotPutOffTheReserve` |
+| One member's refusals filled the retry schedule, and sent all others away for 10 to 20 s | reading the limiters | [cost-of-refusing](cost-of-refusing.md#attacks-on-the-design) | `TestOneMemberCannotFillTheRetrySchedule` |
+| A look-up that was shed held up its member's trades by name | reading the client | [cost-of-refusing](cost-of-refusing.md#attacks-on-the-design) | `TestALookUpThatIsShedHoldsUpNoTrade` |
+| A slow block failed every proof of the tip | a gateway's metrics on the grid | [cost-of-refusing](cost-of-refusing.md#attacks-on-the-design) | `TestAProofOfTheTipOutlastsASlowBlock` |

@@ -58,6 +58,8 @@ With their rate bounded too, `fivefold` on eight cores went from 68% to 82%. The
 
 ## Where the scenes stand
 
+[A later entry](cost-of-refusing.md) has a profile, and newer runs.
+
 A scene's figure is its worst 10 s, of the capacity. Runs are in order, and the code changed between most of them. *Starved* means that builds or tests were seen to take the load's cores.
 
 | Scene | Earlier runs | Last run |

@@ -24,7 +24,7 @@ This is one run of each path, with 64 dealers, 400 real clients and 100 trades a
 | Median wait | 250 ms | 484 ms |
 | p99 | 0.54 s | 5.0 s |
 
-I did not find the cause of that p99. In the scene `dip`, with 7 dealers, gateways sent 14.1 KB for each receipt by name. By address they sent 13.7, which included some rosters.
+I did not find the cause of that p99; [later runs](cost-of-refusing.md#the-p99-of-trading-by-name) place it in the cold start. In the scene `dip`, with 7 dealers, gateways sent 14.1 KB for each receipt by name. By address they sent 13.7, which included some rosters.
 
 ## What was done
 
