@@ -42,6 +42,26 @@ Each row of [the list](escrow-tests.md) was held against its diff, apart from th
 - `TestNothingIsSealedToTheKeyOfAnAbsentWinner` runs version 2 only. Nothing there demands any longer that version 1 deals zeros.
 - The storms and heists run only version 2, though a committee of version 1 still hands over until the decree.
 
+## Two heists that failed through the simulator
+
+With `-heists 1280`, seeds 408 and 491 at 7 seats failed with "raises no alarm, though the ledger's entry for it is not its own". The first suspects were the late offer and the referee, and both were innocent.
+
+A trace of each node's key files showed the same story. The thief rekeyed in the node's name, in seed 491 with a late offer. The node raised its alarm at that block, and took up its operator's reset. But no key file ever held that reset.
+In the same step the thief had claimed an escrow from the node, and the helper `pleadWith` kept the reply and dropped the rest of the output, with the key file that was to be saved.
+The referee knows a node's own notes by its key files, so it took the reset for a stranger's. A real node acts on every output, and saves a reset before it receives anything.
+
+`pleadWith` now has the dealer act on its output. The simulator also fails as soon as a node sends a rekey or a reset that its key file lacks. The product, the referee and the seeds are unchanged.
+
+| Run | Result |
+|---|---|
+| The two seeds, with the dropped file saved and no other change | Both pass. Each had dropped one file. |
+| The two seeds, with the new check and the old helper | Both fail, with "sent a reset that it has not saved". |
+| The two seeds, mended, with the alarm's comparison taken out of `File.Follow` | Both fail, with "raises no alarm". |
+| `-heists 1280` | 1,924 runs pass, of which 1,769 kept to the counting rule to the end. |
+| New seeds, up to 1,599 at 4 seats and 799 at 7 | 480 runs pass, of which 450 kept to it. |
+
+In all of those that kept to the rule the thief made only 186 late offers, against 23,700 offers in time.
+
 ## Wrong guesses, and what is left
 
 - The first test of the write-off failed after its fix too. Three dealers that are wiped at once all abstain, and need their operators' consent, as the runbook says.

@@ -365,6 +365,14 @@ func (m *sim) sayOnce(nd *node, at slot, note []byte, what string) {
 	nd.said[at] = note
 }
 
+// checkSaved fails the test if a node sends a rekey or a reset that its key file does not hold.
+func (m *sim) checkSaved(nd *node, note []byte) {
+	pending := decode[ratchet.File](m.t, nd.keyFile()).Pending
+	if pending == nil || !bytes.Equal((&Rekey{pending.Note}).Encode(), note) {
+		m.t.Fatalf("%s sent a %s that it has not saved", nd.Name, RekeyIn(note).Kind())
+	}
+}
+
 func (m *sim) act(nd *node, out Output) {
 	if !m.write(nd, &nd.disks, out.Save) || !m.write(nd, &nd.keyFiles, out.KeyFile) {
 		return
@@ -382,9 +390,11 @@ func (m *sim) act(nd *node, out Output) {
 		}
 	}
 	if out.Reset != nil {
+		m.checkSaved(nd, out.Reset)
 		m.transmit(nd, nil, out.Reset)
 	}
 	if out.Rekey != nil {
+		m.checkSaved(nd, out.Rekey)
 		out.Notes = append(out.Notes, out.Rekey)
 	}
 	for _, note := range out.Notes {

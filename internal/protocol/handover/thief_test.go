@@ -186,13 +186,17 @@ func (th *thief) claimEscrows() {
 }
 
 // pleadWith returns a dealer's answer to a plea that seems to come from a seat, or nil.
+// The dealer acts on the rest of its output, which may hold a file that it hands out only once.
 func (m *sim) pleadWith(peer *node, s *State, seat int, plea *Opening) *Opening {
 	peer.p.tenure.answers.heard = 0
 	out, _ := peer.p.Receive(s, m.dealer(seat).Key, wire.Marshal(plea))
-	if len(out.Direct) == 0 {
+	replies := out.Direct
+	out.Direct = nil
+	m.act(peer, out)
+	if len(replies) == 0 {
 		return nil
 	}
-	return decode[Opening](m.t, out.Direct[0].Body)
+	return decode[Opening](m.t, replies[0].Body)
 }
 
 // opensVault tries all that the thief has against the whole ledger, lapsed attempts included.
