@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -30,7 +31,7 @@ func proposalOf(entries int) (c *batch.Certificate, whole, abridged []byte) {
 }
 
 func TestAFloodOfAbridgedProposalsCostsOnlyItsSeatsBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, _, full := proposalOf(117)
 		_, _, overfull := proposalOf(ledger.MaxEntries)
 		dealer := new(term)
@@ -61,7 +62,7 @@ func (m muteProposer) Call(ctx context.Context, _ peer.Addr, _ peer.Method, _ []
 }
 
 func TestALateOfferCompletesAProposalWhoseProposerIsAskedOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, whole, abridged := proposalOf(2)
 		var calls, received atomic.Int32
 		dealer := &term{ctx: t.Context(), dealers: []remote.Node{{Network: muteProposer{calls: &calls}}}}

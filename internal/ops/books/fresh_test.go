@@ -3,12 +3,13 @@ package books
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 func TestACrowdSharesAQuestionThatIsNewerThanItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFresh(func() (time.Time, error) {
 			defer time.Sleep(time.Second)
 			return time.Now(), nil
