@@ -55,6 +55,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [batch-path](batch-path.md) | Writing a batch once, a reserve that cheaters cannot cheaply switch off, and why unsealing still waits for the first trip. |
 | [siege](siege.md) | How cheaters stalled ordering on the grid, proposals that only name their certificates, and the cost of old reads and of spares. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, 100,000 a second, and the misses of a grid with real clients. |
+| [earlier-figures](earlier-figures.md) | Every figure and plot up to cf89601, on one machine and on many. |
 | [grid](grid.md) | The grid after the cures of the collapse, and what binds there next. |
 | [real-clients](real-clients.md) | A client for each controller, pools across machines, and what the lab no longer lets pass. |
 | [spells](spells.md) | Why a few trades waited for seconds, and how the SDK gets round a gateway that stalls. |
@@ -64,6 +65,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | **Checking and attacking** | |
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
 | [collector](collector.md) | How often a gateway collects garbage, and what memory it spends on that. |
+| [ci](ci.md) | Which tests can share a machine, and where the suite's time goes. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
 | [earlier-checks](earlier-checks.md) | Every independent check of the promises before that one, and the method of those on many machines. |

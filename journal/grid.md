@@ -9,3 +9,42 @@
 **The grid** is the one on which the collapse was seen, since a smaller one would not answer the first question: 600 nodes on 64 four-core VMs with each pool spread out, six eight-core gateways, 40,000 real clients on twelve eight-core VMs, and one more for settlement. The VMs' network is a tunnel that uses their own cores, and their speeds vary between runs.
 
 **The questions of the third cluster, written before it.** The second lost up to half of its machines' CPU to other tenants, so it said little. Do the staggered checkpoints, the chain of standbys and abridged proposals bring `peak` within 1 s, and end the stalls at twice the peak? What do handovers with notice, a burst, a dead third and the siege cost at full size? One machine is saturated by each of those at a twentieth of the rate.
+
+## Every run
+
+No check found a violation in any run, and no read failed. The machines had no taps, so P10 to P12 were not checked. The last three columns are a batch's mean times at the gateways.
+
+| Code | Workload | Saved | Median, ms | Worst p99, ms | Longest gap between blocks, ms | Settlement lag, ms | Build, ms | Acks | Block |
+|---|---|---|---|---|---|---|---|---|---|
+| 34c7119 | [`peak`](reports/many-machines/34c7119-peak.json) | all 1,309,393 | 366 | 2,621 | 1,340 | 1,587 | 15 | 131 | 99 |
+| 34c7119 | [`twice_peak`](reports/many-machines/34c7119-twice-peak.json) | all 3,308,210 | 4,461 | 97,789 | 3,997 | 3,927 | 199 | 552 | 441 |
+| 34c7119 | [`siege`](reports/many-machines/34c7119-siege.json) | 77.3% | 25,471 | endless | 7,652 | 14,045 | 506 | 851 | 6,703 |
+| 1b7e3c4 with notice | [`peak`](reports/many-machines/1b7e3c4-peak.json) | all | 353 | 18,771 | 325 | 2,406 | 9 | 81 | 80 |
+| 1b7e3c4 with notice | [`siege`](reports/many-machines/1b7e3c4-siege.json) | 97.8% | 5,539 | endless | 5,200 | 9,179 | 277 | 602 | 1,877 |
+| c2dc0ea | `peak` | all | 321 | **766** | 176 | 748 | 10 | 91 | 79 |
+| c2dc0ea | `twice_peak` | all | 3,824 | 74,665 | 3,122 | 3,416 | 236 | 473 | 388 |
+| c2dc0ea | `two_handovers` | all 1,509,549 | 443 | 1,658 | 702 | 1,380 | 12 | 153 | 136 |
+| c2dc0ea | `siege` | 88.5% | 9,835 | endless | 9,855 | 7,491 | 377 | 636 | 2,373 |
+| c2dc0ea | `burst` | all 120,000 | 1,717 | 5,063 | 307 | 801 | 13 | 120 | 118 |
+| c2dc0ea | `dead_third` | 86.8% | 9,044 | endless | 9,059 | 2,119 | 272 | 652 | 1,027 |
+| c2dc0ea | `peak` | all | 318 | **668** | 180 | 975 | 10 | 83 | 81 |
+
+**The reports of c2dc0ea were lost.** They were too large to fetch with the profiles, and the machines were given back before that was noticed. Its figures are from the summaries printed after each run, and its stages' times from four of the six gateways. A `twice_peak` on the second cluster was abandoned as it began.
+
+## What they showed
+
+**The collapse is gone.** The first run had the client's budget, the gateway's window, columns sent once and IBFT, and saved everything.
+
+**Every node made its checkpoint at the same block.** In the first `peak` the p99 of a second rose from about 450 ms at seconds 14, 27, 40 and 53, which is every 262,144 trades. The last of those spells stopped blocks for 1.3 s, and set off 40,000 refusals. Each node now draws its own interval, up to a quarter longer or shorter. A random first phase alone was rejected: the count restarts at a block's end, so nodes that once met would stay together. The one later `peak` whose seconds were read, and that the host left alone, has no such rhythm. Other changes landed in between, so this one's own gain is not separated.
+
+**The second cluster measured its hosts.** The median machine lost 15% of its CPU to other tenants in its busiest window, against 2.5% before. One load machine lost half, and ran 18 s behind its schedule from second 5, which is the whole of that p99. The ledger's stages were as quick as in the good runs.
+
+**At twice the peak it saves about 26,000 a second,** with 32,589 in the best window. The six windows of the overload had about 26, 26, 31, 28, 27 and 26 thousand, so the worst is about 80% of the best, and counts rounded to thousands cannot say on which side. Ten seconds that start at second 23 had about 22 thousand, or 68%, because blocks stopped for 3 s. That stall is unexplained. The backlog was gone 48 s after the load fell to half the peak. A gateway reached 3.2 GB.
+
+**A third of the dealers dead is beyond these machines at the peak.** Each sampled dealer sent 2.4 GB of spares, beside 0.3 GB of blocks. So [having dealers supply them](spares-from-dealers.md) moved the cost off the gateways and did not remove it. With 43 left, every batch and block also waits for the slowest machine. Which of the two binds was not separated.
+
+**The siege still fails.** [Its cures](siege.md) cut the wait for a block from 6.7 s to about 2, and the two later runs differ from each other as much as from the first. In the second run receipts kept near the load until seven dealers were killed at second 25, so spares and failed turns are the next suspects.
+
+**In a burst the batches are quick,** at 250 ms in all. The load began its slowest 1% of trades 1.6 s late, and the rest of the wait lies before the batch is cut. It was not traced.
+
+**CPU a trade has not fallen.** Nodes and gateways took 4.61 and 4.37 ms, against 4.67 at cf89601, which had neither the cover nor trading by name. The chain of standbys took dealers' sending from 147 KB a trade to 35, and standbys now send the difference.

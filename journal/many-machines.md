@@ -1,7 +1,7 @@
 # 20,000 a second on separate machines
 
 The first set-up had shared clients, and one seat's whole pool on each machine: 64 four-core VMs for the nodes, and eight-core ones for six gateways, the load and settlement.
-They share hosts with strangers, and their traffic goes through tunnels that use their own cores. [docs/performance.md](../docs/performance.md#every-run) lists every run, with its report.
+They share hosts with strangers, and their traffic goes through tunnels that use their own cores. [earlier-figures.md](earlier-figures.md#every-run) lists every run, with its report.
 
 The plain peak held at the first try (9c3c074, p99 of 813 ms), with each dealer using under one core. So did 600 nodes through two handovers. All the trouble
 was under attack, and none of it had shown on one machine at a twentieth of the rate.

@@ -184,4 +184,4 @@ So one spell of two to four seconds at 1.0 to 1.3 s fails the run. Each of the t
 **Real clients double the clients' CPU,** and four gateways in place of two nearly double theirs. The machine was 88% busy at 3,000 a second and 96% at 4,000.
 Run 17 was meant to find a rate that holds. It was the first on a fresh machine with a busy host, and its load sent up to 2 s late. That may explain its miss, but we did not repeat it.
 
-**The fault workloads** each ran once on such a machine, and [all passed](../docs/performance.md#faults-on-one-machine). `siege` has the least room. Its worst seconds are just before its second change of epoch.
+**The fault workloads** each ran once on such a machine, and [all passed](earlier-figures.md#faults-on-one-machine). `siege` has the least room. Its worst seconds are just before its second change of epoch.
