@@ -39,7 +39,7 @@ No check found a violation in any run, and no read failed. The machines had no t
 
 **The second cluster measured its hosts.** The median machine lost 15% of its CPU to other tenants in its busiest window, against 2.5% before. One load machine lost half, and ran 18 s behind its schedule from second 5, which is the whole of that p99. The ledger's stages were as quick as in the good runs.
 
-**At twice the peak it saves about 26,000 a second,** with 32,589 in the best window. The six windows of the overload had about 26, 26, 31, 28, 27 and 26 thousand, so the worst is about 80% of the best, and counts rounded to thousands cannot say on which side. Ten seconds that start at second 23 had about 22 thousand, or 68%, because blocks stopped for 3 s. That stall is unexplained. The backlog was gone 48 s after the load fell to half the peak. A gateway reached 3.2 GB.
+**At twice the peak it saves about 27,700 a second,** which is 85% of the 32,589 in its best window. The overload's six windows had about 27, 24, 31, 29, 28 and 27 thousand, from counts kept in whole thousands. So the worst has 74%, and misses the 80%. The ten seconds from second 24 had 64%, because blocks stopped for 3 s. That stall is unexplained. Receipts were back at the load 48 s after the load fell to half the peak. A gateway reached 3.2 GB.
 
 **A third of the dealers dead is beyond these machines at the peak.** Each sampled dealer sent 2.4 GB of spares, beside 0.3 GB of blocks. So [having dealers supply them](spares-from-dealers.md) moved the cost off the gateways and did not remove it. With 43 left, every batch and block also waits for the slowest machine. Which of the two binds was not separated.
 
