@@ -1,6 +1,69 @@
 # The whole cluster on one machine
 
-The latest figure is 4,000 trades a second on an EPYC, [about 1.5 times that of 55a26c1](#against-55a26c1). The sections before that one describe the first tuning.
+The latest figure is 4,400 trades a second on an EPYC, [about 1.2 times that of 8315baf](#against-8315baf). The sections after that one describe the first tuning and [an earlier comparison](#against-55a26c1).
+
+## Against 8315baf
+
+The aim was 2.5 times the rate that 8315baf holds with AVX-512 IFMA, or 1.75 times without. **Without IFMA we reached about 1.2, so the aim is missed.** No machine in this comparison had IFMA.
+A run holds its rate if the p99 of its worst 10 s is at most 1 s, every trade is saved, and no check finds a violation.
+
+| Trades a second, on the one quiet machine | 8315baf | c2dc0eaf | Ratio |
+|---|---|---|---|
+| Held in three runs of three | 3,600 | 4,400 | 1.22 |
+| Held in some runs | 4,000, in one of two | 4,800, in two of three | 1.20 |
+| Missed in its only run | 4,400 | 5,200 | |
+
+    make build
+    bin/sealed-lab run --workload workloads/peak.json --nodes 64 --no-taps --scale X --json
+
+X is the offered rate divided by 20,000. Runs 1 to 7, 8 to 24 and 25 to 27 each had a fresh virtual machine with 32 EPYC cores and 128 GiB, which ran nothing else but shared its host.
+The commits took turns, with no warm-up. A script raised a commit's rate after a run that held and lowered it after a miss. On the second machine the step was 400, and a commit was done when it had held three times, one step under a miss.
+Steal is from `/proc/stat`, over the whole run. The hosts of the first and third machines were busy, and no run held on either.
+
+These are all the runs, in order. In each, every trade that was due was saved and settled, no read failed, and no check found a violation. We kept the figures but not the reports.
+
+| Run | Commit | Offered a second | Due and saved | p50, ms | Worst p99, ms | Settlement lag, ms | CPU a trade, µs: dealers | Gateways | Clients | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 8315baf | 4,000 | 261,645 | 4,107 | 20,305 | 13,163 | 4,244 | 548 | 2,562 | 3.5 |
+| 2 | c2dc0eaf | 7,000 | 457,874 | 14,147 | 21,376 | 2,776 | 3,135 | 441 | 1,974 | 0.2 |
+| 3 | 8315baf | 3,000 | 196,406 | 598 | 1,071 | 787 | 4,796 | 534 | 2,625 | 8.8 |
+| 4 | c2dc0eaf | 5,400 | 353,238 | 9,213 | 15,389 | 2,176 | 3,512 | 482 | 2,176 | 5.3 |
+| 5 | 8315baf | 2,200 | 144,344 | 506 | 1,161 | 984 | 6,478 | 630 | 2,654 | 10.9 |
+| 6 | c2dc0eaf | 4,200 | 274,705 | 530 | 1,113 | 690 | 3,347 | 472 | 2,022 | 0.8 |
+| 7 | c2dc0eaf | 3,200 | 209,345 | 549 | 2,331 | 1,128 | 4,174 | 560 | 2,180 | 8.9 |
+| 8 | 8315baf | 3,200 | 209,345 | 532 | **909** | 565 | 4,548 | 498 | 2,624 | 0.6 |
+| 9 | c2dc0eaf | 4,000 | 261,645 | 508 | **960** | 442 | 3,495 | 452 | 2,027 | 0.2 |
+| 10 | 8315baf | 3,600 | 235,668 | 522 | **788** | 494 | 4,087 | 450 | 2,484 | 0.2 |
+| 11 | c2dc0eaf | 4,400 | 287,661 | 525 | **880** | 655 | 3,367 | 438 | 2,025 | 0.2 |
+| 12 | 8315baf | 4,000 | 261,645 | 557 | **869** | 706 | 3,800 | 429 | 2,431 | 0.1 |
+| 13 | c2dc0eaf | 4,800 | 313,912 | 542 | **853** | 506 | 3,159 | 407 | 1,944 | 0.0 |
+| 14 | 8315baf | 4,400 | 287,661 | 796 | 2,247 | 2,958 | 3,840 | 444 | 2,507 | 0.4 |
+| 15 | c2dc0eaf | 5,200 | 340,121 | 818 | 2,346 | 1,896 | 3,265 | 418 | 1,981 | 0.1 |
+| 16 | 8315baf | 4,000 | 261,645 | 576 | 1,727 | 1,375 | 3,980 | 438 | 2,486 | 0.1 |
+| 17 | c2dc0eaf | 4,800 | 313,912 | 543 | **995** | 658 | 3,181 | 406 | 1,931 | 0.0 |
+| 18 | 8315baf | 3,600 | 235,668 | 516 | **936** | 609 | 4,139 | 444 | 2,424 | 0.0 |
+| 19 | c2dc0eaf | 4,800 | 313,912 | 528 | 1,154 | 696 | 3,084 | 401 | 1,870 | 0.0 |
+| 20 | 8315baf | 3,600 | 235,668 | 399 | **984** | 492 | 4,268 | 436 | 2,284 | 0.0 |
+| 21 | c2dc0eaf | 4,400 | 287,661 | 500 | **928** | 601 | 3,252 | 416 | 1,916 | 0.0 |
+| 22 | c2dc0eaf | 4,400 | 287,661 | 464 | **781** | 505 | 3,200 | 411 | 1,842 | 0.0 |
+| 23 | c2dc0eaf, `--real-clients` | 2,400 | 157,295 | 590 | 1,799 | 822 | 5,407 | 1,218 | 5,334 | 0.0 |
+| 24 | c2dc0eaf, `--real-clients` | 2,000 | 131,273 | 468 | 1,444 | 949 | 5,960 | 1,363 | 5,382 | 0.0 |
+| 25 | c2dc0eaf, `--real-clients` | 1,600 | 104,976 | 1,717 | 9,127 | 1,978 | 8,206 | 1,818 | 6,496 | 7.0 |
+| 26 | c2dc0eaf, `--real-clients` | 1,200 | 78,767 | 423 | 1,192 | 555 | 10,499 | 2,247 | 6,319 | 6.5 |
+| 27 | c2dc0eaf, `--real-clients` | 800 | 52,384 | 337 | 5,726 | 836 | 17,089 | 3,129 | 6,696 | 2.9 |
+
+**We had expected 8315baf to hold 4,000.** It did so in one run of three, counting the first machine. Against 4,000 the ratio is 1.1. A step is a tenth of the rate, so neither ratio is sharper than that.
+
+**The cores do not allow the aim.** 1.75 times 3,600 is 6,300 a second, which leaves 5.1 ms a trade with no core idle. c2dc0eaf used at least 5.4 ms, and a third of that is the load's own clients.
+At 4,000 a second it used 6.0 ms, against 6.7 and 6.9 ms for 8315baf (runs 9, 12 and 16). The dealers are about 10% cheaper there, the clients 18% cheaper, and the gateways 4% dearer.
+
+**4,400 has little room.** An ordinary five seconds already contain a second with a p99 of 730 to 800 ms, so a short spell above 1 s can fail the run. Run 6 missed that way at 4,200, with little steal, and run 19 at 4,800. We did not look for the spells' cause.
+
+**With real clients we found no rate that holds.** They cost 5.3 to 5.4 ms a trade on the quiet machine. [256fedf's](#against-55a26c1) cost 3.2 to 4.1 ms, but on other machines, where the ordinary clients were cheaper too. We did not run 8315baf with real clients, so whether they became dearer is open.
+In runs 23, 24, 26 and 27 the worst second came between 5 and 10 s, while the load was still rising. After 10 s no second of run 24 had a p99 above 800 ms.
+Run 27 had seconds with a p99 of 6 s at no more than 800 trades a second, although its load sent on time. We did not find out why.
+
+## The first tuning
 
 The aim was at least 5,000 trades a second at a p99 of 1 s, and if possible 20,000, with 64 dealers, the gateways and the load on 32 cores.
 **On a Xeon with AVX-512 IFMA we reached 5,000 in three runs and 6,000 in one, against the [baseline](baseline.md)'s 1,800. On an EPYC without it, 3,200 against 1,400. 20,000 is missed.**
