@@ -69,6 +69,20 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+// How a package works inside belongs in its comment, and reasons and past runs in the journal.
+func TestTheManualStaysShort(t *testing.T) {
+	const limit = 55_000
+	words := 0
+	for name, text := range files(t, ".md") {
+		if strings.HasPrefix(name, "docs/") {
+			words += len(strings.Fields(text))
+		}
+	}
+	if words > limit {
+		t.Errorf("docs/ has %d words, and may have %d", words, limit)
+	}
+}
+
 // A name that ends in … stands for all that begin so.
 func TestCitedTestsExist(t *testing.T) {
 	var tests []string

@@ -71,3 +71,19 @@ The cause was kong: it finds methods by reflection, so the linker keeps every ex
 
 Huma derives the OpenAPI description from the handlers' types, and validates requests by it. It still went wrong once: it took the fields of an embedded pointer for required, so a generated
 client would have refused every record that is no energy trade. The tests now hold real answers against the description.
+
+## The run behind the guide's figures
+
+A release's agent takes 15 MB on disk for amd64, 14 for arm64 and 13 for 32-bit ARM. With its symbols, as `make build`
+leaves it, it takes 22 MB. Among 40,000 members it starts in 0.4 s of CPU, and took at most 51 MB of memory in the run
+below. It sets Go's soft limit on memory by the roster's size, unless `GOMEMLIMIT` is set. It uses two cores at most.
+
+| Body | Saving: median | Saving: the agent's CPU | Reading: median | Reading: the agent's CPU | Saved in a second, with 96 callers |
+|---|---|---|---|---|---|
+| 100 bytes | 202 ms | 12 ms | 45 ms | 3 ms | 64 |
+| 2 KB | 196 ms | 10 ms | 41 ms | 3 ms | 55 |
+| 64 KB | 196 ms | 14 ms | 44 ms | 5 ms | 16 |
+
+That is one run of `go test -v ./cmd/sealed-agent -run 40000 -dealers 64 -trades 16`. The agent and all 64 dealers
+shared eight cores of a busy AMD EPYC, which bounds the last column. The agent was not held to two of them in that run.
+The ARM builds have run the examples under emulation only.

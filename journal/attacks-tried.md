@@ -89,3 +89,108 @@ In each row the first test fails without the defence.
 | A gateway ends a stream early, or denies a saved trade | The client checks those answers to its own challenge | `TestAGatewayCannotOutrunTheClientsOwnWork`, `TestLookupBelievesOnlyAProvenAbsence` |
 | A gateway and liars hide a grant, so that settlement skips a batch | Grants come from the registry of a proven tip | `TestAGatewayCannotMakeAStreamSkipAChosenBatch` |
 | A gateway with a past committee's keys ends a stream or denies a trade | Only the latest committee that the client knows can attest | `TestAStreamRefusesFalseProofsOfItsEnd`, `TestLookupBelievesOnlyAProvenAbsence` |
+
+## Remedies that are not built
+
+## Limits of the design
+
+Each has a known remedy that is not built.
+
+- **Dealers who control access can also read.** A trade has one layer of encryption, and 22 dealers of one committee can
+  remove it. A second layer, keyed to the two parties and to settlement, would leave even all 64 with ciphertext. Later
+  grants would then need the holders of settlement's key.
+- **Gateways learn who trades with whom** ([bug 92](bugs/92-gateways-learn-the-parties.md)). The author submits under
+  its own key, and the counterparty reads under its own. A batch names its gateway, so whoever learns a member's gateway
+  knows that the other gateways' batches seldom hold its trades. Hiding that takes anonymous tokens, and a relay run by
+  someone else to hide addresses.
+- **A revocation does not reach a dealer that is cut off** ([bug 93](bugs/93-cut-off-dealer-serves-revoked-grant.md)).
+  Grants that ran out by each dealer's own clock unless renewed would bound that, and would stop settlement in a long
+  partition.
+- **Nothing resists a quantum computer.** Ciphertext is public and is kept for ever, and the logarithm of the vault key
+  opens all of it. Save only what may be known by the time such a machine exists. The remedy is the second layer above,
+  with a post-quantum key exchange in it.
+
+## What answers leave open, and what liars can cost
+
+- "43 dealers hold valid shares" means that 43 signed so. Only 22 need be honest
+  ([bug 133](bugs/133-liars-sign-for-bad-shares.md)).
+- It takes 43 dealers that vote to [prove](../docs/spec/attestation.md) that a trade is not saved, that a block is the
+  last, or that no grant covers a trade. With fewer, a look-up ends as `unavailable`, a stranger's read as
+  `unconfirmed`, and so do `settle` and `find` after their last trade. 21 liars and one dealer that is down are enough
+  for that.
+- If every gateway holds blocks back, a stream that follows takes the ledger for idle. It skips nothing.
+- One lying gateway can turn `unconfirmed` into `unavailable` or `overloaded` at the deadline. It cannot keep a trade
+  from being saved or read.
+- One honest dealer that is cut off honours a revoked grant for as long as it is, for the trades that it has. With 21
+  liars and a gateway that is enough ([bug 93](bugs/93-cut-off-dealer-serves-revoked-grant.md)). No time limit can stop
+  that and still let 22 dealers serve readers ([why](reading.md#revocation)).
+  `TestACutOffDealerHonoursARevokedGrantUntilItHears` pins it.
+- Votes are not relayed. Beside 21 faulty dealers, ordering stops if every honest dealer lacks a link to some other.
+- A block's time is its proposer's: at least that of the block before, and at most 10 s ahead, unless the liars and the
+  dealers with fast clocks are more than half of the committee. After a quiet spell a liar can date it early.
+- A gateway can save trades by keys that are not members'. Settlement
+  [refuses them](../docs/spec/members.md#the-verdict), and those by retired keys. Gateways that all withhold a roster
+  stop settlement, and cannot change a verdict. They also stop the trading by name of members who lack it.
+- Delay can leave 21 honest winners with their shares in escrow. Meanwhile the vault rests on 22 honest dealers, with
+  none to spare, and those winners cannot serve readers ([bug 91](bugs/91-a-dealer-that-missed-a-handover.md)).
+- A trade that stands is its author's statement. The counterparty can find and read it, but has not agreed to it, unless
+  it is a [deal](../docs/billing.md). The office reads every trade, and
+  [is trusted for little else](../docs/billing.md#what-the-office-is-trusted-for).
+- Dealers see which gateway relays a read, and for 10 s a member turns away from a gateway where a call failed, and to
+  one that stood in. Liars who slow a bait can so mark its calls of that kind, for as long as they go on slowing them.
+  How soon a member hedges depends on its last minute's calls too.
+- The defences against computing faults cover a repeated computation. A fault inside one multiplication by a secret may
+  still leak a bit of it.
+
+## Cost and delay
+
+- One winner that lies or is down puts off a [new version](../docs/spec/versions.md), at each handover, until it is
+  replaced. Standbys that lack the version when it rises count among the 21 if they are drawn. The ledger cannot tell
+  whether members have upgraded.
+- A party may not remember liars, so they can cost each of its reads one or two more round trips
+  ([measured](one-rule.md#a-reader-that-remembers-can-be-marked)), and
+  [about 1 MB of padding](../docs/spec/reading.md#queries).
+- A lying proposer can fill its blocks with certificates that are ordered already. Every node keeps them, and gateways
+  and settlement fetch their manifests again. A lying gateway can also fill blocks with new batches of trades that are
+  saved already, and every voter looks each of those up. Neither lists more than a full block of honest trades.
+- A lying dealer that is told which trades are a member's, by their counterparty or by a lying gateway that they went to
+  first, can refuse just those. About a dozen make an honest gateway suspect the member for a minute. It is never
+  throttled for that, but while that gateway is overloaded it may have only one trade there at a time.
+- A lying gateway can fill the ledger with junk as fast as the ledger goes, until the authority removes it.
+- A node whose link carries less than 1.25 times the ledger's growth may not catch up, and a dealer in that state counts
+  among the 21. Lying pool mates can slow the copying of columns ([limits](../internal/net/fetch/doc.go)).
+- A gateway that forges column roots has a few seconds before dealers refuse it, in which each forged batch costs a
+  third of the nodes 22 times the disk and traffic. The refusal is not on the ledger, so the gateway gets those seconds
+  again if every node that holds a proof restarts, and a moment with each new committee, until the authority removes it.
+- CPU and bandwidth are not bounded. A node can keep another busy with valid requests.
+- What all standbys together make a node hold is bounded, but large: 536 liars took a dealer to 1.2 GiB, and its median
+  trade from 0.1 to 0.5 s ([measured on one machine](standbys.md)). The kernel's socket buffers come on top. Under such
+  a flood an honest standby waits seconds for history, and a slow one with over 512 KiB unread can lose its link.
+- Dealers, winners and gateways are bounded only one by one. Each key can make a node hold 14 MiB of unfinished
+  requests, which for 42 liars is 0.6 GiB by arithmetic, and 512 calls that wait in each lane. A gateway can also have
+  64 MiB of open calls in each lane.
+- A lying dealer that is first to pass on an honest node's note can delay it by up to 10 s in each phase of a handover.
+- Liars who refuse a column just before they would be thought slow delay a new committee's first block, by under a
+  second for every 16 batches that its dealers must rebuild.
+- One trade with a future birth makes the duplicate check for all trades of that birth go to the index on disk.
+- Whoever controls timing can make every draw lapse, and so keep one committee sitting. In a round of over 15 minutes,
+  liars can add an epoch every 15 minutes.
+- Only [holders of a grant](../docs/spec/gateway.md#between-members-and-a-gateway) have precedence at a gateway, and
+  that assures them of one question of each kind with the dealers at a time. Beside k greedy members, any other stream
+  gets one page of old blocks for each of theirs, and may be made to give way with a very large block. Strangers whose
+  networks share one of 4,096 accounts, by a secret hash, are one holder.
+- A call that has had to give way may keep its memory for another second, if it came by HTTP and its client has stopped
+  reading.
+- A lying gateway can make the controllers that keep to it wait half a second for every trade, and up to 5 s for one in
+  a hundred. If it does more they leave it after three trades, or after a minute if they have just moved. Only trades
+  count: it can delay every read by a second, or by 5 s for a controller that has several in flight. It can also make a
+  reader hold 32 MiB for each read in flight.
+- Liars and outages can empty a controller's [budget](../docs/spec/overload.md#the-client). A call then waits 4 s at
+  each silent gateway, and about half a minute at each that falsely says `overloaded`.
+- A page of blocks takes one of a gateway's 16,384 places for questions for each 64 KiB, and has at least one block.
+  Lying members who each hold less than that block takes, and together fill the room, can have the call ended. For a
+  block of 1 MiB that takes about 1,000 of them.
+- A gateway does not ration the CPU that strangers cost it in handshakes and in false tokens, which is roughly a core
+  for every 4 MB a second.
+- Floods that fill a link are for the network in front of the gateways and nodes to stop. Far smaller floods of
+  connections also keep callers away from a node ([bug 69](bugs/69-one-host-crowds-links.md)).

@@ -2,7 +2,7 @@
 
 Gateways cut a batch 100 ms after their last one, and dealers made a block 200 ms after theirs. An independent review of 55a26c1 measured that these two timers were over half of the median wait,
 and that a quarter of the CPU was a fixed cost for each block and batch. A common beat, a reserve that is always on, light deliveries, reads in lists and timer slack are that review's ideas.
-How the beat stretches, and that the gateway chooses the reserve, are not. [The specification](../docs/internals/gateway.md#the-beat) has the rules.
+How the beat stretches, and that the gateway chooses the reserve, are not. [The specification](../internal/gateway/pipeline/doc.go) has the rules.
 
 All runs here had 64 dealers, two gateways and the load on one 32-core EPYC without AVX-512 IFMA. Its host was at times starved, the figures move by about 5% from run to run, and each run was made once.
 The options were switched by the commit "Switch the beat, the reserve, lists and timer slack by the environment", which the next one removes.
@@ -116,7 +116,7 @@ the rule that half a batch stays behind keeps the last one of a beat between 512
 
 - **Cancelled reads broke the gateway's limit.** A query that is put singly is cancelled at the dealer when its caller leaves. A listed one was still sent, while its place at the gateway was freed at once.
   Such a read now runs to its end. Dropping the query before its list goes would not do, since a member can cancel just after that.
-- **Late liars make every batch call up its reserve,** because the choice of the reserve forgets who was late as soon as they answer. The cost is bounded, and [stated](../docs/internals/gateway.md#the-reserve).
+- **Late liars make every batch call up its reserve,** because the choice of the reserve forgets who was late as soon as they answer. The cost is bounded, and [stated](../internal/gateway/pipeline/doc.go).
   Remembering who was late would not end it, since liars that are prompt for a while push honest stragglers into the reserve in their place. We did not build that.
 - **The seeded search had never made a batch with a reserve.** With the call-up taken out, 16 seeds passed, and two of them failed once trades came in bursts of 20.
   With it left in, 228 trials with bursts on 7 and 10 seats checked 68,592 receipts, and broke no promise.

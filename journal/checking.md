@@ -76,7 +76,7 @@ process, and one saved only 3,777 of 4,074 trades, with no violation. That seed 
 ## Timing erasure on many machines
 
 The first check of P12 waited 15 s at the end and then looked at the disks. On many machines it looked at copies, so it showed that secrets went and not when. Even on one machine
-it timed only the last handover, and from when the checker had finished reading the logs. The [vigil](../docs/lab.md#erasure) (2e5f859) times every one, from each node's own block. The old check remains beside it.
+it timed only the last handover, and from when the checker had finished reading the logs. The [vigil](../internal/lab/vigil/doc.go) (2e5f859) times every one, from each node's own block. The old check remains beside it.
 
 | Who watches | |
 |---|---|
@@ -228,3 +228,199 @@ Every proof of a double vote came while its dealer lied, and the narrower excuse
 
 B1 and B9 held only by the excuse for liars. Seven cheaters' trades got receipts in which 9 or 10 holders had valid shares, where a quorum is 11, because liars acknowledged the bad ones. Three of them had only 10 valid shares in all.
 The [threat model](../docs/threat-model.md) admits that, but the list's wording does not.
+
+## How the lab checks each promise
+
+## Saved
+
+**P1. A saved trade is in a block that 43 dealers signed, and its receipt shows that offline, from genesis alone.** The
+lab verifies the seal of every block with its own code, written from [the specification](../docs/spec/ordering.md), and
+counts distinct keys against its own threshold (`seals_verified`). One receipt in 500 is verified by a new client with
+no network and then recounted (`receipts_verified_offline`); the rest are verified by the SDK as they arrive.
+`TestEveryByteOfAReceiptMatters`, `TestAnyTamperingFails`. Planted: one signer short of a quorum. *Limit:* stolen old
+keys forge a receipt for whoever has only genesis, so that check is called unanchored
+([bug 95](bugs/95-chain-key-fools-newcomers.md)). `TestAnAnchorRefusesTheReceiptsOfOldChainShares`.
+
+**P2. 43 dealers durably hold valid shares of it.** The lab counts the accepting acks of every position
+(`trades_acks_counted`), and verifies the signatures of about 4,000 certificates (`certificates_verified`). Every ack
+that an honest dealer ever sent must be backed by a manifest, a column and key shares on its disk (`acks_on_disk`), as
+each restart found that disk, before any catching up (`acks_on_disk_at_a_restart`). The exception is the manifest and
+column of a batch whose epoch has closed on that disk, and that no block has ordered.
+`TestAReceiptNeedsBothHalvesOfSaved`, `TestAFailedSyncStopsTheNodeBeforeItAcknowledges`. Planted: one ack short of a
+quorum; an ack before the key shares are synced; an ack before the column is; a sitting dealer's secrets are erased.
+*Limit:* liars among the 43 may hold nothing ([bug 133](bugs/133-liars-sign-for-bad-shares.md)). *Not shown:* an ack
+that beats its sync by a millisecond is caught only if the power fails in that millisecond.
+
+**P3. Saved trades survive any crash or restart, of one node or all.** Every receipt's position is on the final ledger.
+Settlement rebuilds every trade during the load (`settled`), and after a run with faults does so again from the start
+(`settled_again`). `TestPowerIsLostAtEveryStep`, `TestAllNodesRestartInTheMiddleOfAHandover`,
+`TestADealerComesBackFromAnyDisk`. Planted: a handover loses the old trades. *Not shown:* the lab's `power_loss` drops
+what was not synced, and so trusts that fsync works.
+
+## One order
+
+**P4. All honest nodes see one order. A partition may stall it, and never forks it.** Three nodes' logs are read and
+verified from genesis. Every honest node must then have the same last block, whose hash stands for all before it
+(`logs`). The block of a receipt must be the ledger's, and so must the last one on each dealer's disk, at every restart
+and at the end (`logs_on_disk`). A trade that was begun after another had its receipt must come later on the ledger
+(`trades_in_real_time_order`); between two processes of the load, clocks are allowed 250 ms.
+`TestChaosNeitherForksNorHalts`, `TestPowerFailsAroundEveryWrite`, `TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade`,
+`make test-ibft-model`. Planted: a node serves another log; a trade is called saved before it is ordered. A damaged or
+deleted signing record makes no dealer sign twice: `TestAnyOnePageMayDecayOrFailToBeRead`,
+`TestDamageToTheFolderNeverPassesForAnOlderRecord`, `TestADealerWithoutItsEngineFolderAbstainsAndComesBack`,
+`TestADealerThatLostItsHistoryAndItsRecordTakesNoOldHeightForTheEnd`, `TestAWipedLateWinnerIsNotNewlySeatedAgain`. Nor
+does an old or empty data folder: `TestFirstOneCopyGoesBackAndThenTheOther`,
+`TestADealerOnACopyFromTheSameHeightSignsNothingTwice`, `TestAWipedFounderSignsNothingTwice`.
+[The exception](../docs/spec/ordering.md#limits) is a rollback of the whole machine
+([bug 97](bugs/97-whole-machine-rollback.md)). If more than 21 dealers lose that record at once, ordering
+[waits for their operators](../docs/runbook.md#lost-signing-record) ([bug 96](bugs/96-every-copy-lost.md)). A dealer
+that sees a double vote keeps the proof: `TestADoubleVoteIsKeptAndAnyoneCanCheckIt`. *Not shown:* the log of a standby
+that is dead at the end is not read. A true fork is planted only for [the seeded search](../docs/search.md), which
+compares every block of every node.
+
+**P5. A trade has one position, however often it is resent or replayed, through whichever gateway, in whichever epoch.**
+No ID is on the ledger twice (`positions`), and every receipt for it names that position (`resends`, `cheats`).
+`TestATradeTakesOnePosition`, `TestReaderCannotSaveATradeAgain`, `TestHandoversGoUnnoticed`. Planted: duplicates are not
+looked for.
+
+**P6. A client can learn what became of its trade. It never says `unknown_id` of a trade that had a receipt when it
+asked, and `settle` and `find` never end early or skip a trade without an error, whatever gateways say.** One trade in
+100 is looked up at a random gateway the moment that its receipt comes (`lookups_after_a_receipt`), and every read
+begins with a look-up. After the run, saved trades whose authors never got a receipt are looked up first, and the
+dealers must prove that random IDs are absent and that the ledger ends (`absences_proven`, `ends_proven`). `TestLookup`,
+`TestAfterADeadlineTheTradeCanBeTraced`, `TestVotersDoNotDenyATradeAfterARestart`,
+`TestADealerDoesNotDenyATradeAcrossAHandover`, `TestLookupBelievesOnlyAProvenAbsence`,
+`TestSettleEndsAndPassesOverOnlyOnProof`, `TestAStreamRefusesFalseProofsOfItsEnd`,
+`TestFollowingGoesBackForTradesThatALaterGrantCovers`, `TestResumeNoticesAGrantForWhatWasPassedOver`,
+`TestStreamsAndLookUpsSucceedBesideLiars`. Planted: a gateway denies what it has forgotten, and is believed. *Not
+promised:* that a trade which is denied will not be saved later, or a denial or a clean end while fewer than 43 dealers
+answer.
+
+## Reading
+
+**P7. Its author, its counterparty and a grant holder can rebuild any saved trade from 22 honest dealers, by either
+road, and all get the same.** Every read and every line of settlement is compared with what was sent (`reads`,
+`settled`). A cheater's trade must open as the commitment that was saved, or as malformed if that was junk or its key
+shares were off the polynomial. A trade that its counterparty cannot read is malformed for all (`TestCheatingAuthors`).
+After the run new clients read 200 trades by the vault (`reread_by_vault`), and those of the last epoch by key shares
+(`reread_by_key_shares`) unless a sitting dealer lies, which may block that road. A read that goes unanswered during a
+fault is a figure; after the run it is a violation. With only 22 dealers left:
+`TestAThresholdOfNewDealersRebuildsEveryRound`, `TestAThresholdThatWasAwayWhenATradeWasSavedServesIt`,
+`TestDealersThatWereAwayServeLargeBatches`. `TestLiarsCostOnlyTime`, `TestCheatedDealersStillServe`,
+`TestCheatingAuthors`. Planted: a reader gets the wrong body. *Broken* when some of the 22 were away as the trade was
+saved and its spare columns have been dropped ([bug 89](bugs/89-dealers-that-were-away.md)), missed a handover
+([bug 91](bugs/91-a-dealer-that-missed-a-handover.md)), or lack the last batches before their draw
+([bug 90](bugs/90-last-batches-before-a-draw.md)). If they missed the last seal, a gateway or a reader
+[shows it to them](../docs/spec/reading.md#showing-the-seal): `TestTheHoldersServeATradeWhoseSealOnlyItsReaderHas`.
+
+**P8. Nobody else can.** Strangers read during the load and after it, and the dealers themselves must refuse them
+(`strangers_refused`; `strangers_unconfirmed` if no quorum was in reach, which after the run takes over 21 faulty
+dealers). A committee that sits only after the last block gets 30 s to start voting. `TestWhoMayRead`,
+`TestAStrangerIsToldNothing`. Planted: anyone may read. *Not shown:* no lab run revokes a grant or reads outside one's
+range; [the promise check](../promise-check/README.md) does both. *Broken* for a revoked grant, by 21 liars and one
+dealer that is cut off, or by 22 dealers and a gateway that are cut off before their epoch closes
+([bug 93](bugs/93-cut-off-dealer-serves-revoked-grant.md)).
+
+**P9. A share that fails its commitment is refused and never stored. Anyone can check a share, with no key.** For about
+20,000 trades, the key shares on all honest disks must lie on one polynomial whose secret is the one behind R, and the
+columns must pass their check (`stored_shares_valid`). No honest dealer's ack on the ledger accepts a share that the lab
+spoilt (`cheats_saved`). `TestCheatersAreRefusedByTheirVictims`, `TestEveryByteOfAShareCounts`. Planted: shares are not
+checked. *Not shown:* the values of a trade that fewer than 22 dealers accepted.
+
+## Privacy
+
+**P10. No 21 dealers learn anything of a trade's contents, nor do 21 of each committee across a handover, with all the
+gateways.** The lab pools the keys, disks and traffic of 21 dealers of every epoch, other seats each time, with all that
+the gateways relayed and the ledger's re-sharings, and attacks about 1,000 trades by both roads and across epochs
+(`dealers_pooled`, `trades_attacked`). The same code, given a 22nd dealer of each epoch in turn, must open them
+(`controls`, `control_opened_by_key_shares`, `control_opened_by_vault`). Then every disk (each file up to its node's
+share of 2 GiB), log and tapped message is searched for trades' text and keys, key shares, vault shares and dealers'
+secrets (`secrets_searched_for`, `disk_bytes_searched`, `log_bytes_searched`, `traffic_bytes_searched`).
+`TestOneShareTooFew`, `TestPooledSecretsAcrossAHandover`, `TestCopiedDeliveryKey`, `TestBorrowedEphemeralKeyIsRefused`,
+`TestOneBlindNeverMeetsTwoChallenges`. Planted: a trade's polynomial is a degree short; so is a re-sharing's; key shares
+travel unsealed; a dealer logs a key share. *Not shown:* "learns nothing" is [an argument](../docs/spec/sharing.md),
+which failed attacks support and cannot prove. This adversary only listens, and reads no process's memory. That of P29
+also impersonates nodes.
+
+**P11. Nodes never see a member's name, key or address, and cannot link two of its trades.** The same search looks for
+every member's keys in all that nodes stored, logged or were sent, and for names in their logs and metrics. No eight
+bytes of what any seat was sent or asked about a trade may recur in only one member's trades
+(`trades_compared_with_their_members_others`). `TestSplitsShareNothing`,
+`TestTradesTakeDistinctPositionsAndNameNoMember`. Planted: an author always reads with one key; a query carries its
+member's key. *Broken* by a gateway that tells the nodes who calls it, which can be any member
+([bug 92](bugs/92-gateways-learn-the-parties.md)). *Not promised:* nodes see size class, time, gateway, and which trades
+are read, and can guess from those. *Not shown:* network addresses, as all the lab's clients have one.
+
+**P12. An epoch's secrets leave a dealer's disk at the closing block and its memory 10 s later, and a retired committee
+cannot extend the order.** The time counts from when a node has that block. On every machine, each node's live disk is
+[watched throughout](../internal/lab/vigil/doc.go). For every handover, its secrets must be gone before it has run for 5 s
+with that block, and its key shares before 15 s (`erasures_timed`); the 5 s are for a busy node to act. Missing evidence
+is a violation, or is listed under `not_checked`. A disk may lack an epoch's keys only if it holds the closing block, or
+the next committee had sealed a block, whose signers all hold it, before that node stopped. The lab also captures every
+dealer's secrets while they exist. At the end no honest folder may hold a retired one in any file; whatever is left is
+pooled and tried on the trades (`retired_dealers_disks`). Each block must be of the committee that sits.
+`TestOldSecretsAreDestroyed`, `TestTheGraceNeedsNoSyncToEnd`, `TestAnErasureWaitsForNoOtherWork`,
+`TestARetiredCommitteeCannotExtendTheOrder`. Planted: old secrets are not erased; they are erased late; they outlast the
+closing block by 8 s; the grace is too long; old key shares are not removed; founding keys are kept. *Broken* at a
+dealer that is cut off before the closing block ([bug 94](bugs/94-an-ex-dealer-keeps-its-share.md)), and at one whose
+disk takes over 5 s to sync that block while the next committee seals nothing
+([bug 106](bugs/106-erasure-waits-for-the-closing-block.md)). *Not promised:* that a slow disk has made the erasure
+durable by then; erasure while a node is down or paused, or from memory, swap, backups or a disk's free blocks. *Not
+shown:* a secret that strays into a subfolder and is gone again by the end. No run looks into memory.
+
+**P13. No process holds the vault key. It reaches each committee intact, with 21 outgoing dealers lying or offline.**
+The control of P10 must find the first epoch's key from every epoch's shares, and that key must be on no disk, log or
+link. A `handover` fault that does not finish fails the run. `TestAThirdOfEachCommitteeCannotStopAHandover`,
+`TestLateOpening`, `TestStorms`.
+
+**P14. The draw is fair, anyone can verify it, and delaying honest nodes wins no seat.** No lab run checks this.
+`TestEachNodeWinsEquallyOften`, `TestDrawCannotBeSteered`, `TestDelayWinsNoSeatAndNoSecondThrow`,
+`TestBadLayoutsAreRefused`.
+
+**P15. A gateway cannot read, alter or fake a saved trade.** P7 and P10 hold with lying gateways, and the ledger has no
+trade that no client sent. Only a gateway that was made to lie may answer noise with a receipt.
+`TestGatewayCannotAlterATrade`, `TestJunkColumnRoots`, `TestSettleThroughALyingGateway`. Nor can one gateway make a call
+blame its member: `TestOneGatewayCannotChooseACallsCode`. *Not promised:* a gateway can drop trades, and can save one
+signed by a key that is not a member's; its reader must look the author up.
+
+**P24. Only k of the authority's m keys can admit a member or gateway, issue or revoke a grant, or replace a node.** No
+lab run checks this, and [the promise check](../promise-check/README.md) only in part. `TestDecrees`,
+`TestRosterRefusals`, `TestTheRosterOnlyMovesForward`, `TestOnlyDecreesArePosted`. A decree takes effect only directly
+after the decree that it names, and in a block dated no later than its expiry (`TestADormantDecreeUndoesARevocation`,
+`TestAnExpiredDecreeIsRefused`). Dating the block back does not help, unless that height stalls
+(`TestABackdatedBlockCannotOrderAnExpiredDecree`). `sealed authority apply` reports success only for a decree in a
+verified block (`TestStandbysConfirmARevocation`).
+
+## The tests behind each promise
+
+| | Promise | Held by |
+|---|---|---|
+| P25 | A removed member or gateway is refused, and saved trades stay. Settlement judges each trade by the keys that held at its block, or stops and says why. No key passes to another name. | The transcripts `grants.txt`, `newcomers.txt`, `settlement.txt`, `first-roster.txt`, `stale-roster.txt` and `replaced-key.txt` in `cmd/sealed/testdata`; `TestACardNeedsItsKeysAndARetiredKeyStaysBound`, `TestGatewaysCannotPassOffAnotherRoster`, `TestARosterFromAnAbandonedOneChangesNoVerdict` |
+| P26 | A member that crashes saves a trade once under its reference. A killed settlement misses and repeats nothing. A damaged key file, genesis, slip or line of settlement is refused by name. | `TestAnOutboxSavesOnce`, `TestACrashLeavesNoTradeInTheOutboxForGood`, `TestAFileCutAnywhereIsFinishedTheSame`, `TestEveryBitOfAKeyFileIsChecked`, `TestNoFlippedBitSurvivesAResumption`, the transcript `damaged-files.txt` |
+| P27 | A node mends damaged records by itself, old ones within a pass of its scrub and with no reader. It is not ready while it knows of a hole. A batch that is lost for good stops no sitting committee, stops handovers only until the authority writes it off, and is named by every settlement. | `TestAFlippedBitInTheLogCostsOneRecord`, `TestRunbook`, `TestABitInEveryFile`, `TestScatteredBlocks`, `TestScatteredNotes`, `TestScatteredFormat`, `TestReadErrors`, `TestTheScrubMendsColdRotWithNoReader`, `TestADealerMendsAHoleOfManyColdBlocks`, `TestALostBatchIsWrittenOff` |
+| P28 | After [the upgrade from 8315baf](../docs/runbook.md#upgrade-from-8315baf), nodes and gateways can be upgraded one at a time, under load. The [version of the protocol](../docs/spec/versions.md) then rises only by a decree and the offers of all winners. A rolling upgrade loses and refuses no trade. A build that is too old stops and says what to install, blames nobody, and stops on nobody's mere word. | `TestTheVersionRisesOnlyByDecreeAndEveryOffer`, `TestLiarsCannotRaiseTheVersionBeyondTheHonest`, `TestOnlyAProvenVersionStopsAMember`; `TestARollingUpgradeLosesNoTrade`, on two real builds; `TestRunbook` |
+| P29 | An unused copy of a node is worth nothing two rounds later. A node whose key is used by another, lost or restored raises an alarm, and one command of its operator cures that. A node whose data folder is wiped or rolled back returns with no operator. [Who counts among the 21](../docs/threat-model.md#who-counts-among-the-21). *Broken* by a copy of an ex-dealer that is cut off ([bug 94](bugs/94-an-ex-dealer-keeps-its-share.md)). | `TestAnOldCopyOfAKeyFileGetsNothing`, `TestAFreshCopyRaisesTheAlarmAndTheResetEvictsIt`, `TestTheCommandOfTheAlarmBeatsAThiefWhoKeepsRekeying`, `TestPowerFailsAtEveryWriteOfARekey`, `TestADataFolderThatIsLostNeedsNoOperator`, `TestEveryoneReturnsWhenNoKeyThatTheyKnowIsLeft`, `TestRunbook`, the transcript `keys.txt`. In the lab, a [moving attacker](../docs/lab.md#a-moving-attacker) holds 21 seats of every committee and opens nothing, and [every run checks the nodes' keys](../internal/lab/check/doc.go). Planted: the ratchet is taken out, which opens the vault; a replaced key stays in the key file; a restart locks a node out; a node rekeys only when it offers. In simulation: `TestHeists`, `TestOldCopiesWinNoShares`, `TestACopiedNodeKeyForgesNoAccept`, `TestEveryFlawIsCaught` |
+| P36 | Nobody has to trust whoever [assembles genesis](../docs/operators.md#2-anyone-assembles-the-terms). If one operator is honest, nobody can choose the founders: withholding a reveal only forces a new ceremony. | `TestAnAssemblerCannotCheatUnseen`, `TestDescriptorsCannotBeForged`, `TestTheLastDescriptorCannotPickTheFounders`, `TestAWithheldRevealBuysOnlyANewCeremony` |
+| P37 | Anyone can [audit](../docs/operators.md#audit) a node's ledger from genesis, with no secret. The audit catches even a quorum that signed an invalid block, and a node that stops short of the proven tip. | `TestAnHonestLedgerPasses`, `TestAQuorumsForgeriesAreCaught`, `TestANodesForgeriesAreCaught`, `TestANodeIsHeldToTheProvenTip`. *Broken* by a flood that keeps auditors away from the node ([bug 69](bugs/69-one-host-crowds-links.md)) |
+| P38 | [An energy trade](../docs/clients.md#energy-trades) is a debt only if its other party can read it, so nobody is charged in secret. The Go and TypeScript clients read each other's trades. | `TestOpenRefusesHiddenDebts`, `TestTypeScriptAndGoReadEachOther`, `TestTypeScriptCheatingAuthors` |
+| P45 | [A deal](../docs/billing.md) is owed only if both parties signed it, with the keys that held at its block, before it expired. It counts once, however often it is saved. Only both parties together, or the member named `settlement`, can end it. | `TestVerdicts`, `TestNoChangeToAnOfferPasses`, `TestADealHasOneIDWhoeverSavesOrEndsIt`, `TestAReplacedKeyEndsItsOffersButNotItsDeals`, and the transcript `deals.txt` |
+| P46 | A statement is exact, adds up to zero, and is whole or fails. No trade stops the office, and no crash changes its tables. Strangers' connections keep no member out. | `TestStatementsAndCorrectionsAgreeWithTheRules`, `TestAStatementWithAWrittenOffTradeIsIncomplete`, `TestNoTradeStopsTheOffice`, `TestKilledAtRandomTheOfficeEndsWithTheTablesOfAFreshRun`, `TestSilentStrangersKeepNoMemberOutOfTheOffice` |
+| P47 | The office shows a member only its own trades and sums, unless its grants cover the whole ledger. It cannot forge an entry of an inbox, but [can leave one out](../docs/billing.md#what-the-office-is-trusted-for). | `TestAnInboxHasExactlyTheMembersTrades`, `TestAnOfficeRefusesBadRequests`, `TestAnOfficeCannotForgeAnInbox`, and the transcripts `office.txt` and `partial-statement.txt` |
+| P48 | A receipt proves one body, and only the one that settlement gets. Offline, the limit of P1 applies. | `TestAReceiptProvesOnlyTheBodyThatSettlementGets`, `TestOldVotingKeysForgeNoDisclosureForAnAgent` |
+
+| | Promise | Held by |
+|---|---|---|
+| P16 | One slow dealer, or 21 dead ones, do not stop trades. | `expect` in `slow_dealer` and `siege`; `TestSixtyFourSeatsOrderBesideTwentyOneDead` |
+| P17 | Cheaters do not crowd out honest trades, get no honest member throttled, and cause no more traffic. | `expect` in `complaint_storm`; in every run, no honest gateway may refuse or throttle an honest trade; `TestLiarsFrameNobody`, `TestAMemberWhoseTradesArePointedOutIsNotThrottled`, `TestTradesInDoubtKeepNoHonestTradeOut`, `TestManyMembersWithABadTradeEachDoNotShutAQuietGateway`; figures for bytes |
+| P18 | Saving resumes with no operator, within 10 s of a partition and 60 s of a blackout. | `expect` in `blackout`; the times are figures. *Broken* after minutes of partition beside liars ([bug 198](bugs/198-a-liars-long-turn-after-a-partition.md)), and by a lost watermark beside 21 silent dealers ([bug 207](bugs/207-a-lost-watermark-follows-a-standby-into-its-seat.md)) |
+| P19 | Bad input gets a stable code and crashes nothing. A failed write stops the node. A call that is out of time begins no costly work, and returns without [waiting behind other calls' splits](bugs/158-calls-outlive-their-deadline.md). | A process that ends by itself fails a run; the fuzz targets; `TestEachMethodRefusesJunkAndTheWrongSender`, `TestEachWriteFailsBothWays`, `TestACrowdOfSavesKeepsItsDeadline`, `TestACallThatIsOutOfTimeBeginsNoCostlyWork` |
+| P20 | Overload is answered with "try again after", in bounded memory. | `TestOverloadKeepsTheLedgerBusyAndTheBacklogShort`, in simulation; `TestOverload` of [`make show`](reports/shown.md), on real processes. Beside liars, an overload can still waste much of a dealer's work ([bug 100](bugs/100-unpaced-doubt.md)) |
+| P21 | 20,000 trades a second, with the slowest 1% under a second. | `expect` in `peak`, on enough machines |
+| P22 | A handover's pause and bytes, and a node's memory and start, do not grow with history. | `TestStartingAndMemoryDoNotGrowWithHistory`, `TestAStartReadsNoMoreOfAnOlderLedger`, `TestNothingGrowsWithHandovers`; for the handover, figures only. *Broken* for memory by the index's tables ([bug 46](bugs/46-index-tables-grow.md)) |
+| P23 | A node keeps at most 300 bytes of a past 2 KB trade, a share is at most 600 on the wire beside its [cover and first trip](../docs/spec/batches.md#the-cover), and an idle node is quiet. | `TestBytesPerShare`, `TestBlocksAreMadeOnlyForWorkAndAnIntervalApart`; otherwise figures only |
+| P30 | A receipt, a controller and a gateway's start [cost the same at any age](../docs/performance.md#what-newcomers-pay). A start adds one seal for each epoch since the pin or the last anchor, so this needs a monthly anchor. A member sends trades to no committee that is forged or older than its pin ([the limits](../docs/threat-model.md#what-it-takes-to-fool-a-client)), and a damaged checkpoint costs no trade. | `TestNewcomersPayTheSameAtAnyAge`, `TestCommitteeProofVectors`, `TestAPinnedMemberSendsNothingToACommitteeThatHasLeft`, `TestACheckpointMovesThePinAndIsRebuiltIfDamaged` |
+| P31 | Liars hold a batch only for [their own turns to propose](../docs/spec/ordering.md#how-long-faulty-seats-can-hold-a-batch). Timeouts grow until an honest committee can meet them, and liars can keep them neither down nor up. | `TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait`, `TestWaitsGrowUntilHonestTurnsSeal`, `TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds`, all in simulated time; `expect` in `lockers`. Honest turns are lost until the waits have grown ([bug 202](bugs/202-limits-that-cometbft-met.md)) |
+| P32 | [Frames](../docs/spec/gateway.md#frames) and Connect give the same answers under the same limits. A few members or strangers cannot keep the rest out of a gateway, and a slow or lying gateway cannot hold its controllers ([the limits](../docs/threat-model.md#limits-that-remain)). | The tests of the API, the gateway and the SDK run once each way; `TestMembersCannotKeepOutAnother`, `TestStrangersCannotKeepOutStatusOrDecrees`, `TestALyingGatewayCannotHoldItsControllers`. Nor can thousands keep settlement from its pages: `TestNoCrowdCanEndAGrantHoldersPage` |
+| P33 | [The beat](../internal/gateway/pipeline/doc.go) and the reserve affect only speed. A lying gateway delays a block by at most half a beat. The reserve gets its shares whenever the other seats fall short of a quorum, so P2 and P16 hold with it. | `TestALyingGatewayDelaysABlockByHalfABeat`, `TestTheBeatStretchesOnlyForAStandingQueue`, `TestTheReserveIsCalledUpOnlyWhenNeeded`, `TestForgedAcksDoNotDismissTheReserve` |
+| P34 | [A node that is behind](../docs/spec/fetching.md) floods no slow link, gets every piece that an honest peer serves, and catches up over a link of 1.25 times the ledger's growth. | `TestSilenceDoesNotOpenTheWindow`, `TestLiarsAreMetOnceForAWholeBacklog`, `TestCatchingUpOverAnyLink`, `TestCatchingUpOverALongLink`, `TestLiarsAloneCannotMakeALinkSeemLong`, in simulated time. *Broken* on a link of 250 KB/s ([bug 72](bugs/72-narrow-links.md)), with a round trip of 600 ms beside liars or while trades go on ([bug 115](bugs/115-long-round-trips.md)), and by liars who time or shorten their replies ([bug 71](bugs/71-lying-standbys-hints.md)) or send junk ([bug 104](bugs/104-lying-callers-flood-a-narrow-link.md)). |
+| P35 | A process that has waited 10 s for one thing [logs what it is and, where it knows, who could end the wait](../docs/runbook.md#stalled-ledger). | `TestEachProcessLogsWhatItWaitsForAndFromWhom`, `TestOnlyAWaitForOneItemThatLastsIsLogged` |

@@ -72,7 +72,7 @@ Each of these was shown by a test that failed before its cure.
 | Two passing errors in the index, a year apart | The second counted as lasting, and began a rebuild. | After a day, an error is a first one again. |
 
 A dealer's signing record covers the first two, except for the last block, so they threatened standbys most. The price of the first cure is that a restart no longer frees a ledger
-on which more than f dealers have a bad sector at the log's end; [the specification](../docs/internals/recovery.md#a-node-that-is-behind-its-own-log) says what does.
+on which more than f dealers have a bad sector at the log's end; [the specification](../internal/node/recovery/doc.go) says what does.
 
 The same liars did not keep a manifest from a node, because each call for one times out by itself. By reading only, a torn tail cannot leave a node behind for good: a block that
 survives beyond a hole proves that a quorum had stored the one before it, and a manifest is durable on a quorum before it is ordered.

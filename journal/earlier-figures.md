@@ -162,7 +162,7 @@ The two builds took turns. Every trade was saved and settled in every run, with 
 | 55a26c1 | 2,200 | 1 of 1 | 722 | 277 | 10.9 ms | 1.2 |
 
 The ratio is not sharp. On a quiet host 55a26c1 has held 3,200 in two runs of three, which would make it 1.25. At the same rate of 2,200 the median wait is 39% shorter, and the CPU a trade nearly the same:
-[the beat](../docs/internals/gateway.md#the-beat) spends spare cores on more blocks, and saves CPU only when it stretches.
+[the beat](../internal/gateway/pipeline/doc.go) spends spare cores on more blocks, and saves CPU only when it stretches.
 
 **With `--real-clients`, no rate that we tried held 1 s.** The machine then also runs 40,000 SDK clients and four gateways, and the clients' CPU a trade about doubles. These are single runs of 256fedf, which saved every trade.
 

@@ -23,7 +23,7 @@ The time alone does nothing once a pass takes longer than a week, and the height
 
 A prototype mended one copy in the files of eight stopped nodes, by taking stretches from the others or flipping single bits until its checksum held. The block had 1,002 bytes. It succeeded with 32 bytes overwritten at another place on each node, and with the same bit flipped on each. The nodes then mended one another, every trade was read, and saving went on. It failed with the same 32 bytes overwritten on each. That was one run of each case. The prototype is not kept. It was told where the records lay, did not try manifests, and trusted a checksum of 32 bits, which millions of trials on a large block could meet by chance.
 
-`sealed mend` [follows the specification](../docs/internals/recovery.md#mending-from-damaged-copies). These were the choices.
+`sealed mend` [follows the specification](../internal/ops/mend/doc.go). These were the choices.
 
 - **A command, and no part of the node.** It runs almost never, and a node that took damaged bytes from its peers would offer liars a costly search.
 - **It writes to one folder.** An operator has only their own, and running nodes spread a good copy anyway.

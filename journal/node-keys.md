@@ -141,3 +141,9 @@ An ex-dealer that is cut off is not overdue if the thief rekeys for it. A late w
 
 The first run of that target failed in four places, each a test that was too weak. The storm missed a ratchet that stood still for one round, and its thief lacked the nodes' first keys. The test of late winners looked before they had rekeyed.
 And `TestStorms` had stopped noticing an offer whose keys were not saved, when offers moved into rekeys. `FuzzNote` had likewise stopped reaching the checks of an offer, because it did not sign rekeys.
+
+## What rekeys add to the ledger
+
+- Each round adds about 220 bytes to the ledger for each node, and each snapshot holds about 155 bytes for every node
+  that was ever listed. A liar that uses its whole allowance, with its own operator's key, adds 24 notes or 16 KB in a
+  round, and as much for each renewal in which it sits. None of that stays in a snapshot.

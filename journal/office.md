@@ -77,3 +77,20 @@ Both ended with the 234,691 rows of a fresh run, and billed what the traders had
 - A member that has left cannot ask for its last statement, since its retired key may be a thief's.
 - Pages of an inbox are not signed, so a member that finds one short cannot prove that to others.
 - Strangers could fill the office's 4,096 connections. It now shares the gateway's limiter ([the test](testing-billing-rosters-anchors.md)).
+
+## The figures of the billing guide
+
+`make test-office` gave these figures for 40,000 members, on six cores of an AMD EPYC that other work shared. PostgreSQL
+15 ran on the same cores, with its default settings. They are the office's own work, without rebuilding trades from the
+dealers or sending answers ([all runs](office.md)).
+
+| | PostgreSQL | SQLite |
+|---|---|---|
+| Deals checked and stored a second, into an empty database | 24,500 | 38,600 |
+| The same, with ten million there | 34,400 | 31,900 |
+| A month's statement of ten million deals | 6.8 s | 15 s |
+| Its 18 million lines by 15 minutes | 16 s | 47 s |
+| One member's month | 18 ms | 8 ms |
+| Listing an inbox of 500 trades | 31 ms | 18 ms |
+
+SQLite takes about 330 bytes a deal.

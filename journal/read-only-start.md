@@ -10,7 +10,7 @@
 | Grants that expire unless blocks renew them | It stops settlement whenever ordering stops, and liars can drip old blocks to renew it. Not built. |
 | An overlay in memory, on which the node follows the order | Chosen. Recovery, catching up and reading are the usual code. |
 
-[The specification](../docs/internals/recovery.md#a-full-disk) has the rules. Three of them need a reason.
+[The specification](../internal/node/recovery/doc.go) has the rules. Three of them need a reason.
 
 - **Memory.** If the others go on, the overlay would grow without end. Past 64 MiB the node checks blocks and drops them. A quorum has sealed those, so it is not needed for them.
 - **Revocations.** One that is only in memory is forgotten at a restart. The watermark already counted decrees, and is written in place, which a full ext4 or tmpfs allows. Raising its height too would have kept the node from serving even a trade's parties. It does not name the key, so a node that has seen a decree which it does not hold withholds all grants.

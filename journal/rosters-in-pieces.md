@@ -64,3 +64,15 @@ A first form kept the roster from a gateway that the decree removes. But members
 | Without | 32,642 of 32,642 | 122 ms | 236 ms |
 
 A third run had a gateway down during one fault, and a handover before the next. It saved all 25,084 trades, and its worst p99 was 1,126 ms on a machine that others had overloaded. `make test-collapse-short` passed. No run has had 40,000 clients.
+
+## What a roster costs
+
+- The roster grows by one card for each admission, about 190 bytes as JSON and 90 in wire form, and by one digest for
+  each change. Every member that trades by name, follows or keeps reading fetches each change, with a head of about 500
+  bytes, and 70 more for each gateway that the roster lists or has removed.
+
+## What liars cost a transfer
+
+So a slow link carries each piece about once, and a source that drips needs no detecting. Each of the first three liars
+that are asked before an honest source costs an interval. After that the budget is empty, and each costs 4 s if it is
+silent, or 24 s if it drips true pieces or pleads overload.

@@ -70,3 +70,8 @@ unnoticed. `TestNobodyPossessesAKeyThatAnyoneCanUse` gives each a proof that hol
 
 **What held,** by reading the code: no body, name or time that an author can choose breaks a line of settlement or its resumption, no card can take half of another's address,
 and Go and TypeScript apply the same rules to rosters and to sales.
+
+## Why a card is signed as it is
+
+Both signatures cover both keys, the name and the ledger, so no half of a card can be used in another. The salt keeps a
+statement from being signed twice, when one computing fault would reveal a key.

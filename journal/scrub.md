@@ -24,7 +24,7 @@ orders sources, where nodes that stalled already come last. The store is synced 
 | Who mends | The scrub; the paths that follow any failed read | The latter, so there is one way to mend. |
 
 The rate of 50 MB/s follows from a review's decision to check everything in 30 days, and from its estimate of 93 to 130 TB. We first took bytes to be the only cost. By arithmetic, at a tenth of the peak the
-6.4 billion look-ups take longer than the reading does, so [the specification](../docs/internals/recovery.md#the-scrub) gives both.
+6.4 billion look-ups take longer than the reading does, so [the specification](../internal/storage/scrub/doc.go) gives both.
 
 Two faults in the first design were found by reading it:
 
@@ -67,3 +67,14 @@ By reading only: a waived batch becomes a gap again when a block gives it positi
 
 **Left as it is.** An index cannot be rebuilt past a manifest that all nodes have lost, even if its batch is written off. Passing it would make the node deny saved trades, and disagree with the others about duplicates.
 A cure needs a third answer, "unknown", for those IDs, or the IDs in the blocks.
+
+## How long a pass takes
+
+| In the fifth year | History | At 50 MB/s | At a quarter of the time |
+|---|---|---|---|
+| A tenth of the peak, two gateways | 93 TB in 3.2 billion batches | 22 days | 34 days |
+| The peak throughout | 790 TB in as many | 183 days | 66 days |
+
+These are arithmetic. The last column assumes a volume that reads 1 GB/s, and two look-ups in the index for each batch
+at 0.1 ms each, so the index belongs on flash. A ledger that stays at the peak needs `scrub_mb_per_second = 200` and a
+faster volume to finish within the alert's 60 days.

@@ -57,3 +57,12 @@ says nothing about waits. Both saved every trade, and it shows where the cost ha
 |---|---|---|---|---|
 | Spares from the gateway | 128 KB | 11 KB | 634 | 4,288 |
 | Spares from dealers | 40 KB | 104 KB | 470 | 4,688 |
+
+## The bytes that a gateway sends
+
+With 64 seats and a batch of 333 trades of 2 KB, a gateway sends all dealers together these bytes for each trade
+(`go test ./internal/gateway -run NoMoreBytes -v`):
+
+| Calm | 7 seats silent | 14 silent | 21 silent | 21 slow | 21 refusing |
+|---|---|---|---|---|---|
+| 29,460 | 30,866 | 31,641 | 28,244 | 29,263 | 29,878 |

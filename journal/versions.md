@@ -47,3 +47,13 @@ It has four dealers, five nodes, two gateways and 50 trades a second. In six run
 | The wait for the successors | Nothing at first, because the node lasted just long enough to answer one question. The test now watches it for two seconds, and fails. |
 
 Not tried: an upgrade at 64 dealers, beside liars, or one that changes a format on the disk. The rules of the specification for what a version may not change are kept by people, and no test enforces them for a future version.
+
+## Why version 2 takes no offers
+
+Version 2 takes no offers, so that no liar can hold it back. Builds of version 1 do not run beside later ones, so every
+dealer that votes supports it. Those builds left out the `max(2, …)`, and so replay and audit also accept a sealed
+closing block that keeps version 1 by their rule. No dealer votes for a new one.
+
+A later version takes every offer, because 21 of them may be by liars who then fall silent, and the other 43 must all
+vote. So one winner that is late, lags or lies puts off a rise until a later handover, and the offers on the ledger show
+which. The decree is needed as well, because gateways and members make no offers.

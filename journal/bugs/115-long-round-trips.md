@@ -89,7 +89,7 @@ An independent tester ran the restored test at b7d2950. Its three cases at the p
 - A new connection sends 14 KiB in its first round trip, and at best twice as much in each next. A range of 32 KB therefore looked like a full link.
 - All copies of columns come over one connection, and the mate's share grew with the number of its answers, not with what TCP could carry. So hundreds of requests queued at the mate and were all late. After a second with no timely answer the mate was passed over, and every waiting column was rebuilt, over new connections. **That is why far standbys rebuilt beside an honest mate.** A pause of one round trip did the same, and one came about 10 s into each connection, as BBR's probe of the round trip would. The first fix probably made this likelier by opening the window. [Bug 145](145-a-winner-forgets-its-dealer.md) is another cause, which needs a handover.
 
-**Fix.** It is rule 9 of the [specification](../../docs/internals/fetcher.md#the-rules). A link counts as long only once f + 1 dealers have been timed, apart from their handshakes, and none was quick. Only then does any wait exceed 1 s, which restores F2 on short links. On such a link a node connects to its sources ahead of need, excuses handshakes and slow start, keeps within what each connection can carry, and starts copying columns early.
+**Fix.** It is rule 9 of the [specification](../../internal/net/fetch/doc.go). A link counts as long only once f + 1 dealers have been timed, apart from their handshakes, and none was quick. Only then does any wait exceed 1 s, which restores F2 on short links. On such a link a node connects to its sources ahead of need, excuses handshakes and slow start, keeps within what each connection can carry, and starts copying columns early.
 
 **On real processes,** with the tester's rig: 2 MB/s, no liars, an idle ledger, and busy cores shared by both builds. The times are those until a node had its blocks and columns, and the rig adds up to about a second.
 

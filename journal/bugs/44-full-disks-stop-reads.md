@@ -8,7 +8,7 @@
 
 **Cause.** A node stops at its first failed write, and a start must write.
 
-**Fix.** A node [keeps a reserve](../../docs/internals/recovery.md#a-disk-that-is-nearly-full). Below it the node refuses batches and raises an alarm, and below half of it the node stops voting, so that handovers and empty blocks do not use up the rest. It goes on adding sealed blocks and serving reads, also after a restart, and resumes by itself. Members are told that the disks are full.
+**Fix.** A node [keeps a reserve](../../internal/node/recovery/doc.go). Below it the node refuses batches and raises an alarm, and below half of it the node stops voting, so that handovers and empty blocks do not use up the rest. It goes on adding sealed blocks and serving reads, also after a restart, and resumes by itself. Members are told that the disks are full.
 
 At first a gateway gave up on a full dealer at once. With another dealer down, the batch then waited two minutes for that one, the member was told nothing, and room did not help. So the gateway repeats the delivery, and gives up on all seats only when no quorum is left.
 

@@ -193,7 +193,7 @@ func (c *cluster) waitFit(nodes ...devnet.Process) {
 }
 
 func (c *cluster) unfit(nodes ...devnet.Process) error {
-	// While trades come in, a standby's copy may be a second old (docs/spec/fetching.md).
+	// While trades come in, a standby's copy may be a second old (internal/node/catchup/doc.go).
 	busy, earlier := c.saving.Load(), len(c.trades())
 	if busy {
 		time.Sleep(time.Second)

@@ -337,7 +337,7 @@ func recordAt(records []record, path string, offset int) (key recordKey, hit boo
 
 // expectRecordsMended waits until each victim again has an intact copy of every record that it
 // had, and every node says that it knows of no damage. Only the latest snapshot counts:
-// docs/spec/storage.md lets a node drop an earlier one, since the blocks give the same state.
+// internal/node/recovery/doc.go lets a node drop an earlier one, since the blocks give the same state.
 func (d *damage) expectRecordsMended() {
 	d.c.t.Helper()
 	for _, p := range d.c.Nodes() {

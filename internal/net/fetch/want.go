@@ -17,7 +17,7 @@
 //     can neither place themselves first nor make it start again. A persistent search also goes back
 //     to the sources that failed it, but only while it waits for others.
 //
-// docs/spec/fetching.md has the argument, and what liars can still do.
+// docs/spec/fetching.md has the argument, and doc.go what liars can still do.
 package fetch
 
 import (

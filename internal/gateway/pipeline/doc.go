@@ -1,0 +1,67 @@
+// Package pipeline is a gateway's side of saving trades in one epoch, as a state machine with no socket, clock or
+// goroutine.
+//
+// # The beat
+//
+// A gateway cuts its waiting trades at each multiple of its beat on the wall clock, so gateways cut together
+// without talking to each other. It cuts a full batch sooner if half of another waits behind it. It sends the
+// certificates of one beat together, the newest first.
+//
+// The beat is 100, 200 or 400 ms. A gateway times each beat until its block, and subtracts the least such time of
+// the epoch, which leaves the time spent in work and queues. The beat doubles when even the least of the last six
+// is over one and a half beats, and halves when the median of the last sixteen is under one and a quarter. Up to a
+// beat is no queue: it is what a busy gateway takes to send a beat's trades, and a longer beat would only add to
+// it. While the gateway's own machine is over two thirds busy, the limits are a half and a quarter of a beat.
+//
+// A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
+// last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and
+// that have no certificate yet. Here the beat is the shortest that the waiting offers name. A dealer uses only its
+// own monotonic clock.
+//
+//   - A gateway withholds certificates, or names a long beat: Half of their own beat, for each block.
+//   - A gateway's clock is wrong, or it offers certificates all the time: More blocks, but no more than one in 60
+//     ms.
+//   - Lying proposers delay six blocks in a row: The beat stretches until blocks are quick again.
+//
+// # The first trip
+//
+// A batch with under 32 KiB of ciphertext is delivered at once, with covers of f spares. A larger one first goes to
+// every seat as a public part. Once q seats have signed, the gateway waits half as long again and 10 ms, but at
+// most 1 s, for the rest. It waits twice as long again while they could save each dealer more than ⌈f/3⌉ spares. It
+// does not wait for a seat that has missed even that longer wait in its last eight trips. It then delivers, with
+// the signatures that it has checked. If q can no longer sign, it delivers at once. A seat's delivery waits for its
+// answer to the public part, and is whole only if that failed.
+//
+// From its first trip on, a batch counts among the few that a gateway may have unacknowledged, and both trips count
+// toward the second after which the dealers are taken to be behind. So an overload makes a gateway send less. A
+// dealer checks public parts in a queue of their own, so that its signatures do not wait for unsealing.
+//
+// Liars can have every dealer fetch f spares, by not signing. They can delay a batch by the wait above.
+//
+// # The reserve
+//
+// For a batch of 16 trades or more, the gateway holds ⌊6f/7⌋ seats in reserve, or f − 1 while its beat is
+// stretched. It takes those that owe it the most answers, and a seat that has not signed owes one more. They are
+// sent only their public parts. They acknowledge nothing, and serve those trades by the vault. The gateway calls
+// them up with deliveries when the other seats can no longer give a quorum to a trade that may be good, or have not
+// done so within 30 ms more than three times what the first f + 1 acks took, and at most 2 s after those. For each
+// batch in which refusals force a call-up, or would have, two later ones have no reserve, up to 16 ahead. A trade
+// is still saved only with q acks, each from a dealer that made the whole check.
+//
+// Liars that answer just too late can force a call-up for every batch. Its acks then take four times as long, and
+// 30 ms more, and every seat unseals it.
+//
+// # When a gateway certifies
+//
+// This is policy, and safety does not rest on it. A trade without a certificate is ready if q acks accept it, lost
+// if they no longer can, and otherwise in doubt.
+//
+//   - A certificate covers all the ready trades. It lists no ack that they could do without.
+//   - It is issued as soon as a trade is ready, unless the gateway chooses to linger while others are in doubt.
+//   - A certificate is small if it leaves more trades in doubt than it covers. A batch gets two small ones at most.
+//   - At a deadline the gateway gives up on the silent seats, which ends all doubt.
+//   - A batch whose trades are all lost gets a bare certificate: any q acks, which need accept nothing. So does a
+//     batch that made a first trip, if it has no certificate 2 s after q seats answered. Dealers put a certificate
+//     on their agenda if its batch has not been listed, whatever it accepts. The listing ends the batch's charge to
+//     the gateway's quota and its place among the pending batches, so cheaters cannot use those up.
+package pipeline

@@ -1,0 +1,54 @@
+// # Fetching a block
+//
+// So a block takes five messages for each seat. A block travels unasked only in its proposal. A dealer that lacks
+// the block of a seal or of a lock asks two of its signers at a time, beginning with those that delivered soonest
+// before. For a lock, one of the two is instead a seat that has reported a lock which is late enough, and it is
+// asked for that lock's block. After a restart, no other seat need have one.
+//
+// # Changing rounds
+//
+// A dealer wishes past a proposer at once if its link is down, if it has missed a proposal and sent nothing since,
+// if it gives up its turn, or if its block is refused. When an old block is sealed, the turns since its own come
+// round again, and get no more time.
+//
+// After 40 ms with no proposal, a dealer sends the proposer its status. While a round drags, it repeats its status
+// twice a second to the proposer and to at most 16 other seats, and its last vote to the proposer. Nothing larger
+// is sent again unless it is asked for, and a seat gets each thing at most four times a second.
+//
+// # Timeouts
+//
+// How long a dealer waits is its own affair. It is in no header and on no disk, and cannot be configured.
+// journal/ibft-waits.md compares other rules.
+//
+//  1. The usual wait is twice what a majority of the seats needed in their last turns, and at least 220 ms. A turn
+//     that timed out calls for a wait of 1 s, and one that was passed over for none. A turn that seals an earlier
+//     round's block does not count, since liars may vote only for their own blocks.
+//  2. Long turns. While a height is past round f, or a majority of the seats' last turns have timed out, every
+//     eighth turn gets √(4 + 0.75 T) seconds, where T is the seconds that turns have taken since that began. This
+//     has no bound. After a block that needed more than the usual wait, the next turn gets at least 2 s.
+//  3. A slow disk. A round lasts at least twice as long as the dealer's own record took to write in it.
+//
+// Faulty seats are too few to set off rule 1 or 2 while honest turns succeed.
+//
+// # What a dealer keeps of messages
+//
+// A dealer keeps each seat's latest vote of each kind, and five of its messages of later heights. It checks
+// signatures a quorum at a time. A seat that sends a bad signature is ignored for 5 s.
+//
+// # Limits
+//
+//   - One faulty dealer can keep the committee making empty blocks, one each interval.
+//
+//   - Waits start afresh with each epoch and restart. If one honest dealer is much slower than the wait while f
+//     liars abstain and seal empty blocks, no honest block is made until half a lap has timed out.
+//
+//   - If no honest proposer's date is accepted by a majority, nothing is sealed. Beside f silent seats, the 11
+//     slowest honest clocks always pass.
+//
+//   - A dealer whose proofs are all damaged while it is locked still names the lock, and so counts as faulty until
+//     the height ends, unless another dealer proves that lock.
+//
+//   - A double vote is seen only if both halves reach one dealer before it has decided that height. Votes go only
+//     to the proposer, and doubting prepares and reports leave no proof. Proofs are not passed on, and nothing acts
+//     on them but operators.
+package consensus

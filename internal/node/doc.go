@@ -1,0 +1,138 @@
+// Package node runs one ledger node.
+//
+// # Fetching spares
+//
+// This is policy, apart from the last paragraph. What a gateway puts in a cover depends on how many seats have not
+// signed:
+//
+//   - Up to ⌊(3f + 1)/4⌋, and under f: 16 of 64. The gateway sends: Each of their columns to a relay, and then to a
+//     second, up to t in all. Relays are the first signers that get deliveries. Each dealer fetches: Each of those
+//     columns from one relay.
+//   - Up to n − q: 21 of 64. The gateway sends: No spares. Each dealer fetches: The own columns of f signers.
+//   - More, or the batch made no first trip. The gateway sends: f spares to every dealer. Each dealer fetches:
+//     Nothing.
+//
+// A dealer asks with the method spare, which names a batch and a seat and is answered only to sitting dealers. If
+// all relays of some column fail, it turns to the signers.
+//
+//   - It makes no request twice, so a batch costs it at most one column from each signer and one from each relay.
+//     It keeps what it got, even if the gateway gives up, and a repeated delivery fetches none of that again. Once
+//     a search has succeeded, that batch causes no other, even if the spares were dropped.
+//   - A request that fails is replaced at once. A request is overdue after 100 ms and twice the first trip, or 2 s
+//     at most. It is then replaced only from a budget of 512 KiB a second, with a burst of 8 MiB.
+//   - A source has failed if it gave an error or a wrong column, or was overdue while another answered in a third
+//     of the time. Signers that failed last are asked last. The last f relays to fail are passed over for 30 s.
+//   - The budget and the failures are kept for each gateway apart, and a gateway has at most eight searches at
+//     once. So a lying gateway spoils only its own batches.
+//
+// # Accusations
+//
+// A dealer hears each node once a minute.
+//
+// # Manifests for a vote
+//
+// # Manifests
+//
+// To check or commit a block, a dealer needs the manifests of its batches. For one that it lacks it asks the
+// round's proposer, which holds them all if it is honest. It goes on to the other dealers in a random order, and
+// then to the standbys (fetching). The second node is asked after 40 ms, each later wait is half as long again, and
+// a node that refuses is replaced at once. The check has no deadline but the round's.
+//
+// # Inside a node
+//
+// A node is made of nine parts (node/parts.go). Each owns its state and holds only parts above it in this table.
+// The one way back is a term, which rotation lists and which holds its dealer.
+//
+//   - process: The config, the tasks, the metrics and the room on the disk.
+//   - replica: The store, the spares, the watermark and the current view.
+//   - sources: Which nodes to ask, which are ahead, and which have lied.
+//   - rotation: The node's terms as a dealer, and the grace that ends each.
+//   - server: The turns of those who read history.
+//   - follower: The lock under which the tip moves, and the blocks on their way in.
+//   - accuser: What is known of gateways that forge.
+//   - backfill: The columns that are missing, and the work of getting them.
+//   - dealer: What terms share in handling batches, ballots, notes and questions.
+//
+// A node has one value that says what it believes: an immutable ledger.State, swapped when a block becomes durable.
+// Everything else follows it.
+//
+//   - One way in. A block reaches the disk through extend, whether the node voted for it, fetched it, or was
+//     offered it by a gateway. Fetched blocks share a sync. The engine keeps no history of its own.
+//
+//   - One way to catch up. pull asks some node for what follows the tip. A standby does that all the time, a dealer
+//     when it has a hint that it is behind, and a node with an old, empty or damaged disk until a quorum of dealers
+//     is no further along. Until then it does not vote. It answers for a trade a little sooner, if after 3 s only
+//     22 are in reach and no 22 say that they are ahead, and it always serves what proves itself, so that nodes
+//     which restart together do not wait on each other. node/catchup decides all this.
+//
+//   - One fetcher. Every request for blocks, manifests and columns goes through fetch, which keeps one window of
+//     bytes in flight and gives each peer a share of it (rules).
+//
+//   - Damage does not roll the ledger back. A node whose log, signing record or watermark shows a later block than
+//     its tip neither votes nor answers, and others do not count its height. It fetches the missing block and
+//     resumes from its own log (node/damage.go, node/recovery; docs/internals/recovery.md).
+//
+//   - Not every dealer unseals every batch. The gateway holds 18 to 20 seats in reserve, and sends them only their
+//     columns. They get their shares too if the others fall short of a quorum (gateway/pipeline/reserve.go). They
+//     still serve those trades by the vault.
+//
+//   - Columns may come late. A block needs only its manifests. A missing column is copied from a pool mate, or
+//     rebuilt from 22 others by one node for its whole pool, in the background. Only the dealers of a committee
+//     that has yet to seal a block wait until their columns are durable, because the last committee may vanish once
+//     the new one signs. Until then the outgoing dealers are asked first, even those that were replaced. A dealer
+//     that was away gets its column from any one that acknowledged the batch, which keeps a spare. That fails once
+//     the spare is dropped at its cap, or if the acknowledgers have left their seats (bug 89, bug 90).
+//
+//   - Cold data is checked too. scrub reads the whole history from the disk in the background, and what fails is
+//     mended like any other gap. A batch that nobody can supply is reported, and only a decree makes nodes stop
+//     waiting for it (node/lost.go).
+//
+//   - A term is a dealer's time in one epoch: its keys, key shares, agenda and engine. The engine stops with the
+//     epoch. Its secrets leave the disk with the closing block, and a copy in memory serves readers for ten seconds
+//     more.
+//
+//   - Secrets have one owner. custody makes, saves and erases the node's keys as handover.Participant decides, and
+//     gives the term a copy. It also replaces the node's own key in each round. That key's file lies outside the
+//     directory.
+//
+//   - Nothing waits on the agenda for good. A note that is not ordered in ten seconds is dropped, and its sender
+//     repeats it. Gateways, dealers and the winners of a draw have room there, and every node has one place for its
+//     rekey.
+//
+//   - Doubt stops the process. A failed write or sync, or a sealed block that contradicts the node's own, ends it.
+//     So a node stops taking trades before its disk is full, and on a full one it starts read-only. Bad input never
+//     does: it is refused, and its sender is named in the log and in sealed_node_refused_total.
+//
+//   - owner. Holds: The ledger and the node that the directory belongs to, written by the first start that is not
+//     refused. If it is lost: Written again, unless the secrets are another's.
+//
+//   - history/. Holds: Blocks, manifests and the seat's columns in append-only segments, an index, and the batches
+//     that wait to be ordered. If it is lost: Only the damaged records are fetched again. Nothing is set aside.
+//
+//   - scrub. Holds: How far the scrub has come. If it is lost: A new pass begins.
+//
+//   - keyshares/. Holds: The epoch's key shares, encrypted under a key in secrets-7. If it is lost: Readers take
+//     the vault road.
+//
+//   - spares/. Holds: The columns of seats that did not sign for theirs, for this round and the last, under a cap.
+//     If it is lost: Those seats need another acknowledger, or 22 holders.
+//
+//   - secrets-7, and key.secrets-7.copy beside the key. Holds: Epoch 7's signing, delivery and storage keys, and
+//     the vault share. If it is lost: Mended from the other, or from memory. If both are lost, the next handover
+//     makes new keys.
+//
+//   - secrets, secrets.copy. Holds: The dealer's last re-sharing, so that a restart repeats it, and whether it has
+//     sat as a founder. If it is lost: Made afresh.
+//
+//   - spare. Holds: The node's keys, encrypted to its operator's key, for a reset. If it is lost: Written again
+//     from the key file.
+//
+//   - engine/. Holds: The signing record: the dealer's height, round and lock. If it is lost: The dealer abstains
+//     for two blocks, and keeps its keys. If it is old, the dealer goes on from the copy in its watermark.
+//
+//   - evidence/. Holds: A proof against each dealer that this node saw sign twice. If it is lost: Other dealers may
+//     have one too.
+//
+// Beside its key file a node keeps key.mark, its watermark: the last block that it held, the decrees that it has
+// seen, and what it last signed. That is how it knows an old or empty directory.
+package node
