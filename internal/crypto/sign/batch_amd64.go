@@ -5,6 +5,7 @@ package sign
 import (
 	"crypto/rand"
 	"crypto/sha512"
+	"slices"
 	"sync"
 
 	"filippo.io/edwards25519"
@@ -24,6 +25,7 @@ type terms struct {
 	scalars []edwards25519.Scalar
 	random  []byte
 	keys    map[PublicKey]int // the place of each A
+	tables  []*lanes.Known    // of each A and the generator, if all have one
 }
 
 var termLists = sync.Pool{New: func() any { return new(terms) }}
@@ -40,7 +42,7 @@ func holdInLanes(claims []claim) bool {
 	t := termLists.Get().(*terms)
 	defer termLists.Put(t)
 	if len(t.random) < 16*n {
-		*t = terms{make([][32]byte, 2*n+1), make([]lanes.Point, 2*n+1), make([]edwards25519.Scalar, 2*n+1), make([]byte, 16*n), make(map[PublicKey]int)}
+		*t = terms{make([][32]byte, 2*n+1), make([]lanes.Point, 2*n+1), make([]edwards25519.Scalar, 2*n+1), make([]byte, 16*n), make(map[PublicKey]int), nil}
 	}
 	rand.Read(t.random[:16*n])
 
@@ -75,10 +77,25 @@ func holdInLanes(claims []claim) bool {
 	t.encoded[count] = generator
 	t.scalars[count].Negate(&total)
 
-	if !lanes.DecodeEdwards(t.encoded[:count+1], t.points) {
+	return t.cancel(n, count+1, !slices.ContainsFunc(claims, func(c claim) bool { return c.stranger }))
+}
+
+// cancel reports whether count terms, of which the first n are the Rs, add up to a point of small order.
+func (t *terms) cancel(n, count int, recurring bool) bool {
+	if recurring {
+		t.tables, recurring = knownKeys.tables(t.tables[:0], t.encoded[n:count])
+	}
+	if recurring {
+		if !lanes.DecodeEdwards(t.encoded[:n], t.points) {
+			return false
+		}
+		sum := lanes.SumKnown(t.scalars[:n], t.points[:n], t.scalars[n:count], t.tables)
+		return sum.HasSmallOrder()
+	}
+	if !lanes.DecodeEdwards(t.encoded[:count], t.points) {
 		return false
 	}
-	sum := lanes.MultiMul(count+1,
+	sum := lanes.MultiMul(count,
 		func(i int) lanes.Scalar { return lanes.Scalar(t.scalars[i].Bytes()) },
 		func(i int) *lanes.Point { return &t.points[i] })
 	return sum.HasSmallOrder()

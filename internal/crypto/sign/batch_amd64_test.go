@@ -32,8 +32,10 @@ func agree(t *testing.T, claims []claim) (verdict bool) {
 		t.Skip("no vector unit")
 	}
 	want := !slices.ContainsFunc(claims, func(c claim) bool { return !c.key.Verify(digest.Hash(c.message), c.signature) })
-	if got := holdInLanes(claims); got != want {
-		t.Fatalf("the lanes say %v of %v", got, claims)
+	for use := range usesBeforeTable + 2 { // without the keys' tables, building them, and with them
+		if got := holdInLanes(claims); got != want {
+			t.Fatalf("at use %d the lanes say %v of %v", use, got, claims)
+		}
 	}
 	return want
 }
@@ -153,7 +155,7 @@ func TestWeightsHave128RandomBits(t *testing.T) {
 }
 
 func BenchmarkBatch(b *testing.B) {
-	for _, n := range []int{leastClaims, 43, 1024} {
+	for _, n := range []int{leastClaims, 43, 64, 1024} {
 		claims := honestClaims(0, n)
 		for i := range claims {
 			claims[i].stranger = n > 64

@@ -7,5 +7,5 @@
 // single_amd64.go, which spreads one product over the lanes. Assembly supplies field
 // arithmetic, point addition and doubling, table look-ups and steps of Horner's rule;
 // algorithms are in Go. No branch or address
-// depends on a secret, except in MultiMul, which must be given none.
+// depends on a secret, except in MultiMul and SumKnown, which must be given none.
 package lanes
