@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -19,6 +18,7 @@ import (
 // It returns, and f other dealers stop.
 type standbysLoss struct {
 	folder, watermark bool // what it loses
+	votesFirst        bool // it takes its seat and votes, and then loses them again
 	catchesUp         bool // the others stop when it has caught up, and not before it starts
 }
 
@@ -28,18 +28,27 @@ func (l standbysLoss) play(t *testing.T, rest func(r *handoverRig, victim, stopp
 		r, nodes := newHandoverRig(t, c), c.Nodes()
 		must(t, r.save(time.Minute))
 		victim := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return !p.Status().Dealer })]
-		if l.folder {
-			victim.Wipe()
+		lose := func() {
+			if l.folder {
+				victim.Wipe()
+			}
+			if l.watermark {
+				victim.Tamper(func(files disk.FS) { must(t, files.Remove(r.KeyPath(victim.Process)+watermark.Suffix)) })
+			}
 		}
-		if l.watermark {
-			victim.Tamper(func(files disk.FS) { must(t, files.Remove(r.KeyPath(victim.Process)+watermark.Suffix)) })
-		}
+		lose()
 		mate := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p != victim && p.Seat == victim.Seat })]
 		for mate.Status().Dealer {
 			r.draw(mate)
 		}
 		must(t, r.save(time.Minute))
 		stopped := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.Status().Dealer })]
+		if l.votesFirst {
+			victim.Start()
+			r.require("the winner's vote", func() bool { return victim.Status().Voting })
+			must(t, r.save(time.Minute))
+			lose()
+		}
 		if l.catchesUp {
 			victim.Start()
 			for end := time.Now().Add(time.Minute); !victim.Status().CaughtUp; time.Sleep(time.Millisecond) {
@@ -56,17 +65,23 @@ func (l standbysLoss) play(t *testing.T, rest func(r *handoverRig, victim, stopp
 	})
 }
 
-// afterALostWatermark plays both scenes in which the ledger stops.
+// afterALostWatermark plays both scenes in which the ledger must stop, since the winner cannot tell what it has signed.
 func afterALostWatermark(t *testing.T, rest func(r *handoverRig, victim, stopped *Process)) {
-	t.Run("it cannot catch up", func(t *testing.T) { standbysLoss{watermark: true}.play(t, rest) })
-	t.Run("it abstains", func(t *testing.T) { standbysLoss{watermark: true, catchesUp: true}.play(t, rest) })
+	halted := func(r *handoverRig, victim, stopped *Process) {
+		if r.save(time.Minute) == nil {
+			r.t.Fatal("a dealer votes although it has lost the watermark of its votes")
+		}
+		rest(r, victim, stopped)
+	}
+	t.Run("it cannot catch up", func(t *testing.T) { standbysLoss{watermark: true, votesFirst: true}.play(t, halted) })
+	t.Run("it abstains", func(t *testing.T) { standbysLoss{watermark: true, votesFirst: true, catchesUp: true}.play(t, halted) })
 }
 
 func TestSavingResumesBesideAWinnerThatLostItsWatermarkAsAStandby(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 207, `up for a minute, and nothing is saved`, func(t *testing.T) {
-		afterALostWatermark(t, func(r *handoverRig, _, _ *Process) { r.mustResume() })
-	})
+	for _, catchesUp := range []bool{false, true} {
+		standbysLoss{watermark: true, catchesUp: catchesUp}.play(t, func(r *handoverRig, _, _ *Process) { r.mustResume() })
+	}
 }
 
 func TestSavingResumesBesideAWinnerThatWasWipedAsAStandby(t *testing.T) {
@@ -79,7 +94,6 @@ func TestSavingResumesBesideAWinnerThatWasWipedAsAStandby(t *testing.T) {
 func TestOneMoreDealerEndsTheHaltOfALostWatermark(t *testing.T) {
 	t.Parallel()
 	afterALostWatermark(t, func(r *handoverRig, victim, stopped *Process) {
-		time.Sleep(time.Minute)
 		stopped.Start()
 		r.mustResume()
 		r.require("the winner's vote and share", func() bool { s := victim.Status(); return s.Voting && s.Vault })
@@ -89,7 +103,6 @@ func TestOneMoreDealerEndsTheHaltOfALostWatermark(t *testing.T) {
 func TestConsentEndsTheHaltOfALostWatermark(t *testing.T) {
 	t.Parallel()
 	afterALostWatermark(t, func(r *handoverRig, victim, _ *Process) {
-		time.Sleep(time.Minute)
 		consent := fmt.Sprint("vote-anyway-at-", victim.Status().Height+1)
 		victim.Tamper(func(files disk.FS) {
 			must(r.t, disk.ReplaceRaw(files, filepath.Join(r.DataDir(victim.Process), node.EngineDir, consent), nil))

@@ -29,17 +29,16 @@ func losesNoTurn(t *testing.T, name string, sc scenario, limit Time, symptom str
 func TestARowOfFourLiarsCostsNoHonestTurn(t *testing.T) {
 	t.Parallel()
 	limits := map[fault]Time{dead: 200 * ms, mute: 600 * ms, locker: second, dark: 350 * ms, oust: 1645 * ms}
-	symptoms := map[fault]string{mute: `the limit is 600ms: .*halted: false`, locker: `the limit is 1s: .*halted: false`}
 	for _, faulty := range append([]fault{dead, mute, mix, foist}, scripted...) {
 		sc := scenario{Seats: sized(13, 64), Faulty: faulty, Row: 4, For: sized(3*second, 6*second)}
-		losesNoTurn(t, string(faulty), sc, cmp.Or(limits[faulty], 2*second), symptoms[faulty])
+		losesNoTurn(t, string(faulty), sc, cmp.Or(limits[faulty], 2*second), "")
 	}
 }
 
 func TestHonestTurnsDoNotFail(t *testing.T) {
 	t.Parallel()
 	const lost = `honest turns were lost: .*halted: false`
-	symptoms := map[string]string{"busy": lost, "one slow dealer": lost}
+	symptoms := map[string]string{"one slow dealer": lost}
 	for name, sc := range map[string]scenario{
 		"three sites":                 {Link: 20 * ms},
 		"three sites with lockers":    {Faulty: locker, Link: 20 * ms},

@@ -24,6 +24,10 @@ type Attempt struct {
 	Proposer int
 	Lasted   Time // less any time for which this dealer or the proposer was behind, since liars can cause that
 	Syncing  Time // the part of Lasted in which this dealer's record was being written
+	Work     Time // what this dealer last took to write its record, and to store a block
+
+	Absent   quorum.Seats // had no link, or were silent, as the round began
+	Returned quorum.Seats // have spoken in it after a long silence
 }
 
 // An Outcome is how a round ended.
@@ -43,66 +47,110 @@ const LeastWait = 220 * time.Millisecond
 const (
 	failedNeed = time.Second // what a turn that timed out is taken to need, at least
 	longWait   = 2 * time.Second
-	longEvery  = 8 // turns
+	longEvery  = 8               // turns
+	curbedWait = 6 * time.Second // the most that a long turn gets when a seat has returned
 )
 
 // patience has three rules:
 //
-//  1. The usual wait is twice what a majority of the seats needed in their last turns.
+//  1. The usual wait is twice what more seats needed in their last turns than liars can account for.
 //  2. While more turns time out than liars can account for, every eighth is long, and long turns grow without bound.
-//  3. A dealer whose own disk is slow expects the same of the others.
+//     A wait that a block has needed goes on to the next turn.
+//  3. A dealer whose own work is slow expects the same of the others.
 type patience struct {
 	n      quorum.Size
 	needs  [quorum.MaxSeats]Time
-	usual  Time
-	failed quorum.Seats // their last turns timed out
+	ranked [quorum.MaxSeats]Time // the needs, longest first
+	slow   quorum.Seats          // their needs are over the least wait
+	failed quorum.Seats          // their last turns timed out
 
 	troubledFor Time
-	isSlow      bool // the last block took more than the usual wait
+	carried     Time         // from the last turn, if its block took more than the usual wait
+	returned    quorum.Seats // since the trouble began
+	curbed      bool         // one of them has returned since the last long turn
 }
 
-func newPatience(n quorum.Size) *patience { return &patience{n: n, usual: LeastWait} }
+func newPatience(n quorum.Size) *patience { return &patience{n: n} }
+
+// discounted returns how many slow seats show nothing. Each absent seat leaves room for one liar fewer, and each liar
+// is allowed half an honest seat, whose turn it may spoil. A seat is not counted both as absent and as slow.
+func (p *patience) discounted(a Attempt) int {
+	liars := max(0, p.n.Faulty()-(a.Absent&^p.slow).Len())
+	return liars + (liars+1)/2
+}
+
+func (p *patience) usual(a Attempt) Time {
+	// Past work has a bound, or one stall of one disk would give the next liar several times as long.
+	return max(LeastWait, p.ranked[p.discounted(a)], 2*a.Syncing, min(4*a.Work, longWait))
+}
 
 // troubled holds after f+1 turns in a row that made no block. Liars can prevent
-// that with blocks of their own, so it also holds while a majority has timed out.
+// that with blocks of their own, so it also holds while too many seats have timed out.
 func (p *patience) troubled(a Attempt) bool {
-	return a.Round > p.n.Faulty() || p.failed.Len() > int(p.n)/2
+	return a.Round > p.n.Faulty() || p.failed.Len() > p.discounted(a)
+}
+
+func (p *patience) isLong(a Attempt) bool { return p.troubled(a) && a.Turn%longEvery == 0 }
+
+// isCurbed holds when the trouble may have been a partition that has just ended, so that only a liar would use a long
+// turn up. A liar can feign that, so each seat is believed once.
+func (p *patience) isCurbed(a Attempt) bool {
+	return p.troubled(a) && (p.curbed || a.Returned&^p.returned != 0)
 }
 
 func (p *patience) Wait(a Attempt) Time {
-	wait := max(p.usual, 2*a.Syncing)
-	switch {
-	case p.troubled(a) && a.Turn%longEvery == 0:
-		// This grows slowly, because a liar may have a long turn just as an outage ends.
+	longer := p.carried
+	if p.isLong(a) {
+		// This grows slowly, because a liar may have a long turn just as the trouble ends.
 		seconds := math.Sqrt(longWait.Seconds()*longWait.Seconds() + 0.75*p.troubledFor.Seconds())
-		return max(wait, Time(seconds*float64(time.Second)))
-	case p.isSlow:
-		return max(wait, longWait)
+		longer = max(longer, Time(seconds*float64(time.Second)))
 	}
-	return wait
+	if p.isCurbed(a) {
+		longer = min(longer, curbedWait)
+	}
+	return max(p.usual(a), longer)
 }
 
 func (p *patience) Ended(a Attempt, outcome Outcome) {
-	took := min(a.Lasted, p.Wait(a))
+	wait := p.Wait(a)
+	took := min(a.Lasted, wait)
+	switch {
+	case outcome == Skipped:
+	case outcome == TimedOut || took <= p.usual(a):
+		p.carried = 0
+	case p.isCurbed(a):
+		p.carried = longWait
+	default:
+		p.carried = max(longWait, min(2*took, wait))
+	}
 	if p.troubled(a) {
+		p.curbed = p.isCurbed(a) && !p.isLong(a)
 		p.troubledFor += took
+		p.returned |= a.Returned
 	} else {
-		p.troubledFor = 0
+		p.curbed, p.troubledFor, p.returned = false, 0, 0
 	}
-	switch need := &p.needs[a.Proposer]; outcome {
+	switch seat := a.Proposer; outcome {
 	case Sealed:
-		*need, p.isSlow = 2*took, took > max(p.usual, 2*a.Syncing)
-		p.failed.Remove(a.Proposer)
+		p.setNeed(seat, 2*took)
+		p.failed.Remove(seat)
 	case Resealed: // liars may have voted only because the block was theirs, so this does not show what the proposer needs
-		p.isSlow = took > max(p.usual, 2*a.Syncing)
 	case TimedOut:
-		*need, p.isSlow = max(*need, failedNeed), false
-		p.failed.Add(a.Proposer)
+		p.setNeed(seat, max(p.needs[seat], failedNeed))
+		p.failed.Add(seat)
 	case Skipped:
-		*need = 0
-		p.failed.Remove(a.Proposer)
+		p.setNeed(seat, 0)
+		p.failed.Remove(seat)
 	}
-	needs := p.needs
-	slices.Sort(needs[:p.n])
-	p.usual = max(LeastWait, needs[(p.n-1)/2])
+}
+
+func (p *patience) setNeed(seat int, need Time) {
+	p.needs[seat] = need
+	p.slow.Remove(seat)
+	if need > LeastWait {
+		p.slow.Add(seat)
+	}
+	p.ranked = p.needs
+	slices.Sort(p.ranked[:p.n])
+	slices.Reverse(p.ranked[:p.n])
 }

@@ -11,7 +11,7 @@ func (m *Machine) receive(from int, msg *Message) {
 	if from < 0 || from >= int(m.n) || from == m.cfg.Seat || msg.Epoch != m.cfg.Epoch || m.now < m.ignored[from] {
 		return
 	}
-	m.schedule.silent.Remove(from)
+	m.hearFrom(from)
 	request, isRequest := msg.Payload.(*Request)
 	_, isStatus := msg.Payload.(*Status)
 	block, isBlock := msg.Payload.(*Block)

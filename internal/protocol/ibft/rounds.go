@@ -20,6 +20,8 @@ const (
 	repeatTo    = 16
 	// idleEvery is how often an idle dealer sends its status to one seat, which may know of a later block.
 	idleEvery = time.Second
+	// longSilence is when a seat is taken to have been cut off. While turns time out, every seat speaks to all in each.
+	longSilence = time.Minute
 )
 
 // pace is what a dealer knows of everyone's rounds at one height.
@@ -35,9 +37,10 @@ type clock struct {
 	running       bool
 	start         Time
 	wait, syncing Time
-	joinedAt      Time // when this dealer came to the round, or its proposer last showed that it was a block behind
-	again         bool // the turn began at an earlier height
-	againAt       Time // when it came round again
+	absent        quorum.Seats // when it started
+	joinedAt      Time         // when this dealer came to the round, or its proposer last showed that it was a block behind
+	again         bool         // the turn began at an earlier height
+	againAt       Time         // when it came round again
 	outcome       Outcome
 	nudged        bool
 }
@@ -57,9 +60,19 @@ type schedule struct {
 	// overrun is how long after its round's end the last seal came, up to a fifth of a wait. The next turn is so much shorter.
 	overrun Time
 
+	heardAt  [quorum.MaxSeats]Time
+	returned quorum.Seats // from a long silence, since the last attempt
+
+	writing, storing stopwatch // the dealer's record; a block
+
 	spokeAt  Time
 	lastTold int
 }
+
+// A stopwatch times a job of the driver's.
+type stopwatch struct{ began, took Time }
+
+func (s *stopwatch) stop(now Time) { s.took = now - s.began }
 
 // startClock makes the height active, and starts the round no later than at a given time.
 func (m *Machine) startClock(at Time) {
@@ -67,6 +80,11 @@ func (m *Machine) startClock(at Time) {
 	m.active = true
 	if !m.running {
 		m.running, m.start, m.joinedAt, m.again, s.spokeAt = true, at, m.now, turn < s.begun, at
+		for seat := range int(m.n) {
+			if !m.present(seat) {
+				m.absent.Add(seat)
+			}
+		}
 		if m.again {
 			m.start, m.againAt = s.begunAt, m.now
 		}
@@ -78,7 +96,26 @@ func (m *Machine) startClock(at Time) {
 }
 
 func (m *Machine) attempt() Attempt {
-	return Attempt{m.r, m.turn(m.r), m.proposer(m.r), max(0, m.now-max(m.start, m.joinedAt)), m.syncing}
+	return Attempt{
+		Round: m.r, Turn: m.turn(m.r), Proposer: m.proposer(m.r),
+		Lasted: max(0, m.now-max(m.start, m.joinedAt)), Syncing: m.syncing, Work: m.schedule.writing.took + m.schedule.storing.took,
+		Absent: m.absent, Returned: m.schedule.returned,
+	}
+}
+
+// endAttempt tells the rules for waiting how the round has ended.
+func (m *Machine) endAttempt(outcome Outcome) {
+	m.cfg.Patience.Ended(m.attempt(), outcome)
+	m.schedule.returned = 0
+}
+
+func (m *Machine) hearFrom(seat int) {
+	s := &m.schedule
+	if m.now-s.heardAt[seat] > longSilence {
+		s.returned.Add(seat)
+	}
+	s.heardAt[seat] = m.now
+	s.silent.Remove(seat)
 }
 
 func (m *Machine) present(seat int) bool {
@@ -117,12 +154,25 @@ func (m *Machine) wish() int {
 		m.outcome = TimedOut
 		if m.proposal == nil && !m.again {
 			m.schedule.silent.Add(m.proposer(m.r))
+			m.schedule.open = m.turn(m.pastTheLate())
 		}
+	case m.rounds[m.proposer(m.r)] > m.r:
+		m.outcome = TimedOut // for the proposer, which has left
 	default:
 		return m.r
 	}
 	m.schedule.open = max(m.schedule.open, m.turn(m.r+1))
 	return m.worthWaiting(m.r + 1)
+}
+
+// pastTheLate returns the next round that is worth waiting for, after one that had no proposal. Seats that never came to
+// that one have shared its wait, so a row of silent seats costs two waits. In a slow committee they may be honest.
+func (m *Machine) pastTheLate() int {
+	r := m.worthWaiting(m.r + 1)
+	for m.wait < failedNeed && m.proposer(r) != m.cfg.Seat && m.wishes[m.proposer(r)] < m.r {
+		r = m.worthWaiting(r + 1)
+	}
+	return r
 }
 
 // holdsBack delays a prepare in a turn that has had its time already, or liars could seal one block after another in
@@ -182,7 +232,7 @@ func (m *Machine) enter(r int) {
 		m.outcome = TimedOut // for the others, who were less patient
 	}
 	if m.running && !m.again {
-		m.cfg.Patience.Ended(m.attempt(), m.outcome)
+		m.endAttempt(m.outcome)
 	}
 	m.round, m.fetch, m.fresh[Report], m.active = round{r: r}, fetch{}, true, true
 }
@@ -194,10 +244,10 @@ func (m *Machine) endHeight(thisRound bool) {
 		if m.proposal != nil && m.proposal.Prepares != nil {
 			outcome = Resealed
 		}
-		m.cfg.Patience.Ended(m.attempt(), outcome)
+		m.endAttempt(outcome)
 	}
 	if m.outcome == TimedOut {
-		m.schedule.overrun = min(m.now-m.start-m.wait, m.wait/5)
+		m.schedule.overrun = min(max(0, m.now-m.start-m.wait), m.wait/5)
 	}
 	m.schedule.next, m.schedule.spokeAt = min(m.schedule.begunAt, m.now)+m.cfg.Interval, m.now
 }

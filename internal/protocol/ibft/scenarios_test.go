@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 const (
@@ -124,11 +122,11 @@ func TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds(t *testing.T) {
 
 func TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 198, `the limit is 10s: .*halted: false`, func(t *testing.T) {
+	for _, faulty := range sized([]fault{burn}, []fault{burn, late, mix}) {
 		for extra := range Time(4) {
-			holds(t, scenario{Seats: 4, Faulty: burn, Outage: 10*time.Minute + extra*19*second, For: second}, 10*second)
+			holds(t, scenario{Seats: 4, Faulty: faulty, Outage: 10*time.Minute + extra*19*second, For: second}, 10*second)
 		}
-	})
+	}
 }
 
 // The liars are corrupted after the draw, so that all of them follow each other.
@@ -256,9 +254,7 @@ func TestASlowCommitteeSendsNoMoreThanAQuickOne(t *testing.T) {
 
 func TestSixtyFourSeatsSendNoMoreOverSlowLinks(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 197, `with slow links the dealers send more; of blocks too: false`, func(t *testing.T) {
-		sendsNoMore(t, 64, map[string]scenario{"links": {Noise: second}})
-	})
+	sendsNoMore(t, 64, map[string]scenario{"links": {Noise: second}})
 }
 
 func TestAnIdleCommitteeIsQuiet(t *testing.T) {
