@@ -412,7 +412,7 @@ verified block (`TestStandbysConfirmARevocation`).
 |---|---|---|
 | P16 | One slow dealer, or 21 dead ones, do not stop trades. | `expect` in `slow_dealer` and `siege`; `TestSixtyFourSeatsOrderBesideTwentyOneDead` |
 | P17 | Cheaters do not crowd out honest trades, get no honest member throttled, and cause no more traffic. | `expect` in `complaint_storm`; in every run, no honest gateway may refuse or throttle an honest trade; `TestLiarsFrameNobody`, `TestAMemberWhoseTradesArePointedOutIsNotThrottled`, `TestTradesInDoubtKeepNoHonestTradeOut`, `TestManyMembersWithABadTradeEachDoNotShutAQuietGateway`; figures for bytes |
-| P18 | Saving resumes with no operator, within 10 s of a partition and 60 s of a blackout. | `expect` in `blackout`; the times are figures. *Broken* after minutes of partition beside liars ([bug 198](bugs/198-a-liars-long-turn-after-a-partition.md)), and by a lost watermark beside 21 silent dealers ([bug 207](bugs/207-a-lost-watermark-follows-a-standby-into-its-seat.md)) |
+| P18 | Saving resumes with no operator, within 10 s of a partition and 60 s of a blackout. | `expect` in `blackout`; the times are figures. |
 | P19 | Bad input gets a stable code and crashes nothing. A failed write stops the node. A call that is out of time begins no costly work, and returns without [waiting behind other calls' splits](bugs/158-calls-outlive-their-deadline.md). | A process that ends by itself fails a run; the fuzz targets; `TestEachMethodRefusesJunkAndTheWrongSender`, `TestEachWriteFailsBothWays`, `TestACrowdOfSavesKeepsItsDeadline`, `TestACallThatIsOutOfTimeBeginsNoCostlyWork` |
 | P20 | Overload is answered with "try again after", in bounded memory. | `TestOverloadKeepsTheLedgerBusyAndTheBacklogShort`, in simulation; `TestOverload` of [`make show`](reports/shown.md), on real processes. Beside liars, an overload can still waste much of a dealer's work ([bug 100](bugs/100-unpaced-doubt.md)) |
 | P21 | 20,000 trades a second, with the slowest 1% under a second. | `expect` in `peak`, on enough machines |

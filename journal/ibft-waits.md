@@ -62,3 +62,9 @@ The liar `lone` shows a seal to one dealer that never saw the block. Over links 
 | Rank seats by how soon they last delivered, and credit a block that comes second. | **1.25** |
 
 A trace showed the cause. Of 21 dealers that lacked a block, one often asked ten liars in a row and took 620 ms, and the next round needed it. Honest seats that answered second had lost their place, so the order never learned anything.
+
+## The second design
+
+On [the grid](grid.md) beside 21 dead dealers, a batch waited 1.0 s for its block, with gaps of 9 s. The simulator's `Starved` gives the same: every message, sync and call waits for a core, on machines of uneven speed.
+
+**The dead counted as the quickest.** A turn that was passed over needed nothing, so the median of 64 seats was the lower quartile of the 43 that lived. Yet with 21 dead there is no room for a liar, and no reason to be impatient.

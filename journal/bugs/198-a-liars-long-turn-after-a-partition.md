@@ -1,6 +1,6 @@
 # 198. After minutes of partition, a liar's long turn can delay saving for over 10 s
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** Ordering's simulator, with a partition ten times as long as that of [bug 49](49-slow-after-a-partition.md).
 
@@ -8,10 +8,10 @@
 
 **Cause.** Such a partition looks like a slow committee, so [every eighth turn grows](../../docs/spec/ordering.md#timeouts). It passes 10 s after about two minutes. If the partition ends in a liar's long turn, the liar can use up the rest of it. With no liars the rounds do not turn, and nothing grows.
 
-**Fix.** None. A cap on the wait would halt a committee that is slower than the cap, which is worse. Long turns grow only with the square root of the time for this reason.
+**Fix.** Only the return of the dealer that was cut off tells a partition from a slow committee. When a seat speaks after a minute's silence, the long turn that is running, or else the next, is cut to 6 s. A liar can feign a return, so each seat is believed once while the trouble lasts, and the waits still have no cap. Over 16 seeds the longest wait fell from 21 s to about 6.
 
-**Tests.** `TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars` is expected to fail.
+**Tests.** `TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars` and `TestEachSeatsReturnCurbsOneLongTurn`.
 
-**Cost.** None.
+**Cost.** Liars can spoil one long turn each, in a committee whose rounds need over 6 s. By arithmetic that is about five minutes at 64 seats.
 
-**Attempts to break it.** There is no fix to break.
+**Attempts to break it.** None by another tester. By reading, the long wait remains if the same dealer is cut off twice with no calm between, or is heard more often than once a minute. Each further liar in a row adds up to 2 s.

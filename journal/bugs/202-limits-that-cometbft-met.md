@@ -1,6 +1,6 @@
 # 202. The new engine misses four limits that CometBFT's met
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, who ran the deleted tests' scenarios with their own limits. Their heirs had looser limits, or none.
 
@@ -18,10 +18,12 @@ A busy committee of 22 beside lockers, over links with 150 ms of noise, was not 
 
 **Cause.** A round has one wait of at least 220 ms for all its steps, and that follows the median of a whole lap. CometBFT's engine had a wait for each step, a shorter one for a silent proposer, and stretched them after six slow rounds.
 
-**Fix.** None yet. A longer least wait would let a row of 21 liars hold a batch for over 6 s. [ibft-waits](../ibft-waits.md) has the choice of rules.
+**Fix.** [The second design of the waits](../ibft-waits.md#the-second-design) meets the first three limits. The fourth is still missed, as are the two that have no test.
 
-**Tests.** Two cases each of `TestARowOfFourLiarsCostsNoHonestTurn` and `TestHonestTurnsDoNotFail` are expected to fail.
+In the fourth, an honest turn takes 330 ms and follows a quick one. To all but its proposer it looks like a liar's, which must end much sooner if a row of 21 is to take under 6 s. A reserve of time for the first slow turns would meet both limits, but liars could spend it, and `TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait` allows them no longer wait at all.
 
-**Cost.** None.
+**Tests.** `TestARowOfFourLiarsCostsNoHonestTurn`, `TestHonestTurnsDoNotFail` and `TestAStarvedCommitteeLosesFewTurns`. The case "one slow dealer" is expected to fail.
 
-**Attempts to break it.** There is no fix to break.
+**Cost.** A liar's turn is longer where dealers store blocks slowly, up to 2 s.
+
+**Attempts to break it.** None by another tester. A locker that does not say that it has left gets its whole wait, as `hide` does.

@@ -1,6 +1,6 @@
 # 207. A lost watermark follows a standby into its seat, and stops saving beside f silent dealers
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** `make storms` at new seeds: 169458000064 and 169458000203, of 236 trials.
 
@@ -22,16 +22,21 @@ A fourth dealer was locked out there, which misled: it still voted.
 The abstention is by design. What is wrong is the count. The threat model does not count a lost watermark, and promises a vote to every seat that it does not count.
 The runbook spoke only of more than 21 such dealers, and not of their sum with those that are down. The storms count the loss only in the committees that the node has or has won at that moment.
 
-**Fix.** None in the code. The runbook now gives the sum. The halt ends when one more dealer returns, or with [the operator's consent](../../docs/runbook.md#lost-signing-record). Two ways are open, and neither was tried.
+**Fix.** A node that is unsure cannot offer, so it is seated as a late winner, and votes with a key from its key file. That file notes the epoch before the first vote. If it has the seat's key and no such note, the node begins its watermark afresh. It then tells its height, counts itself, and votes once it holds its columns.
 
-- Count such a node in every committee until it votes. The storms must then carry that count over, and give consent when a draw seats more than f of them.
-- Let a late winner vote at once if its key file shows that it has not voted in this epoch. That needs a new argument for safety, and for catching up, when the key file is old too.
+- **It has not signed in this epoch,** by the note. A key that a reset brought back proves nothing, and is not taken so.
+- **Nor in a later one.** As a late winner it would have noted that epoch. As any other it would have erased this key.
+- **So its height misleads nobody.** The survey needs a true height only from those who have committed.
+- **It serves no revoked grant.** It has no share until a new block holds its late offer.
+- **An old key file breaks the first two,** if the data folder is old as well. The threat model already counts a late winner that rolls back its key file, and whatever restores that file can restore the watermark beside it ([bug 97](97-whole-machine-rollback.md)).
 
-**Tests.** `TestSavingResumesBesideAWinnerThatLostItsWatermarkAsAStandby` is expected to fail, and did so at both steps in 10 runs of 10. The controls are `TestSavingResumesBesideAWinnerThatWasWipedAsAStandby`,
-`TestOneMoreDealerEndsTheHaltOfALostWatermark` and `TestConsentEndsTheHaltOfALostWatermark`. `make storms` can still meet the bug.
+A dealer that loses its watermark after its offer still abstains, and the threat model now counts it, as the storms always did.
 
-All four tests give the same results at 8315baf, so neither escrow nor IBFT brought it. The plan of 169458000203 failed in 2 runs of 5 here and in none of 6 there. Plans do not replay exactly, and those are too few to compare the rates.
+**Tests.** `TestSavingResumesBesideAWinnerThatLostItsWatermarkAsAStandby`, `TestAWipedLateWinnerIsNotNewlySeatedAgain` and `TestASeatThatNeverVotedEndsTheDoubtButForgetsNoRecord`.
+`TestOneMoreDealerEndsTheHaltOfALostWatermark` and `TestConsentEndsTheHaltOfALostWatermark` now take the watermark after the winner has voted, and require the halt.
 
-**Cost.** None.
+Before the fix, the whole-node tests gave the same results at 8315baf, so neither escrow nor IBFT brought it. The plan of 169458000203 failed in 2 runs of 5 here and in none of 6 there. Plans do not replay exactly, and those are too few to compare the rates.
 
-**Attempts to break it.** There is no fix to break.
+**Cost.** A late winner whose key file and data folder are both restored, with no watermark, used to abstain. It can now sign twice, as it always could with the watermark restored too.
+
+**Attempts to break it.** None by another tester.

@@ -42,13 +42,13 @@ const (
 )
 
 // LeastWait is how long a round may last in a committee that is quick.
-const LeastWait = 220 * time.Millisecond
+const LeastWait = 210 * time.Millisecond
 
 const (
 	failedNeed = time.Second // what a turn that timed out is taken to need, at least
 	longWait   = 2 * time.Second
 	longEvery  = 8               // turns
-	curbedWait = 6 * time.Second // the most that a long turn gets when a seat has returned
+	curbedWait = 6 * time.Second // the most that a liar should have left as a partition ends
 )
 
 // patience has three rules:
@@ -74,20 +74,22 @@ func newPatience(n quorum.Size) *patience { return &patience{n: n} }
 
 // discounted returns how many slow seats show nothing. Each absent seat leaves room for one liar fewer, and each liar
 // is allowed half an honest seat, whose turn it may spoil. A seat is not counted both as absent and as slow.
-func (p *patience) discounted(a Attempt) int {
-	liars := max(0, p.n.Faulty()-(a.Absent&^p.slow).Len())
+func (p *patience) discounted(absent quorum.Seats) int {
+	liars := max(0, p.n.Faulty()-(absent&^p.slow).Len())
 	return liars + (liars+1)/2
 }
 
 func (p *patience) usual(a Attempt) Time {
-	// Past work has a bound, or one stall of one disk would give the next liar several times as long.
-	return max(LeastWait, p.ranked[p.discounted(a)], 2*a.Syncing, min(4*a.Work, longWait))
+	// In a partition the absent are honest, and liars could double their own turns with each lap.
+	needed := max(p.ranked[p.discounted(0)], min(p.ranked[p.discounted(a.Absent)], curbedWait))
+	// Past work has a bound too, or one stall of one disk would give the next liar several times as long.
+	return max(LeastWait, needed, 2*a.Syncing, min(4*a.Work, longWait))
 }
 
 // troubled holds after f+1 turns in a row that made no block. Liars can prevent
 // that with blocks of their own, so it also holds while too many seats have timed out.
 func (p *patience) troubled(a Attempt) bool {
-	return a.Round > p.n.Faulty() || p.failed.Len() > p.discounted(a)
+	return a.Round > p.n.Faulty() || p.failed.Len() > p.discounted(a.Absent)
 }
 
 func (p *patience) isLong(a Attempt) bool { return p.troubled(a) && a.Turn%longEvery == 0 }

@@ -46,6 +46,20 @@ func TestLiarsGainNoWaitByComingAndGoing(t *testing.T) {
 	}
 }
 
+// Half of the honest dealers are cut off, and the liars seal each of their own blocks at the last moment.
+func TestLiarsCannotDoubleTheirTurnsInAPartition(t *testing.T) {
+	const n quorum.Size = 64
+	p, cutOff := newPatience(n), (only(n.Faulty())-1)<<n.Faulty()
+	for turn := range 20 * n.Faulty() {
+		a := Attempt{Turn: uint64(turn), Proposer: turn % n.Faulty(), Absent: cutOff}
+		a.Lasted = p.Wait(a)
+		if a.Lasted > curbedWait {
+			t.Fatalf("turn %d gets %v", turn, a.Lasted)
+		}
+		p.Ended(a, Sealed)
+	}
+}
+
 func TestEachSeatsReturnCurbsOneLongTurn(t *testing.T) {
 	p := newPatience(4)
 	for turn := range 600 {
