@@ -46,7 +46,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has seen no new committee for three rounds.", runbook: Stalled handover}
       - alert: SealedTimeoutsGrown
-        # The level is above 0 while most turns take over 0.22 s, and falls within a lap of quick ones.
+        # The level is above 0 while most turns take over 0.21 s, and falls within a lap of quick ones.
         expr: avg_over_time((quantile(0.5, sealed_node_ordering_timeout_level and sealed_node_voting == 1) > bool 0)[15m:15s]) > 0.25
         labels: {severity: ticket}
         annotations: {summary: "Most proposers are slow or miss their turns, so the timeouts of ordering have grown.", runbook: Grown timeouts}

@@ -18,17 +18,11 @@
 // # Timeouts
 //
 // How long a dealer waits is its own affair. It is in no header and on no disk, and cannot be configured.
-// journal/ibft-waits.md compares other rules.
+// docs/spec/ordering.md has the rules, and journal/ibft-waits.md compares others.
 //
-//  1. The usual wait is twice what a majority of the seats needed in their last turns, and at least 220 ms. A turn
-//     that timed out calls for a wait of 1 s, and one that was passed over for none. A turn that seals an earlier
-//     round's block does not count, since liars may vote only for their own blocks.
-//  2. Long turns. While a height is past round f, or a majority of the seats' last turns have timed out, every
-//     eighth turn gets √(4 + 0.75 T) seconds, where T is the seconds that turns have taken since that began. This
-//     has no bound. After a block that needed more than the usual wait, the next turn gets at least 2 s.
-//  3. A slow disk. A round lasts at least twice as long as the dealer's own record took to write in it.
-//
-// Faulty seats are too few to set off rule 1 or 2 while honest turns succeed.
+// A turn that timed out calls for a wait of 1 s, and one that was passed over for none. A turn that seals an earlier
+// round's block does not count, since liars may vote only for their own blocks. After a round with no proposal, a dealer
+// whose wait is under 1 s also wishes past the next proposers that never came to that round.
 //
 // # What a dealer keeps of messages
 //

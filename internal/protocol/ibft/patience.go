@@ -1,6 +1,7 @@
 package ibft
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -45,24 +46,27 @@ const (
 const LeastWait = 210 * time.Millisecond
 
 const (
-	failedNeed = time.Second // what a turn that timed out is taken to need, at least
-	longWait   = 2 * time.Second
-	longEvery  = 8               // turns
-	curbedWait = 6 * time.Second // the most that a liar should have left as a partition ends
+	failedNeed   = time.Second // what a turn that timed out is taken to need, at least
+	longWait     = 2 * time.Second
+	longEvery    = 8               // turns
+	trustingWait = 3 * time.Second // the most that absent seats can justify
+	curbedWait   = 6 * time.Second // the most that a long turn gets when a seat has returned
 )
 
-// patience has three rules:
+// patience has four rules:
 //
 //  1. The usual wait is twice what more seats needed in their last turns than liars can account for.
-//  2. While more turns time out than liars can account for, every eighth is long, and long turns grow without bound.
+//  2. A dealer whose own work is slow expects the same of the others.
+//  3. Each absent seat leaves room for one liar fewer. With no room for any, a timeout doubles the wait.
+//  4. While more turns time out than liars can account for, every eighth is long, and long turns grow without bound.
 //     A wait that a block has needed goes on to the next turn.
-//  3. A dealer whose own work is slow expects the same of the others.
 type patience struct {
-	n      quorum.Size
-	needs  [quorum.MaxSeats]Time
-	ranked [quorum.MaxSeats]Time // the needs, longest first
-	slow   quorum.Seats          // their needs are over the least wait
-	failed quorum.Seats          // their last turns timed out
+	n        quorum.Size
+	needs    [quorum.MaxSeats]Time
+	ranked   []int        // the seats, by falling need
+	failed   quorum.Seats // their last turns timed out
+	indulged quorum.Seats // their last turns took more than rules 1 and 2 allow
+	doubled  Time         // twice the last turn, if that timed out with no room for a liar
 
 	troubledFor Time
 	carried     Time         // from the last turn, if its block took more than the usual wait
@@ -70,26 +74,52 @@ type patience struct {
 	curbed      bool         // one of them has returned since the last long turn
 }
 
-func newPatience(n quorum.Size) *patience { return &patience{n: n} }
+func newPatience(n quorum.Size) *patience {
+	return &patience{n: n, ranked: slices.Collect(n.All().Each())}
+}
 
-// discounted returns how many slow seats show nothing. Each absent seat leaves room for one liar fewer, and each liar
-// is allowed half an honest seat, whose turn it may spoil. A seat is not counted both as absent and as slow.
-func (p *patience) discounted(absent quorum.Seats) int {
-	liars := max(0, p.n.Faulty()-(absent&^p.slow).Len())
+// discounted returns how many slow seats show nothing. Each liar is allowed half an honest seat, whose turn it may spoil.
+func (p *patience) discounted(dead quorum.Seats) int {
+	liars := max(0, p.n.Faulty()-dead.Len())
 	return liars + (liars+1)/2
 }
 
-func (p *patience) usual(a Attempt) Time {
-	// In a partition the absent are honest, and liars could double their own turns with each lap.
-	needed := max(p.ranked[p.discounted(0)], min(p.ranked[p.discounted(a.Absent)], curbedWait))
-	// Past work has a bound too, or one stall of one disk would give the next liar several times as long.
-	return max(LeastWait, needed, 2*a.Syncing, min(4*a.Work, longWait))
+// needed returns the longest need that liars cannot account for, if some seats are dead.
+func (p *patience) needed(dead quorum.Seats) Time {
+	left := p.discounted(dead)
+	for _, seat := range p.ranked {
+		switch {
+		case dead.Has(seat):
+		case left == 0:
+			return p.needs[seat]
+		default:
+			left--
+		}
+	}
+	return 0
 }
+
+// wary is the wait of rules 1 and 2. Past work has a bound, or one stall of one disk would give the next liar several times as long.
+func (p *patience) wary(a Attempt) Time {
+	return max(LeastWait, p.needed(0), 2*a.Syncing, min(4*a.Work, longWait))
+}
+
+// usual adds rule 3. That has a bound, because in a partition the absent are honest.
+func (p *patience) usual(a Attempt) Time {
+	needed := p.needed(p.dead(a))
+	if p.discounted(p.dead(a)) == 0 {
+		needed = max(needed, p.doubled)
+	}
+	return max(p.wary(a), min(needed, trustingWait))
+}
+
+// dead leaves out the absent seats that have been indulged, or liars could come back one at a time and each be indulged.
+func (p *patience) dead(a Attempt) quorum.Seats { return a.Absent &^ p.indulged }
 
 // troubled holds after f+1 turns in a row that made no block. Liars can prevent
 // that with blocks of their own, so it also holds while too many seats have timed out.
 func (p *patience) troubled(a Attempt) bool {
-	return a.Round > p.n.Faulty() || p.failed.Len() > p.discounted(a.Absent)
+	return a.Round > p.n.Faulty() || p.failed.Len() > p.discounted(0)
 }
 
 func (p *patience) isLong(a Attempt) bool { return p.troubled(a) && a.Turn%longEvery == 0 }
@@ -118,12 +148,14 @@ func (p *patience) Ended(a Attempt, outcome Outcome) {
 	took := min(a.Lasted, wait)
 	switch {
 	case outcome == Skipped:
+	case outcome == TimedOut && p.discounted(p.dead(a)) == 0:
+		p.carried, p.doubled = 0, 2*took
 	case outcome == TimedOut || took <= p.usual(a):
-		p.carried = 0
+		p.carried, p.doubled = 0, 0
 	case p.isCurbed(a):
-		p.carried = longWait
+		p.carried, p.doubled = longWait, 0
 	default:
-		p.carried = max(longWait, min(2*took, wait))
+		p.carried, p.doubled = max(longWait, min(2*took, wait)), 0
 	}
 	if p.troubled(a) {
 		p.curbed = p.isCurbed(a) && !p.isLong(a)
@@ -132,27 +164,25 @@ func (p *patience) Ended(a Attempt, outcome Outcome) {
 	} else {
 		p.curbed, p.troubledFor, p.returned = false, 0, 0
 	}
-	switch seat := a.Proposer; outcome {
+	p.noteTurn(a.Proposer, outcome, took, took > p.wary(a))
+}
+
+func (p *patience) noteTurn(seat int, outcome Outcome, took Time, indulged bool) {
+	p.indulged.Remove(seat)
+	if indulged {
+		p.indulged.Add(seat)
+	}
+	switch outcome {
 	case Sealed:
-		p.setNeed(seat, 2*took)
+		p.needs[seat] = 2 * took
 		p.failed.Remove(seat)
 	case Resealed: // liars may have voted only because the block was theirs, so this does not show what the proposer needs
 	case TimedOut:
-		p.setNeed(seat, max(p.needs[seat], failedNeed))
+		p.needs[seat] = max(p.needs[seat], failedNeed)
 		p.failed.Add(seat)
 	case Skipped:
-		p.setNeed(seat, 0)
+		p.needs[seat] = 0
 		p.failed.Remove(seat)
 	}
-}
-
-func (p *patience) setNeed(seat int, need Time) {
-	p.needs[seat] = need
-	p.slow.Remove(seat)
-	if need > LeastWait {
-		p.slow.Add(seat)
-	}
-	p.ranked = p.needs
-	slices.Sort(p.ranked[:p.n])
-	slices.Reverse(p.ranked[:p.n])
+	slices.SortFunc(p.ranked, func(a, b int) int { return cmp.Compare(p.needs[b], p.needs[a]) })
 }

@@ -25,12 +25,24 @@ func TestAStarvedCommitteeLosesFewTurns(t *testing.T) {
 	}
 }
 
-// The liars are absent for a lap, and each comes back for its turn alone. One honest turn has timed out.
-func TestLiarsGainNoWaitByComingAndGoing(t *testing.T) {
+// A busy committee loses a third of its dealers at once, and from then on needs one that is slow.
+func TestWaitsFollowASlowDealerAsSoonAsTheDeadMakeItNeeded(t *testing.T) {
+	t.Parallel()
+	got := holds(t, scenario{Seats: 64, Faulty: dead, DieAt: 12 * second, Heavy: 12, Slow: 300 * ms, Sync: 2 * ms, For: 25 * second}, 3*second)
+	if got.Lost > 3 || got.LongestGap > 1500*ms {
+		t.Errorf("the longest gap between blocks is %v: %v", got.LongestGap, got)
+	}
+}
+
+// The liars time out and leave, and each comes back for its turn alone. One honest turn has timed out.
+func TestOnlyOneLiarGainsByComingAndGoing(t *testing.T) {
 	const n quorum.Size = 64
 	liars := only(n.Faulty()) - 1
 	for _, outcome := range []Outcome{Sealed, TimedOut} {
 		p := newPatience(n)
+		for liar := range liars.Each() {
+			p.Ended(Attempt{Turn: 1, Proposer: liar, Lasted: LeastWait}, TimedOut)
+		}
 		p.Ended(Attempt{Turn: 1, Proposer: 63, Lasted: LeastWait, Absent: liars}, TimedOut)
 		if wait := p.Wait(Attempt{Turn: 1, Absent: liars}); wait != failedNeed {
 			t.Errorf("with no room for a liar, the wait after a lost turn is %v", wait)
@@ -38,7 +50,7 @@ func TestLiarsGainNoWaitByComingAndGoing(t *testing.T) {
 		for liar := range liars.Each() {
 			a := Attempt{Turn: uint64(liar), Proposer: liar, Absent: liars &^ only(liar)}
 			a.Lasted = p.Wait(a)
-			if a.Lasted > LeastWait {
+			if a.Lasted > LeastWait && liar > 0 {
 				t.Errorf("liar %d gets %v", liar, a.Lasted)
 			}
 			p.Ended(a, outcome)
@@ -53,10 +65,22 @@ func TestLiarsCannotDoubleTheirTurnsInAPartition(t *testing.T) {
 	for turn := range 20 * n.Faulty() {
 		a := Attempt{Turn: uint64(turn), Proposer: turn % n.Faulty(), Absent: cutOff}
 		a.Lasted = p.Wait(a)
-		if a.Lasted > curbedWait {
+		if a.Lasted > trustingWait {
 			t.Fatalf("turn %d gets %v", turn, a.Lasted)
 		}
 		p.Ended(a, Sealed)
+	}
+}
+
+func TestWithNoRoomForALiarATimeoutDoublesTheWait(t *testing.T) {
+	p := newPatience(4)
+	for i, want := range []Time{LeastWait, second, 2 * second, trustingWait, trustingWait} {
+		a := Attempt{Turn: 1, Proposer: 1, Absent: only(0)}
+		a.Lasted = p.Wait(a)
+		if a.Lasted != want {
+			t.Errorf("turn %d gets %v, and not %v", i, a.Lasted, want)
+		}
+		p.Ended(a, TimedOut)
 	}
 }
 
