@@ -45,8 +45,7 @@ func (l *load) submit(o *order) {
 
 // join returns a member that has just been admitted, once each gateway serves it.
 func (l *load) join(name string) member {
-	m := l.open(name)
-	l.nameOf.Store(m.Address().Sign, name)
+	m := l.named(name)
 	time.Sleep(3 * time.Second) // gateways look at the roster's file once a second
 	ctx, cancel := context.WithTimeout(context.Background(), mustTimeout)
 	defer cancel()

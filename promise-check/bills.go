@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+
+	"tidewater.example/sealed/client"
+)
+
+// A claim is what the body of a trade says about a deal. Times are Unix seconds.
+type claim struct {
+	Kind, Deal, Seller, Buyer       string
+	Price, Wh, Start, End, Deadline int64
+}
+
+// A line is one member's part of one interval of a statement.
+type line struct {
+	Member              string
+	Start, Bought, Sold int64
+	Due                 *big.Int // in billionths
+}
+
+// A debt is a deal, with the positions of the trades that made it and ended it. Zero is none.
+type debt struct {
+	*claim
+	accepted, ended uint64
+	told            map[string]bool // the parties that were sent its void
+}
+
+// kindOf returns the verdict that docs/spec/deals.md gives a trade with a claim. It uses none of package deal.
+func (h *history) kindOf(draft *event) string {
+	c := draft.Claim
+	between := draft.Who == c.Seller && draft.To == c.Buyer || draft.Who == c.Buyer && draft.To == c.Seller
+	receipt := h.receipts[draft.ID]
+	switch {
+	case c.Kind == "void" && draft.Who == settlement:
+		return c.Kind
+	case c.Kind == "void" || !between || receipt == nil || receipt.Time >= 1000*c.Deadline:
+		return refused
+	}
+	return c.Kind
+}
+
+// reckon works out every debt from what the members sent, and from the order.
+func (h *history) reckon() {
+	for _, it := range h.log.Items {
+		draft := h.drafts[it.ID]
+		if draft == nil || draft.Claim == nil {
+			continue
+		}
+		d := h.debts[draft.Claim.Deal]
+		if d == nil {
+			d = &debt{claim: draft.Claim, told: map[string]bool{}}
+			h.debts[d.Deal] = d
+		}
+		kind := h.kindOf(draft)
+		d.told[draft.To] = d.told[draft.To] || kind == "void"
+		if kind == "deal" {
+			d.accepted = cmp.Or(d.accepted, it.Position)
+		}
+		if kind == "cancel" || d.told[d.Seller] && d.told[d.Buyer] {
+			d.ended = cmp.Or(d.ended, it.Position)
+		}
+	}
+}
+
+// delivered returns the Wh that a deal has delivered before a time.
+func (c *claim) delivered(t int64) int64 {
+	return c.Wh * (min(max(t, c.Start), c.End) - c.Start) / (c.End - c.Start)
+}
+
+// owed returns the lines that a statement must have, by time and then by name.
+func (h *history) owed(e *event) []line {
+	const day = 24 * 3600
+	type key struct {
+		member string
+		start  int64
+	}
+	lines := map[key]line{}
+	add := func(member string, start, bought, sold, price int64) {
+		if e.To != "" && member != e.To {
+			return
+		}
+		l := lines[key{member, start}]
+		due := big.NewInt((sold - bought) * price)
+		lines[key{member, start}] = line{member, start, l.Bought + bought, l.Sold + sold, due.Add(due, cmp.Or(l.Due, new(big.Int)))}
+	}
+	step := cmp.Or(e.Interval, day)
+	for _, d := range h.debts {
+		if d.accepted == 0 || d.accepted > e.Position || d.ended != 0 && d.ended <= e.Position {
+			continue
+		}
+		for start := billedDay.Unix(); start < billedDay.Unix()+day; start += step {
+			if wh := d.delivered(start+step) - d.delivered(start); wh > 0 {
+				add(d.Seller, start, 0, wh, d.Price)
+				add(d.Buyer, start, wh, 0, d.Price)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(lines), func(a, b line) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Member, b.Member))
+	})
+}
+
+func (h *history) judgeStatement(e *event) {
+	if e.Want != "" || e.Who != settlement && e.Who != e.To {
+		h.hold(e.Code != "" && len(e.Lines) == 0, "B8 P47", "a member with no grant gets only its own sums", e)
+		return
+	}
+	if e.Code != "" {
+		h.hold(noAnswer(e), "B15 P46", "a failed statement denies no right", e)
+		return
+	}
+	h.hold(e.Position == e.Last || e.Last == 0 && e.Position >= e.From, "B15 P46", "a statement is as of the position asked for, or of every trade that had a receipt", e, "it is as of", e.Position)
+	got := slices.DeleteFunc(slices.Clone(e.Lines), func(l line) bool { return l.Bought == 0 && l.Sold == 0 && l.Due.Sign() == 0 })
+	same := slices.EqualFunc(got, h.owed(e), func(a, b line) bool {
+		return a.Member == b.Member && a.Start == b.Start && a.Bought == b.Bought && a.Sold == b.Sold && a.Due.Cmp(b.Due) == 0
+	})
+	h.hold(same, "B15 P45 P46", "a statement has exactly the sums of the deals that were sent", e, "it is as of", e.Position)
+}
+
+// judgeVerdicts holds what settlement or an inbox says of each deal against what was sent.
+func (h *history) judgeVerdicts(e *event) {
+	for _, it := range e.Items {
+		draft := h.drafts[it.ID]
+		if it.Kind == "" || draft == nil || draft.Claim == nil {
+			continue
+		}
+		h.hold(it.Kind == h.kindOf(draft), "P45", "a trade about a deal gets the verdict of the specification", e, "position", it.Position, "is called", it.Kind)
+		d := h.debts[draft.Claim.Deal]
+		if e.Op != "inbox" || it.Kind != "deal" || d == nil {
+			continue
+		}
+		h.hold(cmp.Or(it.Repeats, it.Position) == d.accepted, "P45 P47", "an inbox says which trade first accepted a deal", e, "position", it.Position)
+		tooNew := it.EndedBy == 0 && d.ended != 0 && !h.savedBefore(h.idAt(d.ended), e)
+		h.hold(it.EndedBy == d.ended || tooNew, "P45 P47", "an inbox says which trade ended a deal", e, "position", it.Position)
+	}
+}
+
+func (h *history) idAt(position uint64) client.ID { return h.log.Items[position-1].ID }
